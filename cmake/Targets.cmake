@@ -1,0 +1,47 @@
+# Adds every folder under `parent` that has a CMakeLists.txt.
+function(tagwarden_add_folders parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# Builds the folder's *_test.cpp files into the program `name`_test, linked with the remaining arguments.
+function(tagwarden_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+  if(NOT TAGWARDEN_TESTS OR NOT sources)
+    return()
+  endif()
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES TIMEOUT 600)
+endfunction()
+
+# Builds the folder into the library tw_`name`, and the tests beside it.
+function(tagwarden_library name)
+  cmake_parse_arguments(ARG "" "" "USES;TESTS_USE" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
+  if(sources)
+    add_library(tw_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(tw_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
+  target_include_directories(tw_${name} ${scope} ${parent})
+  target_link_libraries(tw_${name} ${scope} ${ARG_USES})
+  tagwarden_tests(${name} tw_${name} ${ARG_TESTS_USE})
+endfunction()
+
+# Builds federate types into lib/`name`.so, for a node to load.
+function(tagwarden_module name)
+  add_library(${name} MODULE ${ARGN})
+  set_target_properties(${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden)
+  target_link_libraries(${name} PRIVATE Tagwarden::sdk)
+endfunction()

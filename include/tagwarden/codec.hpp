@@ -1,0 +1,143 @@
+#pragma once
+
+// Values as bytes, field by field, so that no padding reaches a log or a wire.
+// Numbers are little-endian at their own width. A string or vector has a 32-bit count first, an optional or
+// a variant one byte. Arrays and aggregates are their members in order.
+
+#include <array>
+#include <bit>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "tagwarden/bytes.hpp"
+
+namespace tw {
+
+static_assert(std::endian::native == std::endian::little);
+
+struct DecodeError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// Removes the first `size` bytes from `in` and returns them.
+inline ByteView take(ByteView& in, std::size_t size) {
+  if (size > in.size()) throw DecodeError("the bytes end in the middle of a value");
+  const ByteView front = in.first(size);
+  in = in.subspan(size);
+  return front;
+}
+
+namespace detail {
+
+template <class T, template <class...> class Template>
+inline constexpr bool is_a = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool is_a<Template<Arguments...>, Template> = true;
+
+template <class T>
+inline constexpr bool is_array = false;
+template <class T, std::size_t N>
+inline constexpr bool is_array<std::array<T, N>> = true;
+
+/// Types for which every bit pattern is a value, so runs of them are copied whole.
+template <class T>
+concept Number = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> ||
+                 is_a<T, std::chrono::duration>;
+
+template <class T>
+concept Sequence = is_a<T, std::vector> || std::is_same_v<T, std::string>;
+
+}  // namespace detail
+
+template <class T>
+void encode(Bytes& out, const T& value) {
+  if constexpr (detail::Number<T> || std::is_same_v<T, bool>) {
+    std::memcpy(grow(out, sizeof value), &value, sizeof value);
+  } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
+    using Item = typename T::value_type;
+    if constexpr (detail::Sequence<T>) encode(out, static_cast<std::uint32_t>(value.size()));
+    if constexpr (detail::Number<Item>) {
+      append(out, {reinterpret_cast<const std::uint8_t*>(value.data()), value.size() * sizeof(Item)});
+    } else {
+      for (const Item& item : value) encode(out, item);
+    }
+  } else if constexpr (detail::is_a<T, std::optional>) {
+    encode(out, value.has_value());
+    if (value) encode(out, *value);
+  } else if constexpr (detail::is_a<T, std::variant>) {
+    encode(out, static_cast<std::uint8_t>(value.index()));
+    std::visit([&](const auto& held) { encode(out, held); }, value);
+  } else {
+    static_assert(std::is_aggregate_v<T>, "Tagwarden encodes plain aggregates: no constructors or pointers");
+    boost::pfr::for_each_field(value, [&](const auto& field) { encode(out, field); });
+  }
+}
+
+/// Reads `value` from the front of `in`, and moves `in` past it. Throws DecodeError.
+template <class T>
+void decode(ByteView& in, T& value) {
+  if constexpr (std::is_same_v<T, bool>) {
+    const std::uint8_t byte = take(in, 1)[0];
+    if (byte > 1) throw DecodeError("a boolean is neither 0 nor 1");
+    value = byte == 1;
+  } else if constexpr (detail::Number<T>) {
+    std::memcpy(static_cast<void*>(&value), take(in, sizeof value).data(), sizeof value);
+  } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
+    using Item = typename T::value_type;
+    auto count = static_cast<std::uint32_t>(value.size());
+    if constexpr (detail::Sequence<T>) decode(in, count);
+    if constexpr (detail::Number<Item>) {
+      const ByteView items = take(in, count * sizeof(Item));
+      if constexpr (detail::Sequence<T>) value.resize(count);
+      if (count > 0) std::memcpy(static_cast<void*>(value.data()), items.data(), items.size());
+    } else if constexpr (detail::Sequence<T>) {
+      // Growing item by item keeps a false count from claiming memory.
+      if (count > in.size()) throw DecodeError("a list is longer than its bytes");
+      value.clear();
+      for (std::uint32_t i = 0; i < count; ++i) {
+        Item item{};
+        decode(in, item);
+        value.push_back(std::move(item));
+      }
+    } else {
+      for (Item& item : value) decode(in, item);
+    }
+  } else if constexpr (detail::is_a<T, std::optional>) {
+    bool present = false;
+    decode(in, present);
+    value.reset();
+    if (present) decode(in, value.emplace());
+  } else if constexpr (detail::is_a<T, std::variant>) {
+    const std::size_t index = take(in, 1)[0];
+    if (index >= std::variant_size_v<T>) throw DecodeError("unknown kind " + std::to_string(index));
+    boost::mp11::mp_with_index<std::variant_size_v<T>>(
+        index, [&](auto held) { decode(in, value.template emplace<held>()); });
+  } else {
+    boost::pfr::for_each_field(value, [&](auto& field) { decode(in, field); });
+  }
+}
+
+template <class T>
+Bytes to_bytes(const T& value) {
+  Bytes out;
+  encode(out, value);
+  return out;
+}
+
+/// Decodes a value that must fill `bytes` exactly. Throws DecodeError.
+template <class T>
+T from_bytes(ByteView bytes) {
+  T value{};
+  decode(bytes, value);
+  if (!bytes.empty()) throw DecodeError("bytes are left over after the value");
+  return value;
+}
+
+}  // namespace tw

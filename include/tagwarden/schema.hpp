@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tw {
+
+/// The shape of an encoded type, for checking wiring and for converting to and from text.
+/// It is a tree laid out flat, parents before children, so that it can itself be encoded.
+struct Schema {
+  enum class Kind : std::uint8_t {
+    boolean,
+    i8,
+    i16,
+    i32,
+    i64,
+    u8,
+    u16,
+    u32,
+    u64,
+    f32,
+    f64,
+    duration,
+    string,
+    list,      // One child.
+    optional,  // One child.
+    array,     // One child, repeated `count` times.
+    record,    // `count` children.
+  };
+
+  struct Node {
+    Kind kind = Kind::record;
+    std::uint32_t count = 0;
+    std::string field;  // Its name in the parent record.
+    friend bool operator==(const Node&, const Node&) = default;
+  };
+
+  std::string name;  // The C++ type's.
+  std::vector<Node> nodes;
+  friend bool operator==(const Schema&, const Schema&) = default;
+};
+
+}  // namespace tw

@@ -1,0 +1,1 @@
+tagwarden_library(base USES Tagwarden::sdk fmt::fmt Threads::Threads)

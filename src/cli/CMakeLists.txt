@@ -1,0 +1,8 @@
+tagwarden_library(cli USES
+  CLI11::CLI11
+  tw_base
+)
+
+add_executable(tagwarden main.cpp)
+target_link_libraries(tagwarden PRIVATE tw_cli)
+target_compile_definitions(tagwarden PRIVATE TAGWARDEN_VERSION="${PROJECT_VERSION}")

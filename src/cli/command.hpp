@@ -1,0 +1,12 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+namespace tw::cli {
+
+// Each command adds itself as a subcommand whose callback does the work. A callback reports a failure by
+// throwing: tw::Error to print a cause and exit with 1, or CLI::RuntimeError to exit with a code of its own.
+
+}  // namespace tw::cli

@@ -1,0 +1,20 @@
+#include <fmt/core.h>
+
+#include "cli/command.hpp"
+
+int main(int argc, char** argv) {
+  CLI::App app{"Runs federations of deterministic programs in logical order, with bounded waits and a log.",
+               "tagwarden"};
+  app.set_version_flag("--version", TAGWARDEN_VERSION);
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "tagwarden: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}

@@ -1,0 +1,1 @@
+tagwarden_library(history USES tw_model)

@@ -1,0 +1,225 @@
+#pragma once
+
+// The rarer records of a shard's history. `federate` is a position in ShardSpec::federates, and `input` a
+// position in that federate's inputs. The order of Note's alternatives is part of the stored format.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "tagwarden/bytes.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::history {
+
+/// How long past t+W a tag may be held before that is an overrun.
+inline constexpr Duration hold_tolerance = std::chrono::milliseconds{5};
+
+/// A leader took over. Its first batch starts with this.
+struct Resume {
+  NodeId node = 0;
+  Term term = 0;
+};
+
+/// While holding `event`, the federate stopped waiting for an input. Its tags in [from, until) count as timed
+/// out, and a message before `until` is tardy from now on. `until` is the tag after `event`, except when a
+/// reply input is closed so that `event` can start: then it is `event`.
+struct Timeout {
+  std::uint32_t federate = 0;
+  std::uint32_t input = 0;
+  Tag event;
+  Tag from;
+  Tag until;
+};
+
+/// The message just before this came too late for this input, and went to the tardy handler instead.
+struct Tardy {
+  std::uint32_t federate = 0;
+  std::uint32_t input = 0;
+  Tag intended;  // With the connection's delay.
+  Tag delivered;
+};
+
+/// An action that a tardy handler scheduled.
+struct Stamp {
+  std::uint32_t federate = 0;
+  std::uint16_t action = 0;
+  Tag tag;
+  Bytes payload;
+};
+
+enum class OverrunCause : std::uint8_t { recovering, frozen, capped, busy };
+
+/// The step that follows was held for more than the tolerance past t+W, or past its arrival if that was
+/// later.
+struct Overrun {
+  std::uint32_t federate = 0;
+  Tag tag;
+  Duration held{};  // Past that moment.
+  OverrunCause cause = OverrunCause::busy;
+};
+
+/// The step before this changed the federate's maxwait.
+struct MaxwaitChange {
+  std::uint32_t federate = 0;
+  Duration maxwait{};
+};
+
+/// The federate's outputs are silent for good.
+struct EndOfStream {
+  std::uint32_t federate = 0;
+};
+
+/// A client promised that its ingress port has nothing more before `tag`.
+struct Progress {
+  std::uint32_t federate = 0;
+  Tag tag;
+};
+
+/// No silence past this time has been promised on the strength of the clock. A later leader stamps above it.
+struct Ceiling {
+  Time time{};
+};
+
+/// A timer left out its ticks before `until` after an outage.
+struct Skip {
+  std::uint32_t federate = 0;
+  std::uint16_t timer = 0;
+  Time until{};
+};
+
+/// No federate runs past `tag`, until a Gap.
+struct StopAt {
+  Tag tag;
+};
+
+/// The shard went on after a stop. Timers have no ticks after `stopped` and before `resumed`.
+struct Gap {
+  Time stopped{};
+  Time resumed{};
+};
+
+struct StopRequest {
+  std::uint32_t federate = 0;
+};
+
+/// The federate runs no more until it is released. Its inputs are kept.
+struct Quarantine {
+  std::uint32_t federate = 0;
+  Tag tag;
+  std::string reason;
+};
+
+struct Release {
+  std::uint32_t federate = 0;
+};
+
+/// The arrivals before this complete what the link's sender had logged through `index`.
+struct LinkPosition {
+  std::uint32_t link = 0;  // In ShardSpec::inbound.
+  Index index = 0;
+};
+
+/// A client's messages are saved through this number. Zero forgets the session.
+struct Session {
+  std::string name;
+  std::uint64_t saved = 0;
+};
+
+/// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.
+struct Cursor {
+  Index index = 1;
+  std::uint32_t taken = 0;
+  friend auto operator<=>(Cursor, Cursor) = default;
+};
+
+struct SubscriberPosition {
+  std::uint32_t subscriber = 0;  // In ShardSpec::subscribers.
+  Cursor cursor;
+};
+
+struct QueuedMessage {
+  Tag tag;
+  Bytes payload;
+};
+
+struct ScheduledAction {
+  Tag tag;
+  std::uint16_t action = 0;
+  Bytes payload;
+};
+
+/// An input with something to remember.
+struct InputSnapshot {
+  std::uint32_t input = 0;
+  Tag timed_out_from;
+  Tag timed_out_until;
+  std::uint64_t received = 0;  // Counted only in loops.
+  std::vector<QueuedMessage> queue;
+};
+
+/// A tag whose first phase is done, with what triggered it.
+struct OpenTag {
+  Tag tag;
+  std::uint64_t inputs = 0;
+  std::uint64_t timers = 0;
+  std::uint64_t actions = 0;
+};
+
+/// One federate, whole, as it stands at this place in the log.
+struct Snapshot {
+  std::uint32_t federate = 0;
+  Tag floor;  // The first tag that it could still start.
+  Duration maxwait{};
+  bool ended = false;
+  std::optional<OpenTag> open_tag;
+  std::vector<Time> next_ticks;
+  std::vector<ScheduledAction> actions;
+  std::vector<InputSnapshot> inputs;
+  std::vector<std::uint64_t> emitted;  // On each of its channels in a loop.
+  std::uint32_t state_version = 0;
+  Bytes state;
+};
+
+/// How far an outbound link's receiver has got.
+struct Receipt {
+  Index position = 0;  // The last entry with messages for it that it has committed.
+  Index clear = 0;     // It needs nothing up to here.
+};
+
+/// The shard's own tables. It opens a round of snapshots.
+struct Checkpoint {
+  std::vector<Index> inbound;
+  std::vector<Receipt> outbound;
+  std::vector<Session> sessions;
+  std::vector<Cursor> subscribers;
+  Index sinks_done = 0;  // Sinks have been given everything through this entry.
+  Time ceiling{};
+  std::optional<Tag> stop;
+  std::vector<Gap> gaps;
+  std::vector<Quarantine> quarantined;
+};
+
+/// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).
+struct Straggler {
+  std::uint32_t federate = 0;
+  Index snapshot = 0;
+};
+
+/// Every federate but the stragglers has a snapshot between the checkpoint's entry and here.
+struct RoundDone {
+  Index checkpoint = 0;
+  std::vector<Straggler> stragglers;
+};
+
+struct SinksDone {
+  Index index = 0;
+};
+
+using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
+                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
+                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone>;
+
+}  // namespace tw::history

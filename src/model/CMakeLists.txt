@@ -1,0 +1,1 @@
+tagwarden_library(model USES tw_base)

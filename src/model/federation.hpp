@@ -1,0 +1,100 @@
+#pragma once
+
+// A federation as its file describes it, with banks expanded and names resolved.
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "model/timing.hpp"
+#include "tagwarden/abi.hpp"
+
+namespace tw {
+
+using FederateId = std::uint32_t;  // Position in the file, which is also source order.
+
+struct Location {
+  std::uint32_t file = 0;  // In Federation::files.
+  std::uint32_t line = 0;
+};
+
+/// Something wrong with the user's files, or worth a second look.
+struct Problem {
+  std::string file;
+  std::uint32_t line = 0;
+  std::string text;
+  bool warning = false;
+};
+
+struct Federate {
+  std::string name;         // "ledger" or "guard[7]".
+  std::uint32_t bank = 0;   // Shared by the federates of one declaration.
+  std::uint32_t index = 0;  // In the bank.
+  std::uint32_t type = 0;   // In Federation::types. Each ingress declaration adds a type of its own.
+  Bytes params;
+  Maxwait maxwait;
+  bool auto_maxwait = false;  // The planner derives it from the budgets.
+  bool complete = false;
+  std::vector<TimerSpec> timers;             // One for each of the type's.
+  std::vector<std::uint32_t> output_widths;  // One for each of the type's; 1 unless it is wide.
+  IngressSpec ingress;
+  Duration deadline = forever;  // Of a sink: later deliveries are marked stale.
+  Duration cost{};              // What one reaction takes, if the file says.
+  NodeId pin = none;
+  std::uint32_t copies = 0;  // Zero: the cluster's default.
+  Location location;
+};
+
+struct Connection {
+  FederateId from = 0;
+  std::uint16_t output = 0;
+  std::uint32_t output_slot = 0;
+  FederateId to = 0;
+  std::uint16_t input = 0;
+  Delay delay;
+  Duration absent_after = forever;
+  Location location;
+};
+
+/// Each of these federates is to have its work for a tag committed and released within `within` of the tag.
+struct Budget {
+  std::string name;
+  Duration within{};
+  std::vector<FederateId> federates;
+  Location location;
+};
+
+struct Grouping {
+  std::vector<FederateId> federates;
+  Location location;
+};
+
+/// A durable subscriber: the output's messages are kept until it has acknowledged them.
+struct Subscriber {
+  std::string name;
+  FederateId from = 0;
+  std::uint16_t output = 0;
+  std::uint32_t output_slot = 0;
+  Location location;
+};
+
+struct Retention {
+  Duration replay_window = std::chrono::seconds{60};
+  std::uint64_t quota_bytes = std::uint64_t{16} << 30U;  // For each copy of each shard.
+};
+
+struct Federation {
+  std::string name;
+  std::string module;              // The path of the shared module.
+  std::vector<std::string> files;  // The federation file, then the files that it reads.
+  std::vector<abi::TypeInfo> types;
+  std::vector<Federate> federates;
+  std::vector<Connection> connections;  // In file order.
+  std::vector<Budget> budgets;
+  std::vector<Grouping> together;  // On one node.
+  std::vector<Grouping> apart;     // On different nodes, as far as there are nodes.
+  std::vector<Subscriber> subscribers;
+  Retention retention;
+};
+
+}  // namespace tw

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "model/cluster.hpp"
+#include "model/federation.hpp"
+#include "model/shard_spec.hpp"
+
+namespace tw {
+
+/// Where a federate runs.
+struct Placement {
+  ShardId shard = 0;
+  std::uint32_t federate = 0;  // In ShardSpec::federates.
+};
+
+/// A pure function of the federation and the cluster. It is stored with the federation's data.
+struct Plan {
+  std::string name;
+  Cluster cluster;
+  std::vector<ShardSpec> shards;
+  std::vector<Placement> placements;  // By FederateId.
+  std::vector<Budget> budgets;
+};
+
+}  // namespace tw

@@ -1,0 +1,109 @@
+#pragma once
+
+// All that a node needs to run one shard. Nothing in it grows with the rest of the federation.
+//
+// A shard numbers its own things, and its log uses those numbers:
+// - federates, in `federates` order;
+// - channels, each one slot of one output: first its own, by federate, port and slot, then those of each
+//   inbound link in turn.
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "model/federation.hpp"
+#include "model/timing.hpp"
+
+namespace tw {
+
+using Channel = std::uint32_t;
+
+/// A loop is a strongly connected set of output ports, in which each can trigger the next (see triggers.hpp).
+/// Frontiers would creep round it for ever, so they are derived from its members' next events.
+struct LoopSpec {
+  std::uint32_t id = 0;  // The same in every shard.
+  Delay stride;          // The smallest nonzero delay on its edges; an action counts as a microstep.
+  std::vector<ShardId> other_shards;  // Each has a link to and from this shard, even one with no channels.
+};
+
+struct InputSpec {
+  Channel channel = 0;
+  std::uint16_t port = 0;
+  std::uint32_t slot = 0;  // Among the port's connections.
+  Delay delay;
+  Duration absent_after = forever;
+};
+
+struct OutputSpec {
+  Channel first_channel = 0;
+  std::uint32_t width = 1;
+  std::uint32_t loop = none;  // In ShardSpec::loops.
+};
+
+struct FederateSpec {
+  std::string name;
+  FederateId id = 0;
+  std::uint32_t index = 0;  // In its bank.
+  std::uint32_t type = 0;   // In ShardSpec::types.
+  Bytes params;
+  Maxwait maxwait;
+  std::vector<TimerSpec> timers;
+  std::vector<InputSpec> inputs;    // In source order.
+  std::vector<OutputSpec> outputs;  // One for each of the type's.
+  // Places in one topological order of the whole federation's zero-delay graph, in which a federate's
+  // second phase is a vertex of its own. Without reply inputs the two are equal.
+  std::uint32_t rank = 0;
+  std::uint32_t second_phase_rank = 0;
+  IngressSpec ingress;
+  Duration deadline = forever;
+  std::uint32_t budget = none;  // The tightest one that names it, in Plan::budgets.
+};
+
+struct OutboundLinkSpec {
+  ShardId to = 0;
+  std::vector<WorkerAddress> copies;
+  // Outputs at the same place in the graph stand side by side, so that one watermark covers a run of them.
+  std::vector<Channel> channels;
+};
+
+struct ImportSpec {
+  std::string name;  // "lidar[3].scan"
+  FederateId sender = 0;
+  std::uint32_t loop =
+      none;  // In ShardSpec::loops, if the sender's port is in a loop that this shard shares.
+};
+
+struct InboundLinkSpec {
+  ShardId from = 0;
+  std::vector<WorkerAddress> copies;
+  Channel first_channel = 0;
+  std::vector<ImportSpec> imports;  // In the order of the sender's OutboundLinkSpec::channels.
+};
+
+struct SubscriberSpec {
+  std::string name;
+  Channel channel = 0;
+};
+
+struct ShardSpec {
+  ShardId id = 0;
+  bool realtime = false;
+  bool pinned = false;                // Only the first copy may lead.
+  std::vector<WorkerAddress> copies;  // The planned leader first. Worker 0 is a node's bulk thread.
+  std::vector<abi::TypeInfo> types;
+  std::vector<FederateSpec> federates;  // By rank.
+  std::vector<OutboundLinkSpec> outbound;
+  std::vector<InboundLinkSpec> inbound;
+  std::vector<LoopSpec> loops;
+  std::vector<SubscriberSpec> subscribers;
+  Retention retention;
+
+  [[nodiscard]] Channel own_channels() const;
+  [[nodiscard]] Channel all_channels() const;
+  /// The federate that writes one of the shard's own channels.
+  [[nodiscard]] std::uint32_t writer_of(Channel channel) const;
+  /// "guard[7].brake", or "tally[2].charges[40]" for a slot of a wide output.
+  [[nodiscard]] std::string channel_name(Channel channel) const;
+};
+
+}  // namespace tw

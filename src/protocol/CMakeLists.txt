@@ -1,0 +1,1 @@
+tagwarden_library(protocol USES tw_history)

@@ -1,0 +1,149 @@
+#pragma once
+
+// What a client and one shard say to each other. A frame is one encoded Request or Reply.
+// Federates and channels are numbered as in the shard's ShardSpec.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "history/notes.hpp"
+
+namespace tw::protocol {
+
+using history::Cursor;
+
+/// Starts or resumes publishing under a name. An older connection with that name is refused from then on.
+struct OpenSession {
+  std::string name;
+};
+
+struct PublishItem {
+  std::uint32_t federate = 0;  // An ingress port.
+  std::optional<Bytes> payload;
+  std::optional<Tag> tag;       // The payload's, if the client tags.
+  std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
+};
+
+/// Items are numbered from 1 within the session. One that is already saved is passed over.
+struct Publish {
+  std::uint64_t first_number = 0;
+  std::vector<PublishItem> items;
+};
+
+/// Forgets the session, so its name starts again from 1.
+struct CloseSession {};
+
+enum class Start : std::uint8_t { now, earliest };
+
+/// One for each connection. A durable subscriber gives its name and no channels.
+struct Subscribe {
+  std::vector<std::uint32_t> channels;
+  std::string durable;
+  std::optional<Cursor> cursor;  // From an earlier subscription to the same channels.
+  Start start = Start::now;      // Used with neither a cursor nor a durable name.
+};
+
+/// A durable subscriber needs nothing before the cursor any more.
+struct Acknowledge {
+  Cursor cursor;
+};
+
+/// Any copy answers with a ShardStatus.
+struct GetStatus {};
+
+/// Asks the shard to run no further than `tag`. The answer is a ShardStatus, once that is committed; its
+/// `stop` is another tag, or none, if the shard has already passed this one. Asking again is harmless, and a
+/// later tag replaces an earlier one.
+struct StopAt {
+  Tag tag;
+};
+
+/// Lets a quarantined federate run again. The answer is a ShardStatus.
+struct Release {
+  std::uint32_t federate = 0;
+};
+
+using Request =
+    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release>;
+
+/// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
+struct NotLeader {
+  NodeId leader = none;
+};
+
+struct SessionOpened {
+  std::uint64_t saved = 0;
+};
+
+struct Saved {
+  std::uint64_t through = 0;
+  Tag last_tag;  // Of the last message that this Publish added, if it added one.
+};
+
+struct SessionClosed {};
+
+/// The request was not carried out. For a Publish, item `number` and all after it are not saved, and the
+/// connection takes no more until the session is opened again.
+struct Refused {
+  std::uint64_t number = 0;
+  bool temporary = false;  // Such as a full quota or a stop: the same item may be sent again later.
+  std::string reason;
+};
+
+struct Subscribed {
+  Cursor cursor;
+};
+
+struct Message {
+  std::uint32_t channel = 0;
+  Tag tag;
+  Bytes payload;
+  Cursor after;  // Resume here to get what follows this message.
+};
+
+/// Also sent empty a few times a second, so that silence means a lost leader.
+struct Messages {
+  std::vector<Message> messages;
+  Cursor after;
+};
+
+struct Acknowledged {
+  Cursor cursor;
+};
+
+/// A federate that holds an event, and one input that it waits for.
+struct Wait {
+  std::string federate;
+  Tag tag;
+  std::string source;
+  bool ever_heard = false;
+};
+
+struct ShardStatus {
+  std::string role;  // recovering, follower, candidate, leader or halted
+  std::string detail;
+  NodeId leader = none;
+  Term term = 0;
+  Index committed = 0;
+  std::uint32_t current_copies = 0;
+  std::uint64_t stored_bytes = 0;
+  // The rest is filled in by a leader that has finished recovering.
+  bool serving = false;
+  Time now{};
+  Tag furthest;  // The last tag that any federate has started.
+  std::optional<Tag> stop;
+  /// Its clock is past the stop tag, it has no event up to it, and all that it sent is committed,
+  /// acknowledged and given to its sinks. A stop is complete when every shard says so twice with the same
+  /// `activity`.
+  bool drained = false;
+  std::uint64_t activity = 0;  // Changes with every step, accepted message and new leader.
+  std::vector<Wait> waits;     // The oldest few.
+  std::vector<history::Quarantine> quarantined;
+};
+
+using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
+                           Acknowledged, ShardStatus>;
+
+}  // namespace tw::protocol

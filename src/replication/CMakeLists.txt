@@ -1,0 +1,1 @@
+tagwarden_library(replication USES tw_storage)

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "storage/log.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::replication {
+
+/// A position in the shard's list of copies. Copy 0 is the planned leader.
+using CopyId = std::uint32_t;
+
+/// How this copy's log came to be, as far as the node can tell.
+enum class Origin : std::uint8_t {
+  created,    // The explicit first start of a new federation.
+  restarted,  // Found on disk; it may be old.
+  empty,      // A replacement disk.
+  vouched,    // Found on disk, and an operator says that it is current.
+};
+
+struct Settings {
+  CopyId self = 0;
+  std::uint32_t copies = 1;
+  bool pinned = false;
+  Origin origin = Origin::created;
+  Duration heartbeat{};
+  Duration election_timeout{};
+  std::uint64_t seed = 0;  // Different at every start.
+};
+
+/// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.
+using Send = std::function<void(CopyId to, ByteView head, const SharedBytes& body)>;
+
+enum class Role : std::uint8_t { recovering, follower, candidate, leader, halted };
+
+struct Status {
+  Role role = Role::recovering;
+  std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, itself included.
+  std::string detail;                // What it waits for, or why it halted.
+};
+
+/// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.
+///
+/// It adds no entries of its own. A new leader's whole log will be committed once the owner proposes.
+class Consensus {
+ public:
+  virtual ~Consensus() = default;
+
+  /// Throws DecodeError for a malformed message, and is then unchanged.
+  virtual void receive(CopyId from, ByteView message, Duration now) = 0;
+  /// The connection to that copy broke, which hints that its process is gone.
+  virtual void suspect(CopyId copy, Duration now) = 0;
+  /// Call after `Log::poll`, `receive` or `propose`. Returns when to call it again at the latest.
+  virtual Duration poll(Duration now) = 0;
+
+  [[nodiscard]] virtual bool leading() const = 0;
+  [[nodiscard]] virtual Term term() const = 0;
+  [[nodiscard]] virtual std::optional<CopyId> leader() const = 0;
+  /// Never decreases, and is never past `Log::last`.
+  [[nodiscard]] virtual Index committed() const = 0;
+  [[nodiscard]] virtual Status status() const = 0;
+
+  /// False unless leading, and during a handover.
+  [[nodiscard]] virtual bool accepts_proposals() const = 0;
+  virtual Index propose(SharedBytes payload, Index needed_from) = 0;
+
+  /// Whether this copy could start work at once if it led. Leadership is handed only to one that can.
+  virtual void set_ready_to_lead(bool ready) = 0;
+  /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
+  virtual void retire() = 0;
+};
+
+std::unique_ptr<Consensus> make_consensus(const Settings& settings, storage::Log& log, Send send,
+                                          Duration now);
+
+}  // namespace tw::replication

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/clock.hpp"
+#include "replication/consensus.hpp"
+#include "shard/environment.hpp"
+#include "storage/log.hpp"
+
+namespace tw::shard {
+
+class Replica;
+
+struct ReplicaOptions {
+  replication::Origin origin = replication::Origin::created;
+  std::uint64_t seed = 0;  // Different at every start.
+  /// Run no further than this tag, as if a stop had been agreed beforehand.
+  std::optional<Tag> stop_at;
+  /// After a stop, timers tick again from here. By default, from the moment the shard resumes.
+  std::optional<Time> resume_at;
+};
+
+/// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs
+/// on sockets and in the simulator. All calls come from one thread.
+///
+/// The owner loops: pass in every frame that has arrived, call `poll`, flush what was sent, and sleep for as
+/// long as `poll` allows or until a frame comes or a log wakes it.
+class Worker {
+ public:
+  Worker(WorkerAddress self, const abi::Catalog& catalog, Clock& clock, Network& network, Observer& observer);
+  ~Worker();
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+
+  /// `spec` and `log` outlive the worker. Throws Error if the catalog's types do not fit the spec.
+  void add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options);
+
+  /// Throws DecodeError for a malformed frame, which changes nothing.
+  void on_peer_frame(WorkerAddress from, ByteView frame);
+  /// A connection to or from that worker came up, so frames sent before may have been lost.
+  void on_peer_connected(WorkerAddress peer);
+  void on_peer_lost(WorkerAddress peer);
+
+  /// `shard` is one that was added. Bad requests get a Refused.
+  void on_client_frame(ClientId client, ShardId shard, ByteView frame);
+  void on_client_closed(ClientId client, ShardId shard);
+
+  /// Does a millisecond or so of work at most, and returns how long the thread may sleep.
+  Duration poll();
+
+  /// Makes a federate run `lag` behind its tags, as a slow sensor would. For rehearsing faults.
+  void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
+
+  /// Begins an orderly exit: leadership moves to other copies where it can.
+  void retire();
+  /// Whether leaving now would drop no work in progress.
+  [[nodiscard]] bool retired() const;
+
+  [[nodiscard]] Counters counters() const;
+
+ private:
+  WorkerAddress self_;
+  const abi::Catalog& catalog_;
+  Clock& clock_;
+  Network& network_;
+  Observer& observer_;
+  std::map<ShardId, std::unique_ptr<Replica>> replicas_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,1 @@
+tagwarden_library(storage USES tw_base ${XXHASH_LIBRARY})
