@@ -1,0 +1,1 @@
+tagwarden_library(plan USES tw_model ${METIS_LIBRARY})
