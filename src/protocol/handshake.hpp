@@ -1,0 +1,64 @@
+#pragma once
+
+// How every connection to a node's port begins. The caller sends one frame (see net/frame.hpp) that holds a
+// Hello, and the node answers with one that holds a HelloReply. After a Welcome, the frames are those of the
+// purpose that the Hello named. A client need not wait for the answer before it sends them.
+
+#include <array>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "base/ids.hpp"
+#include "tagwarden/codec.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::protocol {
+
+inline constexpr std::array<char, 8> magic = {'t', 'a', 'g', 'w', 'a', 'r', 'd', 'n'};
+inline constexpr std::uint32_t version = 1;
+
+inline constexpr std::size_t max_handshake_bytes = 4096;
+/// The largest frame that a node takes from a client.
+inline constexpr std::size_t max_request_bytes = std::size_t{16} << 20U;
+
+/// One worker calls another. The frames are shard::Worker's.
+struct PeerPurpose {
+  std::uint64_t plan = 0;  // The fingerprint of the caller's plan.
+  WorkerAddress from;
+  WorkerAddress to;
+};
+
+/// A client calls this node's copy of a shard. The frames are those of client_messages.hpp.
+struct ShardPurpose {
+  ShardId shard = 0;
+};
+
+/// A client calls the node itself. The frames are those of directory.hpp.
+struct DirectoryPurpose {};
+
+struct Hello {
+  // These two stay first in every version.
+  std::array<char, 8> magic = protocol::magic;
+  std::uint32_t version = protocol::version;
+  std::optional<std::uint64_t> federation;  // A client that has not learnt it yet leaves it out.
+  std::variant<PeerPurpose, ShardPurpose, DirectoryPurpose> purpose;
+};
+
+struct Welcome {
+  std::uint64_t federation = 0;
+  std::uint64_t plan = 0;
+  NodeId node = 0;
+  Duration origin{};  // Since the Unix epoch.
+  Time now{};         // The node's local time.
+};
+
+/// The node closes the connection after this.
+struct Rejection {
+  std::string reason;
+};
+
+/// Rejection stays first in every version, so that any two versions can say why they will not talk.
+using HelloReply = std::variant<Rejection, Welcome>;
+
+}  // namespace tw::protocol
