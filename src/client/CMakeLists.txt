@@ -1,0 +1,1 @@
+tagwarden_library(client USES tw_protocol)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "tagwarden/time.hpp"
+
+namespace tw::client {
+
+struct StopOptions {
+  /// By default, a moment from now. A later tag is used if a shard has passed this one.
+  std::optional<Tag> at;
+  /// How long shards may take to answer and drain, not counting the wait for the stop tag itself.
+  Duration timeout = std::chrono::seconds{10};
+  bool exit_nodes = true;
+  /// Hears a line about what is awaited, about once a second.
+  std::function<void(const std::string&)> progress;
+  /// Ends the wait early, as the timeout would.
+  std::stop_token give_up;
+};
+
+struct StopResult {
+  bool complete = false;  // Otherwise the federation is suspended: nothing saved is lost, but work is left.
+  Tag tag;
+  std::vector<std::string> obstacles;  // If suspended: the unreachable shards, and who waits for whom.
+};
+
+/// Brings every shard to one tag, waits until all are drained, and tells the nodes to exit. It blocks, on the
+/// calling thread alone. Several may run at once. `addresses` are "host:port" of any of the nodes.
+/// Throws Error if none of them answers.
+StopResult stop_federation(const std::vector<std::string>& addresses, const StopOptions& options = {});
+
+}  // namespace tw::client

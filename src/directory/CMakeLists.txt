@@ -1,0 +1,1 @@
+tagwarden_library(directory USES tw_model tw_protocol)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "model/plan.hpp"
+#include "protocol/directory.hpp"
+
+namespace tw::directory {
+
+/// Answers clients' questions from the plan. It does no I/O. Use it from one thread.
+class Directory {
+ public:
+  /// `plan` outlives the directory. Node addresses are those of `plan.cluster`.
+  Directory(const Plan& plan, std::string federation_id, Duration origin_since_epoch);
+  ~Directory();
+  Directory(const Directory&) = delete;
+  Directory& operator=(const Directory&) = delete;
+
+  /// A bad question gets an Unknown. Exit gets Exiting, and acting on it is up to the caller.
+  protocol::Answer answer(const protocol::Question& question);
+
+ private:
+  struct Names;
+
+  [[nodiscard]] protocol::Overview overview() const;
+  protocol::Ports find_ports(const std::vector<std::string>& patterns);
+  [[nodiscard]] protocol::Ports find_subscriber(const std::string& name) const;
+  protocol::Federates find_federates(const std::string& pattern);
+  const Names& names();
+
+  const Plan& plan_;
+  std::string id_;
+  Duration origin_;
+  std::unique_ptr<Names> names_;  // Built at the first question, since most nodes are never asked one.
+};
+
+}  // namespace tw::directory

@@ -1,0 +1,108 @@
+#pragma once
+
+// What a client asks any node, before it knows which shard to talk to. A frame is one encoded Question or
+// Answer, and each question gets one answer, in order.
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "tagwarden/schema.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::protocol {
+
+/// The answer is an Overview.
+struct Describe {};
+
+/// Each pattern names federates and, unless they have only one, an output: "gate", "guard[0..9].brake",
+/// "tally[2].charges[40]". The answer is Ports, in the order asked.
+struct FindPorts {
+  std::vector<std::string> patterns;
+};
+
+/// The answer is Ports, with the one output that this durable subscriber reads.
+struct FindSubscriber {
+  std::string name;
+};
+
+/// The answer is Federates.
+struct FindFederates {
+  std::string pattern;
+};
+
+/// How a stop ended.
+struct StopOutcome {
+  Tag tag;
+  bool complete = false;  // Otherwise the federation is suspended.
+};
+
+/// Asks the node to exit after a stop. It first sends Exiting on every directory connection, asked or not,
+/// which is how a second coordinator of the same stop learns the outcome.
+struct Exit {
+  StopOutcome outcome;
+};
+
+using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit>;
+
+struct NodeEntry {
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+struct ShardEntry {
+  std::vector<NodeId> copies;  // The planned leader first.
+  bool pinned = false;
+  bool realtime = false;
+  std::uint32_t federates = 0;
+};
+
+struct Overview {
+  std::string name;
+  std::string id;                  // Tells this federation from any other of the same name.
+  Duration origin{};               // Since the Unix epoch.
+  std::vector<NodeEntry> nodes;    // By NodeId.
+  std::vector<ShardEntry> shards;  // By ShardId.
+};
+
+/// Who may write an output from outside, and who then chooses the tags.
+enum class Ingress : std::uint8_t { no, stamped, client_tags };
+
+struct PortEntry {
+  std::string name;  // "guard[7].brake"; an ingress port goes by its own name alone.
+  ShardId shard = 0;
+  std::uint32_t federate = 0;  // As the shard numbers them.
+  std::uint32_t channel = 0;
+  std::uint32_t schema = 0;  // In Ports::schemas.
+  Ingress ingress = Ingress::no;
+};
+
+struct Ports {
+  std::vector<Schema> schemas;
+  std::vector<PortEntry> ports;
+};
+
+struct FederateEntry {
+  std::string name;
+  ShardId shard = 0;
+  std::uint32_t federate = 0;
+};
+
+struct Federates {
+  std::vector<FederateEntry> federates;
+};
+
+struct Exiting {
+  StopOutcome outcome;
+};
+
+/// The question was malformed or named something that does not exist.
+struct Unknown {
+  std::string reason;
+};
+
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown>;
+
+}  // namespace tw::protocol
