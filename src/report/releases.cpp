@@ -1,0 +1,108 @@
+#include "report/releases.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <boost/interprocess/file_mapping.hpp>
+#include <fstream>
+
+#include "base/error.hpp"
+#include "history/varint.hpp"
+
+// A file is a row of blocks. Each starts with the number of its bytes in use, followed by varints: zero
+// introduces a Heading, and any other is one more than the zigzag distance from the previous federate.
+
+namespace tw::report {
+namespace {
+
+namespace ipc = boost::interprocess;
+
+constexpr std::uint32_t block_bytes = 256U << 10U;
+constexpr std::uint32_t sample_room = 64;
+
+struct Heading {
+  std::uint64_t shard = 0;
+  Time tag{};
+  Time released{};
+};
+
+std::uint64_t zigzag(std::uint32_t from, std::uint32_t to) {
+  return to >= from ? std::uint64_t{to - from} * 2 : std::uint64_t{from - to} * 2 - 1;
+}
+
+std::uint32_t unzigzag(std::uint32_t from, std::uint64_t distance) {
+  return static_cast<std::uint32_t>(distance % 2 == 0 ? from + distance / 2 : from - (distance + 1) / 2);
+}
+
+void read_block(ByteView block, const std::function<void(const Release&)>& visit) {
+  ByteView samples = block;
+  const auto used = from_bytes<std::uint32_t>(take(samples, sizeof(std::uint32_t)));
+  samples = take(samples, used);
+  Release release;
+  while (!samples.empty()) {
+    if (const std::uint64_t code = history::take_varint(samples); code == 0) {
+      const auto heading = from_bytes<Heading>(take(samples, sizeof(Heading)));
+      release = {static_cast<ShardId>(heading.shard), 0, heading.tag, heading.released};
+    } else {
+      release.federate = unzigzag(release.federate, code - 1);
+      visit(release);
+    }
+  }
+}
+
+}  // namespace
+
+ReleaseWriter::ReleaseWriter(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  std::string name = folder / "releases-XXXXXX";
+  const int descriptor = ::mkstemp(name.data());
+  if (descriptor < 0) throw Error("cannot create a file in {}: {}", folder.string(), std::strerror(errno));
+  ::close(descriptor);
+  file_ = name;
+  map_next_block();
+}
+
+void ReleaseWriter::map_next_block() {
+  const ipc::file_mapping mapping{file_.c_str(), ipc::read_write};
+  const auto offset = static_cast<off_t>(blocks_ * block_bytes);
+  // Claiming the space now turns a full disk into an error here, and not a SIGBUS later.
+  if (const int failure = ::posix_fallocate(mapping.get_mapping_handle().handle, offset, block_bytes))
+    throw Error("cannot extend {}: {}", file_.string(), std::strerror(failure));
+  block_ = ipc::mapped_region{mapping, ipc::read_write, offset, block_bytes};
+  ++blocks_;
+  used_ = 0;
+}
+
+void ReleaseWriter::record(const Release& release) {
+  if (used_ + sample_room > block_bytes) map_next_block();
+  auto* const count = static_cast<std::uint32_t*>(block_.get_address());
+  auto* const samples = reinterpret_cast<std::uint8_t*>(count + 1);
+  std::uint8_t* end = samples + used_;
+
+  const bool same_moment =
+      release.released <= last_.released && release.released > last_.released - release_grain;
+  if (used_ == 0 || !same_moment || release.tag != last_.tag || release.shard != last_.shard) {
+    const Time rounded = (release.released + release_grain - Duration{1}) / release_grain * release_grain;
+    last_ = {release.shard, 0, release.tag, rounded};
+    const Heading heading{release.shard, release.tag, rounded};
+    *end++ = 0;
+    std::memcpy(end, &heading, sizeof heading);
+    end += sizeof heading;
+  }
+  end = history::put_varint(end, zigzag(last_.federate, release.federate) + 1);
+  last_.federate = release.federate;
+  used_ = static_cast<std::uint32_t>(end - samples);
+  std::atomic_ref{*count}.store(used_, std::memory_order_release);
+}
+
+void read_releases(const std::filesystem::path& folder, const std::function<void(const Release&)>& visit) {
+  if (!std::filesystem::exists(folder)) return;
+  Bytes block(block_bytes);
+  for (const auto& file : std::filesystem::directory_iterator{folder}) {
+    std::ifstream in{file.path(), std::ios::binary};
+    while (in.read(reinterpret_cast<char*>(block.data()), block_bytes)) read_block(block, visit);
+  }
+}
+
+}  // namespace tw::report

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "report/run_record.hpp"
+
+namespace tw::report {
+
+/// Follows a running federation's logs on low-priority threads, so that the report, and the check of the
+/// promises, cover the whole run however much of it has been trimmed by the end.
+class Watcher {
+ public:
+  /// `data` holds the nodes' folders, which exist by now. Start it before the nodes, or with them.
+  Watcher(const std::filesystem::path& data, bool verify);
+  ~Watcher();
+
+  /// Call once, when every node has exited. Reads the rest of the logs and returns the report. With `verify`,
+  /// `verify.violations` is zero only if all of the run was checked and no promise was broken.
+  nlohmann::ordered_json finish(const RunRecord& run);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+/// A report in a few lines, for a terminal.
+std::string summary(const nlohmann::ordered_json& report);
+
+}  // namespace tw::report
