@@ -1,0 +1,1 @@
+tagwarden_library(config USES tw_model tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json)
