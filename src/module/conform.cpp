@@ -1,0 +1,77 @@
+#include "module/conform.hpp"
+
+#include "module/shape.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::module {
+namespace {
+
+using Kind = Schema::Kind;
+
+/// The size of a kind for which every bit pattern is a value; otherwise zero.
+std::size_t plain_size(Kind kind) {
+  std::size_t size = kind == Kind::duration ? sizeof(std::int64_t) : 0;
+  with_number(kind, [&](auto zero) { size = sizeof zero; });
+  return size;
+}
+
+/// Skips values, by the same rules as `decode`.
+struct Checker {
+  const Schema& schema;
+  ByteView rest;
+
+  bool skip(std::size_t size) {
+    if (size > rest.size()) return false;
+    rest = rest.subspan(size);
+    return true;
+  }
+
+  bool items(std::size_t position, std::size_t count) {
+    if (const std::size_t size = plain_size(schema.nodes.at(position).kind)) return skip(count * size);
+    for (std::size_t i = 0; i < count; ++i) {
+      if (!value(position)) return false;
+    }
+    return true;
+  }
+
+  bool fields(std::size_t position, std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i, position = end_of(schema, position)) {
+      if (!value(position)) return false;
+    }
+    return true;
+  }
+
+  bool value(std::size_t position) {
+    const Schema::Node& node = schema.nodes.at(position);
+    switch (node.kind) {
+      case Kind::boolean:
+      case Kind::optional: {
+        if (rest.empty() || rest[0] > 1) return false;
+        const bool set = take(rest, 1)[0] == 1;
+        return node.kind == Kind::boolean || !set || value(position + 1);
+      }
+      case Kind::string:
+      case Kind::list: {
+        std::uint32_t count = 0;
+        if (rest.size() < sizeof count) return false;
+        decode(rest, count);
+        return node.kind == Kind::string ? skip(count) : count <= rest.size() && items(position + 1, count);
+      }
+      case Kind::array:
+        return items(position + 1, node.count);
+      case Kind::record:
+        return fields(position + 1, node.count);
+      default:
+        return skip(plain_size(node.kind));
+    }
+  }
+};
+
+}  // namespace
+
+bool conforms(const Schema& schema, ByteView bytes) {
+  Checker checker{schema, bytes};
+  return (schema.nodes.empty() || checker.value(0)) && checker.rest.empty();
+}
+
+}  // namespace tw::module

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "tagwarden/bytes.hpp"
+#include "tagwarden/schema.hpp"
+
+namespace tw::module {
+
+/// Whether `bytes` are exactly one value of the schema, so that decoding them cannot fail.
+/// It allocates nothing. A schema with no nodes takes no bytes.
+bool conforms(const Schema& schema, ByteView bytes);
+
+}  // namespace tw::module

@@ -1,0 +1,233 @@
+#include "module/json.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "module/shape.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::module {
+namespace {
+
+using Json = nlohmann::json;
+using Kind = Schema::Kind;
+
+/// Where a value stands in its message. It is spelt out only for an error.
+struct Path {
+  const Path* parent = nullptr;
+  std::string_view field;  // Empty for an item of a list.
+  std::size_t item = 0;
+
+  [[nodiscard]] std::string text() const {
+    if (parent == nullptr) return "";
+    const std::string above = parent->text();
+    if (field.empty()) return fmt::format("{}[{}]", above, item);
+    return fmt::format("{}{}{}", above, above.empty() ? "" : ".", field);
+  }
+
+  [[noreturn]] void refuse(std::string_view why) const {
+    if (parent == nullptr) throw Error("{}", why);
+    throw Error("field '{}': {}", text(), why);
+  }
+
+  [[noreturn]] void expected(std::string_view what, const Json& got) const {
+    const bool brief = got.is_number() || got.is_boolean() || got.is_null();
+    const char* article = got.is_string() ? "a " : "an ";
+    refuse(fmt::format("expected {}, got {}", what,
+                       brief ? got.dump() : article + std::string{got.type_name()}));
+  }
+};
+
+template <class T>
+T read(ByteView& in, const Path& path) {
+  T value{};
+  try {
+    decode(in, value);
+  } catch (const DecodeError& error) {
+    path.refuse(error.what());
+  }
+  return value;
+}
+
+template <class T>
+Json number_to_json(T number) {
+  if constexpr (std::is_floating_point_v<T>) {
+    if (std::isnan(number)) return "nan";
+    if (std::isinf(number)) return number > 0 ? "inf" : "-inf";
+  }
+  return number;
+}
+
+Json read_value(const Schema& schema, std::size_t position, ByteView& in, const Path& path) {
+  const Schema::Node& node = schema.nodes.at(position);
+  Json value;
+  switch (node.kind) {
+    case Kind::boolean:
+      return read<bool>(in, path);
+    case Kind::duration:
+      return to_text(read<Duration>(in, path));
+    case Kind::string:
+      return read<std::string>(in, path);
+    case Kind::optional:
+      return read<bool>(in, path) ? read_value(schema, position + 1, in, path) : Json{};
+    case Kind::list:
+    case Kind::array: {
+      const std::uint32_t count = node.kind == Kind::list ? read<std::uint32_t>(in, path) : node.count;
+      if (node.kind == Kind::list && count > in.size()) path.refuse("a list is longer than its bytes");
+      value = Json::array();
+      for (std::size_t i = 0; i < count; ++i) {
+        value.push_back(read_value(schema, position + 1, in, {&path, {}, i}));
+      }
+      return value;
+    }
+    case Kind::record:
+      value = Json::object();
+      for (std::size_t i = 0, child = position + 1; i < node.count; ++i, child = end_of(schema, child)) {
+        const std::string& field = schema.nodes.at(child).field;
+        value[field] = read_value(schema, child, in, {&path, field});
+      }
+      return value;
+    default:
+      with_number(node.kind, [&]<class T>(T) { value = number_to_json(read<T>(in, path)); });
+      return value;
+  }
+}
+
+template <std::integral T>
+T number_from_json(const Json& value, const Path& path) {
+  const bool fits = value.is_number_unsigned()
+                        ? std::in_range<T>(value.get<std::uint64_t>())
+                        : value.is_number_integer() && std::in_range<T>(value.get<std::int64_t>());
+  using Limits = std::numeric_limits<T>;
+  if (!fits)
+    path.expected(fmt::format("a whole number from {} to {}", +Limits::min(), +Limits::max()), value);
+  return value.get<T>();
+}
+
+template <std::floating_point T>
+T number_from_json(const Json& value, const Path& path) {
+  using Limits = std::numeric_limits<T>;
+  if (!value.is_number()) {
+    if (value == "nan") return Limits::quiet_NaN();
+    if (value == "inf") return Limits::infinity();
+    if (value == "-inf") return -Limits::infinity();
+    path.expected("a number", value);
+  }
+  const auto number = value.get<double>();
+  if (std::isfinite(number) && std::abs(number) > Limits::max()) {
+    path.expected(fmt::format("a number no larger than {}", Limits::max()), value);
+  }
+  return static_cast<T>(number);
+}
+
+Duration duration_from_json(const Json& value, const Path& path) {
+  if (!value.is_string()) path.expected("a duration such as \"40ms\"", value);
+  try {
+    return parse_duration(value.get_ref<const std::string&>());
+  } catch (const Error& error) {
+    path.refuse(error.what());
+  }
+}
+
+struct Encoder {
+  const Schema& schema;
+  Bytes out;
+
+  /// `defaults`, if not null, holds the encoded default of this value, and is moved past it.
+  void write(std::size_t position, const Json& value, const Path& path, ByteView* defaults = nullptr) {
+    const Schema::Node& node = schema.nodes.at(position);
+    if (node.kind == Kind::record) return write_record(position, value, path, defaults);
+    if (defaults != nullptr) read_value(schema, position, *defaults, path);
+    switch (node.kind) {
+      case Kind::boolean:
+        if (!value.is_boolean()) path.expected("true or false", value);
+        return encode(out, value.get<bool>());
+      case Kind::duration:
+        return encode(out, duration_from_json(value, path));
+      case Kind::string:
+        if (!value.is_string()) path.expected("a string", value);
+        return encode(out, value.get_ref<const std::string&>());
+      case Kind::optional:
+        encode(out, !value.is_null());
+        if (!value.is_null()) write(position + 1, value, path);
+        return;
+      case Kind::list:
+      case Kind::array:
+        return write_items(position, value, path);
+      default:
+        with_number(node.kind, [&]<class T>(T) { encode(out, number_from_json<T>(value, path)); });
+    }
+  }
+
+  void write_items(std::size_t position, const Json& value, const Path& path) {
+    const Schema::Node& node = schema.nodes[position];
+    if (!value.is_array()) path.expected("an array", value);
+    if (node.kind == Kind::list) {
+      encode(out, static_cast<std::uint32_t>(value.size()));
+    } else if (value.size() != node.count) {
+      path.refuse(fmt::format("expected {} items, got {}", node.count, value.size()));
+    }
+    for (std::size_t i = 0; i < value.size(); ++i) write(position + 1, value[i], {&path, {}, i});
+  }
+
+  void write_record(std::size_t position, const Json& value, const Path& path, ByteView* defaults) {
+    if (!value.is_object()) path.expected("an object", value);
+    std::vector<std::size_t> children;
+    std::vector<std::string_view> fields;
+    for (std::size_t child = position + 1; children.size() < schema.nodes[position].count;
+         child = end_of(schema, child)) {
+      children.push_back(child);
+      fields.emplace_back(schema.nodes.at(child).field);
+    }
+    for (const auto& entry : value.items()) {
+      if (std::ranges::find(fields, entry.key()) != fields.end()) continue;
+      const std::string known = fields.empty() ? "none" : fmt::format("{}", fmt::join(fields, ", "));
+      path.refuse(fmt::format("unknown field '{}' (known: {})", entry.key(), known));
+    }
+    for (const std::size_t child : children) write_field(child, value, path, defaults);
+  }
+
+  void write_field(std::size_t position, const Json& record, const Path& parent, ByteView* defaults) {
+    const Schema::Node& node = schema.nodes[position];
+    const Path path{&parent, node.field};
+    if (const auto given = record.find(node.field); given != record.end()) {
+      write(position, *given, path, defaults);
+    } else if (defaults != nullptr) {
+      const ByteView before = *defaults;
+      read_value(schema, position, *defaults, path);
+      append(out, before.first(before.size() - defaults->size()));
+    } else if (node.kind == Kind::optional) {
+      encode(out, false);
+    } else {
+      path.refuse("it is missing");
+    }
+  }
+};
+
+Bytes encode_json(const Schema& schema, const Json& value, ByteView* defaults) {
+  static const Schema no_fields{.nodes = {{.kind = Kind::record}}};
+  Encoder encoder{schema.nodes.empty() ? no_fields : schema, {}};
+  encoder.write(0, value, {}, defaults);
+  return std::move(encoder.out);
+}
+
+}  // namespace
+
+Json to_json(const Schema& schema, ByteView bytes) {
+  Json value = schema.nodes.empty() ? Json::object() : read_value(schema, 0, bytes, {});
+  if (!bytes.empty()) throw Error("{} bytes are left over after the value", bytes.size());
+  return value;
+}
+
+Bytes from_json(const Schema& schema, const Json& value) { return encode_json(schema, value, nullptr); }
+
+Bytes from_json(const Schema& schema, const Json& value, ByteView defaults) {
+  return encode_json(schema, value, &defaults);
+}
+
+}  // namespace tw::module

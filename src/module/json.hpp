@@ -1,0 +1,23 @@
+#pragma once
+
+// Encoded values to and from JSON. A record is an object, an empty optional is null, a duration is text such
+// as "40ms", and a float that is not finite is "nan", "inf" or "-inf".
+// Both directions throw Error, which names the field.
+
+#include <nlohmann/json.hpp>
+
+#include "tagwarden/bytes.hpp"
+#include "tagwarden/schema.hpp"
+
+namespace tw::module {
+
+/// A string's bytes pass unchanged, so dump the result with `error_handler_t::replace`.
+nlohmann::json to_json(const Schema& schema, ByteView bytes);
+
+/// Every field must be given, except optional ones. Unknown fields and numbers out of range are refused.
+Bytes from_json(const Schema& schema, const nlohmann::json& value);
+
+/// The same, but a field left out, at any depth of records, keeps its value in the encoded `defaults`.
+Bytes from_json(const Schema& schema, const nlohmann::json& value, ByteView defaults);
+
+}  // namespace tw::module
