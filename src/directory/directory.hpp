@@ -12,7 +12,7 @@ namespace tw::directory {
 class Directory {
  public:
   /// `plan` outlives the directory. Node addresses are those of `plan.cluster`.
-  Directory(const Plan& plan, std::string federation_id, Duration origin_since_epoch);
+  explicit Directory(const Plan& plan);
   ~Directory();
   Directory(const Directory&) = delete;
   Directory& operator=(const Directory&) = delete;
@@ -30,8 +30,6 @@ class Directory {
   const Names& names();
 
   const Plan& plan_;
-  std::string id_;
-  Duration origin_;
   std::unique_ptr<Names> names_;  // Built at the first question, since most nodes are never asked one.
 };
 

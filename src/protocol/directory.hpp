@@ -59,10 +59,9 @@ struct ShardEntry {
   std::uint32_t federates = 0;
 };
 
+/// The federation's id and origin are in the handshake's Welcome.
 struct Overview {
   std::string name;
-  std::string id;                  // Tells this federation from any other of the same name.
-  Duration origin{};               // Since the Unix epoch.
   std::vector<NodeEntry> nodes;    // By NodeId.
   std::vector<ShardEntry> shards;  // By ShardId.
 };
