@@ -1,0 +1,1 @@
+tagwarden_library(folder USES tw_model tw_replication tw_storage)

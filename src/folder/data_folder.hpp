@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/plan.hpp"
+#include "replication/consensus.hpp"
+#include "storage/log_reader.hpp"
+#include "storage/open_log.hpp"
+
+namespace tw::folder {
+
+/// What makes a federation this one and no other. Every node's folder has the same.
+struct Identity {
+  std::array<std::uint8_t, 16> id{};  // Random.
+  std::int64_t origin_ns = 0;         // Wall clock, since 1970. Tags count from here.
+  std::uint64_t plan_fingerprint = 0;
+  friend bool operator==(const Identity&, const Identity&) = default;
+
+  /// The id in hexadecimal.
+  [[nodiscard]] std::string text() const;
+};
+
+/// Covers all of the plan but the nodes' hosts and ports, which may change, and the places in its files.
+std::uint64_t fingerprint(const Plan& plan);
+
+/// A new federation, with a random id.
+Identity new_identity(const Plan& plan, std::int64_t origin_ns);
+
+/// The part of the plan that one node needs.
+struct NodePlan {
+  std::string name;  // The federation's.
+  Cluster cluster;
+  std::vector<ShardSpec> shards;  // Those with a copy on this node, by id.
+};
+
+/// A node's data folder, read-only. It takes no lock, so the node may be running. Calls throw Error.
+class FolderView {
+ public:
+  explicit FolderView(const std::filesystem::path& path);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] const Identity& identity() const { return identity_; }
+  [[nodiscard]] NodeId node() const { return node_; }
+  [[nodiscard]] const std::string& node_name() const { return node_name_; }
+  /// The shards with a copy on this node.
+  [[nodiscard]] const std::vector<ShardId>& shard_ids() const { return shard_ids_; }
+
+  /// Each call reads the file.
+  [[nodiscard]] Plan load_plan() const;
+  [[nodiscard]] NodePlan load_node_plan() const;
+
+  [[nodiscard]] std::filesystem::path log_path(ShardId shard) const;
+  [[nodiscard]] storage::LogReader read_log(ShardId shard) const;
+
+ private:
+  std::filesystem::path path_;
+  Identity identity_;
+  NodeId node_ = 0;
+  std::string node_name_;
+  std::vector<ShardId> shard_ids_;
+};
+
+[[nodiscard]] bool is_data_folder(const std::filesystem::path& path);
+
+/// Each path is a node's folder or holds nodes' folders. Returns them all, by node. Throws Error if a path
+/// has none, or if they are of different federations.
+std::vector<FolderView> find_folders(const std::vector<std::filesystem::path>& paths);
+
+/// What the caller takes a folder to be. What is left out is not checked.
+struct Expected {
+  std::optional<std::string> node_name;
+  std::optional<Identity> identity;
+};
+
+struct OpenedLog {
+  std::unique_ptr<storage::Log> log;
+  replication::Origin origin = replication::Origin::restarted;  // Never `vouched`: an operator says that.
+};
+
+/// A node's data folder, held by this process alone. Calls throw Error, and may wait for the disk.
+class DataFolder : public FolderView {
+ public:
+  /// Makes `node`'s folder of a new federation. `path` is missing or empty. Make it where it will be used:
+  /// a copy of it counts as a replacement.
+  static void create(const std::filesystem::path& path, const Plan& plan, const Identity& identity,
+                     NodeId node);
+  /// Makes an empty folder to stand in for one that an existing federation lost.
+  static void create_replacement(const std::filesystem::path& path, const Plan& plan,
+                                 const Identity& identity, NodeId node);
+
+  explicit DataFolder(const std::filesystem::path& path, const Expected& expected = {});
+  DataFolder(DataFolder&&) noexcept;
+  DataFolder& operator=(DataFolder&&) noexcept;
+  ~DataFolder();
+
+  /// Opens this node's copy of a shard. Its origin is `created` the first time only, so do first whatever
+  /// else may fail, such as listening. Threads may open different shards at once. Throws storage::Damaged.
+  OpenedLog open_log(ShardId shard, const storage::LogOptions& options = {},
+                     const std::function<void(storage::Lane)>& on_thread_start = {});
+
+  /// Moves a damaged log, which is not open, out of the way, and returns where to. The next `open_log` gives
+  /// an empty one, for the other copies to refill.
+  std::filesystem::path set_log_aside(ShardId shard);
+
+ private:
+  class Lock;
+  std::unique_ptr<Lock> lock_;
+};
+
+}  // namespace tw::folder

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+namespace tw::storage {
+
+/// A log's background work runs in three lanes, so that nothing slow stands in front of a sync.
+enum class Lane : std::uint8_t {
+  sync,  // Writes and syncs entries and ballots.
+  read,  // Fetches old entries.
+  tidy,  // Prepares, recycles, thins and deletes segments.
+};
+inline constexpr std::size_t lane_count = 3;
+
+using Job = std::function<void()>;
+
+/// Runs each lane's jobs one at a time, in order. Lanes may overlap. No job runs inside `post`.
+class Runner {
+ public:
+  virtual ~Runner() = default;
+  virtual void post(Lane lane, Job job) = 0;
+  /// Posts the job after a short pause, to try again what found the disk full.
+  virtual void post_later(Lane lane, Job job) = 0;
+};
+
+/// One thread for each lane; each first calls `on_start`, if given. Destroying the runner finishes the sync
+/// lane's jobs and drops the others.
+std::unique_ptr<Runner> make_thread_runner(const std::function<void(Lane)>& on_start = {});
+
+}  // namespace tw::storage

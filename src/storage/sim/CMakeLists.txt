@@ -1,0 +1,1 @@
+tagwarden_library(storage_sim USES tw_storage)

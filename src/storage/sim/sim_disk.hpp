@@ -1,0 +1,78 @@
+#pragma once
+
+#include <limits>
+#include <map>
+#include <optional>
+
+#include "storage/disk.hpp"
+
+namespace tw::storage {
+
+/// A directory in memory that can lose power. One thread only.
+///
+/// To kill a process, destroy its log and open another: unsynced writes stay, as in a page cache. For a
+/// power loss, destroy the log and call `lose_power` first. To lose power in the middle of a job, call
+/// `stop_after` and run jobs before that, without polling the log.
+class SimDisk final : public Disk {
+ public:
+  /// A block is also the sector: the unit that a power loss keeps or drops.
+  explicit SimDisk(std::size_t block_bytes = 64) : block_bytes_(block_bytes) {}
+  SimDisk(SimDisk&&) = default;
+  SimDisk& operator=(SimDisk&&) = default;  // Only while no file is open.
+  ~SimDisk() override = default;
+
+  [[nodiscard]] std::size_t block_bytes() const override { return block_bytes_; }
+  [[nodiscard]] std::string describe(const std::string& name) const override { return name; }
+  std::vector<std::string> list() override;
+  std::unique_ptr<File> open(const std::string& name, Access access, Caching caching) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  void sync_names() override;
+
+  /// Keeps a seeded choice of the unsynced sectors, file sizes, creations, renames and removals, and drops
+  /// the rest. Ends `stop_after` and `fail_syncs`.
+  void lose_power(std::uint64_t seed);
+  /// An independent disk with the same content, synced and not, and no faults set.
+  [[nodiscard]] SimDisk clone() const;
+
+  /// After this many more changes or syncs, every one throws. With no value, none does.
+  void stop_after(std::optional<std::uint64_t> operations) { operations_left_ = operations; }
+  [[nodiscard]] bool stopped() const { return operations_left_ == 0; }
+  /// Files cannot grow while they would take more than this in all.
+  void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
+  void fail_syncs(bool fail) { fail_syncs_ = fail; }
+  /// Inverts one byte, as decay would.
+  void corrupt(const std::string& name, std::uint64_t offset);
+
+  [[nodiscard]] std::uint64_t used_bytes() const;
+  [[nodiscard]] std::uint64_t syncs() const { return syncs_; }
+
+  static constexpr std::uint64_t unlimited = std::numeric_limits<std::uint64_t>::max();
+
+ private:
+  class Handle;
+  struct Content;
+  using Names = std::map<std::string, std::shared_ptr<Content>>;
+  /// `content` lost the name `from` and gained the name `to`. Either may be empty.
+  struct NameChange {
+    std::string from;
+    std::string to;
+    std::shared_ptr<Content> content;
+  };
+
+  static void apply(const NameChange& change, Names& names);
+  void change_name(NameChange change);
+  void count_operation();
+  void count_sync();
+
+  std::size_t block_bytes_;
+  Names names_;
+  Names synced_names_;
+  std::vector<NameChange> unsynced_names_;
+  std::optional<std::uint64_t> operations_left_;
+  std::uint64_t capacity_ = unlimited;
+  bool fail_syncs_ = false;
+  std::uint64_t syncs_ = 0;
+};
+
+}  // namespace tw::storage
