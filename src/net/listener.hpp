@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+
+#include "net/connection.hpp"
+#include "net/station.hpp"
+
+namespace tw::net {
+
+/// A node's one port. It reads each caller's Hello, turns away those that do not belong, and passes on the
+/// rest. Whoever takes a call sends the Welcome.
+class Listener {
+ public:
+  /// Takes the stream, or returns why it will not.
+  using Route = std::function<std::optional<std::string>(const protocol::Hello& hello, Stream& stream)>;
+
+  /// Throws Error if the address cannot be had.
+  Listener(EventLoop& loop, const Station& station, const std::string& host, std::uint16_t port, Route route);
+  ~Listener();
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+
+  [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  struct Call {
+    std::string from;
+    std::shared_ptr<Connection> connection;
+    std::chrono::steady_clock::time_point due;
+  };
+
+  void accept();
+  void on_hello(std::list<Call>::iterator call, ByteView frame);
+  [[nodiscard]] std::optional<std::string> objection_to(ByteView frame) const;
+  void drop_silent_callers();
+
+  EventLoop& loop_;
+  const Station& station_;
+  Route route_;
+  Tcp::acceptor acceptor_;
+  asio::steady_timer retry_;
+  asio::steady_timer sweep_;
+  std::list<Call> calls_;  // Oldest first.
+};
+
+/// Tells a caller why it is turned away, and hangs up.
+void reject(Stream stream, const std::string& reason);
+
+/// Whether every address of `host` is a loopback one. Throws Error if it has none.
+bool is_loopback(const std::string& host);
+
+}  // namespace tw::net

@@ -1,0 +1,209 @@
+#include "net/peer_link.hpp"
+
+#include <fmt/core.h>
+
+#include <boost/asio/connect.hpp>
+
+#include "base/text.hpp"
+#include "shard/environment.hpp"
+
+namespace tw::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_backoff = 4ms;
+constexpr Duration pause_after_refusal = 1s;
+/// Beyond the declared skew. A clock that has merely stepped costs time; one that is off by more is wrong.
+constexpr Duration most_clock_error = 5s;
+
+}  // namespace
+
+PeerLink::PeerLink(EventLoop& loop, const Station& station, Receiver& receiver, WorkerAddress self,
+                   WorkerAddress peer)
+    : loop_(loop),
+      station_(station),
+      receiver_(receiver),
+      self_(self),
+      peer_(peer),
+      resolver_(loop.io()),
+      socket_(loop.io()),
+      timer_(loop.io()) {}
+
+PeerLink::~PeerLink() {
+  if (attempt_) attempt_->close();
+  if (connection_) connection_->close();
+}
+
+void PeerLink::send(ByteView head, const SharedBytes& body) {
+  if (connection_) {
+    connection_->send(head, body);
+    return;
+  }
+  wanted_ = true;
+  if (phase_ == Phase::idle) call();
+  // Once a call has failed, frames would only grow stale here. Their senders hear when the peer is back.
+  if (last_failure_.empty() && waiting_.size() <= max_unsent_bytes) waiting_.push(head, body);
+}
+
+void PeerLink::keep_connected() {
+  kept_ = true;
+  if (!connection_ && phase_ == Phase::idle) call();
+}
+
+/// How long a round trip may take before it is better to start afresh than to wait for TCP's retry.
+Duration PeerLink::patience() const { return std::max<Duration>(200ms, 4 * station_.cluster.hop); }
+
+void PeerLink::call() {
+  phase_ = Phase::connecting;
+  wanted_ = false;
+  const NodeSpec& node = station_.cluster.nodes.at(peer_.node);
+  resolver_.async_resolve(
+      node.host, std::to_string(node.port), Tcp::resolver::numeric_service,
+      [this, number = attempt_number_](ErrorCode error, const Tcp::resolver::results_type& endpoints) {
+        if (number != attempt_number_) return;
+        if (error) return fail_attempt(error.message(), true);
+        connect(endpoints);
+      });
+}
+
+void PeerLink::connect(const Tcp::resolver::results_type& endpoints) {
+  after(patience(), [this] { fail_attempt("its host does not answer", false); });
+  asio::async_connect(socket_, endpoints,
+                      [this, number = attempt_number_](ErrorCode error, const Tcp::endpoint& /*reached*/) {
+                        if (number != attempt_number_) return;
+                        if (error) return fail_attempt(error.message(), false);
+                        greet(std::move(socket_));
+                      });
+}
+
+void PeerLink::greet(Tcp::socket socket) {
+  phase_ = Phase::greeting;
+  begin_attempt({std::move(socket), FrameReader{protocol::max_handshake_bytes}});
+  greeted_at_ = station_.now();
+  attempt_->send(to_bytes(protocol::Hello{.federation = station_.federation,
+                                          .purpose = protocol::PeerPurpose{station_.plan, self_, peer_}}));
+}
+
+void PeerLink::answer(Stream stream) {
+  // When two calls cross, the lower address's wins; but not twice, since it may be going to a wrong place.
+  if (phase_ == Phase::greeting && self_ < peer_ && !std::exchange(turned_away_, true)) return;
+  end_attempt();
+  phase_ = Phase::answering;
+  begin_attempt(std::move(stream));
+  attempt_->send(to_bytes(protocol::HelloReply{station_.welcome()}));
+}
+
+void PeerLink::begin_attempt(Stream stream) {
+  const std::uint64_t number = ++attempt_number_;
+  const auto on_frame = [this, number](ByteView frame) {
+    if (number == attempt_number_) return on_greeting(frame);
+    deliver(station_, receiver_, peer_, frame);
+  };
+  const auto on_closed = [this, number](const std::string& reason, bool fault) {
+    if (number != attempt_number_) return lose(reason, fault);
+    fail_attempt(fault ? "the program at that address is not a Tagwarden node" : reason, fault);
+  };
+  attempt_ = Connection::open(loop_, std::move(stream), {on_frame, on_closed});
+  attempt_->give_up_after(4 * patience());
+  after(10 * patience(), [this] {
+    backoff_ = patience();  // This has lasted long enough to be reported.
+    fail_attempt("it takes the connection but says nothing: it is frozen, or not a Tagwarden node", false);
+  });
+}
+
+void PeerLink::on_greeting(ByteView frame) {
+  if (phase_ == Phase::greeting) {
+    if (const auto objection = objection_to(frame)) return fail_attempt(*objection, true);
+    attempt_->send({});
+  }
+  establish();
+}
+
+std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
+  protocol::HelloReply answer;
+  try {
+    answer = from_bytes<protocol::HelloReply>(reply);
+  } catch (const DecodeError&) {
+    return "the program at that address is not a Tagwarden node";
+  }
+  if (const auto* rejection = std::get_if<protocol::Rejection>(&answer)) {
+    return fmt::format("it refuses this node: {}", rejection->reason);
+  }
+  const auto& welcome = std::get<protocol::Welcome>(answer);
+  if (welcome.federation != station_.federation || welcome.node != peer_.node) {
+    return "another node answers at that address";
+  }
+  // It read its clock between our two readings, however long the exchange took.
+  const Duration limit = most_clock_error + station_.cluster.max_skew;
+  const Time now = station_.now();
+  if (welcome.now > now + limit || welcome.now < greeted_at_ - limit) {
+    const double apart =
+        std::chrono::duration<double>(welcome.now).count() - std::chrono::duration<double>(now).count();
+    return fmt::format("its clock is {:.0f} s {} this host's, and {} is the most allowed; set both clocks",
+                       std::abs(apart), apart > 0 ? "ahead of" : "behind", to_text(limit));
+  }
+  return std::nullopt;
+}
+
+void PeerLink::establish() {
+  if (connection_) connection_->close();
+  connection_ = std::exchange(attempt_, nullptr);
+  end_attempt();
+  connection_->set_limit(shard::max_peer_frame_bytes);
+  connection_->flush();
+  SendQueue waiting = std::exchange(waiting_, {});
+  if (connection_->unsent() == 0) connection_->take_over(std::move(waiting));
+  backoff_ = {};
+  last_failure_.clear();
+  receiver_.on_peer_connected(peer_);
+}
+
+void PeerLink::lose(const std::string& reason, bool fault) {
+  connection_.reset();
+  station_.warn(fmt::format("lost {}: {}", station_.describe(peer_.node), reason));
+  if (phase_ == Phase::idle) rest(fault ? pause_after_refusal : first_backoff);
+  receiver_.on_peer_lost(peer_);
+}
+
+void PeerLink::end_attempt() {
+  ++attempt_number_;
+  phase_ = Phase::idle;
+  turned_away_ = false;
+  if (attempt_) std::exchange(attempt_, nullptr)->close();
+  ErrorCode ignored;
+  socket_.close(ignored);
+  timer_.cancel();
+}
+
+void PeerLink::fail_attempt(const std::string& reason, bool refusal) {
+  const bool ours = phase_ != Phase::answering;
+  end_attempt();
+  if (connection_) return;
+  wanted_ = wanted_ || waiting_.size() > 0;
+  backoff_ = std::clamp(2 * backoff_, first_backoff, patience() / 2);
+  // The first few failures are what a peer that starts a moment later, or two calls that cross, look like.
+  const bool lasting = refusal || backoff_ == patience() / 2;
+  if (ours && lasting && std::exchange(last_failure_, reason) != reason) {
+    station_.warn(fmt::format("cannot reach {}: {}", station_.describe(peer_.node), reason));
+    waiting_ = {};
+  }
+  rest(refusal ? pause_after_refusal : backoff_);
+}
+
+void PeerLink::rest(Duration pause) {
+  phase_ = Phase::resting;
+  after(Duration{std::uniform_int_distribution{pause.count() / 2, pause.count()}(jitter_)}, [this] {
+    phase_ = Phase::idle;
+    if (wanted_ || kept_) call();
+  });
+}
+
+void PeerLink::after(Duration wait, std::function<void()> action) {
+  timer_.expires_after(wait);
+  timer_.async_wait([this, number = attempt_number_, action = std::move(action)](ErrorCode error) {
+    if (!error && number == attempt_number_) action();
+  });
+}
+
+}  // namespace tw::net

@@ -1,0 +1,73 @@
+#pragma once
+
+// A worker's one connection to a worker on another node.
+//
+// Either side may call, so a node that has just started need not wait for the others' next try. A call is
+// Hello, Welcome, then an empty frame that says the caller is content with the answer. Until that has come,
+// the called side keeps its old connection: the call may be a stale one that waited out a pause.
+
+#include <random>
+
+#include "net/connection.hpp"
+#include "net/station.hpp"
+
+namespace tw::net {
+
+class PeerLink {
+ public:
+  PeerLink(EventLoop& loop, const Station& station, Receiver& receiver, WorkerAddress self,
+           WorkerAddress peer);
+  ~PeerLink();
+  PeerLink(const PeerLink&) = delete;
+  PeerLink& operator=(const PeerLink&) = delete;
+
+  /// The frame waits while a call is under way. It is dropped if the call fails or the queue is full.
+  void send(ByteView head, const SharedBytes& body);
+  /// Connects now and after every loss, whether or not there is anything to send.
+  void keep_connected();
+  /// Takes a call from the peer, whose Hello has been checked.
+  void answer(Stream stream);
+
+ private:
+  enum class Phase : std::uint8_t { idle, connecting, greeting, answering, resting };
+
+  void call();
+  void connect(const Tcp::resolver::results_type& endpoints);
+  void greet(Tcp::socket socket);
+  void on_greeting(ByteView frame);
+  [[nodiscard]] std::optional<std::string> objection_to(ByteView reply) const;
+  void establish();
+  void lose(const std::string& reason, bool fault);
+
+  void begin_attempt(Stream stream);
+  void end_attempt();
+  void fail_attempt(const std::string& reason, bool refusal);
+  void rest(Duration pause);
+  void after(Duration wait, std::function<void()> action);
+  [[nodiscard]] Duration patience() const;
+
+  EventLoop& loop_;
+  const Station& station_;
+  Receiver& receiver_;
+  WorkerAddress self_;
+  WorkerAddress peer_;
+  std::shared_ptr<Connection> connection_;
+  SendQueue waiting_;
+  bool wanted_ = false;
+  bool kept_ = false;
+
+  // The call that is being made or answered.
+  Phase phase_ = Phase::idle;
+  std::uint64_t attempt_number_ = 0;  // Handlers of an earlier attempt find it changed, and do nothing.
+  std::shared_ptr<Connection> attempt_;
+  Tcp::resolver resolver_;
+  Tcp::socket socket_;
+  asio::steady_timer timer_;
+  Time greeted_at_{};
+  bool turned_away_ = false;
+  Duration backoff_{};
+  std::string last_failure_;
+  std::minstd_rand jitter_{std::random_device{}()};
+};
+
+}  // namespace tw::net

@@ -1,0 +1,20 @@
+#include "net/station.hpp"
+
+#include <fmt/core.h>
+
+namespace tw::net {
+
+std::string Station::describe(NodeId other) const {
+  const NodeSpec& spec = cluster.nodes.at(other);
+  return fmt::format("node {} ({}:{})", spec.name, spec.host, spec.port);
+}
+
+void deliver(const Station& station, Receiver& receiver, WorkerAddress from, ByteView frame) {
+  try {
+    receiver.on_peer_frame(from, frame);
+  } catch (const DecodeError& error) {
+    station.warn(fmt::format("{} sent a malformed frame: {}", station.describe(from.node), error.what()));
+  }
+}
+
+}  // namespace tw::net

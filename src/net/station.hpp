@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "model/cluster.hpp"
+#include "protocol/handshake.hpp"
+
+namespace tw::net {
+
+/// What a node's connections need to know about the node. All its threads share one.
+struct Station {
+  std::uint64_t federation = 0;
+  std::uint64_t plan = 0;
+  NodeId node = 0;
+  Duration origin{};
+  Cluster cluster;
+  std::function<Time()> now;
+  std::function<void(const std::string&)> warn;
+
+  [[nodiscard]] protocol::Welcome welcome() const { return {federation, plan, node, origin, now()}; }
+  /// "node berth (10.0.0.2:7400)"
+  [[nodiscard]] std::string describe(NodeId other) const;
+};
+
+/// Where a worker's traffic goes. Calls come on the worker's thread, never from inside a `send`.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  /// May throw DecodeError, which is reported with the peer's name.
+  virtual void on_peer_frame(WorkerAddress from, ByteView frame) = 0;
+  virtual void on_peer_connected(WorkerAddress peer) = 0;
+  virtual void on_peer_lost(WorkerAddress peer) = 0;
+  virtual void on_client_frame(std::uint64_t client, ShardId shard, ByteView frame) = 0;
+  virtual void on_client_closed(std::uint64_t client, ShardId shard) = 0;
+};
+
+/// Passes a frame on, and reports a malformed one.
+void deliver(const Station& station, Receiver& receiver, WorkerAddress from, ByteView frame);
+
+}  // namespace tw::net
