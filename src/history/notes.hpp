@@ -34,7 +34,8 @@ struct Timeout {
   Tag until;
 };
 
-/// The message just before this came too late for this input, and went to the tardy handler instead.
+/// A message came too late for this input, and went to the tardy handler instead. This follows the message at
+/// once, unless the federate was quarantined: then it follows the release.
 struct Tardy {
   std::uint32_t federate = 0;
   std::uint32_t input = 0;
@@ -156,7 +157,6 @@ struct InputSnapshot {
   std::uint32_t input = 0;
   Tag timed_out_from;
   Tag timed_out_until;
-  std::uint64_t received = 0;  // Counted only in loops.
   std::vector<QueuedMessage> queue;
 };
 
@@ -166,6 +166,7 @@ struct OpenTag {
   std::uint64_t inputs = 0;
   std::uint64_t timers = 0;
   std::uint64_t actions = 0;
+  bool ends_stream = false;
 };
 
 /// One federate, whole, as it stands at this place in the log.
@@ -178,7 +179,6 @@ struct Snapshot {
   std::vector<Time> next_ticks;
   std::vector<ScheduledAction> actions;
   std::vector<InputSnapshot> inputs;
-  std::vector<std::uint64_t> emitted;  // On each of its channels in a loop.
   std::uint32_t state_version = 0;
   Bytes state;
 };
@@ -200,6 +200,7 @@ struct Checkpoint {
   std::optional<Tag> stop;
   std::vector<Gap> gaps;
   std::vector<Quarantine> quarantined;
+  std::vector<std::uint64_t> loop_messages;  // So far on each channel in a loop, in channel order.
 };
 
 /// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).

@@ -1,0 +1,85 @@
+#include "order/dispatch.hpp"
+
+#include "order/user_code.hpp"
+
+namespace tw::order {
+namespace {
+
+constexpr std::size_t max_reason_bytes = 1000;
+
+/// The tag of the event whose timeout or step closed the input up to `closed_until`.
+Tag closing_event(Tag closed_until) {
+  return closed_until.microstep == 0 ? closed_until : Tag{closed_until.time, closed_until.microstep - 1};
+}
+
+}  // namespace
+
+void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
+  ChannelState& state = state_.channels[channel];
+  frontiers_.count_message(state);
+  for (const Reader& reader : state.readers) {
+    Input& input = *reader.input;
+    const Message message{reader.delay.apply(tag), recorder_.logged_time(), payload};
+    agenda_[reader.federate] = true;
+    if (message.tag >= input.known) [[likely]] {
+      input.known = message.tag.next();
+    } else if (message.tag < state_.members[reader.federate].closed_until(input) &&
+               deliver_tardy(reader.federate, input, message)) {
+      continue;
+    }
+    input.queue.push(message);
+  }
+}
+
+bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, const Message& message) {
+  Member& member = state_.members[federate];
+  if (member.quarantined) return false;
+  const Tag closed_until = member.closed_until(input);
+  const abi::TardyEvent event{input.port, input.slot, message.tag, closing_event(closed_until),
+                              message.payload};
+  if (const auto failure = attempt([&] { handlers_.handle_tardy(federate, event); })) {
+    quarantine(federate, message.tag, "its tardy handler failed: " + *failure);
+    return false;
+  }
+  const auto position = static_cast<std::uint32_t>(&input - member.inputs.data());
+  recorder_.timed().note(history::Tardy{federate, position, event.intended, event.delivered});
+  if (member.type->kind == abi::Kind::sink) {
+    recorder_.timed().effect(federate, position, true, message.tag, message.payload);
+  }
+  // The outputs that this action can trigger have promised no more than the tag after `closed_until`.
+  const Tag stamp = std::max({Tag{recorder_.now()}, closed_until.next(), member.floor.next()});
+  for (const abi::Effects::Write& write : handlers_.effects().writes) {
+    Bytes payload = copy_of(handlers_.effects().payload(write));
+    recorder_.note(history::Stamp{federate, write.port, stamp, payload});
+    member.actions.emplace(stamp, Action{write.port, recorder_.now(), std::move(payload)});
+  }
+  return true;
+}
+
+void Dispatch::deliver_postponed(std::uint32_t federate) {
+  Member& member = state_.members[federate];
+  for (Input& input : member.inputs) {
+    if (input.queue.next_tag() >= member.closed_until(input)) continue;
+    // Messages that came before the timeout are on time, however far the input was closed after them.
+    const Tag first_open = input.reply && member.open ? member.open_tag.tag : member.floor;
+    std::vector<history::QueuedMessage> late;
+    input.queue.for_each([&](const Message& message) {
+      const bool timed_out = message.tag >= input.timed_out_from && message.tag < input.timed_out_until;
+      if (timed_out || message.tag < first_open) late.push_back({message.tag, copy_of(message.payload)});
+    });
+    for (const history::QueuedMessage& message : late) {
+      if (!deliver_tardy(federate, input, {message.tag, recorder_.now(), message.payload})) return;
+      input.queue.remove(message.tag);
+    }
+  }
+}
+
+void Dispatch::quarantine(std::uint32_t federate, Tag tag, std::string reason) {
+  reason.resize(std::min(reason.size(), max_reason_bytes));
+  const history::Quarantine note{federate, tag, reason};
+  recorder_.note(note);
+  state_.mark_broken(federate, tag, std::move(reason));
+  state_.quarantine(note);
+}
+
+}  // namespace tw::order

@@ -1,0 +1,270 @@
+#include "order/engine.hpp"
+
+#include <algorithm>
+
+#include "order/user_code.hpp"
+
+namespace tw::order {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int visits_per_run = 32;
+/// Alarms this close together share a sweep.
+constexpr Duration sweep_width = 1ms;
+/// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
+/// failover.
+constexpr Duration ceiling_lease = 50ms;
+
+}  // namespace
+
+Engine::Engine(State& state, history::Writer& batch, Time now)
+    : state_(state),
+      recorder_(batch, now),
+      agenda_(state.members.size()),
+      wakes_(state.members.size()),
+      frontiers_(state, agenda_),
+      waits_(state, recorder_, agenda_, wakes_),
+      dispatch_(state, recorder_, agenda_, frontiers_),
+      stepper_(state) {
+  for (const auto& [federate, failure] : state.broken) {
+    if (!state.members[federate].quarantined) quarantine(federate, failure.tag, failure.reason);
+  }
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    Member& member = state.members[federate];
+    const FederateSpec& spec = state.spec.federates[federate];
+    for (Input& input : member.inputs) input.known = std::max(input.known, member.closed_until(input));
+    for (std::size_t timer = 0; timer < spec.timers.size(); ++timer) {
+      if (spec.timers[timer].skips) skipping_timers_.emplace_back(federate, timer);
+    }
+    if (member.type->kind == abi::Kind::ingress) {
+      if (!spec.ingress.client_tags) member.floor = std::max(member.floor, Tag{state.ceiling});
+    } else if (member.floor.microstep > 0) {
+      furthest_ = std::max(furthest_, Tag{member.floor.time, member.floor.microstep - 1});
+    }
+    dispatch_.deliver_postponed(federate);
+  }
+  agenda_.set();
+  waits_.excuse(history::OverrunCause::recovering, forever);
+  if (!state.stop) skip_missed_ticks(forever);
+}
+
+bool Engine::run(Time heard) {
+  bool stepped = false;
+  for (int visits = 0; visits < visits_per_run; ++visits) {
+    std::size_t next = cursor_ == Agenda::npos ? Agenda::npos : agenda_.find_next(cursor_);
+    if (next == Agenda::npos) {
+      cursor_ = Agenda::npos;
+      if (!begin_sweep(heard)) return false;
+      next = agenda_.find_first();
+    }
+    const auto federate = static_cast<std::uint32_t>(next);
+    if (stepped && state_.members[federate].maxwait != forever) {
+      if (cursor_ == Agenda::npos && federate > 0) cursor_ = federate - 1;
+      return true;
+    }
+    cursor_ = next;
+    agenda_[next] = false;
+    stepped |= visit(federate);
+  }
+  return true;
+}
+
+bool Engine::begin_sweep(Time heard) {
+  const Time first_alarm = wakes_.next();
+  const Time until = std::min(now(), later_by(first_alarm, sweep_width));
+  horizon_ = std::max(horizon_, until);
+  wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
+  frontiers_.solve_loops();
+  waits_.expire(std::min(heard, now()));
+  if (agenda_.any()) return true;
+  waits_.caught_up();
+  return false;
+}
+
+bool Engine::visit(std::uint32_t federate) {
+  Member& member = state_.members[federate];
+  if (member.type->kind == abi::Kind::ingress) {
+    visit_ingress(federate);
+    return false;
+  }
+  const Tag event = member.next_event();
+  const bool runs = is_due(federate, event) && waits_.satisfied(federate, event);
+  if (runs) {
+    step(federate, event);
+    if (is_due(federate, member.next_event())) agenda_[federate] = true;
+  }
+  frontiers_.refresh(member);
+  return runs;
+}
+
+bool Engine::is_due(std::uint32_t federate, Tag event) {
+  const Member& member = state_.members[federate];
+  const bool held = member.quarantined || (state_.stop && event > *state_.stop);
+  const Time start = held ? forever : later_by(event.time, member.lag);
+  const bool due = start <= horizon_;
+  wakes_.set(federate, due ? forever : start);
+  if (!due) waits_.cancel(federate);
+  return due;
+}
+
+void Engine::step(std::uint32_t federate, Tag tag) {
+  Member& member = state_.members[federate];
+  const std::uint32_t consumed = stepper_.gather(federate, tag);
+  if (const auto failure = attempt([&] { stepper_.react(); })) [[unlikely]] {
+    return quarantine(federate, tag, *failure);
+  }
+  if (later_by(later_by(tag.time, member.maxwait), history::hold_tolerance) < now()) [[unlikely]] {
+    waits_.account(federate, tag, stepper_.first_arrival());
+  }
+  history::Writer& batch = recorder_.timed(tag.time);
+  batch.step(federate, tag, member.open, consumed);
+  if (member.type->kind == abi::Kind::sink) {
+    for (const Input* input : stepper_.present()) {
+      const auto position = static_cast<std::uint32_t>(input - member.inputs.data());
+      batch.effect(federate, position, false, tag, input->queue.front().payload);
+    }
+  }
+  ++activity_;
+  furthest_ = std::max(furthest_, tag);
+  const Duration old_maxwait = member.maxwait;
+  const bool had_ended = member.ended;
+  stepper_.finish(recorder_.logged_time());
+  record_effects(federate, tag, old_maxwait, had_ended);
+}
+
+void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended) {
+  const Member& member = state_.members[federate];
+  const abi::Effects& effects = stepper_.effects();
+  for (const abi::Effects::Write& write : effects.writes) {
+    if (write.action) continue;
+    const Channel channel = stepper_.channel_of(write);
+    recorder_.timed().emit(channel, tag, effects.payload(write));
+    dispatch_.route(channel, tag, effects.payload(write));
+  }
+  if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
+  if (member.ended != had_ended) note(history::EndOfStream{federate});
+  if (effects.request_stop) note(history::StopRequest{federate});
+}
+
+void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
+  ++activity_;
+  recorder_.timed().arrive(channel, tag, payload);
+  dispatch_.route(channel, tag, payload);
+}
+
+void Engine::visit_ingress(std::uint32_t federate) {
+  Member& member = state_.members[federate];
+  const IngressSpec& ingress = state_.spec.federates[federate].ingress;
+  if (!ingress.client_tags && !member.ended) {
+    member.floor = std::max(member.floor, Tag{now() + 1ns});
+    if (member.floor > Tag{state_.ceiling}) {
+      state_.ceiling = member.floor.time + ceiling_lease;
+      note(history::Ceiling{state_.ceiling});
+    }
+    // On a grid, so that a timer on the same grid finds the port known as soon as it is due.
+    const Duration period = ingress.progress_every;
+    wakes_.set(federate, std::max(now(), Time{}) / period * period + (now() < Time{} ? 0ns : period));
+  }
+  frontiers_.promise(member.outputs[0], member.ended ? Tag::never() : member.floor);
+}
+
+Tag Engine::next_ingress_tag(std::uint32_t federate) const {
+  const Member& member = state_.members[federate];
+  if (member.ended) return Tag::never();
+  return state_.spec.federates[federate].ingress.client_tags ? member.floor
+                                                             : std::max(member.floor, Tag{now()});
+}
+
+void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
+  Member& member = state_.members[federate];
+  const Channel channel = member.outputs[0].first_channel;
+  ++activity_;
+  history::Writer& batch = recorder_.timed(tag.time);
+  batch.step(federate, tag, false, 0);
+  batch.emit(channel, tag, payload);
+  member.floor = tag.next();
+  agenda_[federate] = true;
+  dispatch_.route(channel, tag, payload);
+}
+
+void Engine::promise(std::uint32_t federate, Tag tag) {
+  Member& member = state_.members[federate];
+  if (member.ended || tag <= member.floor) return;
+  ++activity_;
+  agenda_[federate] = true;
+  if (tag == Tag::never()) {
+    note(history::EndOfStream{federate});
+    state_.end_stream(member);
+  } else {
+    note(history::Progress{federate, tag});
+    member.floor = tag;
+  }
+}
+
+bool Engine::stop_at(Tag tag) {
+  if (tag < furthest_ || (state_.stop && tag < *state_.stop)) return false;
+  if (state_.stop == tag) return true;
+  if (state_.stop && state_.stop->time < now()) waits_.excuse(history::OverrunCause::recovering, forever);
+  note(history::StopAt{tag});
+  state_.stop = tag;
+  agenda_.set();
+  return true;
+}
+
+void Engine::resume(Time time) {
+  const history::Gap gap{state_.stop->time, std::max(time, state_.stop->time)};
+  note(gap);
+  state_.add_gap(gap);
+  skip_missed_ticks(forever);
+  agenda_.set();
+}
+
+void Engine::excuse(history::OverrunCause cause, Duration outage) {
+  waits_.excuse(cause, outage);
+  if (!state_.stop) skip_missed_ticks(outage);
+}
+
+void Engine::skip_missed_ticks(Duration outage) {
+  for (const auto& [federate, position] : skipping_timers_) {
+    Timer& timer = state_.members[federate].timers[position];
+    const bool missed =
+        timer.period > 0ns && outage > timer.period && later_by(timer.next, timer.period) <= now();
+    if (!missed) continue;
+    note(history::Skip{federate, position, now()});
+    state_.advance_timer(timer, now());
+    waits_.cancel(federate);
+    agenda_[federate] = true;
+  }
+}
+
+void Engine::set_lag(std::uint32_t federate, Duration lag) {
+  state_.members[federate].lag = lag;
+  waits_.cancel(federate);
+  agenda_[federate] = true;
+}
+
+bool Engine::has_events_through(Tag tag) const {
+  return std::any_of(state_.members.begin(), state_.members.end(),
+                     [&](const Member& member) { return member.next_event() <= tag; });
+}
+
+std::vector<Blocked> Engine::blocked(std::size_t most) const {
+  std::vector<Blocked> all;
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    const Member& member = state_.members[federate];
+    const Tag event = member.next_event();
+    if (event.time > now() || member.quarantined || (state_.stop && event > *state_.stop)) continue;
+    for (const Input& input : member.inputs) {
+      if (input.known < member.needed(input, event)) all.push_back({federate, event, input.channel});
+    }
+  }
+  const auto kept = all.begin() + static_cast<std::ptrdiff_t>(std::min(most, all.size()));
+  std::partial_sort(all.begin(), kept, all.end(), [](const Blocked& a, const Blocked& b) {
+    return std::tie(a.event, a.federate, a.channel) < std::tie(b.event, b.federate, b.channel);
+  });
+  all.erase(kept, all.end());
+  return all;
+}
+
+}  // namespace tw::order

@@ -1,0 +1,105 @@
+#pragma once
+
+// The ordering core. It does no I/O and reads no clock: it is told the time and what has arrived, and writes
+// what happened into a batch. Nothing that it produces may leave the shard before that batch is committed.
+//
+// Work goes in sweeps over an agenda of federates in rank order, one tag for each, so the cost follows events
+// and a long backlog at one federate cannot starve the others.
+
+#include <optional>
+#include <string>
+
+#include "order/dispatch.hpp"
+#include "order/waits.hpp"
+
+namespace tw::order {
+
+/// A federate that holds an event, and one input that it waits for.
+struct Blocked {
+  std::uint32_t federate = 0;
+  Tag event;
+  Channel channel = 0;
+};
+
+class Engine {
+ public:
+  /// Goes on from `state`, which is new or replayed to the end of the log. One engine for each State.
+  Engine(State& state, history::Writer& batch, Time now);
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+
+  void set_time(Time now) { recorder_.set_time(now); }
+  [[nodiscard]] Time now() const { return recorder_.now(); }
+
+  /// Does a little work, and returns whether there may be more. It returns before a step whose hold is timed,
+  /// so that the caller can set the time afresh.
+  ///
+  /// All that reached this host by `heard` has been passed in. Only deadlines up to then can time out, so a
+  /// host that was paused does not blame a sender for what sits in its own socket.
+  bool run(Time heard);
+  /// When `run` next has work, if nothing arrives.
+  [[nodiscard]] Time next_wake() { return std::min(wakes_.next(), waits_.next_deadline()); }
+
+  /// A message from another shard. Each must come once, and in its channel's order.
+  void arrive(Channel channel, Tag tag, ByteView payload);
+  Frontiers& frontiers() { return frontiers_; }
+
+  /// The first tag that an ingress port can still take; Tag::never() once its stream has ended.
+  [[nodiscard]] Tag next_ingress_tag(std::uint32_t federate) const;
+  /// `tag` is at or after `next_ingress_tag`.
+  void publish(std::uint32_t federate, Tag tag, ByteView payload);
+  /// The port has nothing more before `tag`. Tag::never() ends its stream.
+  void promise(std::uint32_t federate, Tag tag);
+
+  /// Runs no further than `tag`. Returns false if a federate has passed it, or a later stop is set.
+  bool stop_at(Tag tag);
+  /// Goes on after a stop. Timers tick again from `time`.
+  void resume(Time time);
+  [[nodiscard]] Tag furthest() const { return furthest_; }
+  /// Whether an event up to `tag` is still to be run.
+  [[nodiscard]] bool has_events_through(Tag tag) const;
+  /// Up to `most` of the waits, the oldest first.
+  [[nodiscard]] std::vector<Blocked> blocked(std::size_t most) const;
+  /// Steps and arrivals so far.
+  [[nodiscard]] std::uint64_t activity() const { return activity_; }
+
+  /// The shard could not run for `outage`, until now.
+  void excuse(history::OverrunCause cause, Duration outage);
+  void set_lag(std::uint32_t federate, Duration lag);
+  void quarantine(std::uint32_t federate, Tag tag, std::string reason) {
+    dispatch_.quarantine(federate, tag, std::move(reason));
+  }
+
+  /// Adds a record that is not the core's own.
+  template <class Note>
+  void note(const Note& note) {
+    recorder_.timed().note(note);
+  }
+
+ private:
+  bool begin_sweep(Time heard);
+  /// Returns whether it ran a step.
+  bool visit(std::uint32_t federate);
+  void visit_ingress(std::uint32_t federate);
+  /// Whether the clock and any stop let the federate start `event`. If not, it is woken when the clock does.
+  bool is_due(std::uint32_t federate, Tag event);
+  void step(std::uint32_t federate, Tag tag);
+  void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
+  void skip_missed_ticks(Duration outage);
+
+  State& state_;
+  Recorder recorder_;
+  Agenda agenda_;
+  Calendar wakes_;
+  Frontiers frontiers_;
+  Waits waits_;
+  Dispatch dispatch_;
+  Stepper stepper_;
+  std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
+  Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
+  Tag furthest_{Time::min()};
+  std::uint64_t activity_ = 0;
+  std::vector<std::pair<std::uint32_t, std::uint16_t>> skipping_timers_;
+};
+
+}  // namespace tw::order

@@ -1,0 +1,130 @@
+#include "order/frontiers.hpp"
+
+#include <algorithm>
+
+namespace tw::order {
+
+Frontiers::Frontiers(State& state, Agenda& agenda)
+    : state_(state), agenda_(agenda), stale_loops_(state.spec.loops.size()), unreported_loops_(stale_loops_) {
+  loops_.reserve(state.spec.loops.size());
+  for (std::uint32_t loop = 0; loop < state.spec.loops.size(); ++loop) loops_.emplace_back(state, loop);
+  stale_loops_.set();
+}
+
+Frontiers::Outlook Frontiers::outlook(const Member& member, std::size_t output) {
+  if (member.ended) return {Tag::never(), Tag::never()};
+  const OutputTriggers& triggers = member.type->outputs[output];
+  const Tag floor = member.first_writable(output);
+  if (member.quarantined || (member.open && triggers.follows_replies)) return {floor, floor};
+
+  Tag unprompted = Tag::never();
+  for (std::size_t timer = 0; timer < member.timers.size(); ++timer) {
+    if ((triggers.timers() & abi::bit(timer)) != 0)
+      unprompted = std::min(unprompted, Tag{member.timers[timer].next});
+  }
+  if (triggers.actions() != 0) {
+    const auto action = std::find_if(
+        member.actions.begin(), member.actions.end(),
+        [&](const auto& scheduled) { return (triggers.actions() & abi::bit(scheduled.second.action)) != 0; });
+    if (action != member.actions.end()) unprompted = std::min(unprompted, action->first);
+  }
+  Tag prompted = Tag::never();
+  if (triggers.inputs() != 0) {
+    const std::uint32_t loop = member.outputs[output].loop;
+    for (const Input& input : member.inputs) {
+      if ((triggers.inputs() & abi::bit(input.port)) == 0) continue;
+      const bool direct = (triggers.direct.inputs & abi::bit(input.port)) != 0;
+      const auto effect_of = [direct](Tag cause) { return direct ? cause : cause.next(); };
+      unprompted = std::min(unprompted, effect_of(input.queue.next_tag()));
+      Tag& bound = loop != none && input.loop == loop ? prompted : unprompted;
+      bound = std::min(bound, effect_of(input.known));
+    }
+  }
+  return {std::max(floor, unprompted), std::max(floor, std::min(unprompted, prompted))};
+}
+
+void Frontiers::refresh(Member& member) {
+  for (std::size_t position = 0; position < member.outputs.size(); ++position) {
+    Output& output = member.outputs[position];
+    Tag frontier = outlook(member, position).earliest;
+    if (output.loop != none && !member.ended) {
+      const Loop& loop = loops_[output.loop];
+      frontier = std::max({loop.bound(), member.first_writable(position), std::min(frontier, loop.cap())});
+    }
+    if (output.loop != none) stale_loops_.set(output.loop);
+    raise(output, frontier);
+  }
+}
+
+void Frontiers::raise(Output& output, Tag frontier) {
+  if (frontier <= output.frontier) return;
+  output.frontier = frontier;
+  for (std::uint32_t slot = 0; slot < output.width; ++slot) advance(output.first_channel + slot, frontier);
+}
+
+void Frontiers::advance(Channel channel, Tag frontier) {
+  ChannelState& state = state_.channels[channel];
+  if (frontier <= state.frontier) return;
+  state.frontier = frontier;
+  if (state.exported) mark_moved(channel);
+  for (const Reader& reader : state.readers) {
+    const Tag known = reader.delay.apply(frontier);
+    if (known <= reader.input->known) continue;
+    reader.input->known = known;
+    agenda_[reader.federate] = true;
+  }
+}
+
+void Frontiers::mark_moved(Channel channel) {
+  if (!std::exchange(state_.channels[channel].moved, true)) moved_.push_back(channel);
+}
+
+void Frontiers::hear(ShardId from, const LoopReport& report) {
+  for (std::size_t loop = 0; loop < loops_.size(); ++loop) {
+    if (loops_[loop].spec().id != report.loop) continue;
+    loops_[loop].hear(from, report);
+    stale_loops_.set(loop);
+  }
+}
+
+void Frontiers::solve_loops() {
+  for (auto position = stale_loops_.find_first(); position != Agenda::npos;
+       position = stale_loops_.find_next(position)) {
+    Loop& loop = loops_[position];
+    Tag earliest = Tag::never();
+    for (const Loop::Port& port : loop.ports()) {
+      earliest = std::min(earliest, outlook(state_.members[port.federate], port.output).unprompted);
+    }
+    if (loop.update_own_report(state_, earliest) && !loop.spec().other_shards.empty())
+      unreported_loops_.set(position);
+    if (!loop.solve()) continue;
+    for (const Loop::Port& port : loop.ports()) agenda_[port.federate] = true;
+  }
+  stale_loops_.reset();
+}
+
+News Frontiers::take_news() {
+  News news;
+  news.frontiers.reserve(moved_.size());
+  for (const Channel channel : moved_) {
+    state_.channels[channel].moved = false;
+    news.frontiers.emplace_back(channel, state_.channels[channel].frontier);
+  }
+  moved_.clear();
+  for (auto loop = unreported_loops_.find_first(); loop != Agenda::npos;
+       loop = unreported_loops_.find_next(loop)) {
+    news.loop_reports.push_back(loops_[loop].own_report());
+  }
+  unreported_loops_.reset();
+  return news;
+}
+
+void Frontiers::repeat_for(const OutboundLinkSpec& link) {
+  for (const Channel channel : link.channels) mark_moved(channel);
+  for (std::size_t loop = 0; loop < loops_.size(); ++loop) {
+    const std::vector<ShardId>& shards = loops_[loop].spec().other_shards;
+    if (std::find(shards.begin(), shards.end(), link.to) != shards.end()) unreported_loops_.set(loop);
+  }
+}
+
+}  // namespace tw::order

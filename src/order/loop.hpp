@@ -1,0 +1,67 @@
+#pragma once
+
+// Frontiers in a loop would creep round it for ever, a microstep at a time. So each shard reports the
+// earliest tag at which something other than the loop itself can make a member emit. When every message that
+// a report counts as sent is counted as received by another, none is in flight, and the least of those tags
+// bounds everything the loop will ever emit. The reports need not be from the same moment.
+
+#include <optional>
+#include <vector>
+
+#include "order/state.hpp"
+
+namespace tw::order {
+
+struct LoopReport {
+  std::uint32_t loop = 0;  // LoopSpec::id
+  Tag earliest;
+  // For each of the loop's shards, in order of id.
+  std::vector<std::uint64_t> sent;
+  std::vector<std::uint64_t> received;
+  friend bool operator==(const LoopReport&, const LoopReport&) = default;
+};
+
+/// One shard's part in a loop.
+class Loop {
+ public:
+  Loop(const State& state, std::uint32_t position);
+
+  /// No member emits before this.
+  [[nodiscard]] Tag bound() const { return bound_; }
+  /// Frontiers go no further than this until the bound moves.
+  [[nodiscard]] Tag cap() const { return spec_->stride.apply(bound_); }
+
+  struct Port {
+    std::uint32_t federate = 0;
+    std::uint32_t output = 0;
+  };
+  [[nodiscard]] const std::vector<Port>& ports() const { return ports_; }
+  [[nodiscard]] const LoopSpec& spec() const { return *spec_; }
+  [[nodiscard]] const LoopReport& own_report() const { return *reports_[self_]; }
+
+  /// Returns whether this shard's report changed.
+  bool update_own_report(const State& state, Tag earliest);
+  /// A report that does not fit the loop is ignored.
+  void hear(ShardId from, const LoopReport& report);
+  /// Returns whether the bound moved.
+  bool solve();
+
+ private:
+  struct Crossing {
+    Channel channel = 0;
+    std::size_t shard = 0;  // In `shards_`.
+  };
+
+  [[nodiscard]] std::size_t position_of(ShardId shard) const;
+
+  const LoopSpec* spec_;
+  std::vector<ShardId> shards_;
+  std::size_t self_ = 0;
+  std::vector<Port> ports_;
+  std::vector<Crossing> outgoing_;
+  std::vector<Crossing> incoming_;
+  std::vector<std::optional<LoopReport>> reports_;
+  Tag bound_;
+};
+
+}  // namespace tw::order

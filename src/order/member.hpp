@@ -1,0 +1,107 @@
+#pragma once
+
+// One federate as a shard holds it.
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "history/notes.hpp"
+#include "model/shard_spec.hpp"
+#include "model/triggers.hpp"
+#include "order/message_queue.hpp"
+
+namespace tw::order {
+
+/// The receiving end of one connection.
+struct Input {
+  Tag known;  // Nothing more can be processed before this tag: the sender has promised so, or it timed out.
+  MessageQueue queue;
+  Tag timed_out_from;
+  Tag timed_out_until;
+  std::uint32_t slot = 0;
+  std::uint16_t port = 0;
+  bool reply = false;
+  Channel channel = 0;
+  std::uint32_t loop = none;  // Of the sender's port.
+  Duration absent_after = forever;
+};
+
+struct Timer {
+  Time next{};
+  Duration period{};
+};
+
+struct Action {
+  std::uint16_t action = 0;
+  Time scheduled{};
+  Bytes payload;
+};
+
+struct Output {
+  Tag frontier;  // The earliest tag at which it might still emit.
+  Channel first_channel = 0;
+  std::uint32_t width = 1;
+  std::uint32_t loop = none;
+};
+
+/// What all federates of one type share.
+struct MemberType {
+  const abi::TypeInfo* info = nullptr;
+  const abi::Type* code = nullptr;  // Null for an ingress port.
+  abi::Kind kind = abi::Kind::federate;
+  abi::Mask reply_inputs = 0;
+  abi::Mask handled_tardy = 0;
+  std::vector<OutputTriggers> outputs;
+};
+
+enum class Health : std::uint8_t {
+  sound,
+  dormant,  // A replay has not reached its snapshot yet.
+  broken,   // Its code failed, so its state cannot be trusted. Only a fresh replay restores it.
+};
+
+struct Member {
+  Tag floor;  // The first tag that it could still start.
+  Duration maxwait = forever;
+  Duration lag{};
+  std::span<Input> inputs;
+  std::span<Timer> timers;
+  std::span<Output> outputs;
+  const MemberType* type = nullptr;
+  std::unique_ptr<abi::Instance> instance;
+  Health health = Health::sound;
+  bool quarantined = false;
+  bool ended = false;
+  bool open = false;  // It is between the two phases of `open_tag`.
+  std::multimap<Tag, Action> actions;
+  history::OpenTag open_tag;
+  Time opened{};  // When the first event of the open tag arrived.
+
+  /// The tag that it will run next, as far as it knows.
+  [[nodiscard]] Tag next_event() const {
+    if (open) return open_tag.tag;
+    Tag next = actions.empty() ? Tag::never() : actions.begin()->first;
+    for (const Timer& timer : timers) next = std::min(next, Tag{timer.next});
+    for (const Input& input : inputs) next = std::min(next, input.queue.next_tag());
+    return next;
+  }
+
+  /// What `input.known` must reach before the next phase of `event` can run.
+  [[nodiscard]] Tag needed(const Input& input, Tag event) const {
+    return input.reply == open ? event.next() : event;
+  }
+
+  /// It is past the tags before this one, as far as that output goes.
+  [[nodiscard]] Tag first_writable(std::size_t output) const {
+    return open && type->outputs[output].second_phase ? open_tag.tag : floor;
+  }
+
+  /// A message before this tag is tardy.
+  [[nodiscard]] Tag closed_until(const Input& input) const {
+    return std::max(input.timed_out_until, input.reply && open ? open_tag.tag : floor);
+  }
+};
+
+}  // namespace tw::order

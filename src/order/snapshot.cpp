@@ -1,0 +1,96 @@
+#include "order/snapshot.hpp"
+
+#include "base/error.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::order {
+
+std::size_t backlog_bytes(const Member& member) {
+  std::size_t bytes = 0;
+  for (const Input& input : member.inputs) bytes += input.queue.size_in_bytes();
+  return bytes;
+}
+
+history::Snapshot take_snapshot(const State& state, std::uint32_t federate) {
+  const Member& member = state.members[federate];
+  history::Snapshot snapshot{
+      .federate = federate, .floor = member.floor, .maxwait = member.maxwait, .ended = member.ended};
+  if (member.open) snapshot.open_tag = member.open_tag;
+  for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
+  for (const auto& [tag, action] : member.actions)
+    snapshot.actions.push_back({tag, action.action, action.payload});
+  const Tag oldest_tag = member.open ? member.open_tag.tag : member.floor;
+  for (std::uint32_t position = 0; position < member.inputs.size(); ++position) {
+    const Input& input = member.inputs[position];
+    if (input.queue.empty() && input.timed_out_until <= oldest_tag) continue;
+    auto& saved = snapshot.inputs.emplace_back(
+        history::InputSnapshot{position, input.timed_out_from, input.timed_out_until});
+    input.queue.for_each([&](const Message& message) {
+      saved.queue.push_back({message.tag, copy_of(message.payload)});
+    });
+  }
+  if (member.instance) {
+    snapshot.state_version = member.type->code->info().state_version;
+    member.instance->save(snapshot.state);
+  }
+  return snapshot;
+}
+
+void restore(State& state, const history::Snapshot& snapshot) {
+  Member& member = state.members.at(snapshot.federate);
+  if (snapshot.next_ticks.size() != member.timers.size())
+    throw Error("a snapshot has the wrong number of timers");
+  member.health = state.broken.contains(snapshot.federate) ? Health::broken : Health::sound;
+  member.floor = snapshot.floor;
+  member.maxwait = snapshot.maxwait;
+  member.ended = snapshot.ended;
+  member.open = snapshot.open_tag.has_value();
+  if (member.open) member.open_tag = *snapshot.open_tag;
+  for (std::size_t i = 0; i < member.timers.size(); ++i) {
+    member.timers[i].next = snapshot.next_ticks[i];
+    state.advance_timer(member.timers[i], snapshot.next_ticks[i]);
+  }
+  for (const history::ScheduledAction& action : snapshot.actions) {
+    member.actions.emplace(action.tag, Action{action.action, {}, action.payload});
+  }
+  for (const history::InputSnapshot& saved : snapshot.inputs) {
+    if (saved.input >= member.inputs.size()) throw Error("a snapshot names an input that does not exist");
+    Input& input = member.inputs[saved.input];
+    input.timed_out_from = saved.timed_out_from;
+    input.timed_out_until = saved.timed_out_until;
+    for (const history::QueuedMessage& message : saved.queue) {
+      input.queue.push({message.tag, {}, message.payload});
+      input.known = std::max(input.known, message.tag.next());
+    }
+  }
+  if (!member.instance) return;
+  const auto failure = attempt([&] { member.instance->load(snapshot.state, snapshot.state_version); });
+  if (failure)
+    state.mark_broken(snapshot.federate, snapshot.floor, "it could not load its state: " + *failure);
+}
+
+void save_tables(const State& state, history::Checkpoint& checkpoint) {
+  checkpoint.ceiling = state.ceiling;
+  checkpoint.stop = state.stop;
+  checkpoint.gaps = state.gaps;
+  for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);
+  if (state.spec.loops.empty()) return;
+  for (const ChannelState& channel : state.channels) {
+    if (channel.loop != none) checkpoint.loop_messages.push_back(channel.messages);
+  }
+}
+
+void restore_tables(State& state, const history::Checkpoint& checkpoint) {
+  for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
+  state.ceiling = checkpoint.ceiling;
+  state.stop = checkpoint.stop;
+  while (!state.quarantined.empty()) state.release(state.quarantined.begin()->first);
+  for (const history::Quarantine& note : checkpoint.quarantined) state.quarantine(note);
+  if (state.spec.loops.empty()) return;
+  std::size_t counted = 0;
+  for (ChannelState& channel : state.channels) {
+    if (channel.loop != none) channel.messages = checkpoint.loop_messages.at(counted++);
+  }
+}
+
+}  // namespace tw::order

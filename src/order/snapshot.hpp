@@ -1,0 +1,20 @@
+#pragma once
+
+#include "order/state.hpp"
+
+namespace tw::order {
+
+/// Bytes that wait at the federate's inputs. A snapshot holds them all.
+std::size_t backlog_bytes(const Member& member);
+
+/// Throws if the user's code does.
+history::Snapshot take_snapshot(const State& state, std::uint32_t federate);
+
+/// Wakes a dormant federate. If its code refuses the state, it is marked broken.
+void restore(State& state, const history::Snapshot& snapshot);
+
+/// The parts of a checkpoint that belong to the ordering core.
+void save_tables(const State& state, history::Checkpoint& checkpoint);
+void restore_tables(State& state, const history::Checkpoint& checkpoint);
+
+}  // namespace tw::order

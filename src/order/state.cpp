@@ -1,0 +1,175 @@
+#include "order/state.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "order/user_code.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::order {
+namespace {
+
+/// The parts of a type on which the plan and the stored messages depend.
+Bytes interface_of(const abi::TypeInfo& type) {
+  abi::TypeInfo interface = type;
+  interface.state_version = 0;
+  interface.default_params.clear();
+  return to_bytes(interface);
+}
+
+MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
+  MemberType type{
+      .info = &info, .kind = info.kind, .reply_inputs = reply_inputs(info), .outputs = output_triggers(info)};
+  for (const abi::ReactionInfo& reaction : info.reactions) type.handled_tardy |= reaction.tardy_inputs;
+  if (info.kind == abi::Kind::ingress) return type;
+  type.code = catalog.find(info.name);
+  if (type.code == nullptr) throw Error("the module has no type {}", info.name);
+  if (interface_of(type.code->info()) != interface_of(info)) {
+    throw Error("the ports, timers or reactions of type {} differ from those it was planned with", info.name);
+  }
+  return type;
+}
+
+/// The part of `all` that was added since it had `start` items.
+template <class T>
+std::span<T> added_since(std::vector<T>& all, std::size_t start) {
+  return std::span{all}.subspan(start);
+}
+
+}  // namespace
+
+State::State(const ShardSpec& shard, const abi::Catalog& catalog)
+    : spec(shard), channels(shard.all_channels()) {
+  types_.reserve(spec.types.size());
+  for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
+
+  // Members point into these, so they must not move.
+  std::size_t inputs = 0;
+  std::size_t timers = 0;
+  std::size_t outputs = 0;
+  for (const FederateSpec& federate : spec.federates) {
+    inputs += federate.inputs.size();
+    timers += federate.timers.size();
+    outputs += federate.outputs.size();
+  }
+  inputs_.reserve(inputs);
+  timers_.reserve(timers);
+  outputs_.reserve(outputs);
+  members.reserve(spec.federates.size());
+
+  for (const FederateSpec& federate : spec.federates) add_member(federate);
+  wire_channels();
+  for (std::uint32_t federate = 0; federate < members.size(); ++federate) create_instance(federate);
+}
+
+void State::add_member(const FederateSpec& federate) {
+  const auto position = static_cast<std::uint32_t>(members.size());
+  Member& member = members.emplace_back();
+  member.type = &types_[federate.type];
+  member.maxwait = federate.maxwait.initial;
+
+  const std::size_t first_input = inputs_.size();
+  for (const InputSpec& input : federate.inputs) {
+    inputs_.push_back({.known = input.delay.apply({}),
+                       .slot = input.slot,
+                       .port = input.port,
+                       .reply = (member.type->reply_inputs & abi::bit(input.port)) != 0,
+                       .channel = input.channel,
+                       .absent_after = input.absent_after});
+  }
+  member.inputs = added_since(inputs_, first_input);
+
+  const std::size_t first_timer = timers_.size();
+  for (const TimerSpec& timer : federate.timers) timers_.push_back({timer.offset, timer.period});
+  member.timers = added_since(timers_, first_timer);
+
+  const std::size_t first_output = outputs_.size();
+  for (const OutputSpec& output : federate.outputs) {
+    outputs_.push_back({.first_channel = output.first_channel, .width = output.width, .loop = output.loop});
+    for (ChannelState& channel : std::span{channels}.subspan(output.first_channel, output.width)) {
+      channel.writer = position;
+      channel.loop = output.loop;
+    }
+  }
+  member.outputs = added_since(outputs_, first_output);
+}
+
+void State::wire_channels() {
+  for (const InboundLinkSpec& link : spec.inbound) {
+    for (std::size_t i = 0; i < link.imports.size(); ++i)
+      channels[link.first_channel + i].loop = link.imports[i].loop;
+  }
+  for (const OutboundLinkSpec& link : spec.outbound) {
+    for (const Channel channel : link.channels) channels[channel].exported = true;
+  }
+  readers_.reserve(inputs_.size());
+  for (std::uint32_t federate = 0; federate < members.size(); ++federate) {
+    for (std::size_t i = 0; i < members[federate].inputs.size(); ++i) {
+      Input& input = members[federate].inputs[i];
+      input.loop = channels[input.channel].loop;
+      readers_.push_back({&input, federate, spec.federates[federate].inputs[i].delay});
+    }
+  }
+  std::sort(readers_.begin(), readers_.end(), [](const Reader& a, const Reader& b) {
+    return std::tie(a.input->channel, a.input) < std::tie(b.input->channel, b.input);
+  });
+  for (const Reader& reader : readers_) {
+    std::span<const Reader>& readers = channels[reader.input->channel].readers;
+    readers = {readers.empty() ? &reader : readers.data(), readers.size() + 1};
+  }
+}
+
+void State::create_instance(std::uint32_t federate) {
+  Member& member = members[federate];
+  if (member.type->kind != abi::Kind::federate) return;
+  const auto failure = attempt([&] { member.instance = instantiate(spec, federate, *member.type->code); });
+  if (failure) mark_broken(federate, {}, "it failed to start: " + *failure);
+}
+
+void State::advance_timer(Timer& timer, Time until) const {
+  const auto pass = [&timer](Time limit) {
+    if (timer.next >= limit) return;
+    if (timer.period == Duration{}) {
+      timer.next = forever;
+    } else {
+      timer.next = later_by(timer.next, timer.period);
+      if (timer.next < limit)
+        timer.next = later_by(limit, (timer.period - (limit - timer.next) % timer.period) % timer.period);
+    }
+  };
+  pass(until);
+  if (gaps.empty() || timer.next >= gaps.back().resumed) return;
+  for (const history::Gap& gap : gaps) {
+    if (timer.next > gap.stopped) pass(gap.resumed);
+  }
+}
+
+void State::add_gap(const history::Gap& gap) {
+  stop.reset();
+  // A replay may meet a gap twice: in a checkpoint, and where it was logged.
+  if (!gaps.empty() && gap.resumed <= gaps.back().resumed) return;
+  gaps.push_back(gap);
+  for (Timer& timer : timers_) advance_timer(timer, timer.next);
+}
+
+void State::end_stream(Member& member) {
+  member.ended = true;
+  for (Timer& timer : member.timers) timer.next = forever;
+}
+
+void State::mark_broken(std::uint32_t federate, Tag tag, std::string reason) {
+  members[federate].health = Health::broken;
+  broken.try_emplace(federate, history::Quarantine{federate, tag, std::move(reason)});
+}
+
+void State::quarantine(const history::Quarantine& note) {
+  members.at(note.federate).quarantined = true;
+  quarantined[note.federate] = note;
+}
+
+void State::release(std::uint32_t federate) {
+  members.at(federate).quarantined = false;
+  quarantined.erase(federate);
+}
+
+}  // namespace tw::order

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "order/member.hpp"
+
+namespace tw::order {
+
+/// Where one channel's messages go within the shard.
+struct Reader {
+  Input* input = nullptr;
+  std::uint32_t federate = 0;
+  Delay delay;
+};
+
+struct ChannelState {
+  std::span<const Reader> readers;
+  std::uint32_t writer = none;  // None for a channel from another shard.
+  std::uint32_t loop = none;
+  std::uint64_t messages = 0;  // Kept across restarts only in a loop.
+  Tag frontier;
+  bool exported = false;
+  bool moved = false;  // It is exported, and its frontier has not been collected since it last moved.
+};
+
+/// A shard's federates and their queues. The engine moves it forward live; a replay moves it the same way
+/// from the log.
+class State {
+ public:
+  /// The state before the first entry. Throws Error if the catalog's types do not fit the spec.
+  State(const ShardSpec& spec, const abi::Catalog& catalog);
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+
+  /// Moves a timer to its first tick at or after `until` that is in no gap.
+  void advance_timer(Timer& timer, Time until) const;
+  void add_gap(const history::Gap& gap);
+  void end_stream(Member& member);
+  /// Marks its state as lost, for the engine to quarantine.
+  void mark_broken(std::uint32_t federate, Tag tag, std::string reason);
+  void quarantine(const history::Quarantine& note);
+  void release(std::uint32_t federate);
+
+  const ShardSpec& spec;
+  std::vector<Member> members;
+  std::vector<ChannelState> channels;
+  Time ceiling{};
+  std::optional<Tag> stop;
+  std::vector<history::Gap> gaps;
+  std::map<std::uint32_t, history::Quarantine> quarantined;
+  std::map<std::uint32_t, history::Quarantine> broken;
+
+ private:
+  void add_member(const FederateSpec& federate);
+  void create_instance(std::uint32_t federate);
+  void wire_channels();
+
+  std::vector<MemberType> types_;
+  std::vector<Input> inputs_;
+  std::vector<Timer> timers_;
+  std::vector<Output> outputs_;
+  std::vector<Reader> readers_;
+};
+
+}  // namespace tw::order

@@ -1,0 +1,16 @@
+#include "order/user_code.hpp"
+
+namespace tw::order {
+
+std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t federate,
+                                           const abi::Type& type) {
+  const FederateSpec& spec = shard.federates[federate];
+  std::vector<std::uint32_t> input_widths(type.info().inputs.size());
+  for (const InputSpec& input : spec.inputs) ++input_widths[input.port];
+  std::vector<std::uint32_t> output_widths;
+  output_widths.reserve(spec.outputs.size());
+  for (const OutputSpec& output : spec.outputs) output_widths.push_back(output.width);
+  return type.create({spec.name, spec.index, spec.params, input_widths, output_widths});
+}
+
+}  // namespace tw::order

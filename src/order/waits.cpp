@@ -1,0 +1,117 @@
+#include "order/waits.hpp"
+
+#include <algorithm>
+
+namespace tw::order {
+
+Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes)
+    : state_(state),
+      recorder_(recorder),
+      agenda_(agenda),
+      wakes_(wakes),
+      deadlines_(state.members.size()),
+      seen_in_(state.members.size()) {}
+
+Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
+  const Duration wait = std::min(member.maxwait, input.absent_after);
+  const Time usual = later_by(std::max(event.time, recovered_), wait);
+  // Senders on the same host were frozen too, and need a moment to catch up.
+  return event.time < thawed_ ? std::max(usual, thawed_ + std::min(wait, frozen_for_ / 2)) : usual;
+}
+
+bool Waits::satisfied(std::uint32_t federate, Tag event) {
+  const Member& member = state_.members[federate];
+  bool known = true;
+  Time earliest = forever;
+  for (const Input& input : member.inputs) {
+    if (input.known >= member.needed(input, event)) continue;
+    known = false;
+    earliest = std::min(earliest, deadline(member, input, event));
+  }
+  deadlines_.set(federate, earliest);
+  return known;
+}
+
+void Waits::expire(Time heard) {
+  deadlines_.ring_until(heard, [&](std::uint32_t federate) {
+    const Member& member = state_.members[federate];
+    const FederateSpec& spec = state_.spec.federates[federate];
+    expired_.push_back({member.next_event(), member.open ? spec.second_phase_rank : spec.rank, federate});
+  });
+  // Upstream first: a federate that times out can then run, which spares those that wait for it.
+  std::sort(expired_.begin(), expired_.end(), [](const Expired& a, const Expired& b) {
+    return std::tie(a.event, a.rank) < std::tie(b.event, b.rank);
+  });
+  for (const auto& [event, rank, federate] : expired_) {
+    if (awaits_runnable_sender(federate, event)) {
+      deadlines_.set(federate, heard);
+    } else {
+      time_out(federate, event, heard);
+    }
+  }
+  expired_.clear();
+}
+
+bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {
+  seen_in_[federate] = ++searches_;
+  unexplored_.assign(1, federate);
+  while (!unexplored_.empty()) {
+    const Member& member = state_.members[unexplored_.back()];
+    unexplored_.pop_back();
+    for (const Input& input : member.inputs) {
+      if (input.known > event) continue;
+      const std::uint32_t sender = state_.channels[input.channel].writer;
+      if (sender == none || std::exchange(seen_in_[sender], searches_) == searches_) continue;
+      const Member& upstream = state_.members[sender];
+      if (upstream.type->kind == abi::Kind::ingress) {
+        // A stamped port announces its silence now and then, but can do so at any time.
+        const bool stamped = !state_.spec.federates[sender].ingress.client_tags;
+        if (stamped && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
+      }
+      if (agenda_[sender] || wakes_.alarm(sender) <= recorder_.now()) return true;
+      unexplored_.push_back(sender);
+    }
+  }
+  return false;
+}
+
+void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
+  Member& member = state_.members[federate];
+  agenda_[federate] = true;
+  if (member.quarantined || (state_.stop && event > *state_.stop)) return;
+  for (std::uint32_t position = 0; position < member.inputs.size(); ++position) {
+    Input& input = member.inputs[position];
+    const Tag needed = member.needed(input, event);
+    if (input.known >= needed || deadline(member, input, event) > heard) continue;
+    recorder_.note(history::Timeout{federate, position, event, input.known, needed});
+    input.timed_out_from = input.known;
+    input.timed_out_until = input.known = needed;
+  }
+}
+
+void Waits::excuse(history::OverrunCause cause, Duration outage) {
+  if (cause == history::OverrunCause::recovering) {
+    recovered_ = recorder_.now();
+  } else if (cause == history::OverrunCause::frozen) {
+    thawed_ = recorder_.now();
+    frozen_for_ = outage;
+  }
+  if (excused_until_ != forever) cause_ = cause;
+  excused_until_ = forever;
+}
+
+void Waits::caught_up() {
+  if (excused_until_ == forever) excused_until_ = recorder_.now();
+}
+
+void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
+  const Member& member = state_.members[federate];
+  const Time due = std::max(later_by(tag.time, member.maxwait), first_arrival);
+  const Duration held = recorder_.now() - due;
+  if (held <= history::hold_tolerance) return;
+  history::OverrunCause cause = tag.time <= excused_until_ ? cause_ : history::OverrunCause::busy;
+  if (member.lag > Duration{}) cause = history::OverrunCause::frozen;
+  recorder_.note(history::Overrun{federate, tag, held, cause});
+}
+
+}  // namespace tw::order

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "order/calendar.hpp"
+#include "order/frontiers.hpp"
+#include "order/recorder.hpp"
+
+namespace tw::order {
+
+/// Decides when a federate that holds an event stops waiting for its inputs, and accounts for holds that ran
+/// over.
+class Waits {
+ public:
+  Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes);
+
+  /// Returns true if every input is known far enough for `event`. Otherwise it watches the federate's
+  /// deadline.
+  bool satisfied(std::uint32_t federate, Tag event);
+  void cancel(std::uint32_t federate) { deadlines_.set(federate, forever); }
+  [[nodiscard]] Time next_deadline() { return deadlines_.next(); }
+
+  /// Times out the inputs whose deadline is at or before `heard`, and puts their federates on the agenda.
+  void expire(Time heard);
+
+  /// The shard could not run for `outage`, until now. Overruns from that time get this cause. After a
+  /// recovery or a freeze, inputs get up to one more maxwait, so that saved messages are not made tardy for
+  /// nothing.
+  void excuse(history::OverrunCause cause, Duration outage);
+  /// Nothing is left to run, so the last outage is made up for.
+  void caught_up();
+  /// Records an overrun if the step that is about to run was held too long.
+  void account(std::uint32_t federate, Tag tag, Time first_arrival);
+
+ private:
+  struct Expired {
+    Tag event;
+    std::uint32_t rank = 0;
+    std::uint32_t federate = 0;
+  };
+
+  [[nodiscard]] Time deadline(const Member& member, const Input& input, Tag event) const;
+  bool awaits_runnable_sender(std::uint32_t federate, Tag event);
+  void time_out(std::uint32_t federate, Tag event, Time heard);
+
+  State& state_;
+  Recorder& recorder_;
+  Agenda& agenda_;
+  const Calendar& wakes_;
+  Calendar deadlines_;
+  std::vector<Expired> expired_;
+
+  Time recovered_ = Time::min();
+  Time thawed_ = Time::min();
+  Duration frozen_for_{};
+  history::OverrunCause cause_ = history::OverrunCause::busy;
+  Time excused_until_ = Time::min();
+
+  // The search for a runnable sender.
+  std::vector<std::uint64_t> seen_in_;
+  std::uint64_t searches_ = 0;
+  std::vector<std::uint32_t> unexplored_;
+};
+
+}  // namespace tw::order
