@@ -54,16 +54,64 @@ concept Number = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::i
 template <class T>
 concept Sequence = is_a<T, std::vector> || std::is_same_v<T, std::string>;
 
+struct Layout {
+  bool fixed = false;    // Every value has the same encoded size,
+  std::size_t size = 0;  // which is this.
+  bool flat = false;     // The encoding is the object's own bytes, and every bit pattern is a value.
+};
+
+template <class T>
+constexpr Layout layout_of();
+
+template <class T>
+inline constexpr Layout layout = layout_of<T>();
+
+template <class T, std::size_t... Field>
+constexpr Layout record_layout(std::index_sequence<Field...>) {
+  const std::size_t size = (layout<boost::pfr::tuple_element_t<Field, T>>.size + ... + 0);
+  return {.fixed = (layout<boost::pfr::tuple_element_t<Field, T>>.fixed && ...),
+          .size = size,
+          .flat = (layout<boost::pfr::tuple_element_t<Field, T>>.flat && ...) && size == sizeof(T)};
+}
+
+template <class T>
+constexpr Layout layout_of() {
+  if constexpr (Number<T> || std::is_same_v<T, bool>) {
+    return {true, sizeof(T), Number<T>};
+  } else if constexpr (is_array<T>) {
+    constexpr Layout item = layout<typename T::value_type>;
+    return {item.fixed, item.size * std::tuple_size_v<T>, item.flat && std::tuple_size_v<T> != 0};
+  } else if constexpr (std::is_aggregate_v<T>) {
+    return record_layout<T>(std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
+  } else {
+    return {};
+  }
+}
+
+/// Writes a value of fixed size, for which there is room at `out`, and moves `out` past it.
+template <class T>
+void put(std::uint8_t*& out, const T& value) {
+  if constexpr (layout<T>.flat || std::is_same_v<T, bool>) {
+    std::memcpy(out, &value, sizeof value);
+    out += sizeof value;
+  } else if constexpr (is_array<T>) {
+    for (const auto& item : value) put(out, item);
+  } else {
+    boost::pfr::for_each_field(value, [&](const auto& field) { put(out, field); });
+  }
+}
+
 }  // namespace detail
 
 template <class T>
 void encode(Bytes& out, const T& value) {
-  if constexpr (detail::Number<T> || std::is_same_v<T, bool>) {
-    std::memcpy(grow(out, sizeof value), &value, sizeof value);
+  if constexpr (detail::layout<T>.fixed) {
+    std::uint8_t* room = grow(out, detail::layout<T>.size);
+    detail::put(room, value);
   } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
     using Item = typename T::value_type;
     if constexpr (detail::Sequence<T>) encode(out, static_cast<std::uint32_t>(value.size()));
-    if constexpr (detail::Number<Item>) {
+    if constexpr (detail::layout<Item>.flat) {
       append(out, {reinterpret_cast<const std::uint8_t*>(value.data()), value.size() * sizeof(Item)});
     } else {
       for (const Item& item : value) encode(out, item);
@@ -87,13 +135,13 @@ void decode(ByteView& in, T& value) {
     const std::uint8_t byte = take(in, 1)[0];
     if (byte > 1) throw DecodeError("a boolean is neither 0 nor 1");
     value = byte == 1;
-  } else if constexpr (detail::Number<T>) {
+  } else if constexpr (detail::layout<T>.flat) {
     std::memcpy(static_cast<void*>(&value), take(in, sizeof value).data(), sizeof value);
   } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
     using Item = typename T::value_type;
     auto count = static_cast<std::uint32_t>(value.size());
     if constexpr (detail::Sequence<T>) decode(in, count);
-    if constexpr (detail::Number<Item>) {
+    if constexpr (detail::layout<Item>.flat) {
       const ByteView items = take(in, count * sizeof(Item));
       if constexpr (detail::Sequence<T>) value.resize(count);
       if (count > 0) std::memcpy(static_cast<void*>(value.data()), items.data(), items.size());

@@ -1,0 +1,45 @@
+#pragma once
+
+// All that a module needs: federates, sinks, and the macro that exports them.
+
+#include "tagwarden/federate.hpp"
+#include "tagwarden/sink.hpp"
+
+namespace tw {
+namespace detail {
+
+template <class T>
+void add_type(abi::Catalog& catalog) {
+  static_assert(std::is_base_of_v<Federate, T> || std::is_base_of_v<Sink, T>,
+                "a module's types derive from tw::Federate or tw::Sink");
+  using Type = std::conditional_t<std::is_base_of_v<Sink, T>, SinkType<T>, FederateType<T>>;
+  const std::string name = name_of<T>();
+  if (catalog.find(name) != nullptr) throw DeclarationError("two types are named " + name);
+  try {
+    catalog.types.push_back(std::make_shared<Type>());
+  } catch (const DeclarationError& error) {
+    throw DeclarationError("in the type " + name + ", " + error.what());
+  }
+}
+
+}  // namespace detail
+
+/// The given types, each under its class name or its `static constexpr auto type_name`.
+/// Throws DeclarationError.
+template <class... Types>
+abi::Catalog catalog_of() {
+  abi::Catalog catalog;
+  (detail::add_type<Types>(catalog), ...);
+  return catalog;
+}
+
+}  // namespace tw
+
+/// Exports the listed types. Write it once in a module, outside any namespace.
+#define TAGWARDEN_MODULE(...)                                                                   \
+  extern "C" [[gnu::visibility("default")]] std::uint32_t tagwarden_abi_version() {             \
+    return tw::abi::version;                                                                    \
+  }                                                                                             \
+  extern "C" [[gnu::visibility("default")]] void tagwarden_catalog(tw::abi::Catalog& catalog) { \
+    catalog = tw::catalog_of<__VA_ARGS__>();                                                    \
+  }

@@ -1,0 +1,143 @@
+#pragma once
+
+// A sink: code that acts on the world, and therefore sees committed messages only.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "tagwarden/definition.hpp"
+
+namespace tw {
+
+/// The base of a sink type. Each instance is an object of its own, and may hold anything; none of it is
+/// saved. It has inputs, a default constructor that touches nothing outside, and:
+///
+///     void declare(tw::Deliveries& deliver);       // A callback for each input.
+///     struct Params { ... };                       // Optional.
+///     void open(const Params&, const tw::Self&);   // Optional; before the first delivery.
+struct Sink : detail::Owner {};
+
+/// A committed message. After a crash it may come again, with the same id.
+template <class T>
+struct Delivery {
+  T value{};
+  std::string_view sink;  // Such as "drive[7]".
+  std::string_view input;
+  std::uint32_t slot = 0;
+  Tag tag;
+  Duration lag{};      // Local time less the tag's.
+  bool stale = false;  // The sink has a deadline, and `lag` is past it.
+  bool tardy = false;  // It came after the sink had closed its tag.
+
+  const T& operator*() const { return value; }
+  const T* operator->() const { return &value; }
+
+  /// Unique in the federation's life, such as "drive[7].brake[0]@30000000+0".
+  [[nodiscard]] std::string id() const {
+    return std::string{sink} + "." + std::string{input} + "[" + std::to_string(slot) + "]@" +
+           std::to_string(tag.time.count()) + "+" + std::to_string(tag.microstep);
+  }
+};
+
+namespace detail {
+using SinkCallback = std::function<void(const abi::Delivery&, std::string_view sink, std::string_view input)>;
+}  // namespace detail
+
+class Deliveries {
+ public:
+  Deliveries(const Sink& owner, std::vector<detail::SinkCallback>& callbacks)
+      : owner_(owner), callbacks_(callbacks) {}
+
+  /// The callback takes a `const Delivery<T>&`. It runs on the shard's thread, so it must not block.
+  template <class T, bool Wide, class Callback>
+  void on(const detail::Port<T, detail::Role::input, Wide>& port, Callback callback) {
+    if (port.owner != &owner_) throw DeclarationError("a callback names a port of another sink");
+    if (callbacks_[port.position]) {
+      throw DeclarationError("the input '" + detail::Registry::declared(owner_).inputs[port.position].name +
+                             "' has two callbacks");
+    }
+    callbacks_[port.position] = [callback](const abi::Delivery& got, std::string_view sink,
+                                           std::string_view input) mutable {
+      callback(Delivery<T>{from_bytes<T>(got.payload), sink, input, got.slot, got.tag, got.lag, got.stale,
+                           got.tardy});
+    };
+  }
+
+ private:
+  const Sink& owner_;
+  std::vector<detail::SinkCallback>& callbacks_;
+};
+
+namespace detail {
+
+template <class T>
+using OwnParams = typename T::Params;
+
+template <class T>
+class SinkInstance final : public abi::Instance {
+ public:
+  using Params = mp::mp_eval_or<NoParams, OwnParams, T>;
+
+  SinkInstance() : callbacks_(ports().inputs.size()) {
+    Deliveries deliveries{sink_, callbacks_};
+    sink_.declare(deliveries);
+    const abi::TypeInfo& type = ports();
+    if (!type.outputs.empty() || !type.timers.empty() || !type.actions.empty()) {
+      throw DeclarationError("a sink has only inputs: no outputs, timers or actions");
+    }
+    for (std::size_t i = 0; i < callbacks_.size(); ++i) {
+      if (!callbacks_[i]) throw DeclarationError("the input '" + type.inputs[i].name + "' has no callback");
+    }
+  }
+
+  void open(const abi::Identity& identity) {
+    name_ = identity.name;
+    if constexpr (requires { &T::open; }) {
+      T& sink = sink_;
+      call_hook([&](const auto&... given) -> decltype(sink.open(given...)) { return sink.open(given...); },
+                from_bytes<Params>(identity.params), Self{identity});
+    }
+  }
+
+  void deliver(const abi::Delivery& delivery) override {
+    callbacks_[delivery.port](delivery, name_, ports().inputs[delivery.port].name);
+  }
+
+  void react(const abi::Turn&, abi::Effects&) override { throw std::logic_error("a sink does not react"); }
+  void on_tardy(const abi::TardyEvent&, abi::Effects&) const override {}
+  void save(Bytes&) const override {}
+  void load(ByteView, std::uint32_t) override {}
+
+  [[nodiscard]] T& sink() { return sink_; }
+
+ private:
+  [[nodiscard]] const abi::TypeInfo& ports() const { return Registry::declared(sink_); }
+
+  T sink_;
+  std::vector<SinkCallback> callbacks_;
+  std::string name_;
+};
+
+template <class T>
+class SinkType final : public abi::Type {
+ public:
+  SinkType()
+      : info_(describe_type<T, typename SinkInstance<T>::Params>(SinkInstance<T>{}.sink(), abi::Kind::sink)) {
+  }
+
+  [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
+
+  [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
+    auto instance = std::make_unique<SinkInstance<T>>();
+    instance->open(identity);
+    return instance;
+  }
+
+ private:
+  abi::TypeInfo info_;
+};
+
+}  // namespace detail
+}  // namespace tw

@@ -1,0 +1,1 @@
+tagwarden_tests(sdk Tagwarden::sdk)
