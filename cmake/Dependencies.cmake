@@ -7,6 +7,7 @@ find_package(tomlplusplus REQUIRED)
 find_package(CLI11 REQUIRED)
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
+find_library(CSV_LIBRARY csv REQUIRED)
 
 if(TAGWARDEN_TESTS)
   enable_testing()

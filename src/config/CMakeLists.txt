@@ -1,1 +1,1 @@
-tagwarden_library(config USES tw_model tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json)
+tagwarden_library(config USES tw_model tw_module tw_plan tomlplusplus::tomlplusplus ${CSV_LIBRARY})

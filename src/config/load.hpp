@@ -40,7 +40,8 @@ LoadedCluster parse_cluster(std::string_view text, const std::filesystem::path& 
 /// The text of a cluster file that reads back as `cluster`, once every node has a port.
 std::string cluster_file_text(const Cluster& cluster);
 
-/// Nodes "node0", "node1"... on 127.0.0.1, with port 0 for the caller to fill in. Throws Error on a bad count.
+/// Nodes "node0", "node1"... on 127.0.0.1, with port 0 for the caller to fill in. Throws Error on a bad
+/// count.
 Cluster local_cluster(std::uint32_t nodes);
 
 /// One line for each: "port.toml:12: error: ...".

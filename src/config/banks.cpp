@@ -1,0 +1,270 @@
+// Turns [federate.NAME] and [ingress.NAME] into federates.
+
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "config/draft.hpp"
+#include "config/limits.hpp"
+#include "config/ports.hpp"
+#include "config/suggest.hpp"
+
+namespace tw::config {
+namespace {
+
+std::uint32_t add_type(Draft& draft, const abi::TypeInfo& type) {
+  draft.federation.types.push_back(type);
+  return static_cast<std::uint32_t>(draft.federation.types.size() - 1);
+}
+
+/// Types enter the federation as they are first used, so that unused ones leave no trace in a plan.
+class TypeNumbers {
+ public:
+  explicit TypeNumbers(Draft& draft) : draft_(draft) {}
+
+  std::uint32_t operator()(const std::string& name) {
+    if (const auto known = numbers_.find(name); known != numbers_.end()) return known->second;
+    if (const abi::Type* type = draft_.catalog.find(name))
+      return numbers_[name] = add_type(draft_, type->info());
+    std::vector<std::string> names;
+    names.reserve(draft_.catalog.types.size());
+    for (const auto& type : draft_.catalog.types) names.push_back(type->info().name);
+    throw Error("the module has no type \"{}\"{}", name, suggest(name, names));
+  }
+
+ private:
+  Draft& draft_;
+  std::unordered_map<std::string, std::uint32_t> numbers_;
+};
+
+bool read_size(Draft& draft, Bank& bank) {
+  const Section& section = bank.section;
+  bank.indexed = section.has("count") || section.has("rows");
+  bank.rows.count = 1;
+  if (section.has("count") && section.has("rows")) {
+    section.error("count", "a bank takes count or rows, not both");
+    return false;
+  }
+  if (section.has("count")) {
+    const auto count = section.get("count", [](const Value& v) { return as_whole(v, 0, limits::federates); });
+    bank.rows.count = count.value_or(0);
+    return count.has_value();
+  }
+  return section.attempt({}, [&] {
+    bank.rows.table = draft.tables.rows_of(section);
+    if (bank.rows.table != nullptr) bank.rows.count = bank.rows.table->size();
+  });
+}
+
+void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
+  static const std::vector<std::string> ingress_keys{"count",  "rows", "pin",
+                                                     "copies", "tags", "progress_every"};
+  static const std::vector<std::string> federate_keys{
+      "type",     "count",    "rows", "params", "timers", "maxwait",  "maxwait_range",
+      "complete", "deadline", "cost", "pin",    "copies", "optional", "widths"};
+  bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
+  std::optional<std::uint32_t> type;
+  if (bank.ingress) {
+    type = add_type(
+        draft, {.name = "ingress " + bank.name(), .kind = abi::Kind::ingress, .outputs = {{.name = "out"}}});
+  } else {
+    type = bank.section.require("type", [&](const Value& name) { return type_numbers(as_text(name)); });
+  }
+  if (read_size(draft, bank) && type) {
+    bank.type = *type;
+  } else {
+    bank.rows = {};
+  }
+}
+
+/// Sets one bank's members from the keys of its declaration.
+class Expander {
+ public:
+  Expander(Draft& draft, Bank& bank, const std::unordered_map<std::string, NodeId>& nodes)
+      : draft_(draft), bank_(bank), section_(bank.section), type_(draft.type_of(bank)), nodes_(nodes) {}
+
+  void run(std::uint32_t number) {
+    create(number);
+    set("pin", &Federate::pin, [&](const Value& node) { return as_node(node); });
+    set("copies", &Federate::copies, as_copies);
+    if (bank_.ingress) return read_ingress();
+    set("complete", &Federate::complete, as_bool);
+    set("cost", &Federate::cost, as_duration);
+    set("deadline", &Federate::deadline, [&](const Value& deadline) {
+      if (type_.kind != abi::Kind::sink) throw Error("only a sink has a deadline; {} is not one", type_.name);
+      return as_wait(deadline);
+    });
+    read_maxwait();
+    read_timers();
+    read_ports();
+  }
+
+ private:
+  void create(std::uint32_t number) {
+    Federate model{.bank = number, .type = bank_.type, .location = section_.location()};
+    for (const abi::TimerInfo& timer : type_.timers) model.timers.push_back({timer.offset, timer.period});
+    for (const abi::PortInfo& output : type_.outputs) model.output_widths.push_back(output.wide ? 0 : 1);
+    for (; model.index < bank_.rows.count; ++model.index) {
+      model.name = bank_.indexed ? fmt::format("{}[{}]", bank_.name(), model.index) : bank_.name();
+      draft_.federation.federates.push_back(model);
+    }
+    bank_.widths.resize(type_.outputs.size());
+  }
+
+  [[nodiscard]] std::span<Federate> members() const {
+    return std::span{draft_.federation.federates}.subspan(bank_.first, bank_.rows.count);
+  }
+
+  /// `field` finds the place of the value in a federate.
+  template <class Field, class Convert>
+  void set_from(const Section& section, std::string_view key, Field field, Convert convert) {
+    if (!section.has(key)) return;
+    const auto each = read_each(section, key, bank_.rows, convert);
+    for (Federate& federate : members()) each.apply(federate.index, std::invoke(field, federate));
+  }
+
+  template <class Field, class Convert>
+  void set(std::string_view key, Field field, Convert convert) {
+    set_from(section_, key, field, convert);
+  }
+
+  [[nodiscard]] NodeId as_node(const Value& value) const {
+    if (spelt_by(value).is_number()) {
+      return as_whole(value, 0, none) % static_cast<NodeId>(std::max<std::size_t>(nodes_.size(), 1));
+    }
+    const std::string name = as_text(value);
+    if (const auto node = nodes_.find(name); node != nodes_.end()) return node->second;
+    throw Error("the cluster has no node \"{}\"{}", name, suggest(name, names_of(draft_.cluster.nodes)));
+  }
+
+  void read_ingress() {
+    const auto client_tags = [](Federate& federate) -> bool& { return federate.ingress.client_tags; };
+    set("tags", client_tags, [](const Value& who) {
+      if (who != "node" && who != "client")
+        throw Error("expected \"node\" or \"client\", not {}", quoted(who));
+      return who == "client";
+    });
+    const auto every = [](Federate& federate) -> Duration& { return federate.ingress.progress_every; };
+    set("progress_every", every, [](const Value& value) {
+      const Duration period = as_duration(value);
+      if (period == Duration{}) throw Error("it must be longer than zero");
+      return period;
+    });
+  }
+
+  void read_maxwait() {
+    const auto range = section_.get("maxwait_range", [](const Value& ends) {
+      if (!ends.is_array() || ends.size() != 2)
+        throw Error(R"(expected two durations, as in ["0ms", "50ms"])");
+      const Maxwait bounds{.least = as_wait(ends[0]), .most = as_wait(ends[1])};
+      if (bounds.least > bounds.most) throw Error("the range runs backwards");
+      return bounds;
+    });
+    const auto fixed = [&](Duration wait) {
+      if (!range) return Maxwait{wait, wait, wait};
+      if (wait >= range->least && wait <= range->most) return Maxwait{wait, range->least, range->most};
+      throw Error("a maxwait of {} is outside maxwait_range, {} to {}", to_text(wait), to_text(range->least),
+                  to_text(range->most));
+    };
+    const auto given = read_each(section_, "maxwait", bank_.rows, [&](const Value& wait) {
+      if (wait != "auto") return std::pair{fixed(as_wait(wait)), false};
+      if (range) throw Error("\"auto\" cannot have a maxwait_range");
+      return std::pair{Maxwait{}, true};
+    });
+    if (section_.has("maxwait") && given.values.empty()) return;
+    section_.attempt("maxwait_range", [&] {
+      for (Federate& federate : members()) {
+        const auto* own = given.find(federate.index);
+        std::tie(federate.maxwait, federate.auto_maxwait) = own ? *own : std::pair{fixed(forever), false};
+      }
+    });
+  }
+
+  void read_timers() {
+    const Section timers = section_.child("timers");
+    timers.allow(names_of(type_.timers), "timer");
+    for (std::size_t i = 0; i < type_.timers.size(); ++i) {
+      const Section timer = timers.child(type_.timers[i].name);
+      timer.allow({"offset", "period", "skip"});
+      const auto field = [i](auto member) {
+        return [=](Federate & federate) -> auto& { return federate.timers[i].*member; };
+      };
+      set_from(timer, "offset", field(&TimerSpec::offset), as_duration);
+      set_from(timer, "period", field(&TimerSpec::period), as_duration);
+      set_from(timer, "skip", field(&TimerSpec::skips), as_bool);
+    }
+  }
+
+  void read_ports() {
+    section_.read("optional", bank_.may_be_unwired, [&](const Value& names) {
+      abi::Mask inputs = 0;
+      for (const std::string& name : as_texts(names)) inputs |= abi::bit(find_port(type_, Side::input, name));
+      return inputs;
+    });
+    const Section widths = section_.child("widths");
+    std::vector<std::string> wide;
+    for (std::size_t i = 0; i < type_.outputs.size(); ++i) {
+      if (!type_.outputs[i].wide) continue;
+      bank_.widths[i] = read_each(widths, wide.emplace_back(type_.outputs[i].name), bank_.rows,
+                                  [](const Value& width) { return as_whole(width, 0, limits::slots); });
+      for (Federate& federate : members()) bank_.widths[i].apply(federate.index, federate.output_widths[i]);
+    }
+    widths.allow(wide, "wide output");
+  }
+
+  Draft& draft_;
+  Bank& bank_;
+  const Section& section_;
+  const abi::TypeInfo& type_;
+  const std::unordered_map<std::string, NodeId>& nodes_;
+};
+
+}  // namespace
+
+Bank& Draft::bank(const std::string& name) {
+  const auto found = bank_numbers.find(name);
+  if (found == bank_numbers.end()) {
+    std::vector<std::string> names;
+    names.reserve(banks.size());
+    for (const Bank& known : banks) names.push_back(known.name());
+    throw Error("there is no federate \"{}\"{}", name, suggest(name, names));
+  }
+  if (banks[found->second].type == none) throw AlreadyReported{};
+  return banks[found->second];
+}
+
+bool declare_banks(Draft& draft, const Section& root) {
+  for (Section& section : root.named("federate")) draft.banks.push_back({.section = std::move(section)});
+  for (Section& section : root.named("ingress")) {
+    draft.banks.push_back({.section = std::move(section), .ingress = true});
+  }
+  std::ranges::sort(draft.banks, std::less{}, [](const Bank& bank) { return bank.section.position(); });
+
+  TypeNumbers type_numbers{draft};
+  std::uint32_t total = 0;
+  for (Bank& bank : draft.banks) {
+    if (!draft.bank_numbers.emplace(bank.name(), &bank - draft.banks.data()).second) {
+      bank.section.error({}, "a federate and an ingress cannot share a name");
+    }
+    declare(draft, bank, type_numbers);
+    bank.first = total;
+    total += bank.rows.count;
+    if (total <= limits::federates) continue;
+    bank.section.error({}, fmt::format("this makes {} federates; the limit is {}", total, limits::federates));
+    return false;
+  }
+  if (total == 0 && !draft.problems.any()) {
+    root.error({}, "there are no federates; declare each under a heading such as [federate.clock]");
+  }
+  draft.federation.federates.reserve(total);
+  return !draft.banks.empty();
+}
+
+void expand_banks(Draft& draft) {
+  std::unordered_map<std::string, NodeId> nodes;
+  for (NodeId id = 0; id < draft.cluster.nodes.size(); ++id) nodes.emplace(draft.cluster.nodes[id].name, id);
+  for (std::uint32_t number = 0; number < draft.banks.size(); ++number) {
+    if (draft.banks[number].type != none) Expander{draft, draft.banks[number], nodes}.run(number);
+  }
+}
+
+}  // namespace tw::config

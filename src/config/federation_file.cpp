@@ -1,0 +1,91 @@
+#include <functional>
+
+#include "base/text.hpp"
+#include "config/draft.hpp"
+#include "config/limits.hpp"
+#include "config/load.hpp"
+#include "config/read_file.hpp"
+#include "module/load.hpp"
+
+namespace tw::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path find_module(const std::string& name, const fs::path& folder) {
+  const fs::path programs = fs::read_symlink("/proc/self/exe").parent_path();
+  const std::array candidates{folder / name, programs.parent_path() / "lib" / name};
+  for (const fs::path& candidate : candidates) {
+    std::error_code ignored;
+    if (fs::is_regular_file(candidate, ignored)) return fs::canonical(candidate);
+  }
+  throw Error("there is no file {}, nor {}", candidates[0].string(), candidates[1].string());
+}
+
+Retention read_retention(const Section& section) {
+  Retention retention;
+  section.allow({"replay_window", "quota"});
+  section.read("replay_window", retention.replay_window, as_wait);
+  section.read("quota", retention.quota_bytes, [](const Value& size) {
+    if (!size.is_string())
+      throw Error("expected a size with its unit, such as \"16GiB\", not {}", quoted(size));
+    const std::uint64_t bytes = parse_size(as_text(size));
+    if (bytes == 0) throw Error("it must be more than zero");
+    return bytes;
+  });
+  return retention;
+}
+
+/// `catalog` is null if the file's module is to be loaded.
+LoadedFederation read(const std::function<std::string()>& get_text, const fs::path& file,
+                      const abi::Catalog* catalog, const Cluster& cluster) {
+  Problems problems;
+  problems.add_file(file.string());
+  std::optional<toml::table> document;
+  problems.attempt({}, {}, [&] { document = parse_toml(get_text(), problems); });
+  if (!document) return {.problems = problems.list()};
+
+  const Section root{*document, problems};
+  root.allow({"module", "name", "params", "retention", "federate", "ingress", "connect", "subscriber",
+              "budget", "together", "apart"});
+  LoadedFederation loaded;
+  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), problems}};
+  Federation& federation = draft.federation;
+  federation.name = root.get("name", as_text).value_or(file.stem().string());
+  federation.retention = read_retention(root.child("retention"));
+  if (catalog != nullptr) {
+    loaded.catalog = *catalog;
+    root.read("module", federation.module, as_text);
+  } else {
+    const auto types = root.require("module", [&](const Value& name) {
+      federation.module = find_module(as_text(name), file.parent_path()).string();
+      return module::load(federation.module);
+    });
+    if (!types) return {.problems = problems.list()};
+    loaded.catalog = *types;
+  }
+
+  if (declare_banks(draft, root)) {
+    expand_banks(draft);
+    read_params(draft, root);
+    read_wiring(draft, root);
+    read_groups(draft, root);
+  }
+  federation.files = problems.files();
+  loaded.problems = problems.list();
+  if (!problems.any()) loaded.federation = std::move(federation);
+  return loaded;
+}
+
+}  // namespace
+
+LoadedFederation load_federation(const fs::path& file, const Cluster& cluster) {
+  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster);
+}
+
+LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,
+                                  const fs::path& file) {
+  return read([&] { return std::string{text}; }, file, &catalog, cluster);
+}
+
+}  // namespace tw::config

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "config/section.hpp"
+
+namespace tw::config {
+
+/// Rows of text under named columns.
+class Table {
+ public:
+  Table(std::string name, std::uint32_t file) : name_(std::move(name)), file_(file) {}
+
+  /// The first row names the columns. Each throws LocatedError.
+  void add_row(std::uint32_t line, const std::vector<std::string>& cells);
+
+  [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(lines_.size()); }
+  [[nodiscard]] bool has_header() const { return !columns_.empty(); }
+  /// Throws Error, with a suggestion.
+  [[nodiscard]] std::size_t column(std::string_view name) const;
+  [[nodiscard]] std::string_view cell(std::uint32_t row, std::size_t column) const;
+  [[nodiscard]] Location location(std::uint32_t row) const { return {file_, lines_[row]}; }
+
+ private:
+  void set_header(std::uint32_t line, const std::vector<std::string>& cells);
+
+  std::string name_;
+  std::uint32_t file_;
+  std::vector<std::string> columns_;
+  std::vector<std::uint32_t> lines_;
+  std::string text_;                      // Every cell, row by row.
+  std::vector<std::uint32_t> starts_{0};  // In `text_`, and one past the last.
+};
+
+/// Owns the tables of one federation file, and reads each CSV file once.
+class Tables {
+ public:
+  Tables(std::filesystem::path folder, Problems& problems)
+      : folder_(std::move(folder)), problems_(problems) {}
+
+  /// The table that the section's `rows` gives, or null without that key. Throws AlreadyReported.
+  const Table* rows_of(const Section& section);
+
+ private:
+  const Table* from_file(const std::string& name);
+
+  std::filesystem::path folder_;
+  Problems& problems_;
+  std::deque<Table> tables_;
+  std::map<std::filesystem::path, const Table*> files_;  // Null for one that was refused.
+};
+
+}  // namespace tw::config

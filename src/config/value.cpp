@@ -1,0 +1,117 @@
+#include "config/value.hpp"
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <cctype>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "config/limits.hpp"
+
+namespace tw::config {
+namespace {
+
+constexpr int deepest = 64;
+
+Value convert(const toml::node& node, int depth) {
+  if (depth > deepest) throw Error("the value is nested more than {} deep", deepest);
+  return node.visit([&]<class Node>(const Node& typed) -> Value {
+    if constexpr (toml::is_table<Node>) {
+      Value record = Value::object();
+      for (const auto& [key, field] : typed) record[std::string{key.str()}] = convert(field, depth + 1);
+      return record;
+    } else if constexpr (toml::is_array<Node>) {
+      Value list = Value::array();
+      for (const toml::node& item : typed) list.push_back(convert(item, depth + 1));
+      return list;
+    } else if constexpr (toml::is_string<Node> || toml::is_number<Node> || toml::is_boolean<Node>) {
+      return typed.get();
+    } else {
+      throw Error("a date or a time of day has no meaning here; put it in quotes to make it text");
+    }
+  });
+}
+
+[[noreturn]] void expected(std::string_view what, const Value& got) {
+  throw Error("expected {}, not {}", what, quoted(got));
+}
+
+}  // namespace
+
+Value to_value(const toml::node& node) { return convert(node, 0); }
+
+Value spelt_by(const Value& value) {
+  if (!value.is_string()) return value;
+  const auto& text = value.get_ref<const std::string&>();
+  if (boost::iequals(text, "true")) return true;
+  if (boost::iequals(text, "false")) return false;
+  const auto shallow = [](int depth, Value::parse_event_t, const Value&) {
+    if (depth > deepest) throw Error("the value is nested more than {} deep", deepest);
+    return true;
+  };
+  const bool nested = text.starts_with('[') || text.starts_with('{');
+  Value parsed = Value::parse(text, nested ? Value::parser_callback_t{shallow} : nullptr, false);
+  return parsed.is_discarded() ? value : parsed;
+}
+
+std::string quoted(const Value& value) {
+  constexpr std::size_t longest = 60;
+  const std::string text = value.dump(-1, ' ', true, Value::error_handler_t::replace);
+  return text.size() <= longest ? text : text.substr(0, longest) + "...";
+}
+
+std::string as_text(const Value& value) {
+  if (!value.is_string()) expected("text in quotes", value);
+  return value.get<std::string>();
+}
+
+std::vector<std::string> as_texts(const Value& value) {
+  if (!value.is_array()) return {as_text(value)};
+  std::vector<std::string> texts;
+  for (const Value& item : value) texts.push_back(as_text(item));
+  return texts;
+}
+
+bool as_bool(const Value& value) {
+  const Value spelt = spelt_by(value);
+  if (!spelt.is_boolean()) expected("true or false", value);
+  return spelt.get<bool>();
+}
+
+std::uint32_t as_whole(const Value& value, std::uint32_t least, std::uint32_t most) {
+  const Value spelt = spelt_by(value);
+  if (!spelt.is_number_integer() || spelt.get<std::int64_t>() < least || spelt.get<std::int64_t>() > most) {
+    expected(fmt::format("a whole number from {} to {}", least, most), value);
+  }
+  return spelt.get<std::uint32_t>();
+}
+
+std::uint32_t as_copies(const Value& value) { return as_whole(value, 1, limits::copies); }
+
+Duration as_wait(const Value& value) {
+  if (value == 0) return Duration{};
+  if (!value.is_string()) expected("a duration with its unit, such as \"40ms\"", value);
+  const Duration wait = parse_duration(value.get_ref<const std::string&>());
+  if (wait < Duration{}) expected("a duration of zero or more", value);
+  return wait;
+}
+
+Duration as_duration(const Value& value) {
+  const Duration duration = as_wait(value);
+  if (duration == forever) expected("a finite duration", value);
+  return duration;
+}
+
+void check_name(std::string_view name) {
+  if (name.size() > limits::name_length) throw Error("a name has at most {} characters", limits::name_length);
+  const auto starts = [](unsigned char letter) { return std::isalpha(letter) != 0 || letter == '_'; };
+  const auto follows = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '_' || letter == '-';
+  };
+  if (name.empty() || !starts(name.front()) || !std::ranges::all_of(name, follows)) {
+    throw Error("the name \"{}\" must start with a letter or _, and go on with letters, digits, _ or -",
+                name);
+  }
+}
+
+}  // namespace tw::config

@@ -1,0 +1,261 @@
+// Reads connections and subscribers, and checks that every narrow input has exactly one connection.
+
+#include <algorithm>
+#include <array>
+
+#include "config/limits.hpp"
+#include "config/pairing.hpp"
+#include "config/ports.hpp"
+
+namespace tw::config {
+namespace {
+
+/// The value of `from` or `to`.
+struct PortEnd {
+  End end;
+  std::uint16_t port = 0;
+  std::optional<Pattern> slot;  // Set if a subscript follows the port.
+};
+
+/// What one [[connect]] says of each of its connections.
+struct Options {
+  Each<std::uint32_t> slot;
+  Each<Duration> after;
+  Each<bool> microstep;
+  Each<Duration> absent_after;
+  bool apart = false;
+  bool together = false;
+};
+
+std::uint32_t as_slot(const Value& value) { return as_whole(value, 0, limits::slots - 1); }
+
+class Wiring {
+ public:
+  explicit Wiring(Draft& draft)
+      : draft_(draft), federation_(draft.federation), wired_(federation_.federates.size()) {}
+
+  void connect(const Section& section) {
+    section.allow({"from", "to", "after", "microstep", "absent_after", "rows", "chain", "all_pairs", "apart",
+                   "together"});
+    auto from = section.require("from", [&](const Value& text) { return resolve(text, Side::output); });
+    auto to = section.require("to", [&](const Value& text) { return resolve(text, Side::input); });
+    if (!to) receiver_unknown_ = true;
+    const bool made = from && to && section.attempt({}, [&] { expand(section, *from, *to); });
+    if (made) return;
+    if (to) draft_.bank(to->end.bank->name()).may_be_unwired |= abi::bit(to->port);
+    any_refused_ = true;
+  }
+
+  void subscribe(const Section& section) {
+    section.allow({"from"});
+    const auto subscriber = section.require("from", [&](const Value& text) {
+      const PortEnd from = resolve(text, Side::output);
+      if (from.end.members.size() != 1)
+        throw Error("a subscriber reads one federate, such as account[3].total");
+      const FederateId sender = from.end.at(0);
+      std::optional<std::uint32_t> slot;
+      if (from.slot) slot = as_slot(*from.slot->subscript);
+      return Subscriber{section.name(), sender, from.port, claim_slot(sender, from.port, slot),
+                        section.location()};
+    });
+    if (subscriber) federation_.subscribers.push_back(*subscriber);
+  }
+
+  void check(const Bank& bank) {
+    const abi::TypeInfo& type = draft_.type_of(bank);
+    if (bank.ingress && !any_refused_ && !typed(bank)) {
+      bank.section.error({}, "it feeds no input, so the type of its messages is unknown");
+    }
+    // A connection to a misspelt name may be the one that is missing.
+    if (!receiver_unknown_) {
+      for (std::size_t input = 0; input < type.inputs.size(); ++input) check_wired(bank, input);
+    }
+    if (slots_ > limits::slots) return;
+    for (std::size_t output = 0; output < type.outputs.size(); ++output) {
+      for (std::uint32_t member = 0; type.outputs[output].wide && member < bank.rows.count; ++member) {
+        slots_ += federation_.federates[bank.first + member].output_widths[output];
+      }
+    }
+    if (slots_ > limits::slots) {
+      bank.section.error({}, fmt::format("wide outputs pass the limit of {} slots here", limits::slots));
+    }
+  }
+
+ private:
+  PortEnd resolve(const Value& text, Side side) {
+    const PortPattern pattern = PortPattern::parse(as_text(text));
+    const Bank& bank = draft_.bank(pattern.federates.name);
+    const abi::TypeInfo& type = draft_.type_of(bank);
+    PortEnd found{End::resolve(bank, pattern.federates),
+                  find_port(type, side, pattern.port ? std::optional{pattern.port->name} : std::nullopt)};
+    if (!pattern.port || !pattern.port->subscript) return found;
+    if (side == Side::input)
+      throw Error("an input takes no slot: its connections are numbered in source order");
+    if (!type.outputs[found.port].wide)
+      throw Error("{} is not a wide output, so it has no slots", pattern.port->name);
+    found.slot = pattern.port;
+    return found;
+  }
+
+  [[nodiscard]] bool typed(const Bank& ingress) const {
+    return !draft_.type_of(ingress).outputs[0].schema.nodes.empty();
+  }
+
+  void match_types(const PortEnd& from, const PortEnd& to) {
+    const Bank& sender = *from.end.bank;
+    abi::PortInfo& output = draft_.type_of(sender).outputs[from.port];
+    const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
+    if (sender.ingress && !typed(sender)) output.schema = input.schema;
+    if (output.schema == input.schema) return;
+    throw Error("{}.{} {} {}, but {}.{} takes {}{}", sender.name(), output.name,
+                sender.ingress ? "already feeds an input that takes" : "sends", output.schema.name,
+                to.end.bank->name(), input.name, input.schema.name,
+                output.schema.name == input.schema.name ? " with other fields" : "");
+  }
+
+  Rows pair_ends(const Section& section, std::span<End, 2> ends) {
+    std::uint32_t chain = 0;
+    bool all_pairs = false;
+    const auto valid = [&](std::string_view key, auto& target, auto convert) {
+      if (!section.has(key)) return;
+      const auto value = section.get(key, convert);
+      if (!value) throw AlreadyReported{};
+      target = *value;
+    };
+    valid("all_pairs", all_pairs, as_bool);
+    valid("chain", chain, [](const Value& length) {
+      if (length.is_boolean()) return length.get<bool>() ? none : 0;
+      return as_whole(length, 1, limits::federates);
+    });
+    if (std::ranges::count(std::array{chain != 0, all_pairs, section.has("rows")}, true) > 1) {
+      throw Error("give only one of rows, chain and all_pairs");
+    }
+    if (chain != 0) return pair_as_chains(ends, chain);
+    return all_pairs ? pair_all(ends) : pair_in_order(ends, draft_.tables.rows_of(section));
+  }
+
+  static Options read_options(const Section& section, const PortEnd& from, const Rows& rows) {
+    Options options{.after = read_each(section, "after", rows, as_duration),
+                    .microstep = read_each(section, "microstep", rows, as_bool),
+                    .absent_after = read_each(section, "absent_after", rows, as_wait)};
+    section.read("apart", options.apart, as_bool);
+    section.read("together", options.together, as_bool);
+    if (options.apart && options.together) throw Error("its ends cannot be both apart and together");
+    if (from.slot) {
+      const std::string& slot = *from.slot->subscript;
+      options.slot =
+          (from.slot->by_column() ? Setting::column(slot, rows) : Setting{slot, rows}).convert(as_slot);
+    }
+    return options;
+  }
+
+  void expand(const Section& section, const PortEnd& from, const PortEnd& to) {
+    if (too_many_) throw AlreadyReported{};
+    match_types(from, to);
+    std::array ends{from.end, to.end};
+    const Rows rows = pair_ends(section, ends);
+    const std::size_t total = federation_.connections.size() + rows.count;
+    too_many_ = total > limits::connections;
+    if (too_many_) throw Error("this makes {} connections; the limit is {}", total, limits::connections);
+
+    const Options options = read_options(section, from, rows);
+    const Location location = section.location();
+    for (std::uint32_t item = 0; item < rows.count; ++item) {
+      const Connection connection{.from = ends[0].at(item),
+                                  .output = from.port,
+                                  .to = ends[1].at(item),
+                                  .input = to.port,
+                                  .location = location};
+      const bool left_out = connection.from == none || connection.to == none ||
+                            (from.slot && options.slot.find(item) == nullptr);
+      if (!left_out) add(connection, options, item);
+    }
+  }
+
+  void add(Connection connection, const Options& options, std::uint32_t item) {
+    options.after.apply(item, connection.delay.after);
+    options.microstep.apply(item, connection.delay.microstep);
+    options.absent_after.apply(item, connection.absent_after);
+    if (connection.delay.microstep && connection.delay.after != Duration{}) {
+      throw Error("a connection adds either a delay or a microstep, not both");
+    }
+    claim_input(connection);
+    const std::uint32_t* slot = options.slot.find(item);
+    connection.output_slot =
+        claim_slot(connection.from, connection.output, slot != nullptr ? std::optional{*slot} : std::nullopt);
+    federation_.connections.push_back(connection);
+    if (options.apart || options.together) {
+      add_group(draft_, options.apart ? federation_.apart : federation_.together,
+                {connection.from, connection.to}, connection.location);
+    }
+  }
+
+  void claim_input(const Connection& connection) {
+    const Federate& receiver = federation_.federates[connection.to];
+    const abi::PortInfo& input = federation_.types[receiver.type].inputs[connection.input];
+    abi::Mask& wired = wired_[connection.to];
+    if (!input.wide && (wired & abi::bit(connection.input)) != 0) {
+      const auto earlier = std::ranges::find_if(federation_.connections, [&](const Connection& other) {
+        return other.to == connection.to && other.input == connection.input;
+      });
+      throw Error("{}.{} is not a wide input, but gets a connection from {} and one from {} (line {})",
+                  receiver.name, input.name, federation_.federates[connection.from].name,
+                  federation_.federates[earlier->from].name, earlier->location.line);
+    }
+    wired |= abi::bit(connection.input);
+  }
+
+  /// Widens the output to hold `wanted`, or else the slot after the highest one in use.
+  std::uint32_t claim_slot(FederateId id, std::uint16_t port, std::optional<std::uint32_t> wanted) {
+    Federate& sender = federation_.federates[id];
+    const abi::PortInfo& output = federation_.types[sender.type].outputs[port];
+    if (!output.wide) return 0;
+    std::uint32_t& next = next_slots_[std::uint64_t{id} << 16U | port];
+    const std::uint32_t slot = wanted.value_or(next);
+    const std::uint32_t* fixed = draft_.banks[sender.bank].widths[port].find(sender.index);
+    if (fixed != nullptr && slot >= *fixed) {
+      throw Error("{}.{} has a width of {}, so it has no slot {}", sender.name, output.name, *fixed, slot);
+    }
+    next = std::max(next, slot + 1);
+    if (fixed == nullptr) sender.output_widths[port] = next;
+    return slot;
+  }
+
+  void check_wired(const Bank& bank, std::size_t position) const {
+    const abi::PortInfo& input = draft_.type_of(bank).inputs[position];
+    if (input.wide || (bank.may_be_unwired & abi::bit(position)) != 0) return;
+    const auto members = std::span{wired_}.subspan(bank.first, bank.rows.count);
+    const auto unwired = [&](abi::Mask wired) { return (wired & abi::bit(position)) == 0; };
+    const auto count = std::ranges::count_if(members, unwired);
+    if (count == 0) return;
+    const auto first = bank.first + (std::ranges::find_if(members, unwired) - members.begin());
+    bank.section.error(
+        {}, fmt::format("nothing is connected to {}.{}{}; connect it, or add optional = [\"{}\"]",
+                        federation_.federates[first].name, input.name,
+                        count > 1 ? fmt::format(" (and {} more of the bank)", count - 1) : "", input.name));
+  }
+
+  Draft& draft_;
+  Federation& federation_;
+  std::vector<abi::Mask> wired_;                                 // The inputs of each federate.
+  std::unordered_map<std::uint64_t, std::uint32_t> next_slots_;  // By federate and output.
+  std::uint64_t slots_ = 0;
+  bool too_many_ = false;
+  bool any_refused_ = false;
+  bool receiver_unknown_ = false;
+};
+
+}  // namespace
+
+void read_wiring(Draft& draft, const Section& root) {
+  Wiring wiring{draft};
+  const std::vector<Section> connects = root.listed("connect");
+  for (const Section& section : connects) wiring.connect(section);
+  for (const Section& section : root.named("subscriber")) wiring.subscribe(section);
+  if (connects.empty() && draft.problems.any()) return;  // The heading itself may be what is wrong.
+  for (const Bank& bank : draft.banks) {
+    if (bank.type != none) wiring.check(bank);
+  }
+}
+
+}  // namespace tw::config
