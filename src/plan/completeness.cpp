@@ -1,0 +1,72 @@
+#include "plan/completeness.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/text.hpp"
+
+namespace tw::plan {
+namespace {
+
+/// Why the federate itself may leave something out, if it may.
+std::optional<std::string> gap_in(const Topology& topology, FederateId id) {
+  const auto& federate = topology.federate(id);
+  if (std::ranges::any_of(federate.timers, &TimerSpec::skips)) return "skips ticks after an outage";
+  if (topology.incoming(id).empty()) return std::nullopt;
+  if (federate.auto_maxwait) return "can time out (its maxwait is auto)";
+  if (federate.maxwait.initial != forever)
+    return fmt::format("can time out (its maxwait is {})", to_text(federate.maxwait.initial));
+  if (federate.maxwait.least != forever)
+    return fmt::format("can time out (it may lower its maxwait to {})", to_text(federate.maxwait.least));
+  for (const ConnectionId incoming : topology.incoming(id)) {
+    const Connection& wire = topology.connection(incoming);
+    if (wire.absent_after == forever) continue;
+    return fmt::format("can time out (its input '{}' has absent_after {})",
+                       topology.type(id).inputs[wire.input].name, to_text(wire.absent_after));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void check_completeness(const Topology& topology, Findings& findings) {
+  if (std::ranges::none_of(topology.federation.federates,
+                           [](const auto& federate) { return federate.complete; }))
+    return;
+
+  // Breadth first from every federate with a gap, so that the path named is a shortest one.
+  std::vector<FederateId> tainted_by(topology.size(), none);
+  std::vector<FederateId> queue;
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    if (!gap_in(topology, id)) continue;
+    tainted_by[id] = id;
+    queue.push_back(id);
+  }
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    const FederateId id = queue[head];
+    for (const ConnectionId wire : topology.outgoing(id)) {
+      const FederateId to = topology.connection(wire).to;
+      if (tainted_by[to] != none) continue;
+      tainted_by[to] = id;
+      queue.push_back(to);
+    }
+    const auto& federate = topology.federate(id);
+    if (!federate.complete) continue;
+    findings.error("complete", federate.location, [&] {
+      std::vector<std::string> steps{federate.name};
+      FederateId cause = id;
+      while (tainted_by[cause] != cause) {
+        cause = tainted_by[cause];
+        steps.push_back(topology.federate(cause).name);
+      }
+      if (cause == id) return fmt::format("{} is complete, but it {}", federate.name, *gap_in(topology, id));
+      std::ranges::reverse(steps);
+      return fmt::format("{} is complete, but its ancestor {} {}: {}", federate.name, steps.front(),
+                         *gap_in(topology, cause), path_text(steps));
+    });
+  }
+}
+
+}  // namespace tw::plan

@@ -1,0 +1,99 @@
+#include "plan/maxwaits.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/text.hpp"
+
+namespace tw::plan {
+namespace {
+
+void check_budgets(const Topology& topology, const Slack& slack, Findings& findings) {
+  for (const PhaseId phase : tightest_phases(topology, slack)) {
+    if (phase == none || slack.latest(phase) >= Duration{}) continue;
+    const Slack::Path path = slack.path(phase);
+    const Budget& budget = topology.federation.budgets[path.budget];
+    findings.error("budget", budget.location, [&] {
+      return fmt::format("budget '{}' of {} cannot be met: {} takes {}", budget.name, to_text(budget.within),
+                         slack.names(path), slack.sum(path));
+    });
+  }
+}
+
+/// The maxwait that the file gives, or `forever` if the federate never uses it.
+Duration explicit_timeout(const Topology& topology, FederateId id) {
+  const auto& federate = topology.federate(id);
+  return federate.auto_maxwait || topology.incoming(id).empty() ? forever : federate.maxwait.initial;
+}
+
+void check_against_budget(const Topology& topology, const Slack& slack, FederateId id, Findings& findings) {
+  const Duration wait = explicit_timeout(topology, id);
+  const PhaseId phase = slack.waiting_phase(id);
+  if (wait == forever || wait <= slack.latest(phase) || slack.latest(phase) < Duration{}) return;
+  findings.warning("over budget", topology.federate(id).location, [&] {
+    return fmt::format(
+        "{} has maxwait {}, but budget '{}' leaves it only {}, so each of its timeouts comes too late",
+        topology.federate(id).name, to_text(wait), topology.federation.budgets[slack.budget(phase)].name,
+        to_text(slack.latest(phase)));
+  });
+}
+
+void check_cascade(const Topology& topology, const Plan& plan, const Connection& wire, Findings& findings) {
+  const Duration first = explicit_timeout(topology, wire.from);
+  const Duration second = std::min(explicit_timeout(topology, wire.to), wire.absent_after);
+  // With no event of its own the receiver times nothing out, however late the message is.
+  const bool has_events = !topology.federate(wire.to).timers.empty() || topology.incoming(wire.to).size() > 1;
+  if (first == forever || !has_events) return;
+  const Duration arrival = later_by(first, transit(topology, plan, wire));
+  if (arrival <= later_by(second, wire.delay.after)) return;
+  findings.warning("cascade", wire.location, [&] {
+    return fmt::format(
+        "timeouts cascade: when {0} times out after {1}, its output reaches {2} {3} after the tag, but {2} "
+        "waits "
+        "only {4}; use maxwait \"auto\" under a budget, or let {2} wait longer",
+        topology.federate(wire.from).name, to_text(first), topology.federate(wire.to).name,
+        to_text(arrival - wire.delay.after), to_text(second));
+  });
+}
+
+}  // namespace
+
+std::vector<PhaseId> tightest_phases(const Topology& topology, const Slack& slack) {
+  std::vector<PhaseId> tightest(topology.federation.budgets.size(), none);
+  for (PhaseId phase = 0; phase < topology.phases(); ++phase) {
+    if (slack.budget(phase) == none) continue;
+    PhaseId& best = tightest[slack.budget(phase)];
+    if (best == none || slack.latest(phase) < slack.latest(best)) best = phase;
+  }
+  return tightest;
+}
+
+std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
+                                     std::span<const std::uint32_t> ranks, Findings& findings) {
+  const Slack budgeted{topology, plan, ranks, Slack::Limits::budgets};
+  check_budgets(topology, budgeted, findings);
+  for (const Connection& wire : topology.federation.connections)
+    check_cascade(topology, plan, wire, findings);
+
+  const Slack slack{topology, plan, ranks, Slack::Limits::budgets_and_waits};
+  std::vector<Maxwait> maxwaits;
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    const auto& federate = topology.federate(id);
+    Maxwait& maxwait = maxwaits.emplace_back(federate.maxwait);
+    check_against_budget(topology, budgeted, id, findings);
+    if (!federate.auto_maxwait) continue;
+
+    const Duration wait = std::max(Duration{}, slack.latest(slack.waiting_phase(id)));
+    const bool has_range = maxwait.least != forever;
+    maxwait = {wait, std::min(maxwait.least, wait), has_range ? std::max(maxwait.most, wait) : wait};
+    if (wait != forever) continue;
+    findings.error("auto", federate.location, [&] {
+      return fmt::format("{} has maxwait \"auto\", but no budget names it or anything after it",
+                         federate.name);
+    });
+  }
+  return maxwaits;
+}
+
+}  // namespace tw::plan

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "model/plan.hpp"
+#include "plan/topology.hpp"
+
+namespace tw::plan {
+
+/// The time from a sender's start to its message's arrival: its cost, and a hop if the message leaves the
+/// shard.
+Duration transit(const Topology& topology, const Plan& plan, const Connection& wire);
+
+/// For each phase, how long after a tag it may start and still let everything after it keep its budget.
+class Slack {
+ public:
+  enum class Limits : std::uint8_t {
+    budgets,
+    budgets_and_waits,  // Also arrive before a successor's explicit maxwait or absent_after runs out.
+  };
+
+  /// The chain of successors that sets a phase's latest start.
+  struct Path {
+    std::vector<FederateId> federates;  // From the phase's own to the one with the limit.
+    std::uint32_t budget = none;        // Or else the limit is an explicit wait.
+    Duration limit{};
+    std::uint32_t hops = 0;
+    Duration costs{};
+    Duration delays{};
+  };
+
+  /// Of the plan it reads only the cluster and the placements. All arguments must outlive it.
+  Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits);
+
+  /// `forever` under no budget. Negative if even starting at the tag is too late.
+  [[nodiscard]] Duration latest(PhaseId phase) const { return bounds_[phase].latest; }
+  /// The budget that the phase's path ends in, even if an explicit wait on the way is tighter.
+  [[nodiscard]] std::uint32_t budget(PhaseId phase) const { return bounds_[phase].budget; }
+  [[nodiscard]] Path path(PhaseId phase) const;
+
+  /// The phase whose latest start limits the federate's maxwait: the first that waits for an input.
+  [[nodiscard]] PhaseId waiting_phase(FederateId id) const;
+
+  /// "a -> b -> c"
+  [[nodiscard]] std::string names(const Path& path) const;
+  /// What the path takes, such as "2 hops of 4ms + final commit 4ms + reserve 5ms = 17ms".
+  [[nodiscard]] std::string sum(const Path& path) const;
+
+ private:
+  struct Bound {
+    Duration latest = forever;
+    std::uint32_t budget = none;
+    PhaseId next = none;       // The successor that it comes from; `none` if the budget names this federate.
+    ConnectionId wire = none;  // The way there; `none` from a first phase to its second.
+    bool waited = false;       // It comes from the explicit wait on `wire`.
+  };
+
+  [[nodiscard]] Duration explicit_wait(const Connection& wire) const;
+  [[nodiscard]] Bound through(ConnectionId id) const;
+  [[nodiscard]] bool leads_back(PhaseId from, PhaseId to, const Components& components) const;
+  void propagate(std::span<const std::uint32_t> ranks);
+
+  const Topology& topology_;
+  const Plan& plan_;
+  Limits limits_;
+  std::vector<Bound> bounds_;
+};
+
+}  // namespace tw::plan

@@ -1,0 +1,139 @@
+#include "plan/units.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+
+namespace tw::plan {
+namespace {
+
+// Traffic to a federate with no deadline can wait and travel in large batches, so it costs less to cut.
+constexpr double bulk_tie = 0.1;
+
+/// Merges federates into units.
+class Merger {
+ public:
+  Merger(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes)
+      : sets_(topology.size()), units_(topology.size()) {
+    for (FederateId id = 0; id < topology.size(); ++id) {
+      units_[id] = {.load = traffic.load[id],
+                    .pin = topology.federate(id).pin,
+                    .realtime = lanes[id] == Lane::realtime};
+    }
+    const std::vector<Grouping>& apart = topology.federation.apart;
+    for (std::uint32_t group = 0; group < apart.size(); ++group) {
+      for (const FederateId id : apart[group].federates) {
+        if (units_[id].apart.empty() || units_[id].apart.back() != group) units_[id].apart.push_back(group);
+      }
+    }
+  }
+
+  struct Merge {
+    std::vector<std::size_t> roots;
+    Unit unit;
+    bool pins_differ = false;
+    bool has_apart_pair = false;
+  };
+
+  /// What merging these federates would give.
+  Merge consider(std::span<const FederateId> federates) {
+    Merge merge;
+    for (const FederateId id : federates) merge.roots.push_back(sets_.find_set(id));
+    std::ranges::sort(merge.roots);
+    merge.roots.erase(std::ranges::unique(merge.roots).begin(), merge.roots.end());
+    Unit& whole = merge.unit;
+    for (const std::size_t root : merge.roots) {
+      const Unit& part = units_[root];
+      whole.load += part.load;
+      whole.realtime |= part.realtime;
+      whole.apart.insert(whole.apart.end(), part.apart.begin(), part.apart.end());
+      if (part.pin == none) continue;
+      merge.pins_differ |= whole.pin != none && whole.pin != part.pin;
+      whole.pin = part.pin;
+    }
+    std::ranges::sort(whole.apart);
+    merge.has_apart_pair = std::ranges::adjacent_find(whole.apart) != whole.apart.end();
+    return merge;
+  }
+
+  void commit(Merge merge) {
+    if (merge.roots.empty()) return;
+    for (const std::size_t root : merge.roots) {
+      sets_.union_set(merge.roots.front(), root);
+      units_[root] = {};
+    }
+    units_[sets_.find_set(merge.roots.front())] = std::move(merge.unit);
+  }
+
+  /// Units are numbered by their first federates.
+  Units finish() {
+    Units units;
+    std::vector<UnitId> of_root(units_.size(), none);
+    for (std::size_t id = 0; id < units_.size(); ++id) {
+      const std::size_t root = sets_.find_set(id);
+      if (of_root[root] == none) {
+        of_root[root] = static_cast<UnitId>(units.all.size());
+        units.all.push_back(std::move(units_[root]));
+      }
+      units.of.push_back(of_root[root]);
+    }
+    return units;
+  }
+
+ private:
+  boost::disjoint_sets_with_storage<> sets_;
+  std::vector<Unit> units_;  // Valid at each set's root.
+};
+
+bool kept_apart(const Unit& a, const Unit& b) {
+  const auto& [few, many] =
+      a.apart.size() < b.apart.size() ? std::tie(a.apart, b.apart) : std::tie(b.apart, a.apart);
+  return std::ranges::any_of(
+      few, [&many = many](std::uint32_t group) { return std::ranges::binary_search(many, group); });
+}
+
+void tie_units(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes, Units& units) {
+  for (const Connection& wire : topology.federation.connections) {
+    const UnitId from = units.of[wire.from];
+    const UnitId to = units.of[wire.to];
+    if (from == to) continue;
+    // A pinned unit cannot step aside later, so it must not attract one that it is kept apart from.
+    const bool pinned = units.all[from].pin != none || units.all[to].pin != none;
+    if (pinned && kept_apart(units.all[from], units.all[to])) continue;
+    const double urgency = lanes[wire.to] == Lane::bulk ? bulk_tie : 1;
+    units.ties.push_back({from, to, urgency * traffic.flows[topology.port(wire)].events()});
+  }
+}
+
+}  // namespace
+
+Units form_units(const Topology& topology, const Loops& loops, const Traffic& traffic,
+                 std::span<const Lane> lanes, std::uint32_t nodes, Findings& findings) {
+  Merger merger{topology, traffic, lanes};
+  for (const Grouping& group : topology.federation.together) {
+    Merger::Merge merge = merger.consider(group.federates);
+    if (!merge.pins_differ && !merge.has_apart_pair) {
+      merger.commit(std::move(merge));
+      continue;
+    }
+    findings.error("together", group.location, [&] {
+      return fmt::format("{} cannot be together with the rest of its group: two of them are {}",
+                         topology.federate(group.federates.front()).name,
+                         merge.pins_differ ? "pinned to different nodes" : "also to be kept apart");
+    });
+  }
+
+  const double share = std::accumulate(traffic.load.begin(), traffic.load.end(), 0.0) / nodes;
+  for (const Loop& loop : loops.all) {
+    Merger::Merge merge = merger.consider(loop.federates);
+    const bool fits = nodes == 1 || merge.unit.load <= std::max(share, light_load);
+    if (fits && !merge.pins_differ && !merge.has_apart_pair) merger.commit(std::move(merge));
+  }
+
+  Units units = merger.finish();
+  tie_units(topology, traffic, lanes, units);
+  return units;
+}
+
+}  // namespace tw::plan
