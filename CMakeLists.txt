@@ -17,6 +17,7 @@ target_link_libraries(tagwarden_sdk INTERFACE Boost::headers)
 
 tagwarden_add_folders(src)
 tagwarden_add_folders(examples)
+tagwarden_product()
 if(TAGWARDEN_TESTS)
   tagwarden_add_folders(tests)
 endif()

@@ -1,0 +1,95 @@
+#!/usr/bin/env python3
+"""Runs every linter on all the code, and exits with 1 if any finds something. ./dev lint calls it."""
+
+import argparse
+import json
+import os
+import shlex
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Iterator
+
+ROOT = Path(__file__).resolve().parent.parent
+CODE_FOLDERS = [".ci", "examples", "include", "src", "tests", "tools"]
+SUFFIXES = {".cpp": "c++", ".hpp": "c++", ".py": "python", ".sh": "shell"}
+
+
+@dataclass
+class Check:
+    command: list[str]
+    stamp: Path | None = None  # Touched when the check passes.
+
+    def run(self) -> bool:
+        done = subprocess.run(self.command, cwd=ROOT, text=True, errors="replace",
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        if done.returncode != 0:
+            print(f"lint: {self.command[0]} failed\n{done.stdout}", flush=True)
+        elif self.stamp:
+            self.stamp.touch()
+        return done.returncode == 0
+
+
+def language_of(path: Path) -> str | None:
+    if path.suffix:
+        return SUFFIXES.get(path.suffix)
+    with path.open("rb") as file:
+        first_line = file.readline(100).strip()
+    if not first_line.startswith(b"#!"):
+        return None
+    return "python" if b"python" in first_line else "shell"
+
+
+def sources() -> dict[str | None, list[str]]:
+    """The files of each language, relative to the root."""
+    found: dict[str | None, list[str]] = {language: [] for language in [None, *SUFFIXES.values()]}
+    for path in [ROOT / "dev", *(path for folder in CODE_FOLDERS for path in (ROOT / folder).rglob("*"))]:
+        if path.is_file():
+            found[language_of(path)].append(str(path.relative_to(ROOT)))
+    return found
+
+
+def is_test(path: str) -> bool:
+    return path.startswith("tests/") or Path(path).stem.endswith("_test")
+
+
+def tidy_checks(build: Path) -> Iterator[Check]:
+    """A file that passed is checked again only once it is recompiled or the rules change."""
+    for entry in json.loads((build / "compile_commands.json").read_text()):
+        words = shlex.split(entry["command"])
+        compiled = Path(entry["directory"], words[words.index("-o") + 1])
+        stamp = compiled.with_suffix(".tidy")
+        causes = [compiled, ROOT / ".clang-tidy"]
+        if not stamp.exists() or any(cause.stat().st_mtime > stamp.stat().st_mtime for cause in causes):
+            yield Check(["clang-tidy-19", "--quiet", "-p", str(build), entry["file"]],
+                        stamp if compiled.exists() else None)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default=ROOT / "build", help="an up-to-date build folder")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+    build = options.build.resolve()
+
+    files = sources()
+    checks = [
+        Check(["clang-format", "--dry-run", "--Werror", *files["c++"]]),
+        Check(["flake8", *files["python"]]),
+        Check(["mypy", "--strict", "--scripts-are-modules", f"--cache-dir={build}/mypy",
+               *(path for path in files["python"] if not is_test(path))]),
+        Check(["shellcheck", *files["shell"]]),
+    ]
+    tidy = list(tidy_checks(build))
+    print(f"lint: clang-format, flake8, mypy, shellcheck, and clang-tidy on {len(tidy)} new or changed files",
+          flush=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        failures = list(pool.map(Check.run, checks + tidy)).count(False)
+    print(f"lint: {failures} of {len(checks + tidy)} checks failed" if failures else "lint: clean")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
