@@ -1,1 +1,16 @@
 tagwarden_library(module USES tw_base nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
+
+function(add_load_fixture name source)
+  tagwarden_module(${name} fixtures/${source})
+  set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_compile_definitions(${name} PRIVATE ${ARGN})
+  add_dependencies(module_test ${name})
+endfunction()
+
+if(TAGWARDEN_TESTS)
+  add_load_fixture(good_module sample.cpp OUTPUT_NAME="out")
+  add_load_fixture(misdeclared_module sample.cpp OUTPUT_NAME="in")
+  add_load_fixture(future_module foreign.cpp ABI_VERSION=999)
+  add_load_fixture(plain_library foreign.cpp)
+  target_compile_definitions(module_test PRIVATE FIXTURES="${CMAKE_CURRENT_BINARY_DIR}")
+endif()

@@ -1,0 +1,1 @@
+tagwarden_module(hello hello.cpp)

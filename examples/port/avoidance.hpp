@@ -1,0 +1,152 @@
+#pragma once
+
+// From one machine's sensors to its brakes.
+
+#include <algorithm>
+#include <tagwarden/federate.hpp>
+#include <tagwarden/sink.hpp>
+
+#include "world.hpp"
+
+namespace port {
+
+/// How old each reading may be and still be trusted.
+inline constexpr tw::Duration scan_life = 80ms;
+inline constexpr tw::Duration echo_life = 40ms;
+inline constexpr tw::Duration track_life = 30ms;
+
+/// Joins the latest readings into a track. Without lidar it goes on by radar, and the other way round.
+struct Fusion : tw::Federate {
+  struct State {
+    Track track{.fixed_at = long_ago, .scanned_at = long_ago, .echoed_at = long_ago};
+    std::int32_t lidar_gap = 0;
+    std::int32_t radar_gap = 0;
+  };
+
+  tw::Input<Scan> lidar{this, "lidar"};
+  tw::Input<Echoes> radar{this, "radar"};
+  tw::Input<Fix> pose{this, "pose"};
+  tw::Timer fuse{this, "fuse", {.period = tick}};
+  tw::Output<Track> track{this, "track"};
+
+  static State initial(const tw::Self& self) {
+    State state;
+    state.track.machine = self.index;
+    return state;
+  }
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(lidar).run([](State& state, const tw::Event<Scan>& scan) {
+      std::int16_t nearest = std::numeric_limits<std::int16_t>::max();
+      for (const std::int16_t range : scan->ranges) nearest = std::min(nearest, range);
+      state.lidar_gap = nearest;
+      state.track.scanned_at = scan->taken;
+    });
+    react.on(radar).run([](State& state, const tw::Event<Echoes>& found) {
+      const Echo nearest = std::ranges::min(found->echoes, {}, &Echo::range);
+      state.radar_gap = nearest.range;
+      state.track.closing = nearest.closing;
+      state.track.echoed_at = found->taken;
+    });
+    react.on(pose).run([](State& state, const tw::Event<Fix>& fix) {
+      state.track.fixed_at = fix->taken;
+      state.track.position = fix->position;
+      state.track.offset = fix->offset;
+      state.track.speed = fix->speed;
+      state.track.heading_mrad = fix->heading_mrad;
+    });
+    react.on(fuse).writes(track).run([](State& state, tw::Tag now, tw::Writer<Track> out) {
+      Track& fused = state.track;
+      const std::int32_t by_lidar = advance(state.lidar_gap, fused.closing, now.time - fused.scanned_at);
+      const std::int32_t by_radar = advance(state.radar_gap, fused.closing, now.time - fused.echoed_at);
+      fused.gap = now.time - fused.scanned_at <= scan_life ? by_lidar : by_radar;
+      fused.disagreement = by_lidar - by_radar;
+      out.set(fused);
+    });
+  }
+
+  /// What a gap measured `age` ago has become.
+  static std::int32_t advance(std::int32_t gap, std::int32_t closing, tw::Duration age) {
+    return gap - static_cast<std::int32_t>(closing * std::min(age, scan_life) / 1s);
+  }
+};
+
+/// Decides at every tick whether the machine brakes.
+struct Guard : tw::Federate {
+  struct State {
+    Track own{.fixed_at = long_ago, .scanned_at = long_ago, .echoed_at = long_ago};
+    tw::Time ahead_fixed_at = long_ago;
+    std::int32_t ahead_offset = 0;
+    tw::Time pictured_at = long_ago;
+    std::int32_t speed_limit = 0;
+  };
+
+  static constexpr std::int32_t deceleration = 2'500;
+  static constexpr std::int32_t clearance = 3'000;
+  static constexpr std::int32_t walking_pace = 1'400;  // The limit while the zone is silent.
+
+  tw::Input<Track> own{this, "own"};
+  tw::Input<Track> ahead{this, "ahead"};
+  tw::Input<Picture> zone{this, "zone"};
+  tw::Timer check{this, "check", {.period = tick}};
+  tw::Output<Brake> brake{this, "brake"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(own).run([](State& state, const tw::Event<Track>& track) { state.own = *track; });
+    react.on(ahead).run([](State& state, const tw::Event<Track>& track) {
+      state.ahead_fixed_at = track->fixed_at;
+      state.ahead_offset = track->offset;
+    });
+    react.on(zone).run([](State& state, const tw::Event<Picture>& picture) {
+      state.pictured_at = picture->at;
+      state.speed_limit = picture->speed_limit;
+    });
+    react.on(check).writes(brake).run(
+        [](const State& state, tw::Tag now, tw::Writer<Brake> out) { out.set(decide(state, now.time)); });
+  }
+
+  static Brake decide(const State& state, tw::Time now) {
+    const Track& own = state.own;
+    const bool has_lidar = now - own.scanned_at <= scan_life;
+    const bool has_radar = now - own.echoed_at <= echo_life;
+    const std::int32_t closing = std::max(own.closing, 0);
+    const std::int32_t limit = now - state.pictured_at <= track_life ? state.speed_limit : walking_pace;
+
+    Brake brake{
+        .based_on = std::min(own.fixed_at, has_lidar ? own.scanned_at : own.echoed_at),
+        .gap = own.gap,
+        .closing = own.closing,
+        .needed = (has_lidar && has_radar ? 1 : 2) * clearance + closing * closing / (2 * deceleration)};
+    if (now - state.ahead_fixed_at <= track_life) {
+      brake.gap = std::min(brake.gap, spacing + state.ahead_offset - own.offset);
+    }
+    const auto engage = [&](Reason reason, std::int32_t force) {
+      brake.engage = true;
+      brake.reason = reason;
+      brake.force_permille = static_cast<std::uint16_t>(std::clamp(force, 1, 1'000));
+    };
+    if (now - own.fixed_at > track_life || !(has_lidar || has_radar)) {
+      engage(Reason::blind, 1'000);
+    } else if (brake.gap < brake.needed) {
+      engage(Reason::too_close, 300 + (brake.needed - brake.gap) / 4);
+    } else if (std::abs(own.speed) > limit) {
+      engage(Reason::speeding, (std::abs(own.speed) - limit) / 4);
+    }
+    return brake;
+  }
+};
+
+/// The brakes themselves. They are on until the first command, and a command that comes too late puts them
+/// on.
+struct Drive : tw::Sink {
+  tw::Input<Brake> brake{this, "brake"};
+  std::uint16_t force_permille = 1'000;
+
+  void declare(tw::Deliveries& deliver) {
+    deliver.on(brake, [this](const tw::Delivery<Brake>& command) {
+      force_permille = command.stale || command.tardy ? 1'000 : command->force_permille;
+    });
+  }
+};
+
+}  // namespace port

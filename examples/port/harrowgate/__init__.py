@@ -1,0 +1,1 @@
+"""Lays out Harrowgate Port, runs it, and checks its ledger."""

@@ -1,0 +1,59 @@
+"""Writes a layout as a federation file and its tables."""
+
+import csv
+import json
+import string
+from collections.abc import Iterator
+from pathlib import Path
+
+from .layout import CHAIN_LENGTH, TALLY_FAN_IN, TICK_NS, Layout
+
+TEMPLATE = Path(__file__).resolve().parent.parent / "federation.toml.in"
+
+Row = dict[str, object]
+
+
+def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None) -> Path:
+    """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
+    folder.mkdir(parents=True, exist_ok=True)
+    write_table(folder / "machines.csv", list(machine_rows(layout, pinned_nodes)))
+    write_table(folder / "zones.csv", [
+        {"phase": f"{zone.phase_ns}ns",
+         "first_stage": number // 2 * CHAIN_LENGTH,
+         "last_stage": (number // 2 + 1) * CHAIN_LENGTH - 1}
+        for number, zone in enumerate(layout.zones)])
+    write_table(folder / "tallies.csv", [
+        {"last_bookings": json.dumps(tally.last_bookings)} for tally in layout.tallies])
+    write_table(folder / "customers.csv", [
+        {"tally": number, "slot": slot, "account": account}
+        for number, tally in enumerate(layout.tallies) for slot, account in enumerate(tally.accounts)])
+    path = folder / "federation.toml"
+    path.write_text(string.Template(TEMPLATE.read_text()).substitute(
+        seed=layout.seed, yard_stages=len(layout.zones) // 2 * CHAIN_LENGTH, accounts=layout.accounts))
+    return path
+
+
+def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:
+    for number, zone in enumerate(layout.zones):
+        node: int | str = ""
+        lidar_node: int | str = ""
+        if pinned_nodes:
+            # Lidars go next door, which leaves their fusions free to sit with the rest of the machine.
+            home = (zone.machines.start + len(zone.machines) // 2) * pinned_nodes // len(layout.ahead)
+            node, lidar_node = home, (home + 1) % pinned_nodes
+        for machine in zone.machines:
+            yield {"zone": number,
+                   "ahead": layout.ahead[machine],
+                   "tally": machine // TALLY_FAN_IN,
+                   "phase": f"{zone.phase_ns}ns",
+                   "lidar_phase": f"{zone.phase_ns + machine % 4 * TICK_NS}ns",
+                   "radar_phase": f"{zone.phase_ns + machine % 2 * TICK_NS}ns",
+                   "node": node,
+                   "lidar_node": lidar_node}
+
+
+def write_table(path: Path, rows: list[Row]) -> None:
+    with path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)

@@ -1,0 +1,98 @@
+"""Which machines work in which zone and for which customers, drawn from a seed."""
+
+import heapq
+import itertools
+import math
+import random
+from dataclasses import dataclass
+
+TICK_NS = 10_000_000
+LARGEST_ZONE = 200
+SMALLEST_ZONE = 2
+TALLY_FAN_IN = 200
+CHAIN_LENGTH = 12
+BOOKINGS = 1 << 32
+
+
+@dataclass(frozen=True)
+class Zone:
+    machines: range
+    phase_ns: int
+
+
+@dataclass(frozen=True)
+class Tally:
+    accounts: list[int]
+    last_bookings: list[int]  # One for each account but the last, which takes the rest.
+
+
+@dataclass(frozen=True)
+class Layout:
+    seed: int
+    zones: list[Zone]
+    ahead: list[int]  # By machine: the one that it must not run into.
+    tallies: list[Tally]
+    accounts: int
+
+
+def lay_out(scale: float, seed: int, unaligned: bool) -> Layout:
+    chance = random.Random(seed)
+    zone_count = 2 * max(1, round(100 * scale))
+    machines = max(SMALLEST_ZONE * zone_count, round(3000 * scale))
+    sizes = zone_sizes(machines, zone_count, chance)
+    # Phases are drawn either way, so that being unaligned changes nothing else.
+    phases = [chance.randrange(TICK_NS // 1000) * 1000 for _ in sizes]
+    zones = [Zone(range(end - size, end), phase if unaligned else 0)
+             for size, end, phase in zip(sizes, itertools.accumulate(sizes), phases)]
+    accounts = max(1, round(584 * scale))
+    tallies = share_customers(accounts, math.ceil(machines / TALLY_FAN_IN), chance)
+    return Layout(seed, zones, neighbours(zones, chance), tallies, accounts)
+
+
+def zipf(count: int, chance: random.Random) -> list[float]:
+    exponent = chance.uniform(0.8, 1.0)
+    return [math.pow(rank, -exponent) for rank in range(1, count + 1)]
+
+
+def zone_sizes(machines: int, zones: int, chance: random.Random) -> list[int]:
+    """Hands out machines one at a time, each to the zone furthest below its share that is not full."""
+    weights = zipf(zones, chance)
+    sizes = [SMALLEST_ZONE] * zones
+    queue = [(SMALLEST_ZONE / weight, zone) for zone, weight in enumerate(weights)]
+    for _ in range(machines - sum(sizes)):
+        _, zone = heapq.heappop(queue)
+        sizes[zone] += 1
+        if sizes[zone] < LARGEST_ZONE:
+            heapq.heappush(queue, (sizes[zone] / weights[zone], zone))
+    chance.shuffle(sizes)
+    return sizes
+
+
+def neighbours(zones: list[Zone], chance: random.Random) -> list[int]:
+    """A ring in each zone. Then a tenth of the machines swap neighbours with one in another zone."""
+    ahead = [machine for zone in zones for machine in (*zone.machines[1:], zone.machines[0])]
+    zone_of = [number for number, zone in enumerate(zones) for _ in zone.machines]
+    order = chance.sample(range(len(ahead)), len(ahead))
+    pairs = ((one, other) for one, other in zip(order[::2], order[1::2]) if zone_of[one] != zone_of[other])
+    for one, other in itertools.islice(pairs, round(len(ahead) / 20)):
+        ahead[one], ahead[other] = ahead[other], ahead[one]
+    return ahead
+
+
+def share_customers(accounts: int, tallies: int, chance: random.Random) -> list[Tally]:
+    """Every tally sees the same traffic, so each customer goes to those with the least so far."""
+    weights = zipf(accounts, chance)
+    fair_load = sum(weights) / tallies
+    loads = [(0.0, tally) for tally in range(tallies)]
+    served: list[dict[int, float]] = [{} for _ in range(tallies)]
+    for account, weight in zip(chance.sample(range(accounts), accounts), weights):
+        spread = min(tallies, 3 if weight > fair_load / 4 else chance.randint(1, 3))
+        for load, tally in [heapq.heappop(loads) for _ in range(spread)]:
+            served[tally][account] = weight / spread
+            heapq.heappush(loads, (load + weight / spread, tally))
+    return [split_bookings(shares) for shares in served]
+
+
+def split_bookings(shares: dict[int, float]) -> Tally:
+    *ends, total = itertools.accumulate(shares.values())
+    return Tally(list(shares), [int(end / total * BOOKINGS) for end in ends])

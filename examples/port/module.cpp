@@ -1,0 +1,9 @@
+#include <tagwarden/module.hpp>
+
+#include "avoidance.hpp"
+#include "billing.hpp"
+#include "sensors.hpp"
+#include "traffic.hpp"
+
+TAGWARDEN_MODULE(port::Lidar, port::Radar, port::Pose, port::Fusion, port::Guard, port::Drive, port::Zone,
+                 port::Yard, port::Tally, port::Account, port::Ledger)
