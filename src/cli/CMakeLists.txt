@@ -1,6 +1,7 @@
 tagwarden_library(cli USES
   CLI11::CLI11
   tw_base
+  tw_config
 )
 
 add_executable(tagwarden main.cpp)

@@ -9,4 +9,6 @@ namespace tw::cli {
 // Each command adds itself as a subcommand whose callback does the work. A callback reports a failure by
 // throwing: tw::Error to print a cause and exit with 1, or CLI::RuntimeError to exit with a code of its own.
 
+void add_check(CLI::App& app);
+
 }  // namespace tw::cli

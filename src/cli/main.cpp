@@ -7,6 +7,7 @@ int main(int argc, char** argv) {
                "tagwarden"};
   app.set_version_flag("--version", TAGWARDEN_VERSION);
   app.require_subcommand(1);
+  tw::cli::add_check(app);
 
   try {
     app.parse(argc, argv);
