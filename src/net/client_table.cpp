@@ -42,6 +42,10 @@ void ClientTable::send(Id client, ByteView frame) {
   found->second->fail("too much is waiting");
 }
 
+void ClientTable::send_to_all(ByteView frame) {
+  for (const auto& [id, connection] : connections_) send(id, frame);
+}
+
 std::size_t ClientTable::unsent(Id client) const {
   const auto found = connections_.find(client);
   return found == connections_.end() ? 0 : found->second->unsent();

@@ -21,6 +21,7 @@ class ClientTable {
   void add(Stream stream, std::function<void(Id, ByteView)> on_frame, std::function<void(Id)> on_closed);
   /// A client that lets too much pile up is disconnected. One that has gone is passed over.
   void send(Id client, ByteView frame);
+  void send_to_all(ByteView frame);
   [[nodiscard]] std::size_t unsent(Id client) const;
 
  private:

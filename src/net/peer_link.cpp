@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_backoff = 4ms;
 constexpr Duration pause_after_refusal = 1s;
+/// Shorter trouble is what a peer that starts a moment later looks like, and is not reported.
+constexpr Duration quiet_failures = 1500ms;
 /// Beyond the declared skew. A clock that has merely stepped costs time; one that is off by more is wrong.
 constexpr Duration most_clock_error = 5s;
 
@@ -43,7 +45,7 @@ void PeerLink::send(ByteView head, const SharedBytes& body) {
   wanted_ = true;
   if (phase_ == Phase::idle) call();
   // Once a call has failed, frames would only grow stale here. Their senders hear when the peer is back.
-  if (last_failure_.empty() && waiting_.size() <= max_unsent_bytes) waiting_.push(head, body);
+  if (!failing_since_ && waiting_.size() <= max_unsent_bytes) waiting_.push(head, body);
 }
 
 void PeerLink::keep_connected() {
@@ -57,6 +59,7 @@ Duration PeerLink::patience() const { return std::max<Duration>(200ms, 4 * stati
 void PeerLink::call() {
   phase_ = Phase::connecting;
   wanted_ = false;
+  called_at_ = std::chrono::steady_clock::now();
   const NodeSpec& node = station_.cluster.nodes.at(peer_.node);
   resolver_.async_resolve(
       node.host, std::to_string(node.port), Tcp::resolver::numeric_service,
@@ -107,7 +110,6 @@ void PeerLink::begin_attempt(Stream stream) {
   attempt_ = Connection::open(loop_, std::move(stream), {on_frame, on_closed});
   attempt_->give_up_after(4 * patience());
   after(10 * patience(), [this] {
-    backoff_ = patience();  // This has lasted long enough to be reported.
     fail_attempt("it takes the connection but says nothing: it is frozen, or not a Tagwarden node", false);
   });
 }
@@ -155,13 +157,16 @@ void PeerLink::establish() {
   SendQueue waiting = std::exchange(waiting_, {});
   if (connection_->unsent() == 0) connection_->take_over(std::move(waiting));
   backoff_ = {};
-  last_failure_.clear();
+  failing_since_.reset();
+  if (!std::exchange(last_failure_, {}).empty()) {
+    station_.warn(fmt::format("reached {}", station_.describe(peer_.node)));
+  }
   receiver_.on_peer_connected(peer_);
 }
 
 void PeerLink::lose(const std::string& reason, bool fault) {
   connection_.reset();
-  station_.warn(fmt::format("lost {}: {}", station_.describe(peer_.node), reason));
+  if (fault) station_.warn(fmt::format("hung up on {}: {}", station_.describe(peer_.node), reason));
   if (phase_ == Phase::idle) rest(fault ? pause_after_refusal : first_backoff);
   receiver_.on_peer_lost(peer_);
 }
@@ -180,14 +185,15 @@ void PeerLink::fail_attempt(const std::string& reason, bool refusal) {
   const bool ours = phase_ != Phase::answering;
   end_attempt();
   if (connection_) return;
-  wanted_ = wanted_ || waiting_.size() > 0;
-  backoff_ = std::clamp(2 * backoff_, first_backoff, patience() / 2);
-  // The first few failures are what a peer that starts a moment later, or two calls that cross, look like.
-  const bool lasting = refusal || backoff_ == patience() / 2;
-  if (ours && lasting && std::exchange(last_failure_, reason) != reason) {
-    station_.warn(fmt::format("cannot reach {}: {}", station_.describe(peer_.node), reason));
-    waiting_ = {};
+  if (std::exchange(waiting_, {}).size() > 0) wanted_ = true;
+  if (ours) {
+    failing_since_ = failing_since_.value_or(called_at_);
+    const bool lasting = std::chrono::steady_clock::now() - *failing_since_ > quiet_failures;
+    if ((refusal || lasting) && std::exchange(last_failure_, reason) != reason) {
+      station_.warn(fmt::format("cannot reach {}: {}", station_.describe(peer_.node), reason));
+    }
   }
+  backoff_ = std::clamp(2 * backoff_, first_backoff, patience() / 2);
   rest(refusal ? pause_after_refusal : backoff_);
 }
 

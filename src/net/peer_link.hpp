@@ -66,7 +66,9 @@ class PeerLink {
   Time greeted_at_{};
   bool turned_away_ = false;
   Duration backoff_{};
-  std::string last_failure_;
+  std::chrono::steady_clock::time_point called_at_;
+  std::optional<std::chrono::steady_clock::time_point> failing_since_;
+  std::string last_failure_;  // The last that was reported.
   std::minstd_rand jitter_{std::random_device{}()};
 };
 
