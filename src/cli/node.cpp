@@ -1,0 +1,42 @@
+#include "node/node.hpp"
+
+#include "cli/run_options.hpp"
+
+namespace tw::cli {
+
+void add_node(CLI::App& app) {
+  const auto options = std::make_shared<node::Options>();
+  CLI::App& command = *app.add_subcommand("node", "Run one node of a federation that init has created");
+  add_federation_options(command, options->federation, options->data);
+  command.add_option("--name", options->name, "Which of the cluster's nodes this is")
+      ->required()
+      ->type_name("NODE");
+  command.add_option("--cluster", options->cluster, "The cluster file [DIR/cluster.toml]")->type_name("FILE");
+  command.add_option("--listen", options->listen, "The address to listen on, if it is not a loopback one")
+      ->type_name("HOST");
+  command.add_flag("--vouch", options->vouch, "Declare that this disk has lost nothing that it had synced");
+  add_duration_option(command, "--stop-at", options->stop_at, "Stop at this tag; give every node the same");
+  add_duration_option(command, "--resume-at", options->resume_at,
+                      "After a stop, timers tick again from this tag; give every node the same");
+  add_no_realtime_flag(command, options->realtime);
+  command.add_flag("--quiet", options->quiet, "Log only warnings and errors");
+
+  const std::string group = "For rehearsals and supervisors";
+  command.add_option("--fault", options->faults, "A cut, delay, loss or skew, as for up")
+      ->type_name("SPEC")
+      ->allow_extra_args(false)
+      ->group(group);
+  command.add_option("--releases", options->releases, "Record when budgeted work is released")
+      ->type_name("DIR")
+      ->group(group);
+  command.add_option("--status-fd", options->status_fd, "Report to the parent process, and die with it")
+      ->type_name("FD")
+      ->group(group);
+
+  command.callback([options] {
+    if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";
+    if (const int code = node::run(*options)) throw CLI::RuntimeError(code);
+  });
+}
+
+}  // namespace tw::cli

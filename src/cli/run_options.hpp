@@ -1,0 +1,43 @@
+#pragma once
+
+// Options that `init`, `node` and `up` share.
+
+#include <filesystem>
+#include <optional>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "cli/command.hpp"
+
+namespace tw::cli {
+
+inline void add_federation_options(CLI::App& command, std::filesystem::path& file,
+                                   std::filesystem::path& data) {
+  command.add_option("file", file, "The federation file")->required()->type_name("FILE");
+  data = "tagwarden-data";
+  command.add_option("--data", data, "The folder that holds a folder for each node [tagwarden-data]")
+      ->type_name("DIR");
+}
+
+inline void add_no_realtime_flag(CLI::App& command, bool& realtime) {
+  command.add_flag_callback(
+      "--no-realtime", [&realtime] { realtime = false; }, "Do not ask for real-time priority");
+}
+
+/// `target` is a Duration or an optional one.
+template <class Target>
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Target& target,
+                                 const std::string& help) {
+  const auto read = [name, &target](const std::string& text) {
+    try {
+      const Duration duration = parse_duration(text);
+      if (duration < Duration{} || duration == forever) throw Error("it must be zero or more, and finite");
+      target = duration;
+    } catch (const Error& error) {
+      throw Error("{}: {}", name, error.what());
+    }
+  };
+  return command.add_option_function<std::string>(name, read, help)->type_name("TIME");
+}
+
+}  // namespace tw::cli

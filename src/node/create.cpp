@@ -1,0 +1,75 @@
+#include "node/create.hpp"
+
+#include <boost/algorithm/hex.hpp>
+#include <set>
+
+#include "config/load.hpp"
+#include "node/host_clock.hpp"
+#include "node/setup.hpp"
+
+namespace tw::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+folder::Identity choose_identity(const InitOptions& options, const Plan& plan, bool all_here) {
+  if (options.join.empty() && options.replace.empty()) {
+    const Duration start_in = options.start_in.value_or(all_here ? Duration{2s} : 2min);
+    return folder::new_identity(plan, (wall_time() + start_in).count());
+  }
+  const folder::Identity identity = parse_ticket(options.join.empty() ? options.replace : options.join);
+  if (identity.plan_fingerprint != folder::fingerprint(plan)) {
+    throw Error(
+        "these files give another plan than the ticket's. Use the same federation file, cluster file, "
+        "module and version of tagwarden as when the federation was created");
+  }
+  // A folder that claims to be new would vote at once, and could outvote the copy that has the history.
+  if (!options.join.empty() && wall_time().count() > identity.origin_ns) {
+    throw Error(
+        "this federation's start has passed, so it may have a history already. Use --replace for this "
+        "node, or create the federation again with a longer --start-in");
+  }
+  return identity;
+}
+
+}  // namespace
+
+std::string to_ticket(const folder::Identity& identity) {
+  std::string ticket;
+  boost::algorithm::hex_lower(to_bytes(identity), std::back_inserter(ticket));
+  return ticket;
+}
+
+folder::Identity parse_ticket(const std::string& ticket) {
+  try {
+    Bytes bytes;
+    boost::algorithm::unhex(ticket, std::back_inserter(bytes));
+    return from_bytes<folder::Identity>(bytes);
+  } catch (const std::exception&) {
+    throw Error("\"{}\" is not a ticket: that is the 64 hexadecimal digits that `tagwarden init` prints",
+                ticket);
+  }
+}
+
+folder::Identity init(const InitOptions& options) {
+  const Cluster cluster = config::read_cluster(options.cluster);
+  std::set<NodeId> nodes;
+  for (const std::string& name : options.names) nodes.insert(find_node(cluster, name));
+  for (NodeId node = 0; options.names.empty() && node < cluster.nodes.size(); ++node) nodes.insert(node);
+  for (const NodeId node : nodes) {
+    const std::filesystem::path path = options.data / cluster.nodes[node].name;
+    if (std::filesystem::exists(path) && !std::filesystem::is_empty(path)) {
+      throw Error("{} is not empty, and init overwrites nothing", path.string());
+    }
+  }
+
+  const Plan plan = config::prepare(options.federation, cluster).plan;
+  const folder::Identity identity = choose_identity(options, plan, nodes.size() == cluster.nodes.size());
+  const auto create =
+      options.replace.empty() ? folder::DataFolder::create : folder::DataFolder::create_replacement;
+  std::filesystem::create_directories(options.data);
+  for (const NodeId node : nodes) create(options.data / cluster.nodes[node].name, plan, identity, node);
+  return identity;
+}
+
+}  // namespace tw::node

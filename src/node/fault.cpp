@@ -1,0 +1,157 @@
+#include "node/fault.hpp"
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+#include <map>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "config/select.hpp"
+
+namespace tw::node {
+namespace {
+
+using Kind = Fault::Kind;
+
+constexpr std::array<std::pair<const char*, Kind>, 7> kinds{{{"pause", Kind::pause},
+                                                             {"kill", Kind::kill},
+                                                             {"wipe", Kind::wipe},
+                                                             {"cut", Kind::cut},
+                                                             {"delay", Kind::delay},
+                                                             {"loss", Kind::loss},
+                                                             {"skew", Kind::skew}}};
+constexpr Duration longest = std::chrono::days{3650};
+
+/// The `key=value` parts of a spec. Each is taken once, so that what is left over is a mistake.
+class Fields {
+ public:
+  explicit Fields(std::string_view spec) {
+    std::string part;
+    bool in_brackets = false;
+    for (const char letter : spec) {
+      in_brackets = letter == '[' || (in_brackets && letter != ']');
+      if (letter == ',' && !in_brackets) {
+        add(std::exchange(part, {}));
+      } else {
+        part += letter;
+      }
+    }
+    add(part);
+  }
+
+  [[nodiscard]] bool has(const std::string& key) const { return values_.contains(key); }
+
+  std::string take(const std::string& key) {
+    auto field = values_.extract(key);
+    if (!field) throw Error("it needs {}=", key);
+    return std::move(field.mapped());
+  }
+
+  void expect_no_more() const {
+    if (!values_.empty()) throw Error("{}= does not belong in it", values_.begin()->first);
+  }
+
+ private:
+  void add(const std::string& part) {
+    const std::size_t equals = part.find('=');
+    if (equals == std::string::npos) throw Error("\"{}\" is not of the form key=value", part);
+    const std::string key = boost::trim_copy(part.substr(0, equals));
+    if (!values_.emplace(key, boost::trim_copy(part.substr(equals + 1))).second) {
+      throw Error("it has {}= twice", key);
+    }
+  }
+
+  std::map<std::string, std::string> values_;
+};
+
+Duration take_duration(Fields& fields, const std::string& key, Duration least = {}) {
+  const Duration duration = parse_duration(fields.take(key));
+  if (duration < least) throw Error("{}= is less than {}", key, to_text(least));
+  if (duration > longest) throw Error("{}= is more than ten years", key);
+  return duration;
+}
+
+double parse_percentage(const std::string& text) {
+  double percent = 0;
+  if (!text.ends_with('%') ||
+      !boost::conversion::try_lexical_convert(text.substr(0, text.size() - 1), percent) ||
+      !(percent >= 0 && percent <= 100)) {
+    throw Error("loss= takes a share from 0% to 100%, such as 1%");
+  }
+  return percent / 100;
+}
+
+NodeId parse_node(const std::string& text, const Cluster& cluster) {
+  if (text == "all") return none;
+  NodeId node = 0;
+  if (!boost::conversion::try_lexical_convert(text, node) || node >= cluster.nodes.size()) {
+    throw Error("node= takes all or a number from 0 to {}", cluster.nodes.size() - 1);
+  }
+  return node;
+}
+
+std::vector<Placement> select_federates(const std::string& pattern, const Plan& plan) {
+  std::vector<std::string> names;
+  names.reserve(plan.placements.size());
+  for (const Placement& place : plan.placements) {
+    names.push_back(plan.shards[place.shard].federates[place.federate].name);
+  }
+  std::vector<Placement> selected;
+  for (const FederateId id : config::select(names, pattern)) selected.push_back(plan.placements[id]);
+  return selected;
+}
+
+Fault read_fault(Fields fields, Time start, const Plan& plan) {
+  Fault fault{.from = start + take_duration(fields, "at")};
+  std::string length_key = "for";
+  if (fields.has("federates")) {
+    fault.kind = Kind::lag;
+    fault.late = select_federates(fields.take("federates"), plan);
+    fault.amount = take_duration(fields, "delay");
+  } else {
+    fault.node = parse_node(fields.take("node"), plan.cluster);
+    const auto* const named =
+        std::ranges::find_if(kinds, [&](const auto& kind) { return fields.has(kind.first); });
+    if (named == kinds.end())
+      throw Error("it needs one of pause=, kill=, wipe=, cut=, delay=, loss= and skew=");
+    fault.kind = named->second;
+    if (fault.kind == Kind::loss) {
+      fault.loss = parse_percentage(fields.take("loss"));
+    } else if (fault.kind == Kind::delay || fault.kind == Kind::skew) {
+      fault.amount = take_duration(fields, named->first, fault.kind == Kind::skew ? -longest : Duration{});
+    } else {
+      length_key = named->first;
+    }
+  }
+  if (fields.has(length_key)) fault.until = fault.from + take_duration(fields, length_key);
+  fields.expect_no_more();
+  return fault;
+}
+
+}  // namespace
+
+Fault parse_fault(std::string_view spec, Time start, const Plan& plan) {
+  try {
+    return read_fault(Fields{spec}, start, plan);
+  } catch (const Error& error) {
+    throw Error("the fault \"{}\": {}", spec, error.what());
+  }
+}
+
+Conditions conditions_at(std::span<const Fault> faults, NodeId node, Time time) {
+  Conditions conditions;
+  for (const Fault& fault : faults) {
+    if (!fault.hits(node) || fault.until <= time) continue;
+    conditions.until = std::min(conditions.until, time < fault.from ? fault.from : fault.until);
+    if (!fault.active_at(time)) continue;
+    if (fault.kind == Kind::cut) conditions.cut = true;
+    if (fault.kind == Kind::delay) conditions.delay += fault.amount;
+    if (fault.kind == Kind::skew) conditions.skew += fault.amount;
+    conditions.loss += (1 - conditions.loss) * fault.loss;
+  }
+  return conditions;
+}
+
+}  // namespace tw::node

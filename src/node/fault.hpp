@@ -1,0 +1,45 @@
+#pragma once
+
+// Faults to rehearse. docs/running.md gives their syntax.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/plan.hpp"
+
+namespace tw::node {
+
+struct Fault {
+  enum class Kind : std::uint8_t { pause, kill, wipe, cut, delay, loss, skew, lag };
+
+  Kind kind = Kind::pause;
+  Time from{};
+  Time until = forever;
+  NodeId node = none;           // `none` is every node.
+  Duration amount{};            // Of a delay, skew or lag.
+  double loss = 0;              // From 0 to 1.
+  std::vector<Placement> late;  // The federates of a lag.
+
+  [[nodiscard]] bool hits(NodeId other) const { return node == none || node == other; }
+  [[nodiscard]] bool active_at(Time time) const { return from <= time && time < until; }
+  /// It is done to the process from outside, and not by the node to itself.
+  [[nodiscard]] bool by_signal() const { return kind <= Kind::wipe; }
+};
+
+/// Reads "at=5s,node=1,pause=300ms", whose time counts from `start`. Throws Error.
+Fault parse_fault(std::string_view spec, Time start, const Plan& plan);
+
+/// What the faults add up to on one node at one time.
+struct Conditions {
+  bool cut = false;
+  Duration delay{};
+  double loss = 0;
+  Duration skew{};
+  Time until = forever;  // When the next fault starts or ends.
+};
+
+Conditions conditions_at(std::span<const Fault> faults, NodeId node, Time time);
+
+}  // namespace tw::node

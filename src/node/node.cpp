@@ -1,0 +1,271 @@
+#include "node/node.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <future>
+
+#include "base/overloaded.hpp"
+#include "base/text.hpp"
+#include "client/stop.hpp"
+#include "net/listener.hpp"
+#include "node/bulletin.hpp"
+#include "node/create.hpp"
+#include "node/directory_server.hpp"
+#include "node/logging.hpp"
+#include "node/setup.hpp"
+#include "node/worker_thread.hpp"
+
+namespace tw::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration time_to_retire = 2s;
+constexpr Duration time_to_quit = 10s;
+
+/// The main thread: it takes calls and signals, and decides when the process ends.
+class Node final : Overseer {
+ public:
+  explicit Node(const Options& options);
+  int run();
+
+ private:
+  void open_shards();
+  std::optional<std::string> route(const protocol::Hello& hello, net::Stream& stream);
+  void await_signal();
+  void tick();
+  void tell(const Bulletin& bulletin);
+  void tell_counters();
+  void coordinate_stop(std::optional<Tag> at);
+  void on_halted(ShardId shard, const std::string& reason);
+  void quit();
+  void after(Duration wait, std::function<void()> action);
+
+  void worker_ready() override;
+  void worker_ended(std::optional<std::string> failure) override;
+  void shard_serving(ShardId shard, bool serving) override;
+  void shard_halted(ShardId shard, std::string reason) override;
+  void stop_requested() override;
+
+  const Options& options_;
+  net::EventLoop loop_;
+  net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
+  Setup setup_;
+  const NodeSpec& self_;
+  net::Listener listener_;
+  std::map<std::uint32_t, WorkerThread> workers_;
+  std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
+  DirectoryServer directory_;
+
+  std::size_t ready_workers_ = 0;
+  std::size_t running_workers_ = 0;
+  std::set<ShardId> halted_;
+  bool leads_first_shard_ = false;
+  bool leaving_ = false;
+  bool failed_ = false;
+  std::stop_source give_up_stop_;
+  std::future<void> coordinator_;
+};
+
+Node::Node(const Options& options)
+    : options_(options),
+      setup_(options),
+      self_(setup_.station.cluster.nodes[setup_.station.node]),
+      listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this)),
+      directory_(
+          setup_.station, [this] { return setup_.load_plan(); },
+          [this](const protocol::StopOutcome& outcome) {
+            loop_.post([this, outcome] {
+              spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
+                           to_text(outcome.tag));
+              tell(outcome);
+              quit();
+            });
+          }) {}
+
+int Node::run() {
+  open_shards();
+  for (auto& [number, worker] : workers_) {
+    for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
+  }
+  for (auto& [number, worker] : workers_) worker.start();
+  running_workers_ = workers_.size();
+  worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
+  await_signal();
+  tick();
+
+  while (!leaving_ || running_workers_ > 0) loop_.turn(forever);
+
+  tell_counters();
+  // Our own coordinator may still be telling the other nodes to exit.
+  if (coordinator_.valid() && coordinator_.wait_for(1s) == std::future_status::timeout)
+    give_up_stop_.request_stop();
+  return failed_ ? 1 : 0;
+}
+
+void Node::open_shards() {
+  const Surroundings surroundings{options_, setup_.station, setup_.catalog, setup_.faults, *this};
+  for (const ShardSpec& spec : setup_.shards) {
+    const std::uint32_t number =
+        std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
+    WorkerThread& worker = workers_.try_emplace(number, surroundings, number).first->second;
+    try {
+      worker.open(spec, setup_.folder);
+      worker_of_[spec.id] = &worker;
+    } catch (const storage::Damaged& damage) {
+      on_halted(spec.id, fmt::format("{}. It has no other copy to repair this from", damage.what()));
+    }
+  }
+}
+
+std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream& stream) {
+  using Objection = std::optional<std::string>;
+  return std::visit(Overloaded{[&](const protocol::PeerPurpose& peer) -> Objection {
+                                 const auto worker = workers_.find(peer.to.worker);
+                                 if (worker == workers_.end())
+                                   return fmt::format("{} has no worker {}", self_.name, peer.to.worker);
+                                 worker->second.transport().answer_peer(peer.from, std::move(stream));
+                                 return std::nullopt;
+                               },
+                               [&](const protocol::ShardPurpose& client) -> Objection {
+                                 const auto worker = worker_of_.find(client.shard);
+                                 if (worker == worker_of_.end())
+                                   return fmt::format("{} runs no copy of shard {}", self_.name,
+                                                      client.shard);
+                                 worker->second->transport().answer_client(client.shard, std::move(stream));
+                                 return std::nullopt;
+                               },
+                               [&](protocol::DirectoryPurpose) -> Objection {
+                                 directory_.answer(std::move(stream));
+                                 return std::nullopt;
+                               }},
+                    hello.purpose);
+}
+
+void Node::await_signal() {
+  signals_.async_wait([this](net::ErrorCode cancelled, int /*signal*/) {
+    if (cancelled) return;
+    await_signal();
+    if (std::exchange(leaving_, true)) return quit();
+    spdlog::info("retiring");
+    for (auto& [number, worker] : workers_) worker.retire();
+    after(time_to_retire, [this] { quit(); });
+  });
+}
+
+void Node::tick() {
+  tell_counters();
+  // One node sees an agreed stop through, unless the process that started the nodes does.
+  if (options_.stop_at && !options_.status_fd && leads_first_shard_ &&
+      setup_.station.now() > *options_.stop_at) {
+    coordinate_stop(Tag{*options_.stop_at});
+  }
+  after(100ms, [this] { tick(); });
+}
+
+void Node::tell(const Bulletin& bulletin) {
+  if (!options_.status_fd) return;
+  Bytes frame;
+  net::append_frame(frame, bulletin);
+  if (::write(*options_.status_fd, frame.data(), frame.size()) < 0 && errno == EPIPE) quit();
+}
+
+void Node::tell_counters() {
+  shard::Counters total;
+  for (const auto& [number, worker] : workers_) add(total, worker.counters());
+  tell(total);
+}
+
+void Node::coordinate_stop(std::optional<Tag> at) {
+  if (leaving_ || (coordinator_.valid() && coordinator_.wait_for(0s) == std::future_status::timeout)) return;
+  coordinator_ = std::async(std::launch::async, [this, at] {
+    try {
+      const client::StopResult result = client::stop_federation(
+          {fmt::format("{}:{}", self_.host, self_.port)}, {.at = at, .give_up = give_up_stop_.get_token()});
+      for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot stop the federation: {}", error.what());
+    }
+  });
+}
+
+void Node::on_halted(ShardId shard, const std::string& reason) {
+  spdlog::error("shard {} has halted on this node: {}", shard, reason);
+  failed_ = true;
+  halted_.insert(shard);
+  if (halted_.size() == setup_.shards.size()) quit();
+}
+
+void Node::quit() {
+  leaving_ = true;
+  for (auto& [number, worker] : workers_) worker.quit();
+  after(time_to_quit, [this] {
+    fmt::print(stderr, "tagwarden: {} exits without a worker that is stuck, perhaps in a federate\n",
+               self_.name);
+    std::_Exit(1);
+  });
+}
+
+void Node::after(Duration wait, std::function<void()> action) {
+  const auto timer = std::make_shared<net::asio::steady_timer>(loop_.io(), wait);
+  timer->async_wait([timer, action = std::move(action)](net::ErrorCode /*never_cancelled*/) { action(); });
+}
+
+void Node::worker_ready() {
+  loop_.post([this] {
+    if (++ready_workers_ <= workers_.size() || leaving_) return;
+    spdlog::info("ready on {}:{} with copies of {} shards; the federation's ticket is {}", setup_.listen_host,
+                 self_.port, worker_of_.size(), to_ticket(setup_.folder.identity()));
+    tell(Ready{});
+  });
+}
+
+void Node::worker_ended(std::optional<std::string> failure) {
+  loop_.post([this, failure = std::move(failure)] {
+    --running_workers_;
+    if (!failure) return;
+    spdlog::error("{}", *failure);
+    failed_ = true;
+    quit();
+  });
+}
+
+void Node::shard_serving(ShardId shard, bool serving) {
+  if (shard == 0) loop_.post([this, serving] { leads_first_shard_ = serving; });
+}
+
+void Node::shard_halted(ShardId shard, std::string reason) {
+  loop_.post([this, shard, reason = std::move(reason)] { on_halted(shard, reason); });
+}
+
+void Node::stop_requested() {
+  loop_.post([this] { coordinate_stop(std::nullopt); });
+}
+
+void prepare_process(const Options& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+
+  if (!options.status_fd) return;
+  if (::fcntl(*options.status_fd, F_SETFL, O_NONBLOCK) < 0) {
+    throw Error("--status-fd {} is not an open descriptor", *options.status_fd);
+  }
+  ::fcntl(*options.status_fd, F_SETFD, FD_CLOEXEC);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+}
+
+}  // namespace
+
+int run(const Options& options) {
+  prepare_process(options);
+  const Logging logging{options.name, options.quiet};
+  return Node{options}.run();
+}
+
+}  // namespace tw::node

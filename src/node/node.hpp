@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tagwarden/time.hpp"
+
+namespace tw::node {
+
+/// The command line of `tagwarden node`.
+struct Options {
+  std::filesystem::path federation;
+  std::filesystem::path cluster;
+  std::filesystem::path data;  // Holds the node's folder, under the node's name.
+  std::string name;
+  std::string listen;  // Empty: the cluster file's address, which must be a loopback one.
+  bool vouch = false;
+  bool realtime = true;
+  bool quiet = false;
+  std::optional<Time> stop_at;
+  std::optional<Time> resume_at;
+  std::vector<std::string> faults;  // Their times count from `resume_at`, or else from the origin.
+  std::filesystem::path releases;   // Where to record release times, if anywhere.
+  std::optional<int> status_fd;     // See bulletin.hpp. The node dies with the process that started it.
+};
+
+/// Runs a node until it is told to exit, and returns its exit code. Throws Error if it cannot start.
+int run(const Options& options);
+
+}  // namespace tw::node

@@ -1,0 +1,82 @@
+#include "node/setup.hpp"
+
+#include <malloc.h>
+
+#include "config/load.hpp"
+#include "net/listener.hpp"
+#include "node/fit.hpp"
+#include "node/host_clock.hpp"
+#include "node/logging.hpp"
+
+namespace tw::node {
+namespace {
+
+net::Station locate(const Options& options) {
+  net::Station station{.cluster = config::read_cluster(options.cluster)};
+  station.node = find_node(station.cluster, options.name);
+  return station;
+}
+
+folder::DataFolder lock_folder(const Options& options) {
+  const std::filesystem::path path = options.data / options.name;
+  if (!folder::is_data_folder(path)) {
+    throw Error(
+        "{} is not a node's data folder. `tagwarden init` creates one for a new federation, and "
+        "`tagwarden init --replace` one that stands in for a lost disk",
+        path.string());
+  }
+  return folder::DataFolder{path, {.node_name = options.name}};
+}
+
+std::string choose_host(const Options& options, const NodeSpec& self) {
+  if (!options.listen.empty()) return options.listen;
+  if (net::is_loopback(self.host)) return self.host;
+  throw Error(
+      "the cluster file puts {0} at {1}, which is not a loopback address. Connections are not "
+      "authenticated or encrypted, so a node listens on loopback unless told otherwise. "
+      "On a network that you trust, pass --listen {1}",
+      self.name, self.host);
+}
+
+}  // namespace
+
+NodeId find_node(const Cluster& cluster, const std::string& name) {
+  const auto found = std::ranges::find(cluster.nodes, name, &NodeSpec::name);
+  if (found == cluster.nodes.end()) throw Error("the cluster file has no node named \"{}\"", name);
+  return static_cast<NodeId>(found - cluster.nodes.begin());
+}
+
+Setup::Setup(const Options& options)
+    : station(locate(options)),
+      folder(lock_folder(options)),
+      listen_host(choose_host(options, station.cluster.nodes[station.node])) {
+  {
+    Plan plan = folder.load_plan();
+    catalog = load_fitting(options.federation, station.cluster, plan);
+    for (const std::string& spec : options.faults) {
+      faults.push_back(parse_fault(spec, options.resume_at.value_or(Time{}), plan));
+      if (faults.back().by_signal())
+        throw Error("the fault \"{}\" is one that only `tagwarden up` can cause", spec);
+    }
+    for (const ShardId id : folder.shard_ids()) shards.push_back(std::move(plan.shards.at(id)));
+  }
+  ::malloc_trim(0);  // The rest of the federation is not needed again.
+
+  const folder::Identity& identity = folder.identity();
+  station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
+  station.plan = identity.plan_fingerprint;
+  station.origin = Duration{identity.origin_ns};
+  station.now = [this] {
+    const Time now = wall_time() - station.origin;
+    return now + conditions_at(faults, station.node, now).skew;
+  };
+  station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
+}
+
+Plan Setup::load_plan() const {
+  Plan plan = folder.load_plan();
+  plan.cluster = station.cluster;
+  return plan;
+}
+
+}  // namespace tw::node

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "folder/data_folder.hpp"
+#include "net/station.hpp"
+#include "node/fault.hpp"
+#include "node/node.hpp"
+
+namespace tw::node {
+
+/// All that a node reads and checks before it opens a port or a log.
+struct Setup {
+  /// Throws Error.
+  explicit Setup(const Options& options);
+  Setup(const Setup&) = delete;
+  Setup& operator=(const Setup&) = delete;
+
+  /// The stored plan, with today's addresses.
+  [[nodiscard]] Plan load_plan() const;
+
+  net::Station station;
+  folder::DataFolder folder;
+  std::string listen_host;
+  abi::Catalog catalog;
+  std::vector<ShardSpec> shards;  // Those with a copy on this node.
+  std::vector<Fault> faults;
+};
+
+/// Throws Error if the cluster has no node of that name.
+NodeId find_node(const Cluster& cluster, const std::string& name);
+
+}  // namespace tw::node

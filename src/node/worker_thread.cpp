@@ -1,0 +1,236 @@
+#include "node/worker_thread.hpp"
+
+#include <pthread.h>
+
+#include "base/text.hpp"
+#include "node/logging.hpp"
+#include "node/priority.hpp"
+
+namespace tw::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::uint64_t fresh_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>{}(device);
+}
+
+void name_thread(const std::string& name) { ::pthread_setname_np(::pthread_self(), name.c_str()); }
+
+}  // namespace
+
+WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t number)
+    : around_(surroundings),
+      self_{around_.station.node, number},
+      transport_(loop_, around_.station, number, *this),
+      shim_(transport_, self_.node, fresh_seed()),
+      clock_(around_.station.origin),
+      worker_(self_, around_.catalog, clock_, shim_, *this) {}
+
+WorkerThread::~WorkerThread() { quit(); }
+
+void WorkerThread::open(const ShardSpec& spec, folder::DataFolder& folder) {
+  const bool realtime = spec.realtime && around_.options.realtime;
+  const auto open_log = [&] {
+    return folder.open_log(spec.id, {.wake = [this] { loop_.wake(); }},
+                           [realtime, id = spec.id](storage::Lane lane) {
+                             const bool syncs = lane == storage::Lane::sync;
+                             name_thread(fmt::format("{} {}", syncs ? "sync" : "disk", id));
+                             if (realtime && syncs) set_priority(Priority::sync);
+                           });
+  };
+  folder::OpenedLog opened;
+  try {
+    opened = open_log();
+  } catch (const storage::Damaged& damage) {
+    if (spec.copies.size() == 1) throw;
+    spdlog::warn("shard {}: {}. The log is set aside in {}, and the other copies will refill it", spec.id,
+                 damage.what(), folder.set_log_aside(spec.id).string());
+    opened = open_log();
+  }
+  if (around_.options.vouch && opened.origin == replication::Origin::restarted) {
+    opened.origin = replication::Origin::vouched;
+  }
+  copies_[spec.id] = {&spec, std::move(opened)};
+  realtime_ = realtime_ || realtime;
+}
+
+void WorkerThread::start() {
+  thread_ = std::jthread{[this] { run(); }};
+}
+
+void WorkerThread::retire() {
+  loop_.post([this] {
+    worker_.retire();
+    retiring_ = true;
+  });
+}
+
+void WorkerThread::quit() {
+  loop_.post([this] { quitting_ = true; });
+}
+
+shard::Counters WorkerThread::counters() const {
+  const std::lock_guard lock{counters_mutex_};
+  return counters_;
+}
+
+void WorkerThread::run() {
+  name_thread(fmt::format("worker {}", self_.worker));
+  std::optional<std::string> failure;
+  try {
+    if (!around_.options.releases.empty()) releases_.emplace(around_.options.releases);
+    add_copies();
+    around_.overseer.worker_ready();
+    loop();
+    const std::lock_guard lock{counters_mutex_};
+    counters_ = worker_.counters();
+  } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  around_.overseer.worker_ended(std::move(failure));
+}
+
+void WorkerThread::add_copies() {
+  const Options& options = around_.options;
+  for (auto& [id, copy] : copies_) {
+    shard::ReplicaOptions replica{
+        .origin = copy.opened.origin, .seed = fresh_seed(), .resume_at = options.resume_at};
+    if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
+    worker_.add(*copy.spec, *copy.opened.log, replica);
+    connect_ahead(*copy.spec);
+  }
+}
+
+/// Only the pairs that talk when all is well. The rest connect when leadership moves.
+void WorkerThread::connect_ahead(const ShardSpec& spec) {
+  const auto connect = [&](WorkerAddress peer) {
+    if (peer.node != self_.node) transport_.keep_connected(peer);
+  };
+  for (const WorkerAddress copy : spec.copies) connect(copy);
+  if (spec.copies.front() != self_) return;
+  for (const OutboundLinkSpec& link : spec.outbound) connect(link.copies.front());
+  for (const InboundLinkSpec& link : spec.inbound) connect(link.copies.front());
+}
+
+void WorkerThread::loop() {
+  if (realtime_ && !set_priority(Priority::worker)) {
+    spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
+    realtime_ = false;
+  }
+  PriorityGovernor governor;
+  bool raised = realtime_;
+  Duration woke = clock_.monotonic();
+  Duration published{};
+  while (true) {
+    receive_all();
+    if (quitting_) return;
+    rehearse_faults();
+    const Duration rest = worker_.poll();
+    const Duration polled = clock_.monotonic();
+    const Duration until_fault = rehearse_faults();
+    transport_.flush();
+    if (retiring_ && worker_.retired()) return;
+
+    if (polled - published > 100ms) {
+      publish_counters();
+      published = polled;
+    }
+    const Duration flushed = clock_.monotonic();
+    const Duration sleep = std::min(rest, until_fault) - (flushed - polled);
+    loop_.sleep(sleep);
+    const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
+    if (realtime_ && governor.account(worked, woke - flushed) != raised) {
+      raised = !raised;
+      set_priority(raised ? Priority::worker : Priority::normal);
+    }
+  }
+}
+
+/// If the process was frozen while it read, more has come since, and nothing may time out before that is in.
+void WorkerThread::receive_all() {
+  const Duration began = clock_.monotonic();
+  loop_.receive();
+  if (clock_.monotonic() - began > 2ms) loop_.receive();
+}
+
+/// Returns how soon it must be called again.
+Duration WorkerThread::rehearse_faults() {
+  if (around_.faults.empty()) return forever;
+  const Time now = clock_.unskewed();
+  bool changed = false;
+  if (now >= conditions_until_) {
+    const Conditions conditions = conditions_at(around_.faults, self_.node, now);
+    conditions_until_ = conditions.until;
+    clock_.set_skew(conditions.skew);
+    set_lags(now);
+    for (const WorkerAddress peer : shim_.set_conditions(conditions)) worker_.on_peer_connected(peer);
+    changed = true;
+  }
+  const Time next = std::min(conditions_until_, shim_.advance(now));
+  if (changed) return {};
+  return next == forever ? forever : next - now;
+}
+
+void WorkerThread::set_lags(Time now) {
+  std::map<std::pair<ShardId, std::uint32_t>, Duration> lags;
+  for (const Fault& fault : around_.faults) {
+    for (const Placement& place : fault.late) {
+      if (!copies_.contains(place.shard)) continue;
+      lags[{place.shard, place.federate}] += fault.active_at(now) ? fault.amount : Duration{};
+    }
+  }
+  for (const auto& [place, lag] : lags) worker_.set_lag(place.first, place.second, lag);
+}
+
+void WorkerThread::publish_counters() {
+  if (const std::unique_lock lock{counters_mutex_, std::try_to_lock}) counters_ = worker_.counters();
+}
+
+void WorkerThread::on_peer_frame(WorkerAddress from, ByteView frame) {
+  if (shim_.admits(from)) worker_.on_peer_frame(from, frame);
+}
+
+void WorkerThread::on_client_frame(shard::ClientId client, ShardId shard, ByteView frame) {
+  worker_.on_client_frame(client, shard, frame);
+}
+
+void WorkerThread::on_client_closed(shard::ClientId client, ShardId shard) {
+  worker_.on_client_closed(client, shard);
+}
+
+void WorkerThread::released(const ShardSpec& shard, std::uint32_t federate, Tag tag) {
+  if (!releases_) return;
+  try {
+    releases_->record({shard.id, federate, tag.time, clock_.unskewed()});
+  } catch (const std::exception& error) {
+    spdlog::warn("release times are no longer recorded, so the report will count misses: {}", error.what());
+    releases_.reset();
+  }
+}
+
+void WorkerThread::serving(const ShardSpec& shard, bool serving) {
+  spdlog::info("{} shard {}", serving ? "leads" : "no longer leads", shard.id);
+  around_.overseer.shard_serving(shard.id, serving);
+}
+
+void WorkerThread::stop_requested(const ShardSpec& shard, std::uint32_t federate) {
+  spdlog::info("{} asks the federation to stop", shard.federates[federate].name);
+  around_.overseer.stop_requested();
+}
+
+void WorkerThread::quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) {
+  spdlog::error("{} is quarantined at {}: {}", shard.federates[quarantine.federate].name,
+                to_text(quarantine.tag), quarantine.reason);
+}
+
+void WorkerThread::warn(const ShardSpec& shard, const std::string& text) {
+  spdlog::warn("shard {}: {}", shard.id, text);
+}
+
+void WorkerThread::halted(const ShardSpec& shard, const std::string& reason) {
+  around_.overseer.shard_halted(shard.id, reason);
+}
+
+}  // namespace tw::node

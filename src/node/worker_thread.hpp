@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "folder/data_folder.hpp"
+#include "net/transport.hpp"
+#include "node/fault_shim.hpp"
+#include "node/host_clock.hpp"
+#include "node/node.hpp"
+#include "report/releases.hpp"
+#include "shard/worker.hpp"
+
+namespace tw::node {
+
+/// Hears what the node as a whole must act on. Calls come from workers' threads.
+class Overseer {
+ public:
+  virtual ~Overseer() = default;
+  virtual void worker_ready() = 0;
+  /// Its thread has ended: as asked, or with a failure.
+  virtual void worker_ended(std::optional<std::string> failure) = 0;
+  virtual void shard_serving(ShardId shard, bool serving) = 0;
+  virtual void shard_halted(ShardId shard, std::string reason) = 0;
+  virtual void stop_requested() = 0;
+};
+
+/// What all of a node's workers share. It outlives them.
+struct Surroundings {
+  const Options& options;
+  const net::Station& station;
+  const abi::Catalog& catalog;
+  const std::vector<Fault>& faults;
+  Overseer& overseer;
+};
+
+/// One shard::Worker on a thread of its own, with real sockets, logs and clocks.
+class WorkerThread final : net::Receiver, shard::Observer {
+ public:
+  WorkerThread(const Surroundings& surroundings, std::uint32_t number);
+  ~WorkerThread() override;
+
+  /// Before `start`. Throws Error, and storage::Damaged if no other copy can refill a damaged log.
+  void open(const ShardSpec& spec, folder::DataFolder& folder);
+  net::Transport& transport() { return transport_; }
+  void start();
+
+  /// Ends the thread once its shards have handed over what they can.
+  void retire();
+  /// Ends the thread after its current round.
+  void quit();
+
+  /// At most a tenth of a second old.
+  [[nodiscard]] shard::Counters counters() const;
+
+ private:
+  struct Copy {
+    const ShardSpec* spec = nullptr;
+    folder::OpenedLog opened;
+  };
+
+  void run();
+  void add_copies();
+  void connect_ahead(const ShardSpec& spec);
+  void loop();
+  void receive_all();
+  Duration rehearse_faults();
+  void set_lags(Time now);
+  void publish_counters();
+
+  void on_peer_frame(WorkerAddress from, ByteView frame) override;
+  void on_peer_connected(WorkerAddress peer) override { worker_.on_peer_connected(peer); }
+  void on_peer_lost(WorkerAddress peer) override { worker_.on_peer_lost(peer); }
+  void on_client_frame(shard::ClientId client, ShardId shard, ByteView frame) override;
+  void on_client_closed(shard::ClientId client, ShardId shard) override;
+
+  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override;
+  void serving(const ShardSpec& shard, bool serving) override;
+  void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
+  void quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) override;
+  void warn(const ShardSpec& shard, const std::string& text) override;
+  void halted(const ShardSpec& shard, const std::string& reason) override;
+
+  Surroundings around_;
+  WorkerAddress self_;
+  net::EventLoop loop_;
+  net::Transport transport_;
+  FaultShim shim_;
+  HostClock clock_;
+  std::map<ShardId, Copy> copies_;
+  std::optional<report::ReleaseWriter> releases_;
+  shard::Worker worker_;
+
+  bool realtime_ = false;
+  bool retiring_ = false;
+  bool quitting_ = false;
+  Time conditions_until_ = Time::min();
+
+  mutable std::mutex counters_mutex_;
+  shard::Counters counters_;
+  std::jthread thread_;
+};
+
+}  // namespace tw::node
