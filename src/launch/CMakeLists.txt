@@ -1,0 +1,1 @@
+tagwarden_library(launch USES tw_node)

@@ -1,0 +1,148 @@
+#include "launch/local_cluster.hpp"
+
+#include <sched.h>
+#include <sys/file.h>
+
+#include <fstream>
+
+#include "base/text.hpp"
+#include "config/load.hpp"
+#include "node/create.hpp"
+#include "node/fit.hpp"
+#include "node/host_clock.hpp"
+
+namespace tw::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+bool holds_folders(const fs::path& data) {
+  return std::ranges::any_of(fs::directory_iterator{data},
+                             [](const fs::directory_entry& entry) { return folder::is_data_folder(entry); });
+}
+
+/// Each node repeats the loading that took this process `loading`, and they share the processors.
+Duration time_to_get_ready(Duration loading, std::size_t nodes) {
+  cpu_set_t usable;
+  ::sched_getaffinity(0, sizeof usable, &usable);
+  const auto count = static_cast<std::int64_t>(nodes);
+  const std::int64_t turns = (count - 1) / CPU_COUNT(&usable) + 1;
+  return 300ms + 30ms * count + loading * (1 + turns);
+}
+
+void write_file(const fs::path& path, const std::string& text) {
+  const fs::path draft = path.string() + ".new";
+  if (!(std::ofstream{draft} << text << std::flush)) throw Error("cannot write {}", draft.string());
+  fs::rename(draft, path);
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const Options& options) : options_(options) {
+  const Duration began = node::wall_time();
+  if (!fs::exists(options.federation)) throw Error("there is no file {}", options.federation.string());
+  lock();
+  is_new_ = !holds_folders(options.data);
+  if (is_new_) {
+    plan_ = config::prepare(options.federation, shaped(config::local_cluster(1))).plan;
+  } else {
+    load_existing(folder::find_folders({options.data}));
+  }
+  reserve_ports();
+
+  const Duration now = node::wall_time();
+  const Duration ready = now + time_to_get_ready(now - began, plan_.cluster.nodes.size());
+  if (is_new_) identity_ = folder::new_identity(plan_, ready.count());
+  if (!is_new_)
+    start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));
+  for (const std::string& spec : options.faults) faults_.push_back(node::parse_fault(spec, start_, plan_));
+
+  write_file(cluster_file(), config::cluster_file_text(plan_.cluster));
+  fs::remove_all(releases());
+  for (NodeId node = 0; is_new_ && node < plan_.cluster.nodes.size(); ++node) {
+    folder::DataFolder::create(folder_of(node), plan_, identity_, node);
+  }
+}
+
+void LocalCluster::lock() {
+  std::error_code error;
+  fs::create_directories(options_.data, error);
+  if (error) throw Error("cannot create {}: {}", options_.data.string(), error.message());
+  if (folder::is_data_folder(options_.data)) {
+    throw Error("{} is one node's folder; --data takes the folder that holds it", options_.data.string());
+  }
+  lock_.reset(std::fopen(options_.data.c_str(), "re"));
+  if (!lock_) throw Error("cannot open {}: {}", options_.data.string(), std::strerror(errno));
+  if (::flock(::fileno(lock_.get()), LOCK_EX | LOCK_NB) != 0) {
+    throw Error("{} is in use by another `tagwarden up`", options_.data.string());
+  }
+}
+
+Cluster LocalCluster::shaped(Cluster cluster) const {
+  if (options_.nodes && *options_.nodes != cluster.nodes.size()) {
+    cluster.nodes = config::local_cluster(*options_.nodes).nodes;
+  }
+  cluster.copies = options_.copies.value_or(cluster.copies);
+  return cluster;
+}
+
+void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders) {
+  identity_ = folders.front().identity();
+  plan_ = folders.front().load_plan();
+  node::load_fitting(options_.federation, shaped(plan_.cluster), plan_);
+  for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
+    if (!folder::is_data_folder(folder_of(node))) {
+      throw Error("{} is missing. `tagwarden init --replace {} --name {}` makes an empty one to be refilled",
+                  folder_of(node).string(), node::to_ticket(identity_), plan_.cluster.nodes[node].name);
+    }
+    const folder::DataFolder not_in_use{folder_of(node)};
+  }
+}
+
+/// The ports of the last run if they are free, so that clients that waited find the nodes again.
+void LocalCluster::reserve_ports() {
+  const Cluster last = config::load_cluster(cluster_file()).cluster.value_or(Cluster{});
+  for (NodeSpec& node : plan_.cluster.nodes) {
+    const std::size_t position = ports_.size();
+    node.host = "127.0.0.1";
+    node.port =
+        ports_.emplace_back(io_, position < last.nodes.size() ? last.nodes[position].port : 0).number();
+  }
+}
+
+fs::path LocalCluster::folder_of(NodeId node) const { return options_.data / plan_.cluster.nodes[node].name; }
+
+std::optional<Time> LocalCluster::stop() const {
+  return options_.run_for ? std::optional{start_ + *options_.run_for} : std::nullopt;
+}
+
+std::vector<std::string> LocalCluster::addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(plan_.cluster.nodes.size());
+  for (const NodeSpec& node : plan_.cluster.nodes)
+    addresses.push_back(fmt::format("{}:{}", node.host, node.port));
+  return addresses;
+}
+
+std::vector<std::string> LocalCluster::arguments(NodeId node) const {
+  std::vector<std::string> arguments{"node", fs::absolute(options_.federation),
+                                     "--name=" + plan_.cluster.nodes[node].name,
+                                     "--data=" + options_.data.string(), "--releases=" + releases().string()};
+  if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
+  if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
+  if (!options_.realtime) arguments.emplace_back("--no-realtime");
+  if (!options_.verbose) arguments.emplace_back("--quiet");
+  for (std::size_t i = 0; i < faults_.size(); ++i) {
+    if (faults_[i].hits(node) && !faults_[i].by_signal())
+      arguments.push_back("--fault=" + options_.faults[i]);
+  }
+  return arguments;
+}
+
+void LocalCluster::wipe(NodeId node) const {
+  fs::remove_all(folder_of(node));
+  folder::DataFolder::create_replacement(folder_of(node), plan_, identity_, node);
+}
+
+}  // namespace tw::launch

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdio>
+#include <memory>
+
+#include "folder/data_folder.hpp"
+#include "launch/reserved_port.hpp"
+#include "launch/up.hpp"
+#include "node/fault.hpp"
+
+namespace tw::launch {
+
+/// A federation's folders, ports and cluster file on this machine, created or found, and held for one run.
+class LocalCluster {
+ public:
+  /// Throws Error, and has then created no federation.
+  explicit LocalCluster(const Options& options);
+
+  [[nodiscard]] const Plan& plan() const { return plan_; }
+  [[nodiscard]] Duration origin() const { return Duration{identity_.origin_ns}; }
+  [[nodiscard]] bool is_new() const { return is_new_; }
+  /// When this run's timers start: far enough ahead for the nodes to be ready.
+  [[nodiscard]] Time start() const { return start_; }
+  [[nodiscard]] std::optional<Time> stop() const;
+  [[nodiscard]] const std::vector<node::Fault>& faults() const { return faults_; }
+  [[nodiscard]] std::filesystem::path cluster_file() const { return options_.data / "cluster.toml"; }
+  [[nodiscard]] std::filesystem::path releases() const { return options_.data / "releases"; }
+  [[nodiscard]] std::vector<std::string> addresses() const;
+
+  /// The arguments of the `tagwarden node` that runs this node.
+  [[nodiscard]] std::vector<std::string> arguments(NodeId node) const;
+  /// Gives a dead node an empty disk. Any thread may call it.
+  void wipe(NodeId node) const;
+
+ private:
+  void lock();
+  [[nodiscard]] Cluster shaped(Cluster cluster) const;
+  void load_existing(const std::vector<folder::FolderView>& folders);
+  void reserve_ports();
+  [[nodiscard]] std::filesystem::path folder_of(NodeId node) const;
+
+  const Options& options_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> lock_{nullptr, std::fclose};
+  boost::asio::io_context io_;
+  std::vector<ReservedPort> ports_;
+  Plan plan_;
+  folder::Identity identity_;
+  bool is_new_ = true;
+  Time start_{};
+  std::vector<node::Fault> faults_;
+};
+
+}  // namespace tw::launch

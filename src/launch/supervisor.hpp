@@ -1,0 +1,20 @@
+#pragma once
+
+#include "client/stop.hpp"
+#include "launch/local_cluster.hpp"
+#include "report/run_record.hpp"
+
+namespace tw::launch {
+
+struct Outcome {
+  bool got_ready = false;
+  std::vector<std::string> failures;       // Nodes that ended badly of their own accord.
+  std::optional<client::StopResult> stop;  // Absent if the nodes all ended without one.
+  report::RunRecord record;
+};
+
+/// Starts the nodes, does to them what the faults say, stops the federation when the time is up or a signal
+/// comes, and returns once they have all exited. `launched` is when the command began, since the epoch.
+Outcome supervise(const LocalCluster& cluster, const Options& options, Duration launched);
+
+}  // namespace tw::launch

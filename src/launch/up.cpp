@@ -1,0 +1,64 @@
+#include "launch/up.hpp"
+
+#include <fstream>
+
+#include "base/text.hpp"
+#include "launch/supervisor.hpp"
+#include "node/host_clock.hpp"
+#include "report/report.hpp"
+
+namespace tw::launch {
+namespace {
+
+void introduce(const LocalCluster& cluster, const Options& options) {
+  const Plan& plan = cluster.plan();
+  fmt::print(stderr, "{} {} in {}: federates {}, shards {}, nodes {}\n",
+             cluster.is_new() ? "Created" : "Resuming", plan.name, options.data.string(),
+             plan.placements.size(), plan.shards.size(), plan.cluster.nodes.size());
+}
+
+void tell_how_it_ended(const std::optional<client::StopResult>& stop) {
+  if (!stop) return fmt::print(stderr, "Suspended: every node exited without a stop.\n");
+  if (stop->complete) return fmt::print(stderr, "Stopped at tag {}.\n", to_text(stop->tag));
+  fmt::print(stderr,
+             "Suspended short of tag {}. Nothing saved is lost, and the next run goes on from here.\n",
+             to_text(stop->tag));
+  for (const std::string& obstacle : stop->obstacles) fmt::print(stderr, "  {}\n", obstacle);
+}
+
+/// Opened before the run, so that a wrong path does not waste it.
+std::ofstream open_report(const std::filesystem::path& path) {
+  if (path.empty()) return {};
+  std::ofstream file{path};
+  if (!file) throw Error("cannot write the report to {}: {}", path.string(), std::strerror(errno));
+  return file;
+}
+
+}  // namespace
+
+int up(const Options& options) {
+  const Duration launched = node::wall_time();
+  const LocalCluster cluster{options};
+  std::ofstream report_file = open_report(options.report);
+  introduce(cluster, options);
+
+  report::Watcher watcher{options.data, options.verify};
+  const Outcome outcome = supervise(cluster, options, launched);
+  if (!outcome.got_ready && !outcome.failures.empty())
+    throw Error("the cluster did not start: {}", outcome.failures.front());
+  tell_how_it_ended(outcome.stop);
+
+  const nlohmann::ordered_json report = watcher.finish(outcome.record);
+  std::filesystem::remove_all(cluster.releases());
+  fmt::print("{}", report::summary(report));
+  if (report_file.is_open() && !(report_file << report.dump(2) << std::endl)) {
+    throw Error("cannot write the report to {}", options.report.string());
+  }
+
+  if (!outcome.failures.empty()) throw Error("{}", outcome.failures.front());
+  if (options.verify && report.at("verify").at("violations") != 0)
+    throw Error("the check of this run failed");
+  return outcome.stop && outcome.stop->complete ? 0 : exit_suspended;
+}
+
+}  // namespace tw::launch
