@@ -1,1 +1,1 @@
-tagwarden_library(plan USES tw_model ${METIS_LIBRARY})
+tagwarden_library(plan USES tw_model nlohmann_json::nlohmann_json ${METIS_LIBRARY})

@@ -1,0 +1,214 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "plan/lookup.hpp"
+#include "plan/sketch.hpp"
+#include "plan/summary.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::plan {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Machines of three federates in zones: a sensor, kept apart from its fusion, and a guard. The first zone has
+/// `hot` machines and the others five.
+struct Zones : Sketch {
+  Zones(std::uint32_t machines, std::uint32_t hot) {
+    const FederateId sensor = add("sensor", ticker, machines);
+    const FederateId fusion = add("fusion", ticker, machines);
+    const FederateId guard = add("guard", ticker, machines);
+    first_zone = add("zone", ticker, 1 + (machines - hot) / 5);
+    add_budget("avoid", 40ms, {});
+    for (std::uint32_t machine = 0; machine < machines; ++machine) {
+      const FederateId zone = first_zone + (machine < hot ? 0 : 1 + (machine - hot) / 5);
+      federates[sensor + machine].timers[0] = {.offset = machine % 4 * 10ms, .period = 40ms};
+      connect_apart(sensor + machine, fusion + machine);
+      connect(fusion + machine, guard + machine);
+      connect(fusion + machine, zone);
+      connect(zone, guard + machine);
+      budgets[0].federates.push_back(guard + machine);
+    }
+  }
+  FederateId first_zone = 0;
+};
+
+/// Follows each input back through channels and links, and expects the connection that it stands for.
+void expect_wired_as_declared(const Federation& federation, const Plan& plan) {
+  std::vector<std::vector<Connection>> incoming(federation.federates.size());
+  for (const Connection& wire : federation.connections) incoming[wire.to].push_back(wire);
+  for (FederateId id = 0; id < incoming.size(); ++id) {
+    std::ranges::stable_sort(incoming[id], {}, &Connection::from);
+    const ShardSpec& shard = shard_of(plan, id);
+    const FederateSpec& spec = spec_of(plan, id);
+    ASSERT_EQ(spec.id, id);
+    ASSERT_EQ(spec.inputs.size(), incoming[id].size());
+    for (std::uint32_t input = 0; input < spec.inputs.size(); ++input) {
+      const Connection& wire = incoming[id][input];
+      Channel channel = spec.inputs[input].channel;
+      const ShardSpec& sender = shard_of(plan, wire.from);
+      if (sender.id != shard.id) {
+        const auto in = std::ranges::find(shard.inbound, sender.id, &InboundLinkSpec::from);
+        const auto out = std::ranges::find(sender.outbound, shard.id, &OutboundLinkSpec::to);
+        ASSERT_TRUE(in != shard.inbound.end() && out != sender.outbound.end());
+        channel = out->channels.at(channel - in->first_channel);
+      }
+      EXPECT_EQ(channel, spec_of(plan, wire.from).outputs[wire.output].first_channel + wire.output_slot);
+      EXPECT_EQ(shard.channel_name(spec.inputs[input].channel), sender.channel_name(channel));
+      EXPECT_EQ(spec.inputs[input].slot, input);
+      EXPECT_TRUE(!wire.delay.is_zero() || spec_of(plan, wire.from).rank < spec.rank);
+    }
+  }
+}
+
+TEST(Placement, RandomFederationsKeepEveryRule) {
+  for (std::uint32_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random{seed};
+    const auto below = [&](std::uint32_t count) { return static_cast<std::uint32_t>(random() % count); };
+    const std::uint32_t nodes = 1 + below(24);
+    const std::uint32_t count = 1 + below(100);
+    Sketch sketch;
+    sketch.add("f", seed % 2 == 0 ? Sketch::ticker : Sketch::relay, count);
+    for (auto& federate : sketch.federates) {
+      if (seed % 3 == 0 && below(4) == 0) federate.pin = below(nodes);
+      federate.copies = below(4);
+      federate.cost = 1us * (below(8) == 0 ? below(5000) : 0);
+      federate.deadline = below(10) == 0 ? 10ms : forever;
+    }
+    for (std::uint32_t wire = below(2 * count); wire > 0; --wire) {
+      const FederateId from = below(count);
+      const FederateId to = below(count);
+      sketch.connect(from, to, {.microstep = from >= to});
+    }
+    testing::internal::CaptureStdout();
+    const Plan plan = sketch.plan(nodes);
+    EXPECT_EQ(testing::internal::GetCapturedStdout(), "");
+    EXPECT_EQ(encode(plan), encode(sketch.plan(nodes)));
+    expect_wired_as_declared(sketch, plan);
+
+    for (FederateId id = 0; id < count; ++id) {
+      const auto& federate = sketch.federates[id];
+      const ShardSpec& shard = shard_of(plan, id);
+      std::set<NodeId> holders;
+      for (const WorkerAddress copy : shard.copies) holders.insert(copy.node);
+      EXPECT_EQ(holders.size(), shard.copies.size());
+      EXPECT_EQ(holders.size(), std::min(nodes, federate.copies == 0 ? 3 : federate.copies));
+      EXPECT_EQ(shard.pinned, federate.pin != none);
+      EXPECT_TRUE(!shard.pinned || node_of(plan, id) == federate.pin);
+      EXPECT_EQ(shard.realtime, shard.copies.front().worker != 0);
+    }
+  }
+}
+
+TEST(Placement, ZonesAreBalancedApartAndHaveFewPeers) {
+  const Zones zones{1000, 50};
+  for (const std::uint32_t nodes : {2, 3, 8, 16}) {
+    const Plan plan = zones.plan(nodes);
+    for (const Grouping& pair : zones.apart)
+      ASSERT_NE(node_of(plan, pair.federates[0]), node_of(plan, pair.federates[1]));
+    const Summary summary = summarize(zones, plan);
+    double total = 0;
+    for (const Summary::Node& node : summary.nodes) total += node.load;
+    for (const Summary::Node& node : summary.nodes) {
+      EXPECT_NEAR(node.load * nodes / total, 1, 0.1);
+      EXPECT_LE(node.peers, 6);
+    }
+  }
+}
+
+TEST(Placement, HotZoneIsPackedAndEveryNodeLeads) {
+  const Zones zones{1000, 200};
+  const Plan plan = zones.plan(300);
+  EXPECT_LE(shard_of(plan, zones.first_zone).outbound.size(), 15);  // An even load would need 60.
+  for (const Summary::Node& node : summarize(zones, plan).nodes) EXPECT_GT(node.federates, 0);
+}
+
+TEST(Placement, OutputsWithTheSamePhaseStandSideBySideOnALink) {
+  const Zones zones{100, 50};
+  const Plan plan = zones.plan(2);
+  std::vector<Duration> offsets;
+  for (const ImportSpec& import : plan.shards.at(0).inbound.at(0).imports) {
+    if (import.name.starts_with("sensor")) offsets.push_back(zones.federates[import.sender].timers[0].offset);
+  }
+  offsets.erase(std::ranges::unique(offsets).begin(), offsets.end());
+  EXPECT_THAT(offsets, ElementsAre(0ms, 10ms, 20ms, 30ms));
+}
+
+TEST(Placement, ThreadsEachGetAShard) {
+  Cluster cluster = Sketch::cluster_of(2);
+  cluster.nodes[0].threads = 3;
+  std::vector<std::vector<WorkerAddress>> copies;
+  for (const ShardSpec& shard : Zones{100, 5}.plan(cluster).shards) copies.push_back(shard.copies);
+  using Copies = std::vector<WorkerAddress>;
+  EXPECT_THAT(copies, ElementsAre(Copies{{0, 1}, {1, 1}}, Copies{{0, 2}, {1, 1}}, Copies{{0, 3}, {1, 1}},
+                                  Copies{{1, 1}, {0, 1}}));
+}
+
+TEST(Placement, DeadlinesSlowWorkAndBulkGetSeparateShardsThatFailOverBothWays) {
+  Sketch sketch;
+  const FederateId sensor = sketch.add("sensor", Sketch::ticker);
+  const FederateId brake = sketch.add("brake", Sketch::relay);
+  const FederateId scheduler = sketch.add("scheduler", Sketch::relay);
+  const FederateId billing = sketch.add("billing", Sketch::relay);
+  for (const FederateId to : {brake, scheduler, billing}) sketch.connect(sensor, to);
+  sketch.connect(scheduler, brake, {.after = 200ms});
+  sketch.federates[scheduler].cost = 50ms;
+  sketch.add_budget("avoid", 40ms, {brake});
+  sketch.together.push_back({{sensor, brake, scheduler, billing}});
+  const Plan plan = sketch.plan(5);
+  ASSERT_EQ(plan.shards.size(), 3);
+  EXPECT_EQ(plan.placements[sensor].shard, plan.placements[brake].shard);
+  EXPECT_TRUE(shard_of(plan, brake).realtime);
+  for (const FederateId id : {scheduler, billing})
+    EXPECT_EQ(shard_of(plan, id).copies.front(), (WorkerAddress{node_of(plan, brake), 0}));
+  EXPECT_NE(shard_of(plan, brake).copies[1].node, shard_of(plan, scheduler).copies[1].node);
+}
+
+TEST(Placement, FloatingFederatesFollowTheirPinnedNeighbours) {
+  Sketch sketch;
+  const FederateId sensor = sketch.add("sensor", Sketch::ticker, 40);
+  const FederateId filter = sketch.add("filter", Sketch::relay, 40);
+  for (std::uint32_t index = 0; index < 40; ++index) {
+    sketch.federates[sensor + index].pin = index * 3 % 4;
+    sketch.connect(sensor + index, filter + index);
+  }
+  const Plan plan = sketch.plan(4);
+  for (std::uint32_t index = 0; index < 40; ++index) EXPECT_EQ(node_of(plan, filter + index), index * 3 % 4);
+}
+
+TEST(Placement, LargeApartGroupIsSpreadEvenly) {
+  Sketch sketch;
+  sketch.add("replica", Sketch::ticker, 9);
+  sketch.federates[0].cost = 5ms;
+  sketch.apart.push_back({{0, 1, 2, 3, 4, 5, 6, 7, 8}});
+  for (const Summary::Node& node : summarize(sketch, sketch.plan(3)).nodes) EXPECT_EQ(node.federates, 3);
+}
+
+TEST(Placement, ContradictionsAreNamed) {
+  Sketch sketch;
+  sketch.add("f", Sketch::ticker, 2);
+  sketch.together.push_back({{0, 1}});
+  sketch.apart.push_back({{0, 1}});
+  EXPECT_THAT(sketch.problems(2), ElementsAre(HasSubstr("also to be kept apart")));
+  sketch.federates[0].pin = 0;
+  sketch.federates[1].pin = 1;
+  EXPECT_THAT(sketch.problems(2), ElementsAre(HasSubstr("pinned to different nodes")));
+  EXPECT_THAT(sketch.problems(1), ElementsAre(HasSubstr("f[1] is pinned to node 1")));
+  sketch.together.clear();
+  sketch.federates[1].pin = 0;
+  EXPECT_THAT(sketch.problems(2), ElementsAre(HasSubstr("warning: f[1] shares a node")));
+}
+
+TEST(Placement, NothingToPlaceAndNowhereToPlaceIt) {
+  EXPECT_TRUE(Sketch{}.plan(3).shards.empty());
+  EXPECT_THAT(Sketch{}.problems(0), ElementsAre("error: the cluster has no nodes"));
+}
+
+}  // namespace
+}  // namespace tw::plan
