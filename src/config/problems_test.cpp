@@ -107,6 +107,12 @@ TEST_F(Refusals, TooManyConnectionsAreNotMade) {
               ElementsAre(HasSubstr("100000000 connections; the limit is 10000000")));
 }
 
+TEST_F(Refusals, AnEndlessKeyDoesNotReachTheParser) {
+  std::string key = "a";
+  for (int i = 0; i < 300'000; ++i) key += ".a";
+  EXPECT_THAT(problems("\n[" + key + "]"), ElementsAre("f.toml:2: a key or a value has more than 1000 dots"));
+}
+
 TEST_F(Refusals, AMistakeInATableNamesTheTablesLine) {
   const auto with = [&](std::string_view csv) {
     write("m.csv", csv);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 
+#include "config/limits.hpp"
 #include "config/suggest.hpp"
 
 namespace tw::config {
@@ -14,9 +15,25 @@ std::string line_of(std::string_view text, std::uint32_t line) {
   return boost::trim_copy(std::string{text.substr(0, std::min<std::size_t>(text.find('\n'), 120))});
 }
 
+/// toml++ limits the depth of values but not of dotted keys, where it would run out of stack.
+std::optional<std::uint32_t> line_with_endless_key(std::string_view text) {
+  std::uint32_t line = 1;
+  std::uint32_t dots = 0;
+  for (const char letter : text) {
+    if (letter == '\n') ++line;
+    if (letter == '\n' || letter == ',') dots = 0;
+    if (letter == '.' && ++dots > limits::dots) return line;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<toml::table> parse_toml(std::string_view text, Problems& problems) {
+  if (const auto line = line_with_endless_key(text)) {
+    problems.error({0, *line}, fmt::format("a key or a value has more than {} dots", limits::dots));
+    return std::nullopt;
+  }
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
