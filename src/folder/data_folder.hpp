@@ -99,7 +99,8 @@ class DataFolder : public FolderView {
   ~DataFolder();
 
   /// Opens this node's copy of a shard. Its origin is `created` the first time only, so do first whatever
-  /// else may fail, such as listening. Threads may open different shards at once. Throws storage::Damaged.
+  /// else may fail, such as listening. A replacement or a log that was set aside is `empty` until its ballot
+  /// has a term. Threads may open different shards at once. Throws storage::Damaged.
   OpenedLog open_log(ShardId shard, const storage::LogOptions& options = {},
                      const std::function<void(storage::Lane)>& on_thread_start = {});
 
@@ -109,6 +110,9 @@ class DataFolder : public FolderView {
 
  private:
   class Lock;
+  static void make(const std::filesystem::path& path, const Plan& plan, const Identity& identity, NodeId node,
+                   replication::Origin origin);
+
   std::unique_ptr<Lock> lock_;
 };
 

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/error.hpp"
@@ -66,5 +67,11 @@ void make_directory(const std::filesystem::path& directory);
 
 /// After a crash the file has either its old content or all of the new. On return it has the new.
 void write_atomically(Disk& disk, const std::string& name, ByteView content);
+
+/// Ends the name of a file that `write_atomically` has not finished.
+inline constexpr std::string_view draft_suffix = ".draft";
+
+/// For a cached file.
+Bytes read_whole(File& file);
 
 }  // namespace tw::storage

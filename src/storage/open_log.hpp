@@ -25,8 +25,8 @@ struct LogOptions {
   std::function<void()> wake;
 };
 
-/// Makes an empty log on a disk that has none. `id` should be random: it seeds the log's checksums.
-void create_log(Disk& disk, std::uint64_t id);
+/// Makes an empty log on a disk that has none. The id seeds its checksums, and is random unless given.
+void create_log(Disk& disk, std::optional<std::uint64_t> id = std::nullopt);
 
 [[nodiscard]] bool has_log(Disk& disk);
 

@@ -53,10 +53,9 @@ class SimDisk final : public Disk {
   class Handle;
   struct Content;
   using Names = std::map<std::string, std::shared_ptr<Content>>;
-  /// `content` lost the name `from` and gained the name `to`. Either may be empty.
+  /// `content` has this name from now on, or none if it is empty.
   struct NameChange {
-    std::string from;
-    std::string to;
+    std::string name;
     std::shared_ptr<Content> content;
   };
 

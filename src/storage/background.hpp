@@ -1,0 +1,100 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "storage/open_log.hpp"
+
+namespace tw::storage {
+
+/// What is durable.
+struct Progress {
+  std::uint64_t cuts = 0;  // How many of the owner's truncations and restarts.
+  std::uint64_t ballots = 0;
+  Index first = 1;
+  Index synced = 0;
+  std::uint64_t stored_bytes = 0;
+  bool disk_full = false;
+  friend bool operator==(const Progress&, const Progress&) = default;
+};
+
+/// The answer to a fetch. It has no entries if their segment went away meanwhile.
+struct Fetched {
+  Index first = 0;
+  std::uint64_t cuts = 0;  // The owner's count when it asked.
+  std::vector<Entry> entries;
+};
+
+struct News {
+  std::optional<Progress> progress;
+  std::vector<Fetched> fetched;
+  std::optional<std::string> failure;
+};
+
+/// Starts a log's background jobs, and carries their news back to the owner.
+class Background {
+ public:
+  Background(Runner& runner, std::function<void()> wake) : runner_(runner), wake_(std::move(wake)) {}
+
+  /// A job that throws fails the log. None runs after that, or after this object is gone.
+  template <class Work>
+  void post(Lane lane, Work work) {
+    runner_.post(lane, guarded(std::move(work)));
+  }
+  template <class Work>
+  void post_later(Lane lane, Work work) {
+    runner_.post_later(lane, guarded(std::move(work)));
+  }
+
+  void report(const Progress& progress) {
+    tell([&] { news_.progress = progress; });
+  }
+  void report(Fetched fetched) {
+    tell([&] { news_.fetched.push_back(std::move(fetched)); });
+  }
+
+  std::optional<News> take_news() {
+    if (!has_news_.load()) return std::nullopt;
+    const std::lock_guard lock{mutex_};
+    has_news_ = false;
+    return std::exchange(news_, {});
+  }
+
+ private:
+  template <class Work>
+  Job guarded(Work work) {
+    return [this, alive = std::weak_ptr{alive_}, work = std::move(work)]() mutable {
+      if (alive.expired() || failed_) return;
+      try {
+        work();
+      } catch (const std::exception& error) {
+        if (!failed_.exchange(true)) tell([&] { news_.failure = error.what(); });
+      }
+    };
+  }
+
+  template <class Change>
+  void tell(Change change) {
+    {
+      const std::lock_guard lock{mutex_};
+      change();
+      has_news_ = true;
+    }
+    if (wake_) wake_();
+  }
+
+  Runner& runner_;
+  std::function<void()> wake_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::atomic<bool> failed_ = false;
+  std::atomic<bool> has_news_ = false;
+  std::mutex mutex_;
+  News news_;
+};
+
+}  // namespace tw::storage

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <mutex>
+#include <span>
+
+#include "storage/layout.hpp"
+
+namespace tw::storage {
+
+/// The synced entries, by segment. The sync lane alone changes it, and may look at it freely; other lanes
+/// only `locate`.
+class Catalog {
+ public:
+  explicit Catalog(Segments segments);
+
+  [[nodiscard]] std::optional<Place> locate(Index index) const;
+
+  [[nodiscard]] const Segments& segments() const { return segments_; }
+  [[nodiscard]] std::uint64_t stored_bytes() const { return stored_bytes_; }
+
+  /// Extends the newest segment, or starts one if `file` is another.
+  void add(SegmentFile file, std::uint64_t records_at, std::span<const Entry> entries);
+  /// These return the files that are no longer part of the log.
+  std::vector<SegmentFile> cut_after(Index index);
+  SegmentFile drop_oldest();
+  SegmentFile replace_by_thin(Segment thin);
+
+ private:
+  mutable std::mutex mutex_;
+  Segments segments_;
+  std::uint64_t stored_bytes_ = 0;
+};
+
+}  // namespace tw::storage

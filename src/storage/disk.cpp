@@ -1,0 +1,172 @@
+#include "storage/disk.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "storage/descriptor.hpp"
+
+namespace tw::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t host_block_bytes = 4096;
+constexpr mode_t file_mode = 0640;
+
+std::string reason(int code) { return std::generic_category().message(code); }
+
+[[noreturn]] void fail(const char* action, const fs::path& path, int code = errno) {
+  if (code == ENOSPC || code == EDQUOT)
+    throw DiskFull("cannot {} {}: {}", action, path.string(), reason(code));
+  throw Error("cannot {} {}: {}", action, path.string(), reason(code));
+}
+
+/// Never DiskFull: after a failed sync nobody knows what the disk holds, so it must not be tried again.
+[[noreturn]] void fail_sync(const fs::path& path, int code = errno) {
+  throw Error("cannot sync {}: {}", path.string(), reason(code));
+}
+
+void sync_directory(const fs::path& directory) {
+  const Descriptor descriptor{::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (!descriptor || ::fsync(descriptor.get()) != 0) fail_sync(directory);
+}
+
+class HostFile final : public File {
+ public:
+  HostFile(Descriptor descriptor, fs::path path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  std::uint64_t size() override {
+    struct stat status {};
+    if (::fstat(descriptor_.get(), &status) != 0) fail("examine", path_);
+    return static_cast<std::uint64_t>(status.st_size);
+  }
+
+  std::size_t read(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    std::size_t done = 0;
+    while (done < into.size()) {
+      const ssize_t count =
+          ::pread(descriptor_.get(), &into[done], into.size() - done, static_cast<off_t>(offset + done));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) fail("read", path_);
+      done += static_cast<std::size_t>(count);
+      if (count == 0 || done % host_block_bytes != 0) break;  // The end of the file.
+    }
+    return done;
+  }
+
+  void write(std::uint64_t offset, ByteView bytes) override {
+    for (std::size_t done = 0; done < bytes.size();) {
+      const ssize_t count =
+          ::pwrite(descriptor_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) fail("write", path_);
+      done += static_cast<std::size_t>(count);
+    }
+  }
+
+  void reserve(std::uint64_t size) override {
+    // A file system that cannot reserve space still grows the file as it is written.
+    while (::fallocate(descriptor_.get(), 0, 0, static_cast<off_t>(size)) != 0 && errno != EOPNOTSUPP) {
+      if (errno != EINTR) fail("reserve space for", path_);
+    }
+  }
+
+  void sync() override {
+    if (::fdatasync(descriptor_.get()) != 0) fail_sync(path_);
+  }
+
+ private:
+  Descriptor descriptor_;
+  fs::path path_;
+};
+
+class HostDisk final : public Disk {
+ public:
+  explicit HostDisk(fs::path directory) : directory_(std::move(directory)) {}
+
+  [[nodiscard]] std::size_t block_bytes() const override { return host_block_bytes; }
+  [[nodiscard]] std::string describe(const std::string& name) const override { return directory_ / name; }
+
+  std::vector<std::string> list() override {
+    std::error_code error;
+    std::vector<std::string> names;
+    for (fs::directory_iterator at{directory_, error}, end; !error && at != end; at.increment(error)) {
+      names.push_back(at->path().filename());
+    }
+    if (error) fail("list", directory_, error.value());
+    return names;
+  }
+
+  std::unique_ptr<File> open(const std::string& name, Access access, Caching caching) override {
+    fs::path path = directory_ / name;
+    const int flags = access == Access::read    ? O_RDONLY
+                      : access == Access::write ? O_RDWR
+                                                : O_RDWR | O_CREAT | O_TRUNC;
+    Descriptor descriptor{::open(path.c_str(), flags | O_CLOEXEC, file_mode)};
+    if (!descriptor && errno == ENOENT && access != Access::create) return nullptr;
+    if (!descriptor) fail("open", path);
+    // Only speed depends on this, so a file system may refuse it.
+    if (caching == Caching::direct) ::fcntl(descriptor.get(), F_SETFL, O_DIRECT);
+    return std::make_unique<HostFile>(std::move(descriptor), std::move(path));
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    const fs::path source = directory_ / from;
+    if (::rename(source.c_str(), (directory_ / to).c_str()) != 0) fail("rename", source);
+  }
+
+  void remove(const std::string& name) override {
+    const fs::path path = directory_ / name;
+    if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail("remove", path);
+  }
+
+  void sync_names() override { sync_directory(directory_); }
+
+ private:
+  fs::path directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_disk(const fs::path& directory) {
+  std::error_code error;
+  if (!fs::is_directory(directory, error)) fail("open", directory, error ? error.value() : ENOTDIR);
+  return std::make_unique<HostDisk>(directory);
+}
+
+void make_directory(const fs::path& directory) {
+  std::error_code error;
+  if (fs::is_directory(directory, error)) return;
+  const fs::path parent = fs::absolute(directory).parent_path();
+  make_directory(parent);
+  fs::create_directory(directory, error);
+  if (error) fail("create the directory", directory, error.value());
+  sync_directory(parent);
+}
+
+void write_atomically(Disk& disk, const std::string& name, ByteView content) {
+  const std::string draft = name + std::string{draft_suffix};
+  const auto file = disk.open(draft, Access::create, Caching::cached);
+  try {
+    file->write(0, content);
+  } catch (const DiskFull&) {
+    disk.remove(draft);
+    throw;
+  }
+  file->sync();
+  disk.rename(draft, name);
+  disk.sync_names();
+}
+
+Bytes read_whole(File& file) {
+  Bytes content(file.size());
+  content.resize(file.read(0, content));
+  return content;
+}
+
+}  // namespace tw::storage

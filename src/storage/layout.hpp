@@ -1,0 +1,21 @@
+#pragma once
+
+// Finds the segments that make up a log. Nothing here writes.
+
+#include <deque>
+
+#include "storage/state_file.hpp"
+
+namespace tw::storage {
+
+using Segments = std::deque<Segment>;  // Oldest first. None is empty.
+
+/// Every entry that can be read, as after a crash: the newest segment is scanned up to its torn tail, if it
+/// has one. Throws Damaged if that loses an entry that is known to have been synced.
+Segments recover_segments(Disk& disk, const StateFile& state);
+
+/// The entries from `since` on that are known to have been synced. Nothing is scanned, so this suits a log
+/// that is being written; the newest segment may lack its runs and seek points.
+Segments synced_segments(Disk& disk, const StateFile& state, Index since);
+
+}  // namespace tw::storage

@@ -1,0 +1,170 @@
+#include "storage/log_reader.hpp"
+
+#include "storage/layout.hpp"
+#include "storage/open_log.hpp"
+#include "storage/segment_reader.hpp"
+
+namespace tw::storage {
+namespace {
+
+constexpr std::uint64_t chunk_blocks = 1024;
+
+/// A running node drops and thins files at any moment, so what looks like damage is believed only if it is
+/// still there after this many fresh looks.
+constexpr int looks = 8;
+
+struct View {
+  State state;
+  Segments segments;
+
+  [[nodiscard]] Index last() const { return segments.empty() ? state.first - 1 : segments.back().last; }
+  /// Whether `other` can differ from this only by entries appended, trimmed and thinned.
+  [[nodiscard]] bool uncut(const State& other) const {
+    return state.log_id == other.log_id && state.open_from == other.open_from;
+  }
+};
+
+/// Entries before this one that `now` holds are the same in `before`.
+Index first_difference(const View& before, const View& now) {
+  if (before.state.log_id != now.state.log_id) return now.state.first;
+  Index same_before = now.state.first;
+  for (const Segment& segment : now.segments) {
+    const Segment* old = segment_holding(before.segments, segment.first);
+    if (old && old->file.number == segment.file.number) same_before = std::min(old->last, segment.last) + 1;
+  }
+  return same_before;
+}
+
+}  // namespace
+
+class LogReader::Body {
+ public:
+  Body(Disk* borrowed, std::unique_ptr<Disk> owned)
+      : owned_(std::move(owned)), disk_(borrowed ? *borrowed : *owned_) {
+    if (!has_log(disk_)) throw Error("there is no log at {}", disk_.describe(""));
+    const StateFile before{disk_, Access::read};
+    try {
+      view_ = {before.state(), recover_segments(disk_, before)};
+    } catch (const Damaged&) {
+      // A write that was under way looks like damage once the next has begun.
+      const StateFile after{disk_, Access::read};
+      if (after.synced() == before.synced() && after.state().serial == before.state().serial) throw;
+      view_ = look(false);
+    }
+    position_ = view_.state.first;
+  }
+
+  [[nodiscard]] const View& view() const { return view_; }
+  [[nodiscard]] Index position() const { return position_; }
+
+  void seek(Index index) {
+    if (index < view_.state.first) throw trimmed(index);
+    if (index > view_.last() + 1) {
+      throw Error("the log at {} ends with entry {}, before {}", disk_.describe(""), view_.last(), index);
+    }
+    position_ = index;
+    reader_.reset();
+  }
+
+  std::optional<Entry> next() {
+    for (int attempt = 1;; ++attempt) {
+      if (position_ < view_.state.first) throw trimmed(position_);
+      const Segment* segment = segment_holding(view_.segments, position_);
+      if (!segment) return std::nullopt;
+      try {
+        return read_from(*segment);
+      } catch (const Damaged&) {
+        reader_.reset();
+        if (attempt == looks) throw;
+      }
+      if (!has_log(disk_)) throw trimmed(position_);
+      adopt(look(false));
+    }
+  }
+
+  void refresh() {
+    if (disk_.open(StateFile::name, Access::read, Caching::cached)) adopt(look(true));
+  }
+
+ private:
+  Entry read_from(const Segment& segment) {
+    if (!reader_ || reader_->file() != segment.file) {
+      reader_.emplace(disk_, view_.state.log_id, segment.file, chunk_blocks * disk_.block_bytes());
+      reader_->go_to(Place::of(segment, position_));
+    }
+    reader_->set_limit(segment.bytes);
+    Entry entry = reader_->read(position_).to_entry();
+    ++position_;
+    return entry;
+  }
+
+  /// With `only_the_end`, segments that were complete at the last look are taken as they were.
+  View look(bool only_the_end) {
+    for (int attempt = 1;; ++attempt) {
+      try {
+        const StateFile file{disk_, Access::read};
+        if (!view_.uncut(file.state()) || view_.segments.empty()) {
+          return {file.state(), synced_segments(disk_, file, 0)};
+        }
+        return extended(file, only_the_end ? view_.segments.back().first : 0);
+      } catch (const Damaged&) {
+        if (attempt == looks) throw;
+      }
+    }
+  }
+
+  View extended(const StateFile& file, Index since) {
+    View view{file.state(), view_.segments};
+    if (since == 0 || file.synced().last > view_.last()) {
+      for (Segment& fresh : synced_segments(disk_, file, since)) {
+        const auto known = std::ranges::lower_bound(view.segments, fresh.first, {}, &Segment::first);
+        if (known == view.segments.end()) {
+          view.segments.push_back(std::move(fresh));
+        } else if (fresh.last >= known->last) {  // The first look may have seen more than the mark tells.
+          *known = std::move(fresh);
+        }
+      }
+    }
+    std::erase_if(view.segments, [&](const Segment& each) { return each.last < view.state.first; });
+    return view;
+  }
+
+  void adopt(View now) {
+    const bool uncut = view_.uncut(now.state);
+    const Index same_before = uncut ? position_ : first_difference(view_, now);
+    view_ = std::move(now);
+    if (!uncut) reader_.reset();
+    if (position_ <= same_before) return;
+    position_ = same_before;
+    throw Rewound("the entries from {} on were taken back from the log at {}", position_, disk_.describe(""));
+  }
+
+  [[nodiscard]] Trimmed trimmed(Index index) const {
+    return Trimmed("entry {} has been trimmed from the log at {}, which now starts at {}", index,
+                   disk_.describe(""), view_.state.first);
+  }
+
+  std::unique_ptr<Disk> owned_;
+  Disk& disk_;
+  View view_;
+  Index position_ = 1;
+  std::optional<SegmentReader> reader_;
+};
+
+LogReader::LogReader(const std::filesystem::path& directory)
+    : body_(std::make_unique<Body>(nullptr, open_disk(directory))) {}
+LogReader::LogReader(Disk& disk) : body_(std::make_unique<Body>(&disk, nullptr)) {}
+LogReader::LogReader(LogReader&&) noexcept = default;
+LogReader& LogReader::operator=(LogReader&&) noexcept = default;
+LogReader::~LogReader() = default;
+
+Index LogReader::first() const { return body_->view().state.first; }
+Index LogReader::last() const { return body_->view().last(); }
+Term LogReader::term_before() const { return body_->view().state.term_before; }
+const Ballot& LogReader::ballot() const { return body_->view().state.ballot; }
+Index LogReader::position() const { return body_->position(); }
+void LogReader::seek(Index index) { body_->seek(index); }
+std::optional<Entry> LogReader::next() { return body_->next(); }
+void LogReader::refresh() { body_->refresh(); }
+
+}  // namespace tw::storage

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <variant>
+
+#include "storage/background.hpp"
+#include "storage/catalog.hpp"
+#include "storage/janitor.hpp"
+#include "storage/segment_writer.hpp"
+
+namespace tw::storage {
+
+/// Everything about a log that is on the disk. It runs in the sync lane, takes the owner's requests in order,
+/// and hands slow work to the janitor.
+///
+/// It takes the next group of entries as soon as a sync ends, without waiting for the owner to poll.
+class LogWriter {
+ public:
+  /// Drops the entries after `index`, which is of `term`; with `restart`, those up to it too.
+  struct Cut {
+    Index index = 0;
+    Term term = 0;
+    bool restart = false;
+  };
+  struct Trim {
+    Index before = 0;
+  };
+  struct Thin {
+    Index before = 0;
+    Thinner thinner;
+  };
+  using Order = std::variant<Ballot, Cut, Trim, Thin>;
+
+  /// Recovers the log and syncs what it finds. Throws Damaged or Error.
+  LogWriter(Disk& disk, Background& background, const LogOptions& options);
+
+  /// As recovered: these may be used until `start`.
+  [[nodiscard]] const State& state() const { return state_; }
+  [[nodiscard]] const Progress& progress() const { return progress_; }
+  void start();
+
+  /// These are for any thread.
+  [[nodiscard]] const Catalog& catalog() const { return catalog_; }
+  void submit(Entry entry);
+  void submit(Order order);
+
+ private:
+  struct QueuedOrder {
+    std::uint64_t entries_before = 0;  // How many had been submitted.
+    Order order;
+  };
+
+  void schedule(std::unique_lock<std::mutex> inbox_lock);
+  void step();
+  void take_inbox();
+
+  void obey_orders();
+  void cut(const Cut& cut, std::uint64_t entries_before);
+  void close_segment();
+  void trim();
+  void save_state();
+  [[nodiscard]] bool is_closed(const Segment& segment) const;
+  [[nodiscard]] Tail tail() const;
+
+  void write_group();
+  [[nodiscard]] std::size_t writable_entries() const;
+  void make_room_for(std::uint64_t bytes);
+  void on_disk_full();
+
+  [[nodiscard]] std::uint64_t wanted_segment_bytes() const;
+  void ask_for_spare();
+  void thin_next();
+  void retire(SegmentFile file);
+  void report();
+
+  Disk& disk_;
+  Background& background_;
+  const LogOptions& options_;
+
+  std::mutex inbox_mutex_;
+  std::vector<Entry> inbox_entries_;
+  std::vector<QueuedOrder> inbox_orders_;
+  std::uint64_t entries_submitted_ = 0;
+  bool step_scheduled_ = false;
+
+  std::vector<Entry> entries_;      // Waiting to be written.
+  std::uint64_t entries_done_ = 0;  // Written or cut before they were.
+  std::deque<QueuedOrder> orders_;
+
+  StateFile state_file_;
+  State state_;
+  bool state_changed_ = false;
+  std::vector<SegmentFile> dropped_;  // To retire once the state is saved.
+  Catalog catalog_;
+  Progress progress_;
+  Progress reported_;
+
+  SegmentWriter segment_;
+  std::uint64_t segment_capacity_ = 0;
+  SegmentNumber last_begun_ = 0;
+  SegmentNumber next_number_ = 0;
+  bool waiting_for_room_ = false;
+
+  Janitor janitor_;
+  std::optional<Spare> spare_;
+  bool spare_asked_ = false;
+  Index trim_before_ = 0;
+  Thin thin_;
+  bool thinning_ = false;
+};
+
+}  // namespace tw::storage

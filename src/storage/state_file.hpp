@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/disk.hpp"
+#include "storage/segment.hpp"
+
+namespace tw::storage {
+
+/// A place that the log was synced through.
+struct Tail {
+  SegmentNumber segment = 0;
+  Index last = 0;
+  std::uint64_t bytes = 0;  // As in Summary.
+  friend bool operator==(const Tail&, const Tail&) = default;
+};
+
+/// Says which segments are the log. Truncating, restarting and trimming change only this, so they are atomic
+/// and need no free space.
+struct State {
+  std::uint64_t serial = 0;  // Counts saves.
+  std::uint64_t log_id = 0;
+  Ballot ballot;
+  Index first = 1;
+  Term term_before = 0;
+  Tail tail;
+  /// Only segments from this number on can hold entries past the tail. What earlier ones have there is void.
+  SegmentNumber open_from = 1;
+};
+
+/// A small file of fixed size, overwritten in place. It holds the State twice, so that neither a torn write
+/// nor damage to one copy brings back an old ballot, and the mark.
+///
+/// The mark is the Tail after each sync. It is never synced for its own sake: any mark that reaches the disk
+/// is true, and it tells damage in the very last write from a torn tail.
+class StateFile {
+ public:
+  static constexpr const char* name = "state";
+
+  static void create(Disk& disk, std::uint64_t log_id);
+
+  /// Reads the file. Throws Damaged.
+  StateFile(Disk& disk, Access access);
+
+  /// As found, or as last saved.
+  [[nodiscard]] const State& state() const { return state_; }
+  /// As found: the furthest that the log is known to have been synced.
+  [[nodiscard]] const Tail& synced() const { return synced_; }
+
+  /// Waits until it is durable.
+  void save(const State& state);
+  void mark(const Tail& tail);
+
+ private:
+  void write_hint(std::size_t slot, ByteView sealed);
+
+  std::unique_ptr<File> file_;
+  std::size_t slot_bytes_;
+  State state_;
+  Tail synced_;
+  std::size_t durable_slot_ = 0;
+};
+
+}  // namespace tw::storage
