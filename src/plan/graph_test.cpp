@@ -83,8 +83,9 @@ TEST_F(Completeness, SourceHasNothingToTimeOut) {
 
 TEST_F(Completeness, AncestorWithAMaxwait) {
   sketch.set_maxwait(tally, 30ms);
-  EXPECT_THAT(sketch.problems(1), ElementsAre("error: ledger is complete, but its ancestor tally can time out "
-                                              "(its maxwait is 30ms): tally -> ledger"));
+  EXPECT_THAT(sketch.problems(1),
+              ElementsAre("error: ledger is complete, but its ancestor tally can time out "
+                          "(its maxwait is 30ms): tally -> ledger"));
 }
 
 TEST_F(Completeness, AncestorWithAutoMaxwait) {
@@ -105,7 +106,8 @@ TEST_F(Completeness, AncestorThatSkips) {
 
 TEST_F(Completeness, OwnAbsentAfter) {
   sketch.connections.back().absent_after = 5ms;
-  EXPECT_THAT(sketch.problems(1), ElementsAre(HasSubstr("but it can time out (its input 'in' has absent_after 5ms)")));
+  EXPECT_THAT(sketch.problems(1),
+              ElementsAre(HasSubstr("but it can time out (its input 'in' has absent_after 5ms)")));
 }
 
 TEST(Loops, TimerDrivenOutputBreaksALoop) {

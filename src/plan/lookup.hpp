@@ -4,7 +4,9 @@
 
 namespace tw::plan {
 
-inline const ShardSpec& shard_of(const Plan& plan, FederateId id) { return plan.shards[plan.placements[id].shard]; }
+inline const ShardSpec& shard_of(const Plan& plan, FederateId id) {
+  return plan.shards[plan.placements[id].shard];
+}
 
 inline const FederateSpec& spec_of(const Plan& plan, FederateId id) {
   return shard_of(plan, id).federates[plan.placements[id].federate];

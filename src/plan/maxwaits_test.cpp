@@ -26,7 +26,8 @@ Sketch chain(std::uint32_t stages, Duration within) {
 std::vector<Duration> maxwaits(const Plan& plan) {
   std::vector<Duration> waits;
   waits.reserve(plan.placements.size());
-  for (FederateId id = 0; id < plan.placements.size(); ++id) waits.push_back(spec_of(plan, id).maxwait.initial);
+  for (FederateId id = 0; id < plan.placements.size(); ++id)
+    waits.push_back(spec_of(plan, id).maxwait.initial);
   return waits;
 }
 
@@ -67,16 +68,18 @@ TEST(Maxwaits, ExplicitWaitIsKeptAndLimitsThoseBefore) {
 
 TEST(Maxwaits, BudgetThatCannotBeMetIsRefusedWithPathAndSum) {
   EXPECT_THAT(chain(3, 17ms).problems(2), IsEmpty());
-  EXPECT_THAT(chain(3, 16ms).problems(2),
-              ElementsAre("error: budget 'end' of 16ms cannot be met: stage[0] -> stage[1] -> stage[2] takes 2 "
-                          "hops of 4ms + final commit 4ms + reserve 5ms = 17ms"));
+  EXPECT_THAT(
+      chain(3, 16ms).problems(2),
+      ElementsAre("error: budget 'end' of 16ms cannot be met: stage[0] -> stage[1] -> stage[2] takes 2 "
+                  "hops of 4ms + final commit 4ms + reserve 5ms = 17ms"));
 }
 
 TEST(Maxwaits, AutoUnderNoBudgetIsToldOnceForABank) {
   Sketch sketch = chain(5, 100ms);
   sketch.budgets[0].federates = {1};
-  EXPECT_THAT(sketch.problems(1), ElementsAre("error: stage[2] has maxwait \"auto\", but no budget names it or "
-                                              "anything after it (and 2 more like it)"));
+  EXPECT_THAT(sketch.problems(1),
+              ElementsAre("error: stage[2] has maxwait \"auto\", but no budget names it or "
+                          "anything after it (and 2 more like it)"));
 }
 
 TEST(Maxwaits, EqualExplicitWaitsCascadeOnlyAcrossShards) {
@@ -86,7 +89,8 @@ TEST(Maxwaits, EqualExplicitWaitsCascadeOnlyAcrossShards) {
     sketch.set_maxwait(id, 20ms);
   }
   EXPECT_THAT(sketch.problems(1), IsEmpty());
-  EXPECT_THAT(sketch.problems(2), ElementsAre(HasSubstr("warning: timeouts cascade: when stage[1] times out")));
+  EXPECT_THAT(sketch.problems(2),
+              ElementsAre(HasSubstr("warning: timeouts cascade: when stage[1] times out")));
   sketch.set_maxwait(2, 24ms);
   EXPECT_THAT(sketch.problems(2), IsEmpty());
   sketch.set_maxwait(2, 95ms);
@@ -123,10 +127,11 @@ TEST(Maxwaits, LongRingWithTooLittleDelayEnds) {
 TEST(Summary, ExplainsEachMaxwaitAndTheCriticalPath) {
   const Sketch sketch = chain(2, 40ms);
   const Summary summary = summarize(sketch, sketch.plan(2));
-  EXPECT_THAT(summary_text(summary),
-              HasSubstr("  stage (1): 27ms\n"
-                        "    budget 'end' of 40ms, less 1 hop of 4ms + final commit 4ms + reserve 5ms = 13ms\n"
-                        "    stage[0] -> stage[1]\n"));
+  EXPECT_THAT(
+      summary_text(summary),
+      HasSubstr("  stage (1): 27ms\n"
+                "    budget 'end' of 40ms, less 1 hop of 4ms + final commit 4ms + reserve 5ms = 13ms\n"
+                "    stage[0] -> stage[1]\n"));
   EXPECT_THAT(summary_text(summary), HasSubstr("end (40ms): 27ms of slack"));
   EXPECT_THAT(summary_json(summary), HasSubstr("\"slack_ms\": 27.0"));
   EXPECT_EQ(summary.between_nodes.messages, 100);

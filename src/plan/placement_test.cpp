@@ -16,8 +16,8 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-/// Machines of three federates in zones: a sensor, kept apart from its fusion, and a guard. The first zone has
-/// `hot` machines and the others five.
+/// Machines of three federates in zones: a sensor, kept apart from its fusion, and a guard. The first zone
+/// has `hot` machines and the others five.
 struct Zones : Sketch {
   Zones(std::uint32_t machines, std::uint32_t hot) {
     const FederateId sensor = add("sensor", ticker, machines);
@@ -89,7 +89,7 @@ TEST(Placement, RandomFederationsKeepEveryRule) {
     testing::internal::CaptureStdout();
     const Plan plan = sketch.plan(nodes);
     EXPECT_EQ(testing::internal::GetCapturedStdout(), "");
-    EXPECT_EQ(encode(plan), encode(sketch.plan(nodes)));
+    EXPECT_EQ(to_bytes(plan), to_bytes(sketch.plan(nodes)));
     expect_wired_as_declared(sketch, plan);
 
     for (FederateId id = 0; id < count; ++id) {

@@ -27,7 +27,8 @@ class Sketch : public Federation {
     types[ticker].reactions = {{.triggers = {.timers = 1}, .outputs = 1}};
     types[relay].reactions = {{.triggers = {.inputs = 1}, .outputs = 1}};
     types[deferrer].actions = {{.name = "later"}};
-    types[deferrer].reactions = {{.triggers = {.inputs = 1}, .actions = 1}, {.triggers = {.actions = 1}, .outputs = 1}};
+    types[deferrer].reactions = {{.triggers = {.inputs = 1}, .actions = 1},
+                                 {.triggers = {.actions = 1}, .outputs = 1}};
     types[hub] = types[ticker];
     types[hub].inputs.push_back({.name = "answers", .wide = true, .reply = true});
     types[hub].outputs.push_back({.name = "result"});
@@ -43,7 +44,8 @@ class Sketch : public Federation {
                            .bank = banks_,
                            .index = index,
                            .type = type,
-                           .timers = std::vector<TimerSpec>(types[type].timers.size(), {.period = std::chrono::milliseconds{10}}),
+                           .timers = std::vector<TimerSpec>(types[type].timers.size(),
+                                                            {.period = std::chrono::milliseconds{10}}),
                            .output_widths = std::vector<std::uint32_t>(types[type].outputs.size(), 1),
                            .location = location});
     }
@@ -52,7 +54,8 @@ class Sketch : public Federation {
   }
 
   Connection& connect(FederateId from, FederateId to, Delay delay = {}) {
-    return connections.emplace_back(Connection{.from = from, .to = to, .delay = delay, .location = next_line()});
+    return connections.emplace_back(
+        Connection{.from = from, .to = to, .delay = delay, .location = next_line()});
   }
 
   /// Connects them, on different nodes.
@@ -84,7 +87,8 @@ class Sketch : public Federation {
 
   static Cluster cluster_of(std::uint32_t nodes) {
     Cluster cluster;
-    for (NodeId node = 0; node < nodes; ++node) cluster.nodes.push_back({.name = fmt::format("node{}", node)});
+    for (NodeId node = 0; node < nodes; ++node)
+      cluster.nodes.push_back({.name = fmt::format("node{}", node)});
     return cluster;
   }
 

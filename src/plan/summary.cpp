@@ -39,7 +39,8 @@ void add_shards_and_nodes(const Plan& plan, const Traffic& traffic, Summary& sum
       row.copies.push_back(summary.nodes[copy.node].name);
       meet(copy.node);
     }
-    for (const LoopSpec& loop : shard.loops) summary.loops = std::max<std::size_t>(summary.loops, loop.id + 1);
+    for (const LoopSpec& loop : shard.loops)
+      summary.loops = std::max<std::size_t>(summary.loops, loop.id + 1);
     summary.nodes[home].federates += row.federates;
     summary.nodes[home].load += row.load;
     summary.shards.push_back(std::move(row));
@@ -67,7 +68,8 @@ void add_rates(const Topology& topology, const Plan& plan, const Traffic& traffi
 std::string limit_text(const Federation& federation, const Slack::Path& path) {
   if (path.budget != none)
     return fmt::format("budget '{}' of {}", federation.budgets[path.budget].name, to_text(path.limit));
-  return fmt::format("the {} that {} waits", to_text(path.limit), federation.federates[path.federates.back()].name);
+  return fmt::format("the {} that {} waits", to_text(path.limit),
+                     federation.federates[path.federates.back()].name);
 }
 
 void add_maxwaits(const Topology& topology, const Plan& plan, const Slack& slack, Summary& summary) {
@@ -116,7 +118,8 @@ Summary summarize(const Federation& federation, const Plan& plan) {
     ranks[topology.last_phase(id)] = spec_of(plan, id).second_phase_rank;
   }
 
-  Summary summary{.name = plan.name, .federates = topology.size(), .connections = federation.connections.size()};
+  Summary summary{
+      .name = plan.name, .federates = topology.size(), .connections = federation.connections.size()};
   add_shards_and_nodes(plan, traffic, summary);
   add_rates(topology, plan, traffic, summary);
   add_maxwaits(topology, plan, {topology, plan, ranks, Slack::Limits::budgets_and_waits}, summary);

@@ -15,7 +15,8 @@ struct Summary {
     std::string name;
     std::size_t federates = 0;  // In the shards that it leads.
     double load = 0;
-    std::size_t peers = 0;  // Nodes that it exchanges messages or copies with, while no shard has failed over.
+    std::size_t peers =
+        0;  // Nodes that it exchanges messages or copies with, while no shard has failed over.
   };
 
   struct Shard {

@@ -17,14 +17,14 @@ std::string rate_text(const Summary::Rate& rate) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, pinned, worker, copies, federates, load, links_in,
-                                   links_out)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, pinned, worker, copies, federates, load,
+                                   links_in, links_out)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Rate, messages, bytes)
 
 std::string summary_text(const Summary& summary) {
-  std::string text = fmt::format("{}: {} federates, {} connections, {} loops, {} shards, {} nodes\n", summary.name,
-                                 summary.federates, summary.connections, summary.loops, summary.shards.size(),
-                                 summary.nodes.size());
+  std::string text = fmt::format("{}: {} federates, {} connections, {} loops, {} shards, {} nodes\n",
+                                 summary.name, summary.federates, summary.connections, summary.loops,
+                                 summary.shards.size(), summary.nodes.size());
   text += fmt::format("\nEstimated traffic\n  delivered      {}\n  between shards {}\n  between nodes  {}\n",
                       rate_text(summary.delivered), rate_text(summary.between_shards),
                       rate_text(summary.between_nodes));
@@ -33,25 +33,28 @@ std::string summary_text(const Summary& summary) {
   for (const Summary::Node& node : summary.nodes)
     text += fmt::format("  {:<13} {:>9} {:>10.0f} {:>6}\n", node.name, node.federates, node.load, node.peers);
 
-  text += "\nShards\n    id  kind             thread  federates   events/s  links in/out  copies, leader first\n";
+  text +=
+      "\nShards\n    id  kind             thread  federates   events/s  links in/out  copies, leader first\n";
   for (const Summary::Shard& shard : summary.shards) {
-    const std::string kind = fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ", pinned" : "");
-    text += fmt::format("  {:>4}  {:<16} {:>6} {:>10} {:>10.0f} {:>9}/{:<3}  {}\n", shard.id, kind, shard.worker,
-                        shard.federates, shard.load, shard.links_in, shard.links_out, fmt::join(shard.copies, " "));
+    const std::string kind =
+        fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ", pinned" : "");
+    text += fmt::format("  {:>4}  {:<16} {:>6} {:>10} {:>10.0f} {:>9}/{:<3}  {}\n", shard.id, kind,
+                        shard.worker, shard.federates, shard.load, shard.links_in, shard.links_out,
+                        fmt::join(shard.copies, " "));
   }
 
   if (!summary.maxwaits.empty()) text += "\nDerived maxwaits\n";
   for (const Summary::Wait& wait : summary.maxwaits) {
-    text += fmt::format("  {} ({}): {}\n    {}, less {}\n    {}\n", wait.bank, wait.federates, to_text(wait.maxwait),
-                        wait.limit, wait.takes, wait.path);
+    text += fmt::format("  {} ({}): {}\n    {}, less {}\n    {}\n", wait.bank, wait.federates,
+                        to_text(wait.maxwait), wait.limit, wait.takes, wait.path);
   }
 
   if (!summary.budgets.empty()) text += "\nBudgets and their critical paths\n";
   for (const Summary::CriticalPath& budget : summary.budgets) {
     text += fmt::format("  {} ({}): ", budget.name, to_text(budget.within));
-    text += budget.path.empty()
-                ? "another budget is tighter on all its federates\n"
-                : fmt::format("{} of slack\n    {}\n    {}\n", to_text(budget.slack), budget.takes, budget.path);
+    text += budget.path.empty() ? "another budget is tighter on all its federates\n"
+                                : fmt::format("{} of slack\n    {}\n    {}\n", to_text(budget.slack),
+                                              budget.takes, budget.path);
   }
   return text;
 }
