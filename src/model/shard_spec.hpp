@@ -57,6 +57,7 @@ struct FederateSpec {
   IngressSpec ingress;
   Duration deadline = forever;
   std::uint32_t budget = none;  // The tightest one that names it, in Plan::budgets.
+  bool complete = false;
 };
 
 struct OutboundLinkSpec {

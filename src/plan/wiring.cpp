@@ -44,7 +44,8 @@ class Wiring {
                      .rank = ranks[id],
                      .second_phase_rank = ranks[topology_.last_phase(id)],
                      .ingress = federate.ingress,
-                     .deadline = federate.deadline};
+                     .deadline = federate.deadline,
+                     .complete = federate.complete};
     }
     for (std::uint32_t budget = 0; budget < plan_.budgets.size(); ++budget) {
       for (const FederateId id : plan_.budgets[budget].federates) {

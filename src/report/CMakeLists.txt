@@ -1,1 +1,1 @@
-tagwarden_library(report USES tw_history nlohmann_json::nlohmann_json)
+tagwarden_library(report USES tw_audit)

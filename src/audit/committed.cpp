@@ -1,0 +1,126 @@
+#include "audit/committed.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "audit/fingerprint.hpp"
+
+namespace tw::audit {
+namespace {
+
+// A copy that falls further behind than this will come back from a snapshot, without the older entries.
+constexpr std::size_t longest_lag = 1U << 20U;
+
+}  // namespace
+
+CommittedReader::CommittedReader(ShardId shard, std::vector<std::unique_ptr<Copy>> copies,
+                                 std::size_t planned, bool compare)
+    : shard_(shard), holders_(copies.size()), majority_(planned / 2 + 1), compare_(compare) {
+  for (std::size_t position = 0; position < copies.size(); ++position)
+    holders_[position].copy = std::move(copies[position]);
+}
+
+void CommittedReader::look(bool at_rest) {
+  Term newest = 0;
+  for (Holder& holder : holders_) {
+    holder.extent = holder.copy->look(at_rest);
+    const std::optional<storage::Entry> last =
+        holder.holds(holder.extent.last) ? holder.copy->read(holder.extent.last) : std::nullopt;
+    if (!last) holder.extent = {};
+    holder.last_term = last ? last->term : 0;
+    newest = std::max(newest, holder.last_term);
+  }
+
+  std::vector<Index> ends;
+  for (Holder& holder : holders_) {
+    holder.current = holder.extent.last != 0 && holder.last_term == newest;
+    if (holder.current) ends.push_back(holder.extent.last);
+  }
+  std::ranges::sort(ends, std::greater{});
+  const std::size_t needed = at_rest ? 1 : majority_;
+  reach_ = ends.size() < needed ? 0 : ends[needed - 1];
+  if (at_rest || reach_ != 0) confirm_last();
+  for (Holder& holder : holders_) catch_up(holder);
+}
+
+void CommittedReader::confirm_last() {
+  if (last_.index == 0) return;
+  if (reach_ < last_.index && std::ranges::none_of(holders_, [&](const Holder& holder) {
+        return holder.extent.last >= last_.index;
+      })) {
+    flag(Promise::delivery, last_.index, "it was committed, and now no copy has it");
+    last_.index = reach_;
+    last_.term = 0;
+    return;
+  }
+  for (Holder& holder : holders_) {
+    if (!holder.current || !holder.holds(last_.index)) continue;
+    const std::optional<storage::Entry> entry = holder.copy->read(last_.index);
+    if (!entry || last_.term == 0 || entry->term == last_.term) return;
+    flag(Promise::content, last_.index,
+         fmt::format("it was committed in term {}, and replaced in term {}", last_.term, entry->term));
+    last_.term = entry->term;
+    return;
+  }
+}
+
+std::optional<storage::Entry> CommittedReader::next() {
+  Index index = reach_ + 1;
+  for (const Holder& holder : holders_) {
+    if (holder.current && holder.extent.last > last_.index)
+      index = std::min(index, std::max(holder.extent.first, last_.index + 1));
+  }
+  if (index > reach_) return std::nullopt;
+
+  std::optional<storage::Entry> best;
+  const Holder* source = nullptr;
+  for (Holder& holder : holders_) {
+    if (!holder.current || !holder.holds(index) || (best && !best->thin)) continue;
+    if (std::optional<storage::Entry> entry = holder.copy->read(index)) {
+      best = std::move(entry);
+      source = &holder;
+    }
+  }
+  if (!best) return std::nullopt;
+
+  last_ = {index, best->term, compare_ ? fingerprint(*best->payload) : 0};
+  for (Holder& holder : holders_) {
+    if (!compare_ || best->thin || &holder == source) continue;
+    holder.lagging.push_back(last_);
+    if (holder.lagging.size() > longest_lag) holder.lagging.pop_front();
+    catch_up(holder);
+  }
+  return best;
+}
+
+void CommittedReader::catch_up(Holder& holder) {
+  for (; !holder.lagging.empty() && holder.lagging.front().index <= holder.extent.last;
+       holder.lagging.pop_front()) {
+    const Seen& seen = holder.lagging.front();
+    if (!holder.holds(seen.index)) continue;
+    const std::optional<storage::Entry> entry = holder.copy->read(seen.index);
+    if (!entry || entry->thin) continue;
+    // A stale copy may hold a tail that was never committed. A current one may not.
+    if (entry->term == seen.term ? fingerprint(*entry->payload) == seen.fingerprint : !holder.current)
+      continue;
+    flag(Promise::content, seen.index,
+         fmt::format("the copy on {} differs from another", holder.copy->name()));
+  }
+}
+
+Violations CommittedReader::finish() {
+  for (const Holder& holder : holders_) {
+    if (const std::optional<std::string> damage = holder.copy->damage())
+      flag(Promise::delivery, 0,
+           fmt::format("the copy on {} cannot be read: {}", holder.copy->name(), *damage));
+  }
+  return std::move(violations_);
+}
+
+void CommittedReader::flag(Promise promise, Index entry, std::string text) {
+  violations_.add({promise, shard_, entry, std::move(text)});
+}
+
+}  // namespace tw::audit

@@ -1,0 +1,60 @@
+#include "audit/describe.hpp"
+
+#include <fmt/core.h>
+
+#include "base/text.hpp"
+
+namespace tw::audit {
+namespace {
+
+std::string shortfall(const Coverage& shard) {
+  if (shard.last == 0) return "not checked, since these folders have none of its history";
+  return fmt::format(
+      "trimmed; entries {} to {} were read{}, and all after {} was checked; {} earlier messages were not",
+      shard.first, shard.last, shard.holes == 0 ? "" : fmt::format(" with {} holes", shard.holes),
+      tw::to_text(shard.checked_after), shard.messages_unchecked);
+}
+
+}  // namespace
+
+std::string to_text(const Violation& violation) {
+  const std::string entry = violation.entry == 0 ? "" : fmt::format(", entry {}", violation.entry);
+  return fmt::format("P{}: shard {}{}: {}", static_cast<int>(violation.promise), violation.shard, entry,
+                     violation.text);
+}
+
+std::string to_text(const Findings& findings) {
+  std::string text;
+  for (ShardId id = 0; id < findings.shards.size(); ++id) {
+    if (!findings.shards[id].whole())
+      text += fmt::format("shard {}: {}\n", id, shortfall(findings.shards[id]));
+  }
+  const bool whole = text.empty();
+  for (const Violation& violation : findings.violations.first) text += to_text(violation) + '\n';
+  return text + fmt::format("{} violations in {} messages ({}); {} still pending\n",
+                            findings.violations.count, findings.messages_checked(),
+                            whole ? "the whole history" : "part of the history", findings.pending);
+}
+
+nlohmann::ordered_json to_json(const Findings& findings) {
+  nlohmann::ordered_json json{{"messages_checked", findings.messages_checked()},
+                              {"violations", findings.violations.count},
+                              {"pending", findings.pending},
+                              {"first_violations", nlohmann::ordered_json::array()},
+                              {"shards", nlohmann::ordered_json::array()}};
+  for (const Violation& violation : findings.violations.first)
+    json["first_violations"].push_back(to_text(violation));
+  for (const Coverage& shard : findings.shards) {
+    nlohmann::ordered_json covered{{"whole", shard.whole()},
+                                   {"first_entry", shard.first},
+                                   {"last_entry", shard.last},
+                                   {"holes", shard.holes},
+                                   {"messages_checked", shard.messages_checked},
+                                   {"messages_unchecked", shard.messages_unchecked}};
+    if (shard.checked_after != Time::min()) covered["checked_after_ns"] = shard.checked_after.count();
+    json["shards"].push_back(std::move(covered));
+  }
+  return json;
+}
+
+}  // namespace tw::audit

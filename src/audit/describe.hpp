@@ -1,0 +1,18 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "audit/findings.hpp"
+
+namespace tw::audit {
+
+/// "P2: shard 3, entry 812: the message for ...".
+std::string to_text(const Violation& violation);
+
+/// The verdict, what it covers, and the first violations, one to a line.
+std::string to_text(const Findings& findings);
+
+nlohmann::ordered_json to_json(const Findings& findings);
+
+}  // namespace tw::audit

@@ -1,0 +1,40 @@
+#include "audit/graph.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tw::audit {
+
+const std::vector<Channel>& exports(const Plan& plan, ShardId from, ShardId to) {
+  const std::vector<OutboundLinkSpec>& links = plan.shards[from].outbound;
+  const auto link = std::ranges::find(links, to, &OutboundLinkSpec::to);
+  if (link == links.end()) throw Error("the plan's link from shard {} to {} has only one end", from, to);
+  return link->channels;
+}
+
+Graph::Graph(const Plan& plan) : plan_(plan), sources_(plan.placements.size()) {
+  std::vector<std::vector<Source>> writers(plan.shards.size());  // By shard and channel.
+  for (const ShardSpec& shard : plan.shards) {
+    for (const FederateSpec& federate : shard.federates) {
+      std::uint16_t port = 0;
+      for (const OutputSpec& output : federate.outputs)
+        writers[shard.id].insert(writers[shard.id].end(), output.width, Source{federate.id, port++});
+    }
+  }
+  for (const ShardSpec& shard : plan.shards) {
+    std::vector<Source>& channels = writers[shard.id];
+    for (const InboundLinkSpec& link : shard.inbound) {
+      for (const Channel channel : exports(plan, link.from, shard.id))
+        channels.push_back(writers[link.from][channel]);
+    }
+    for (const FederateSpec& federate : shard.federates) {
+      for (const InputSpec& input : federate.inputs) {
+        const Source& writer = channels[input.channel];
+        sources_[federate.id].push_back({writer.sender, writer.output, input.port, input.delay});
+      }
+    }
+  }
+}
+
+}  // namespace tw::audit

@@ -1,0 +1,58 @@
+#include "audit/hold_check.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tw::audit {
+
+HoldCheck::HoldCheck(Scene& scene) : scene_(scene) {
+  for (const FederateSpec& federate : scene.wiring.spec().federates)
+    federates_.push_back({federate.maxwait.initial});
+}
+
+void HoldCheck::restore(const history::Snapshot& snapshot) {
+  federates_[snapshot.federate] = {snapshot.maxwait, scene_.clock, scene_.clock};
+}
+
+void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
+  Waits& waits = federates_[step.federate];
+  const Time last_active = std::exchange(waits.last_active, scene_.clock);
+  if (!step.second_phase)
+    waits.first_event = ticked ? Time::min() : first_message == forever ? last_active : first_message;
+  const std::optional<history::Overrun> overrun = std::exchange(overrun_, std::nullopt);
+  const Time limit = later_by(step.tag.time, waits.maxwait);
+  if (scene_.clock <= later_by(limit, history::hold_tolerance)) return;
+  if (overrun && overrun->federate == step.federate && overrun->tag == step.tag) return;
+  if (scene_.wiring.kind(step.federate) == abi::Kind::ingress) return;
+
+  // An event that itself came late is held from its arrival.
+  const Time due = std::max(limit, later_by(waits.first_event, history::clock_grain));
+  if (scene_.clock <= later_by(due, history::hold_tolerance)) return;
+  scene_.flag(Promise::hold, "{} held {} for {} past its maxwait, and recorded no overrun",
+              scene_.name(step.federate), to_text(step.tag), to_text(scene_.clock - due));
+}
+
+void HoldCheck::on(const history::Timeout& timeout) {
+  const Receiver& to = scene_.wiring.receiver(timeout.federate, timeout.input);
+  const Duration wait = std::min(federates_[to.federate].maxwait,
+                                 scene_.wiring.federate(to.federate).inputs[to.input].absent_after);
+  if (wait == forever || scene_.latest() < later_by(timeout.event.time, wait)) {
+    scene_.flag(Promise::hold, "{} timed out {} when its clock read {}, but it waits {}", scene_.name(to),
+                to_text(timeout.event), to_text(scene_.clock), to_text(wait));
+  }
+  if (timeout.until != timeout.event.next() && !(to.reply && timeout.until == timeout.event)) {
+    scene_.flag(Promise::hold, "{} timed out {}, but was closed up to {}", scene_.name(to),
+                to_text(timeout.event), to_text(timeout.until));
+  }
+}
+
+void HoldCheck::on(const history::MaxwaitChange& change) {
+  const Maxwait& range = scene_.wiring.federate(change.federate).maxwait;
+  if (change.maxwait < range.least || change.maxwait > range.most) {
+    scene_.flag(Promise::hold, "{} changed its maxwait to {}, outside {} to {}", scene_.name(change.federate),
+                to_text(change.maxwait), to_text(range.least), to_text(range.most));
+  }
+  federates_[change.federate].maxwait = std::max(change.maxwait, Duration{});
+}
+
+}  // namespace tw::audit

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "audit/scene.hpp"
+
+namespace tw::audit {
+
+/// P3: no wait ends before t + min(A, W), and none outlasts t + W + 5 ms without a recorded overrun.
+class HoldCheck {
+ public:
+  explicit HoldCheck(Scene& scene);
+
+  void restore(const history::Snapshot& snapshot);
+  /// `first_message` is when the first message for the step's tag arrived; `forever` if there is none.
+  void on(const history::Step& step, bool ticked, Time first_message);
+  void on(const history::Timeout& timeout);
+  void on(const history::Overrun& overrun) { overrun_ = overrun; }
+  void on(const history::MaxwaitChange& change);
+  void on(const history::Stamp& stamp) { federates_[stamp.federate].last_active = scene_.clock; }
+
+ private:
+  struct Waits {
+    Duration maxwait{};
+    Time last_active = Time::min();  // Whatever action is due was scheduled by then.
+    Time first_event = Time::min();  // When its last tag first had an event.
+  };
+
+  Scene& scene_;
+  std::vector<Waits> federates_;
+  std::optional<history::Overrun> overrun_;  // Since the last step.
+};
+
+}  // namespace tw::audit

@@ -1,0 +1,71 @@
+#include "audit/link_check.hpp"
+
+#include <fmt/core.h>
+
+#include <limits>
+
+namespace tw::audit {
+
+void LinkCheck::sender_starts_at(Index entry) {
+  const std::lock_guard lock{mutex_};
+  readable_from_ = entry;
+}
+
+void LinkCheck::sent(Index entry, const Bundle& bundle) {
+  const std::lock_guard lock{mutex_};
+  sent_.emplace_back(entry, bundle);
+  read_through_ = entry;
+  match();
+}
+
+void LinkCheck::received(const Arrivals& arrivals) {
+  const std::lock_guard lock{mutex_};
+  if (arrivals.bundle.count == 0 && !received_.empty() && received_.back().through == arrivals.after) {
+    received_.back().through = arrivals.through;  // An idle link takes no memory.
+  } else {
+    received_.push_back(arrivals);
+  }
+  match();
+}
+
+void LinkCheck::match() {
+  for (; !received_.empty() && received_.front().through <= read_through_; received_.pop_front()) {
+    const Arrivals& arrivals = received_.front();
+    Bundle sent;
+    for (; !sent_.empty() && sent_.front().first <= arrivals.through; sent_.pop_front()) {
+      if (sent_.front().first > arrivals.after) sent.add(sent_.front().second);
+    }
+    if (sent.count == arrivals.bundle.count && sent.sum == arrivals.bundle.sum) continue;
+    if (arrivals.after + 1 < readable_from_ && sent.count < arrivals.bundle.count) {
+      unmatched_ += arrivals.bundle.count;
+      last_unmatched_ = arrivals.clock;
+      continue;
+    }
+    violations_.add(
+        {Promise::delivery, to_, arrivals.entry,
+         fmt::format("the {} messages that arrived from entries {} to {} of shard {} are not the "
+                     "{} that it emitted there",
+                     arrivals.bundle.count, arrivals.after + 1, arrivals.through, from_, sent.count)});
+  }
+}
+
+std::uint64_t LinkCheck::finish(Findings& findings) {
+  read_through_ = findings.shards[from_].last;
+  if (read_through_ == 0) readable_from_ = read_through_ = std::numeric_limits<Index>::max();
+  match();
+  if (!received_.empty()) {
+    violations_.add({Promise::content, to_, received_.front().entry,
+                     fmt::format("it accepted entry {} of shard {}, whose history ends at {}",
+                                 received_.back().through, from_, read_through_)});
+  }
+  findings.violations.add(violations_);
+  Coverage& receiver = findings.shards[to_];
+  receiver.messages_unchecked += unmatched_;
+  receiver.checked_after = std::max(receiver.checked_after, last_unmatched_);
+
+  Bundle on_the_way;
+  for (const auto& [entry, bundle] : sent_) on_the_way.add(bundle);
+  return on_the_way.count;
+}
+
+}  // namespace tw::audit

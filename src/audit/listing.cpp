@@ -1,0 +1,147 @@
+#include "audit/listing.hpp"
+
+#include "module/json.hpp"
+
+namespace tw::audit {
+namespace {
+
+Listing::Json to_json(Tag tag) { return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}}; }
+
+}  // namespace
+
+const std::set<std::string>& record_kinds() {
+  static const std::set<std::string> kinds{"step",    "message", "effect", "timeout", "tardy",
+                                           "overrun", "maxwait", "end",    "skip",    "quarantine",
+                                           "release", "leader",  "stop",   "gap"};
+  return kinds;
+}
+
+std::string_view to_text(history::OverrunCause cause) {
+  switch (cause) {
+    case history::OverrunCause::recovering:
+      return "recovering";
+    case history::OverrunCause::frozen:
+      return "frozen";
+    case history::OverrunCause::capped:
+      return "capped";
+    case history::OverrunCause::busy:
+      return "busy";
+  }
+  return "unknown";
+}
+
+Listing::Listing(const Graph& graph, const ShardSpec& shard, const Filter& filter,
+                 std::function<void(const Json&)> print)
+    : graph_(graph),
+      wiring_(shard),
+      filter_(filter),
+      print_(std::move(print)),
+      channel_names_(wiring_.channels()) {}
+
+void Listing::feed(const storage::Entry& entry) {
+  entry_ = entry.index;
+  ByteView records = *entry.payload;
+  clock_ = history::take_header(records).sealed;
+  history::scan_records(records, [this](const auto& record) -> decltype(this->on(record)) { on(record); });
+}
+
+bool Listing::wanted(std::string_view kind, std::uint32_t federate) const {
+  return (federate == none || filter_.federates[wiring_.federate(federate).id]) &&
+         filter_.kinds.contains(kind);
+}
+
+void Listing::list(std::string_view kind, std::uint32_t federate, const Json& details) {
+  if (!wanted(kind, federate)) return;
+  Json line{{"kind", kind}};
+  if (federate != none) line["federate"] = wiring_.federate(federate).name;
+  line.update(details);
+  line.update({{"clock_ns", clock_.count()}, {"shard", wiring_.spec().id}, {"entry", entry_}});
+  print_(line);
+}
+
+Listing::Json Listing::connection(std::uint32_t federate, std::uint32_t input) const {
+  Json json{{"input", wiring_.input_name(federate, input)}};
+  json["sender"] = graph_.federate(graph_.sources(wiring_.federate(federate).id)[input].sender).name;
+  return json;
+}
+
+void Listing::on(const history::Step& step) {
+  if (!wanted("step", step.federate)) return;
+  list("step", step.federate,
+       {{"tag", to_json(step.tag)}, {"phase", step.second_phase ? 2 : 1}, {"consumed", step.consumed}});
+}
+
+void Listing::on(const history::Emit& emit) {
+  const std::uint32_t writer = wiring_.route(emit.channel).writer;
+  if (!wanted("message", writer)) return;
+  const std::vector<OutputSpec>& outputs = wiring_.federate(writer).outputs;
+  std::size_t port = 0;
+  while (emit.channel >= outputs[port].first_channel + outputs[port].width) ++port;
+  std::string& name = channel_names_[emit.channel];
+  if (name.empty()) name = wiring_.spec().channel_name(emit.channel);
+  list("message", writer,
+       {{"output", name},
+        {"tag", to_json(emit.tag)},
+        {"value", module::to_json(wiring_.type(writer).outputs[port].schema, emit.payload)}});
+}
+
+void Listing::on(const history::Effect& effect) {
+  if (!wanted("effect", effect.federate)) return;
+  Json details = connection(effect.federate, effect.input);
+  const std::uint16_t port = wiring_.federate(effect.federate).inputs[effect.input].port;
+  details.update(
+      {{"tag", to_json(effect.tag)},
+       {"tardy", effect.tardy},
+       {"value", module::to_json(wiring_.type(effect.federate).inputs[port].schema, effect.payload)}});
+  list("effect", effect.federate, details);
+}
+
+void Listing::on(const history::Timeout& timeout) {
+  if (!wanted("timeout", timeout.federate)) return;
+  Json details = connection(timeout.federate, timeout.input);
+  details.update(
+      {{"tag", to_json(timeout.event)}, {"from", to_json(timeout.from)}, {"until", to_json(timeout.until)}});
+  list("timeout", timeout.federate, details);
+}
+
+void Listing::on(const history::Tardy& tardy) {
+  if (!wanted("tardy", tardy.federate)) return;
+  Json details = connection(tardy.federate, tardy.input);
+  details.update({{"intended", to_json(tardy.intended)}, {"delivered", to_json(tardy.delivered)}});
+  list("tardy", tardy.federate, details);
+}
+
+void Listing::on(const history::Overrun& overrun) {
+  list("overrun", overrun.federate,
+       {{"tag", to_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}});
+}
+
+void Listing::on(const history::MaxwaitChange& change) {
+  list("maxwait", change.federate, {{"maxwait_ns", change.maxwait.count()}});
+}
+
+void Listing::on(const history::EndOfStream& end) { list("end", end.federate, Json::object()); }
+
+void Listing::on(const history::Skip& skip) {
+  const std::vector<abi::TimerInfo>& timers = wiring_.type(skip.federate).timers;
+  list("skip", skip.federate,
+       {{"timer", timers[Wiring::known(skip.timer, timers.size())].name}, {"until_ns", skip.until.count()}});
+}
+
+void Listing::on(const history::Quarantine& quarantine) {
+  list("quarantine", quarantine.federate, {{"tag", to_json(quarantine.tag)}, {"reason", quarantine.reason}});
+}
+
+void Listing::on(const history::Release& release) { list("release", release.federate, Json::object()); }
+
+void Listing::on(const history::Resume& resume) {
+  list("leader", none, {{"node", resume.node}, {"term", resume.term}});
+}
+
+void Listing::on(const history::StopAt& stop) { list("stop", none, {{"tag", to_json(stop.tag)}}); }
+
+void Listing::on(const history::Gap& gap) {
+  list("gap", none, {{"stopped_ns", gap.stopped.count()}, {"resumed_ns", gap.resumed.count()}});
+}
+
+}  // namespace tw::audit

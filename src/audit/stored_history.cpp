@@ -1,0 +1,144 @@
+#include "audit/stored_history.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "folder/data_folder.hpp"
+
+namespace tw::audit {
+namespace {
+
+constexpr auto follow_every = std::chrono::milliseconds{100};
+constexpr int lowest_priority = 19;
+// Shards that share a thread take turns, so that neither end of a link runs far ahead.
+constexpr int entries_a_turn = 256;
+
+class StoredCopy final : public Copy {
+ public:
+  StoredCopy(const folder::FolderView& folder, ShardId shard)
+      : name_(folder.node_name()), path_(folder.log_path(shard)) {}
+
+  [[nodiscard]] std::string name() const override { return name_; }
+  [[nodiscard]] std::optional<std::string> damage() const override { return damage_; }
+
+  Extent look(bool at_rest) override {
+    at_rest_ = at_rest;
+    attempt([&] {
+      if (reader_ && !at_rest) return reader_->refresh();
+      reader_.reset();
+      reader_.emplace(path_);
+    });
+    return reader_ ? Extent{reader_->first(), reader_->last()} : Extent{};
+  }
+
+  std::optional<storage::Entry> read(Index index) override {
+    std::optional<storage::Entry> entry;
+    attempt([&] {
+      if (!reader_) return;
+      if (reader_->position() != index) reader_->seek(index);
+      entry = reader_->next();
+    });
+    return entry;
+  }
+
+ private:
+  /// A log that is trimmed, taken back or wiped under the reader is opened afresh at the next look.
+  template <class Action>
+  void attempt(const Action& action) {
+    try {
+      action();
+    } catch (const storage::Damaged& damage) {
+      if (at_rest_) damage_ = damage.what();
+      reader_.reset();
+    } catch (const std::runtime_error&) {
+      reader_.reset();
+    }
+  }
+
+  std::string name_;
+  std::filesystem::path path_;
+  std::optional<storage::LogReader> reader_;
+  bool at_rest_ = false;
+  std::optional<std::string> damage_;
+};
+
+}  // namespace
+
+StoredHistory::StoredHistory(const std::vector<std::filesystem::path>& paths, bool compare_copies) {
+  const std::vector<folder::FolderView> folders = folder::find_folders(paths);
+  plan_ = folders.front().load_plan();
+  std::vector<std::vector<std::unique_ptr<Copy>>> copies(plan_.shards.size());
+  for (const folder::FolderView& folder : folders) {
+    for (const ShardId shard : folder.shard_ids())
+      copies.at(shard).push_back(std::make_unique<StoredCopy>(folder, shard));
+  }
+  readers_.reserve(plan_.shards.size());
+  for (const ShardSpec& shard : plan_.shards)
+    readers_.emplace_back(shard.id, std::move(copies[shard.id]), shard.copies.size(), compare_copies);
+}
+
+void StoredHistory::stop_following() {
+  following_ = false;
+  for (const std::future<void>& follower : followers_) {
+    if (follower.valid()) follower.wait();
+  }
+}
+
+std::vector<std::future<void>> StoredHistory::in_parallel(const Work& work) const {
+  const auto threads =
+      static_cast<ShardId>(std::min<std::size_t>(readers_.size(), std::thread::hardware_concurrency()));
+  std::vector<std::future<void>> running(threads);
+  for (ShardId first = 0; first < threads; ++first)
+    running[first] = std::async(std::launch::async, work, first, threads);
+  return running;
+}
+
+bool StoredHistory::read_some(ShardId shard, const Consumer& consume) {
+  for (int count = 0; count < entries_a_turn; ++count) {
+    const std::optional<storage::Entry> entry = readers_[shard].next();
+    if (!entry) return false;
+    consume(shard, *entry);
+  }
+  return true;
+}
+
+void StoredHistory::follow(Consumer consume) {
+  following_ = true;
+  followers_ = in_parallel([this, consume = std::move(consume)](ShardId first, ShardId stride) {
+    ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), lowest_priority);
+    while (following_) {
+      bool more = false;
+      for (ShardId shard = first; shard < readers_.size(); shard += stride) more |= read_some(shard, consume);
+      if (more) continue;
+      std::this_thread::sleep_for(follow_every);
+      for (ShardId shard = first; shard < readers_.size(); shard += stride) readers_[shard].look(false);
+    }
+  });
+}
+
+Violations StoredHistory::finish(const Consumer& consume) {
+  stop_following();
+  for (std::future<void>& follower : followers_) follower.get();
+  followers_.clear();
+  auto running = in_parallel([&](ShardId first, ShardId stride) {
+    for (ShardId shard = first; shard < readers_.size(); shard += stride) readers_[shard].look(true);
+    for (bool more = true; std::exchange(more, false);) {
+      for (ShardId shard = first; shard < readers_.size(); shard += stride) more |= read_some(shard, consume);
+    }
+  });
+  for (std::future<void>& thread : running) thread.get();
+  Violations violations;
+  for (CommittedReader& reader : readers_) violations.add(reader.finish());
+  return violations;
+}
+
+void StoredHistory::read(ShardId shard, const Consumer& consume) {
+  readers_[shard].look(true);
+  while (const std::optional<storage::Entry> entry = readers_[shard].next()) consume(shard, *entry);
+  const Violations violations = readers_[shard].finish();
+  if (violations.count > 0) throw Error("shard {}: {}", shard, violations.first.front().text);
+}
+
+}  // namespace tw::audit

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "audit/scene.hpp"
+
+namespace tw::audit {
+
+/// P4: a message is tardy exactly when a timeout had closed its tag, and never if it was seen before.
+class TardyCheck {
+ public:
+  explicit TardyCheck(Scene& scene) : scene_(scene), inputs_(scene.wiring.inputs()) {}
+
+  void restore(const history::Snapshot& snapshot);
+  void on(const history::Timeout& timeout);
+  void on(const Receiver& to, Tag tag, bool tardy);
+  void on_consumed(std::uint32_t federate, const Delivery& message);
+
+  [[nodiscard]] bool closed(const Receiver& to, Tag tag) const { return tag < inputs_[to.id].closed_until; }
+
+ private:
+  struct Input {
+    Tag closed_until = earliest_tag;
+    Tag unheard_from = earliest_tag;  // The tag after its last message.
+  };
+
+  Scene& scene_;
+  std::vector<Input> inputs_;
+};
+
+}  // namespace tw::audit

@@ -1,0 +1,80 @@
+#include "audit/verifier.hpp"
+
+#include <algorithm>
+
+#include "audit/graph.hpp"
+#include "audit/shard_check.hpp"
+
+namespace tw::audit {
+namespace {
+
+/// Marks the `complete` federates and their ancestors.
+std::vector<bool> need_the_whole_picture(const Plan& plan) {
+  const Graph graph{plan};
+  std::vector<bool> marked(graph.size());
+  std::vector<FederateId> unvisited;
+  for (FederateId id = 0; id < graph.size(); ++id) {
+    if (graph.federate(id).complete) unvisited.push_back(id);
+  }
+  while (!unvisited.empty()) {
+    const FederateId id = unvisited.back();
+    unvisited.pop_back();
+    if (marked[id]) continue;
+    marked[id] = true;
+    for (const Source& source : graph.sources(id)) unvisited.push_back(source.sender);
+  }
+  return marked;
+}
+
+}  // namespace
+
+Verifier::Verifier(const Plan& plan) : plan_(plan) {
+  const std::vector<bool> marked = need_the_whole_picture(plan);
+  for (const ShardSpec& shard : plan.shards) {
+    std::vector<LinkCheck*> inbound(shard.inbound.size());
+    std::ranges::transform(shard.inbound, inbound.begin(), [&](auto& in) { return link(in.from, shard.id); });
+    std::vector<LinkCheck*> outbound(shard.outbound.size());
+    std::ranges::transform(shard.outbound, outbound.begin(),
+                           [&](auto& out) { return link(shard.id, out.to); });
+    std::vector<bool> never_times_out;
+    for (const FederateSpec& federate : shard.federates) never_times_out.push_back(marked[federate.id]);
+    shards_.push_back(std::make_unique<ShardCheck>(shard, inbound, outbound, std::move(never_times_out)));
+  }
+}
+
+Verifier::~Verifier() = default;
+
+LinkCheck* Verifier::link(ShardId from, ShardId to) {
+  std::unique_ptr<LinkCheck>& link = links_[{from, to}];
+  if (!link) link = std::make_unique<LinkCheck>(from, to);
+  return link.get();
+}
+
+void Verifier::feed(ShardId shard, const storage::Entry& entry) { shards_[shard]->feed(entry); }
+
+Findings Verifier::finish(bool stop_completed) {
+  Findings findings;
+  findings.shards.resize(shards_.size());
+  for (const auto& shard : shards_) shard->finish(stop_completed, findings);
+  for (const ShardSpec& shard : plan_.shards) {
+    if (findings.shards[shard.id].last == 0) continue;
+    for (const InboundLinkSpec& inbound : shard.inbound)
+      finish_link(shard, inbound, stop_completed, findings);
+  }
+  return findings;
+}
+
+void Verifier::finish_link(const ShardSpec& receiver, const InboundLinkSpec& inbound, bool stop_completed,
+                           Findings& findings) {
+  const std::uint64_t on_the_way = link(inbound.from, receiver.id)->finish(findings);
+  if (on_the_way == 0) return;
+  findings.pending += on_the_way;
+  Channel import = inbound.first_channel;
+  for (const Channel channel : exports(plan_, inbound.from, receiver.id)) {
+    if (const std::optional<Tag> sent = shards_[inbound.from]->last_message(channel))
+      shards_[receiver.id]->expect(import, *sent, stop_completed, findings);
+    ++import;
+  }
+}
+
+}  // namespace tw::audit

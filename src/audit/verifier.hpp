@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "audit/findings.hpp"
+#include "model/plan.hpp"
+#include "storage/log.hpp"
+
+namespace tw::audit {
+
+class LinkCheck;
+class ShardCheck;
+
+/// Checks a federation's committed history against the five promises. It does no I/O and shares no logic with
+/// the runtime. Its memory follows the messages that wait, not the length of the history.
+class Verifier {
+ public:
+  /// `plan` outlives the verifier.
+  explicit Verifier(const Plan& plan);
+  ~Verifier();
+
+  /// A shard's entries come in ascending order; any that are missing or thin count as trimmed. Different
+  /// shards may be fed from different threads.
+  void feed(ShardId shard, const storage::Entry& entry);
+
+  /// `stop_completed`: the run ended in a stop that every shard finished, so nothing through its tag may
+  /// wait.
+  Findings finish(bool stop_completed);
+
+ private:
+  LinkCheck* link(ShardId from, ShardId to);
+  void finish_link(const ShardSpec& receiver, const InboundLinkSpec& inbound, bool stop_completed,
+                   Findings& findings);
+
+  const Plan& plan_;
+  std::map<std::pair<ShardId, ShardId>, std::unique_ptr<LinkCheck>> links_;
+  std::vector<std::unique_ptr<ShardCheck>> shards_;
+};
+
+}  // namespace tw::audit

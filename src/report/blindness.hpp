@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "audit/graph.hpp"
+#include "report/spans.hpp"
+
+namespace tw::report {
+
+/// Given the tags at which each federate timed an input out, returns those at which it or any federate on a
+/// path to it did, shifted by the path's delays.
+///
+/// A path goes round a loop once at most. Otherwise one timeout would spoil every later tag for good.
+std::vector<Spans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out);
+
+}  // namespace tw::report

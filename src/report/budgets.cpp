@@ -1,0 +1,127 @@
+#include "report/budgets.hpp"
+
+#include <cmath>
+
+#include "report/blindness.hpp"
+#include "report/bystanders.hpp"
+#include "report/lags.hpp"
+
+namespace tw::report {
+namespace {
+
+double milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>{duration}.count(); }
+
+/// Answers `contains` for ascending times in constant time each.
+class SpanWalker {
+ public:
+  explicit SpanWalker(const Spans& spans) : at_(spans.begin()), end_(spans.end()) {}
+
+  bool contains(Time time) {
+    while (at_ != end_ && at_->upper() <= time.count()) ++at_;
+    return at_ != end_ && at_->lower() <= time.count();
+  }
+
+ private:
+  Spans::const_iterator at_;
+  Spans::const_iterator end_;
+};
+
+class Figures {
+ public:
+  Figures(Duration within, Time end) : within_(within), end_(end), lags_(never_released) {}
+
+  void add(const OwedWork& work, const Spans& blind_spans, const Spans& bystander_spans) {
+    SpanWalker blind{blind_spans};
+    SpanWalker bystander{bystander_spans};
+    Time missing_since = forever;
+    for (std::size_t position = 0; position < work.lags.size(); ++position) {
+      const Time tick = (*work.ticks)[position];
+      const LagCode lag = work.lags[position];
+      const bool released = lag != never_released;
+      const bool on_time = released && to_lag(lag) <= within_;
+      ++owed_;
+      if (released) {
+        ++released_;
+        ++lags_[lag];
+        if (!blind.contains(tick)) ++informed_;
+      }
+      if (bystander.contains(tick)) {
+        ++bystander_owed_;
+        if (on_time) ++bystander_on_time_;
+      }
+      if (on_time) {
+        ++on_time_;
+        close_gap(std::exchange(missing_since, forever), tick);
+      } else {
+        missing_since = std::min(missing_since, tick);
+      }
+    }
+    close_gap(missing_since, end_);
+  }
+
+  [[nodiscard]] nlohmann::ordered_json to_json() const {
+    return {{"within_ms", milliseconds(within_)},
+            {"owed", owed_},
+            {"on_time", on_time_},
+            {"informed", informed_},
+            {"missing", owed_ - released_},
+            {"p50_ms", quantile(0.5)},
+            {"p99_ms", quantile(0.99)},
+            {"p999_ms", quantile(0.999)},
+            {"max_ms", quantile(1)},
+            {"longest_gap_ms", milliseconds(longest_gap_)},
+            {"bystander_owed", bystander_owed_},
+            {"bystander_on_time", bystander_on_time_}};
+  }
+
+ private:
+  void close_gap(Time from, Time until) {
+    if (from != forever) longest_gap_ = std::max(longest_gap_, until - from);
+  }
+
+  /// Of the lags of what was released; null if nothing was.
+  [[nodiscard]] nlohmann::ordered_json quantile(double share) const {
+    if (released_ == 0) return nullptr;
+    const auto rank = static_cast<std::uint64_t>(std::ceil(share * static_cast<double>(released_)));
+    LagCode code = 0;
+    for (std::uint64_t seen = lags_[0]; seen < rank;) seen += lags_[++code];
+    return milliseconds(to_lag(code));
+  }
+
+  Duration within_;
+  Time end_;
+  std::vector<std::uint64_t> lags_;  // How many had each code.
+  std::uint64_t owed_ = 0;
+  std::uint64_t released_ = 0;
+  std::uint64_t on_time_ = 0;
+  std::uint64_t informed_ = 0;
+  std::uint64_t bystander_owed_ = 0;
+  std::uint64_t bystander_on_time_ = 0;
+  Duration longest_gap_{};
+};
+
+}  // namespace
+
+nlohmann::ordered_json budget_figures(const Plan& plan, const audit::Graph& graph,
+                                      const std::vector<Tally>& tallies, const RunRecord& run,
+                                      Span measured) {
+  std::map<FederateId, Time> ended;
+  std::vector<Spans> timed_out(graph.size());
+  for (const Tally& tally : tallies) {
+    ended.insert(tally.ended.begin(), tally.ended.end());
+    for (const auto& [id, spans] : tally.timed_out) timed_out[id] = spans;
+  }
+  const Lags lags{plan, graph, ended, run.releases, measured};
+  const std::vector<Spans> blind = spread_timeouts(graph, std::move(timed_out));
+  const Bystanders bystanders{graph, tallies, run.faults};
+
+  auto json = nlohmann::ordered_json::object();
+  for (const Budget& budget : plan.budgets) {
+    Figures figures{budget.within, measured.last};
+    for (const FederateId id : budget.federates) figures.add(lags.of(id), blind[id], bystanders.spans(id));
+    json[budget.name] = figures.to_json();
+  }
+  return json;
+}
+
+}  // namespace tw::report

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "audit/findings.hpp"
+#include "report/run_record.hpp"
+#include "report/tally.hpp"
+
+namespace tw::report {
+
+/// The whole report, from one tally for each shard. With `findings`, a part of the run that they do not cover
+/// counts as a violation.
+nlohmann::ordered_json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>& tallies,
+                             const RunRecord& run, std::optional<audit::Findings> findings);
+
+}  // namespace tw::report

@@ -1,0 +1,67 @@
+#include "report/lags.hpp"
+
+#include <algorithm>
+
+#include "report/releases.hpp"
+
+namespace tw::report {
+namespace {
+
+constexpr Duration fine_limit = std::chrono::seconds{2};
+constexpr Duration coarse_grain = std::chrono::milliseconds{100};
+constexpr std::int64_t fine_codes = fine_limit / release_grain;
+
+std::int64_t grains(Duration duration, Duration grain) { return (duration + grain - Duration{1}) / grain; }
+
+}  // namespace
+
+LagCode to_code(Duration lag) {
+  const std::int64_t code =
+      lag <= fine_limit ? grains(lag, release_grain) : fine_codes + grains(lag - fine_limit, coarse_grain);
+  return static_cast<LagCode>(std::clamp<std::int64_t>(code, 0, never_released - 1));
+}
+
+Duration to_lag(LagCode code) {
+  return code <= fine_codes ? code * release_grain : fine_limit + (code - fine_codes) * coarse_grain;
+}
+
+Lags::Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateId, Time>& ended,
+           const std::filesystem::path& releases, Span measured)
+    : work_(graph.size()) {
+  for (const Budget& budget : plan.budgets) {
+    for (const FederateId id : budget.federates) {
+      const Schedule schedule = schedule_of(graph, id, ended);
+      const auto [ticks, fresh] = ticks_.try_emplace(schedule);
+      if (fresh) ticks->second = ticks_within(schedule, measured);
+      work_[id].ticks = schedule.empty() ? &unscheduled_ticks_[id] : &ticks->second;
+      work_[id].lags.assign(work_[id].ticks->size(), never_released);
+    }
+  }
+
+  std::map<std::pair<FederateId, Time>, LagCode> unscheduled;
+  std::vector<std::size_t> next_tick(graph.size());
+  read_releases(releases, [&](const Release& release) {
+    const FederateId id = plan.shards.at(release.shard).federates.at(release.federate).id;
+    OwedWork& work = work_[id];
+    if (work.ticks == nullptr || !measured.contains(release.tag)) return;
+    const LagCode code = to_code(release.released - release.tag);
+    if (unscheduled_ticks_.contains(id)) {
+      LagCode& first = unscheduled.try_emplace({id, release.tag}, code).first->second;
+      first = std::min(first, code);
+      return;
+    }
+    const std::vector<Time>& ticks = *work.ticks;
+    std::size_t tick = next_tick[id];
+    if (tick >= ticks.size() || ticks[tick] != release.tag)
+      tick = static_cast<std::size_t>(std::ranges::lower_bound(ticks, release.tag) - ticks.begin());
+    if (tick == ticks.size() || ticks[tick] != release.tag) return;
+    work.lags[tick] = std::min(work.lags[tick], code);
+    next_tick[id] = tick + 1;
+  });
+  for (const auto& [key, code] : unscheduled) {
+    unscheduled_ticks_[key.first].push_back(key.second);
+    work_[key.first].lags.push_back(code);
+  }
+}
+
+}  // namespace tw::report

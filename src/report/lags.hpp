@@ -1,0 +1,43 @@
+#pragma once
+
+// When each piece of owed work was first released. Five minutes of the port are 90 million of them, so a lag
+// is kept in 16 bits.
+
+#include <cstdint>
+#include <filesystem>
+#include <limits>
+#include <map>
+#include <vector>
+
+#include "model/plan.hpp"
+#include "report/schedule.hpp"
+
+namespace tw::report {
+
+/// A lag, rounded up: to 50 us through 2 s, and to 100 ms from there to 42 minutes. Codes ascend with lags.
+using LagCode = std::uint16_t;
+inline constexpr LagCode never_released = std::numeric_limits<LagCode>::max();
+
+LagCode to_code(Duration lag);
+Duration to_lag(LagCode code);
+
+struct OwedWork {
+  const std::vector<Time>* ticks = nullptr;  // Null if the federate is in no budget.
+  std::vector<LagCode> lags;                 // One for each tick.
+};
+
+class Lags {
+ public:
+  /// A federate that no timer drives owes just the tags that it released.
+  Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateId, Time>& ended,
+       const std::filesystem::path& releases, Span measured);
+
+  [[nodiscard]] const OwedWork& of(FederateId federate) const { return work_[federate]; }
+
+ private:
+  std::map<Schedule, std::vector<Time>> ticks_;
+  std::map<FederateId, std::vector<Time>> unscheduled_ticks_;
+  std::vector<OwedWork> work_;
+};
+
+}  // namespace tw::report

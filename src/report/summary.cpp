@@ -1,0 +1,78 @@
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "report/report.hpp"
+
+namespace tw::report {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::size_t incidents_shown = 5;
+
+double number(const Json& json, const char* key) { return json.at(key).get<double>(); }
+std::uint64_t count(const Json& json, const char* key) { return json.at(key).get<std::uint64_t>(); }
+
+/// Rounded down, so that 100% means all.
+std::string percent(const Json& json, const char* part, const char* whole) {
+  return fmt::format("{:.3f}%", std::floor(100'000 * number(json, part) / number(json, whole)) / 1000);
+}
+
+std::string budget_line(const std::string& name, const Json& budget) {
+  std::string line =
+      fmt::format("budget {} ({:g} ms): {} owed", name, number(budget, "within_ms"), count(budget, "owed"));
+  if (count(budget, "owed") == 0) return line + '\n';
+  line += fmt::format(", {} on time, {} informed", percent(budget, "on_time", "owed"),
+                      percent(budget, "informed", "owed"));
+  if (!budget.at("max_ms").is_null()) {
+    line += fmt::format("\n  lag p50 {:g} ms, p99.9 {:g} ms, max {:g} ms; longest gap {:g} ms",
+                        number(budget, "p50_ms"), number(budget, "p999_ms"), number(budget, "max_ms"),
+                        number(budget, "longest_gap_ms"));
+  }
+  if (count(budget, "bystander_owed") > 0)
+    line += fmt::format("; bystanders {} on time", percent(budget, "bystander_on_time", "bystander_owed"));
+  return line + '\n';
+}
+
+std::string lateness_lines(const Json& report) {
+  std::string text =
+      fmt::format("{} timeouts, {} tardy messages, {} hold overruns", count(report, "timeouts"),
+                  count(report, "tardy"), count(report, "hold_overruns"));
+  for (const auto& [cause, overruns] : report.at("hold_overruns_by_cause").items())
+    text += fmt::format(" ({} {})", overruns.get<std::uint64_t>(), cause);
+  text += '\n';
+  const Json& incidents = report.at("incidents");
+  for (std::size_t shown = 0; shown < std::min(incidents.size(), incidents_shown); ++shown) {
+    const Json& incident = incidents[shown];
+    text += fmt::format("  {:.2f} s to {:.2f} s, {}: {} ({} timeouts, {} tardy)\n",
+                        number(incident, "from_s"), number(incident, "until_s"),
+                        incident.at("node_name").get<std::string>(), incident.at("cause").get<std::string>(),
+                        count(incident, "timeouts"), count(incident, "tardy"));
+  }
+  if (incidents.size() > incidents_shown)
+    text += fmt::format("  and {} smaller incidents\n", incidents.size() - incidents_shown);
+  return text;
+}
+
+}  // namespace
+
+std::string summary(const Json& report) {
+  std::string text = fmt::format(
+      "{} federates, {} nodes, {} copies, {:.1f} s: {:.0f} messages/s on {:.2f} cores and {:.0f} MiB\n",
+      count(report, "federates"), count(report, "nodes"), count(report, "copies"), number(report, "seconds"),
+      number(report, "messages_per_second"), number(report, "cores"), number(report, "peak_rss_mib"));
+  for (const auto& [name, budget] : report.at("budgets").items()) text += budget_line(name, budget);
+  text += lateness_lines(report);
+  if (!report.at("history_complete").get<bool>())
+    text += "part of the history could not be read, so these figures may leave out messages and timeouts\n";
+  if (const auto verify = report.find("verify"); verify != report.end()) {
+    text += fmt::format("verify: {} messages checked, {} violations\n", count(*verify, "messages_checked"),
+                        count(*verify, "violations"));
+    for (const Json& violation : verify->at("first_violations"))
+      text += fmt::format("  {}\n", violation.get<std::string>());
+  }
+  return text;
+}
+
+}  // namespace tw::report

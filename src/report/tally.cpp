@@ -1,0 +1,72 @@
+#include "report/tally.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace tw::report {
+
+void TallyReader::feed(const storage::Entry& entry) {
+  ByteView records = *entry.payload;
+  const Time sealed = history::take_header(records).sealed;
+  if (entry.thin || entry.index != last_ + 1) {
+    tally_.unbroken_since = sealed;
+  } else if (entry.index == 1) {
+    tally_.unbroken_since = Time::min();
+  }
+  last_ = entry.index;
+
+  const auto count = [&](const auto& message) {
+    slice(message.tag.time).messages += wiring_.route(message.channel).receivers.size();
+  };
+  history::scan_records(
+      records,
+      Overloaded{
+          [&](const history::Step& step) { last_step_ = step.tag.time; },
+          [&](const history::Emit& emit) { count(emit); },
+          [&](const history::Arrive& arrive) { count(arrive); },
+          [&](const history::Timeout& timeout) { count_timeout(timeout); },
+          [&](const history::Tardy& tardy) {
+            count_late(tardy.federate, tardy.input, {0, 1, {tardy.intended.time, tardy.intended.time}});
+          },
+          [&](const history::Overrun& overrun) { ++slice(overrun.tag.time).overruns[overrun.cause]; },
+          [&](const history::EndOfStream& end) {
+            tally_.ended[wiring_.federate(end.federate).id] = last_step_;
+          },
+          [&](const history::Resume& resume) { tally_.leaders.emplace_back(sealed, resume.node); },
+      });
+}
+
+Slice& TallyReader::slice(Time time) {
+  if (current_ == nullptr || time < current_start_ || time - current_start_ >= slice_width) {
+    current_start_ = slice_of(time);
+    current_ = &tally_.slices[current_start_];
+  }
+  return *current_;
+}
+
+void TallyReader::count_late(std::uint32_t federate, std::uint32_t input, const Lateness& lateness) {
+  const std::vector<audit::Source>& sources = graph_.sources(wiring_.federate(federate).id);
+  const FederateId sender = sources[audit::Wiring::known(input, sources.size())].sender;
+  slice(lateness.tags.first).late_senders[graph_.shard(sender).id].add(lateness);
+}
+
+void TallyReader::count_timeout(const history::Timeout& timeout) {
+  const Time event = timeout.event.time;
+  count_late(timeout.federate, timeout.input, {1, 0, {event, event}});
+
+  // The report knows tags by their time alone. An input that was known at (t, 0) was not blind at t, unless
+  // the federate went on waiting for it at that same instant.
+  const Time from = std::min(event, timeout.from.time + Duration{timeout.from.microstep > 0 ? 1 : 0});
+  const Time until = timeout.until.time + Duration{timeout.until.microstep > 0 ? 1 : 0};
+  tally_.timed_out[wiring_.federate(timeout.federate).id] +=
+      Spans::interval_type{from.count(), until.count()};
+}
+
+NodeId leader_at(const ShardSpec& shard, const Tally& tally, Time time) {
+  NodeId leader = shard.copies.front().node;
+  for (const auto& [since, node] : tally.leaders) {
+    if (since <= time) leader = node;
+  }
+  return leader;
+}
+
+}  // namespace tw::report
