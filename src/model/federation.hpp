@@ -26,7 +26,7 @@ struct Problem {
   bool warning = false;
 };
 
-struct Federate {
+struct FederateDecl {
   std::string name;         // "ledger" or "guard[7]".
   std::uint32_t bank = 0;   // Shared by the federates of one declaration.
   std::uint32_t index = 0;  // In the bank.
@@ -88,7 +88,7 @@ struct Federation {
   std::string module;              // The path of the shared module.
   std::vector<std::string> files;  // The federation file, then the files that it reads.
   std::vector<abi::TypeInfo> types;
-  std::vector<Federate> federates;
+  std::vector<FederateDecl> federates;
   std::vector<Connection> connections;  // In file order.
   std::vector<Budget> budgets;
   std::vector<Grouping> together;  // On one node.
