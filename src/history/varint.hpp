@@ -15,6 +15,11 @@ inline std::uint8_t* put_varint(std::uint8_t* out, std::uint64_t value) {
   return out;
 }
 
+inline void append_varint(Bytes& out, std::uint64_t value) {
+  const std::uint8_t* end = put_varint(grow(out, max_varint_bytes), value);
+  out.resize(static_cast<std::size_t>(end - out.data()));
+}
+
 inline std::uint64_t take_varint(ByteView& in) {
   std::uint64_t value = 0;
   for (std::size_t used = 0; used < in.size() && used < max_varint_bytes; ++used) {

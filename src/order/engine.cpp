@@ -100,7 +100,7 @@ bool Engine::visit(std::uint32_t federate) {
 
 bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
-  const bool held = member.quarantined || (state_.stop && event > *state_.stop);
+  const bool held = member.quarantined || is_past_stop(event);
   const Time start = held ? forever : later_by(event.time, member.lag);
   const bool due = start <= horizon_;
   wakes_.set(federate, due ? forever : start);
@@ -148,7 +148,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
 }
 
 void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
-  ++activity_;
+  count_activity(tag);
   recorder_.timed().arrive(channel, tag, payload);
   dispatch_.route(channel, tag, payload);
 }
@@ -179,7 +179,7 @@ Tag Engine::next_ingress_tag(std::uint32_t federate) const {
 void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
   const Channel channel = member.outputs[0].first_channel;
-  ++activity_;
+  count_activity(tag);
   history::Writer& batch = recorder_.timed(tag.time);
   batch.step(federate, tag, false, 0);
   batch.emit(channel, tag, payload);
@@ -191,7 +191,7 @@ void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
 void Engine::promise(std::uint32_t federate, Tag tag) {
   Member& member = state_.members[federate];
   if (member.ended || tag <= member.floor) return;
-  ++activity_;
+  count_activity(member.floor);
   agenda_[federate] = true;
   if (tag == Tag::never()) {
     note(history::EndOfStream{federate});
@@ -203,7 +203,7 @@ void Engine::promise(std::uint32_t federate, Tag tag) {
 }
 
 bool Engine::stop_at(Tag tag) {
-  if (tag < furthest_ || (state_.stop && tag < *state_.stop)) return false;
+  if (tag < furthest_) return false;
   if (state_.stop == tag) return true;
   if (state_.stop && state_.stop->time < now()) waits_.excuse(history::OverrunCause::recovering, forever);
   note(history::StopAt{tag});
@@ -254,9 +254,11 @@ std::vector<Blocked> Engine::blocked(std::size_t most) const {
   for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
     const Member& member = state_.members[federate];
     const Tag event = member.next_event();
-    if (event.time > now() || member.quarantined || (state_.stop && event > *state_.stop)) continue;
+    if (event.time > now() || member.quarantined || is_past_stop(event)) continue;
     for (const Input& input : member.inputs) {
-      if (input.known < member.needed(input, event)) all.push_back({federate, event, input.channel});
+      if (input.known >= member.needed(input, event)) continue;
+      const ChannelState& source = state_.channels[input.channel];
+      all.push_back({federate, event, input.channel, source.frontier > Tag{} || source.messages > 0});
     }
   }
   const auto kept = all.begin() + static_cast<std::ptrdiff_t>(std::min(most, all.size()));

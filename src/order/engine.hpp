@@ -19,6 +19,7 @@ struct Blocked {
   std::uint32_t federate = 0;
   Tag event;
   Channel channel = 0;
+  bool ever_heard = false;  // Its sender has sent or promised anything at all.
 };
 
 class Engine {
@@ -51,7 +52,7 @@ class Engine {
   /// The port has nothing more before `tag`. Tag::never() ends its stream.
   void promise(std::uint32_t federate, Tag tag);
 
-  /// Runs no further than `tag`. Returns false if a federate has passed it, or a later stop is set.
+  /// Runs no further than `tag`. Returns false if a federate has passed it.
   bool stop_at(Tag tag);
   /// Goes on after a stop. Timers tick again from `time`.
   void resume(Time time);
@@ -60,7 +61,7 @@ class Engine {
   [[nodiscard]] bool has_events_through(Tag tag) const;
   /// Up to `most` of the waits, the oldest first.
   [[nodiscard]] std::vector<Blocked> blocked(std::size_t most) const;
-  /// Steps and arrivals so far.
+  /// Steps, arrivals and promises so far, leaving out those beyond a stop.
   [[nodiscard]] std::uint64_t activity() const { return activity_; }
 
   /// The shard could not run for `outage`, until now.
@@ -86,6 +87,8 @@ class Engine {
   void step(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
   void skip_missed_ticks(Duration outage);
+  [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
+  void count_activity(Tag tag) { activity_ += is_past_stop(tag) ? 0 : 1; }
 
   State& state_;
   Recorder recorder_;

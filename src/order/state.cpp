@@ -38,6 +38,10 @@ std::span<T> added_since(std::vector<T>& all, std::size_t start) {
 
 }  // namespace
 
+void check_types(const ShardSpec& spec, const abi::Catalog& catalog) {
+  for (const abi::TypeInfo& info : spec.types) describe(info, catalog);
+}
+
 State::State(const ShardSpec& shard, const abi::Catalog& catalog)
     : spec(shard), channels(shard.all_channels()) {
   types_.reserve(spec.types.size());
@@ -147,7 +151,7 @@ void State::advance_timer(Timer& timer, Time until) const {
 void State::add_gap(const history::Gap& gap) {
   stop.reset();
   // A replay may meet a gap twice: in a checkpoint, and where it was logged.
-  if (!gaps.empty() && gap.resumed <= gaps.back().resumed) return;
+  if (gap.resumed <= (gaps.empty() ? gap.stopped : std::max(gap.stopped, gaps.back().resumed))) return;
   gaps.push_back(gap);
   for (Timer& timer : timers_) advance_timer(timer, timer.next);
 }

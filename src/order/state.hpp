@@ -24,6 +24,9 @@ struct ChannelState {
   bool moved = false;  // It is exported, and its frontier has not been collected since it last moved.
 };
 
+/// Throws Error if the catalog's types are not those that the shard was planned with.
+void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
+
 /// A shard's federates and their queues. The engine moves it forward live; a replay moves it the same way
 /// from the log.
 class State {

@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "replication/consensus.hpp"
 #include "shard/environment.hpp"
+#include "shard/host_clock.hpp"
 #include "storage/log.hpp"
 
 namespace tw::shard {
@@ -20,6 +21,8 @@ struct ReplicaOptions {
   std::optional<Tag> stop_at;
   /// After a stop, timers tick again from here. By default, from the moment the shard resumes.
   std::optional<Time> resume_at;
+  /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
+  Duration snapshot_interval = std::chrono::seconds{1};
 };
 
 /// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs
@@ -63,7 +66,9 @@ class Worker {
  private:
   WorkerAddress self_;
   const abi::Catalog& catalog_;
-  Clock& clock_;
+  HostClock clock_;
+  Time heard_ = Time::min();
+  unsigned busy_polls_ = 0;
   Network& network_;
   Observer& observer_;
   std::map<ShardId, std::unique_ptr<Replica>> replicas_;

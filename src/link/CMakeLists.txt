@@ -1,0 +1,1 @@
+tagwarden_library(link USES tw_order tw_storage)

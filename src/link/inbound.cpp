@@ -1,0 +1,133 @@
+#include "link/inbound.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tw::link {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_retry = 10ms;
+/// Acknowledgements only free disk and open the sender's window, so they can wait.
+constexpr Duration ack_delay = 50ms;
+constexpr std::uint64_t ack_bytes = 512 * std::uint64_t{1024};
+
+}  // namespace
+
+Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position, order::Engine& engine,
+                 Wire& wire)
+    : spec_(shard.inbound[link]), link_(link), position_(position), engine_(engine), wire_(wire), session_{epoch, 0},
+      through_(position) {
+  start_over(Duration::min());
+}
+
+void Inbound::start_over(Duration now) {
+  ++session_.attempt;
+  sender_.reset();
+  serial_ = 0;
+  bytes_ = 0;
+  subscribe_at_ = now;
+  retry_ = first_retry;
+}
+
+void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView messages, Duration now) {
+  if (parcel.session != session_ || parcel.sender < sender_epoch_) return;
+  if (sender_ && parcel.sender == sender_epoch_ && parcel.serial <= serial_) return;
+  if (parcel.serial != serial_ + 1 || (sender_ && parcel.sender != sender_epoch_)) return start_over(now);
+  check(parcel, messages);
+  sender_ = from;
+  sender_epoch_ = parcel.sender;
+  serial_ = parcel.serial;
+  heard_at_ = now;
+  accept(parcel, messages);
+}
+
+void Inbound::check(const Parcel& parcel, ByteView messages) const {
+  const std::size_t channels = spec_.imports.size();
+  if (!messages.empty() && parcel.through <= position_) throw DecodeError("a parcel repeats old messages");
+  for (const FrontierRun& run : parcel.frontiers) {
+    if (std::size_t{run.first} + run.count > channels) throw DecodeError("a frontier is for no channel of the link");
+  }
+  history::scan_records(messages, [&](const history::Arrive& message) {
+    if (message.channel >= channels) throw DecodeError("a message is for no channel of the link");
+    if (message.tag < Tag{} || message.tag >= Tag::never()) throw DecodeError("a message has no valid tag");
+  });
+}
+
+void Inbound::accept(const Parcel& parcel, ByteView messages) {
+  if (!messages.empty()) {
+    history::scan_records(messages, [&](const history::Arrive& message) {
+      engine_.arrive(spec_.first_channel + message.channel, message.tag, message.payload);
+    });
+    position_ = parcel.through;
+    engine_.note(history::LinkPosition{link_, position_});
+  }
+  for (const FrontierRun& run : parcel.frontiers) {
+    for (std::uint32_t i = 0; i < run.count; ++i) {
+      engine_.frontiers().advance(spec_.first_channel + run.first + i, run.frontier);
+    }
+  }
+  for (const order::LoopReport& report : parcel.loop_reports) engine_.frontiers().hear(spec_.from, report);
+  through_ = std::max(through_, parcel.through);
+  bytes_ += messages.size();
+  unsealed_ = true;
+}
+
+void Inbound::receive(const Hello& hello, Duration now) {
+  if (!sender_) {
+    subscribe_at_ = now;
+  } else if (hello.sender > sender_epoch_) {
+    start_over(now);
+  }
+}
+
+void Inbound::receive(const Ahead& ahead) {
+  if (ahead.position > position_) {
+    wire_.found_behind(fmt::format("it had acknowledged entries {} to {} of shard {}, and no longer has their messages",
+                                   position_ + 1, ahead.position, spec_.from));
+  } else if (ahead.receiver > session_.receiver) {
+    wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them", spec_.from,
+                                   session_.receiver, ahead.receiver));
+  }
+}
+
+void Inbound::reconnected(WorkerAddress peer, Duration now) {
+  const bool concerned = sender_ ? *sender_ == peer : std::ranges::find(spec_.copies, peer) != spec_.copies.end();
+  if (concerned) start_over(now);
+}
+
+void Inbound::sealed(Index index) {
+  if (!std::exchange(unsealed_, false)) return;
+  if (pending_.empty() || pending_.back().index != index) pending_.push_back({index});
+  pending_.back().ack = {session_, {position_, through_}, bytes_};
+}
+
+Duration Inbound::poll(Index committed, Duration now) {
+  for (; !pending_.empty() && pending_.front().index <= committed; pending_.pop_front()) {
+    committed_ = pending_.front().ack;
+  }
+  if (sender_ && now >= heard_at_ + silence_limit) start_over(now);
+  if (!sender_) {
+    if (now >= subscribe_at_) {
+      for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.from, Subscribe{session_, position_, through_});
+      subscribe_at_ = now + retry_;
+      retry_ = std::min(2 * retry_, keepalive);
+    }
+    return subscribe_at_;
+  }
+  if (committed_.session != session_) return heard_at_ + silence_limit;
+  const auto due = [&] {
+    if (acknowledged_.session != session_ || committed_.bytes - acknowledged_.bytes >= ack_bytes) return now;
+    return acknowledged_at_ + (committed_.bytes != acknowledged_.bytes ? ack_delay : keepalive);
+  };
+  if (now >= due()) {
+    wire_.send(*sender_, spec_.from, committed_);
+    acknowledged_ = committed_;
+    acknowledged_at_ = now;
+  }
+  return std::min(due(), heard_at_ + silence_limit);
+}
+
+}  // namespace tw::link

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "link/messages.hpp"
+#include "order/engine.hpp"
+
+namespace tw::link {
+
+/// The receiving end of one link, in a shard's leader. Duplicates stop here, before the engine can judge them.
+class Inbound {
+ public:
+  /// `position` is this link's entry in the shard's tables.
+  Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position, order::Engine& engine, Wire& wire);
+
+  /// Throws DecodeError if the parcel does not fit the link, and is then unchanged.
+  void receive(WorkerAddress from, const Parcel& parcel, ByteView messages, Duration now);
+  void receive(const Hello& hello, Duration now);
+  void receive(const Ahead& ahead);
+  /// Frames to or from that worker may have been lost.
+  void reconnected(WorkerAddress peer, Duration now);
+
+  /// All that it has accepted so far is in the log up to `index`.
+  void sealed(Index index);
+  /// Subscribes and acknowledges. Returns when to call it again.
+  Duration poll(Index committed, Duration now);
+
+ private:
+  struct Pending {
+    Index index = 0;
+    Ack ack;
+  };
+
+  void check(const Parcel& parcel, ByteView messages) const;
+  void accept(const Parcel& parcel, ByteView messages);
+  void start_over(Duration now);
+
+  const InboundLinkSpec& spec_;
+  std::uint32_t link_;
+  Index& position_;
+  order::Engine& engine_;
+  Wire& wire_;
+
+  SessionId session_;
+  std::optional<WorkerAddress> sender_;  // Set once the session's first parcel has come.
+  Epoch sender_epoch_ = 0;
+  std::uint64_t serial_ = 0;
+  Index through_ = 0;
+  std::uint64_t bytes_ = 0;
+  bool unsealed_ = false;
+  std::deque<Pending> pending_;
+  Ack committed_;
+  Ack acknowledged_;
+  Duration heard_at_{};
+  Duration acknowledged_at_{};
+  Duration subscribe_at_{};
+  Duration retry_{};
+};
+
+}  // namespace tw::link

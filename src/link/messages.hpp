@@ -1,0 +1,87 @@
+#pragma once
+
+// A link carries one shard's committed messages and frontiers to another. Its sequence numbers are the sender's
+// log indexes, which no failover changes, and what it resends comes from that log.
+//
+// The receiver drives it: it subscribes from its position, and subscribes again whenever anything is lost or
+// either side has a new leader. So the network may lose, double and reorder frames.
+
+#include <functional>
+#include <variant>
+#include <vector>
+
+#include "order/loop.hpp"
+
+namespace tw::link {
+
+/// The log index at which a leader took over. Later leaders have higher ones.
+using Epoch = Index;
+
+struct SessionId {
+  Epoch receiver = 0;
+  std::uint64_t attempt = 0;
+  friend auto operator<=>(SessionId, SessionId) = default;
+};
+
+/// A sender's leader with no subscriber calls to every copy of the receiver.
+struct Hello {
+  Epoch sender = 0;
+};
+
+struct Subscribe {
+  SessionId session;
+  Index position = 0;  // The last entry whose messages the receiver has.
+  Index seen = 0;      // The furthest entry that it has heard of.
+};
+
+struct Ack {
+  SessionId session;
+  history::Receipt receipt;
+  std::uint64_t bytes = 0;  // Of this session's messages, committed.
+};
+
+/// The sender knows that the receiver once had more than it now claims.
+struct Ahead {
+  Index position = 0;
+  Epoch receiver = 0;
+};
+
+using Control = std::variant<Hello, Subscribe, Ack, Ahead>;
+
+/// One frontier for `count` neighbouring channels of the link.
+struct FrontierRun {
+  std::uint32_t first = 0;
+  std::uint32_t count = 0;
+  Tag frontier;
+};
+
+/// Its messages follow it in the frame, as arrival records with the link's own channel positions.
+struct Parcel {
+  SessionId session;
+  Epoch sender = 0;
+  std::uint64_t serial = 0;  // From 1 in each session.
+  Index through = 0;         // With this, the receiver has all of the link's messages up to that entry.
+  std::vector<FrontierRun> frontiers;
+  std::vector<order::LoopReport> loop_reports;
+};
+
+/// Parcels are most of a quiet link's traffic, so they are packed more tightly than other messages.
+void pack(Bytes& out, const Parcel& parcel);
+/// Leaves `in` at the messages. Throws DecodeError.
+Parcel unpack_parcel(ByteView& in);
+
+/// How one end of a link reaches the other.
+class Wire {
+ public:
+  virtual ~Wire() = default;
+  virtual void send(WorkerAddress to, ShardId shard, const Control& control) = 0;
+  virtual void send(WorkerAddress to, ShardId shard, const Parcel& parcel, ByteView messages) = 0;
+  /// A peer has seen more of this shard than this leader has. Either it is deposed or its disk is old.
+  virtual void found_behind(std::string evidence) = 0;
+};
+
+/// Each end says something at least this often.
+inline constexpr Duration keepalive = std::chrono::milliseconds{200};
+inline constexpr Duration silence_limit = 3 * keepalive;
+
+}  // namespace tw::link

@@ -1,0 +1,104 @@
+#include "link/outbound.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tw::link {
+namespace {
+
+constexpr std::uint64_t live_window = std::uint64_t{16} << 20U;
+/// Smaller, so that a backlog reaches the receiver in portions that do not hold up its live work.
+constexpr std::uint64_t backlog_window = std::uint64_t{2} << 20U;
+constexpr Duration first_hello_retry = std::chrono::milliseconds{10};
+
+/// Sorts single-channel frontiers, and joins equal neighbours.
+void join_runs(std::vector<FrontierRun>& runs) {
+  const auto before = [](const FrontierRun& a, const FrontierRun& b) {
+    return a.first != b.first ? a.first < b.first : a.frontier > b.frontier;
+  };
+  if (!std::is_sorted(runs.begin(), runs.end(), before)) std::sort(runs.begin(), runs.end(), before);
+  std::size_t kept = 0;
+  for (const FrontierRun single : runs) {
+    const std::uint32_t end = kept == 0 ? 0 : runs[kept - 1].first + runs[kept - 1].count;
+    if (single.first < end) continue;
+    if (kept > 0 && single.first == end && single.frontier == runs[kept - 1].frontier) {
+      ++runs[kept - 1].count;
+    } else {
+      runs[kept++] = single;
+    }
+  }
+  runs.resize(kept);
+}
+
+}  // namespace
+
+Outbound::Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& receipt, Wire& wire)
+    : spec_(spec), epoch_(epoch), receipt_(receipt), wire_(wire), furthest_sent_(epoch - 1), last_message_(epoch - 1),
+      hello_retry_(first_hello_retry) {}
+
+void Outbound::receive(WorkerAddress from, const Subscribe& subscribe, Duration now) {
+  if (subscribe.seen > furthest_sent_) {
+    return wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them", spec_.to,
+                                          furthest_sent_ + 1, subscribe.seen));
+  }
+  if (subscribe.position < receipt_.position || subscribe.session.receiver < session_.receiver) {
+    return wire_.send(from, spec_.to, Ahead{receipt_.position, session_.receiver});
+  }
+  if (subscribe.session <= session_) return;
+  receiver_ = from;
+  session_ = subscribe.session;
+  live_ = false;
+  serial_ = bytes_sent_ = bytes_acknowledged_ = 0;
+  through_ = std::max(subscribe.position, receipt_.clear);
+  messages_.clear();
+  frontiers_.clear();
+  loop_reports_.clear();
+  speak_at_ = now;
+}
+
+void Outbound::receive(const Ack& ack) {
+  if (ack.session != session_ || ack.receipt.clear > furthest_sent_ || ack.bytes > bytes_sent_) return;
+  receipt_ = {std::max(receipt_.position, ack.receipt.position), std::max(receipt_.clear, ack.receipt.clear)};
+  bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
+}
+
+std::optional<Index> Outbound::wanted(Index released) const {
+  if (!receiver_ || live_ || through_ >= released || in_flight() >= backlog_window) return std::nullopt;
+  return through_ + 1;
+}
+
+bool Outbound::check_caught_up(Index released) {
+  if (!receiver_ || live_ || through_ < released || in_flight() >= backlog_window) return false;
+  return live_ = true;
+}
+
+Duration Outbound::flush(Index released, Duration now) {
+  if (receipt_.clear >= last_message_) receipt_.clear = released;
+  // What the receiver has committed may be trimmed, so never go back to it.
+  through_ = std::max(through_, receipt_.clear);
+  if (receiver_) {
+    if (!messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() || now >= speak_at_) send_parcel(now);
+  } else if (now >= speak_at_) {
+    for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.to, Hello{epoch_});
+    speak_at_ = now + hello_retry_;
+    hello_retry_ = std::min(2 * hello_retry_, keepalive);
+  }
+  return speak_at_;
+}
+
+void Outbound::send_parcel(Duration now) {
+  join_runs(frontiers_);
+  Parcel parcel{session_, epoch_, ++serial_, through_, std::move(frontiers_), std::move(loop_reports_)};
+  wire_.send(*receiver_, spec_.to, parcel, messages_.view());
+  furthest_sent_ = std::max(furthest_sent_, through_);
+  bytes_sent_ += messages_.size();
+  speak_at_ = now + keepalive;
+  messages_.clear();
+  frontiers_ = std::move(parcel.frontiers);
+  frontiers_.clear();
+  loop_reports_ = {};
+  if (in_flight() >= live_window) live_ = false;
+}
+
+}  // namespace tw::link

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "history/batch.hpp"
+#include "link/messages.hpp"
+
+namespace tw::link {
+
+/// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is served
+/// from the log.
+class Outbound {
+ public:
+  /// `receipt` is this link's entry in the shard's tables.
+  Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& receipt, Wire& wire);
+
+  void receive(WorkerAddress from, const Subscribe& subscribe, Duration now);
+  void receive(const Ack& ack);
+
+  /// The entry that it is ready to send, if it has a receiver with room.
+  [[nodiscard]] std::optional<Index> wanted(Index released) const;
+  /// It keeps up with the commits, so frontiers can go with its messages.
+  [[nodiscard]] bool live() const { return live_; }
+  /// Returns true if that makes it live. It then needs every frontier afresh.
+  bool check_caught_up(Index released);
+
+  /// The entry being released has a message for this link, whether or not it can take it now.
+  void note_message(Index index) { last_message_ = index; }
+  void add_message(std::uint32_t position, Tag tag, ByteView payload) { messages_.arrive(position, tag, payload); }
+  void add_frontier(std::uint32_t position, Tag frontier) { frontiers_.push_back({position, 1, frontier}); }
+  void add_loop_report(const order::LoopReport& report) { loop_reports_.push_back(report); }
+  /// All of that entry's messages have been added.
+  void finish_entry(Index index) { through_ = index; }
+
+  /// Sends what was added, or a sign of life. Returns when to call it again.
+  Duration flush(Index released, Duration now);
+
+  /// The receiver has committed every message up to that entry.
+  [[nodiscard]] bool delivered(Index index) const { return receipt_.clear >= std::min(index, last_message_); }
+  [[nodiscard]] const OutboundLinkSpec& spec() const { return spec_; }
+
+ private:
+  void send_parcel(Duration now);
+  [[nodiscard]] std::uint64_t in_flight() const { return bytes_sent_ + messages_.size() - bytes_acknowledged_; }
+
+  const OutboundLinkSpec& spec_;
+  Epoch epoch_;
+  history::Receipt& receipt_;
+  Wire& wire_;
+
+  std::optional<WorkerAddress> receiver_;
+  SessionId session_;
+  bool live_ = false;
+  std::uint64_t serial_ = 0;
+  Index through_ = 0;
+  Index furthest_sent_;  // By this leader or any before it.
+  Index last_message_;   // No later released entry has a message for this link.
+  std::uint64_t bytes_sent_ = 0;
+  std::uint64_t bytes_acknowledged_ = 0;
+  Duration speak_at_ = Duration::min();
+  Duration hello_retry_;
+
+  history::Writer messages_;
+  std::vector<FrontierRun> frontiers_;
+  std::vector<order::LoopReport> loop_reports_;
+};
+
+}  // namespace tw::link

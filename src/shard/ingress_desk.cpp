@@ -1,0 +1,135 @@
+#include "shard/ingress_desk.hpp"
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "module/conform.hpp"
+
+namespace tw::shard {
+namespace {
+
+/// About 146 years, which leaves room for any delay.
+constexpr Time latest_time = forever / 2;
+
+}  // namespace
+
+std::uint64_t IngressDesk::saved_in(const std::string& session) const {
+  const auto found = parts_.tables.sessions.find(session);
+  return found == parts_.tables.sessions.end() ? 0 : found->second;
+}
+
+void IngressDesk::record(const history::Session& session) {
+  parts_.engine.note(session);
+  parts_.tables.apply(session);
+}
+
+void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
+  const auto refuse = [&](std::string reason) {
+    parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(reason)});
+  };
+  if (request.name.empty() || request.name.size() > max_name_bytes) {
+    return refuse(fmt::format("a session's name has 1 to {} bytes", max_name_bytes));
+  }
+  const std::uint64_t saved = saved_in(request.name);
+  if (saved == 0 && parts_.tables.sessions.size() >= max_sessions) {
+    return refuse(fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
+  }
+  forget(client);
+  connections_[client] = {request.name};
+  holders_[request.name] = client;
+  // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
+  record({request.name, saved});
+  parts_.reply_after_commit(client, protocol::SessionOpened{saved});
+}
+
+IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) {
+    parts_.reply_after_commit(client, protocol::Refused{.reason = "this connection has opened no session"});
+    return nullptr;
+  }
+  Connection& connection = found->second;
+  if (connection.refused) return nullptr;
+  if (const auto holder = holders_.find(connection.session); holder != holders_.end() && holder->second == client) {
+    return &connection;
+  }
+  connection.refused = true;
+  parts_.reply_after_commit(
+      client, protocol::Refused{.reason = fmt::format("another client has opened session \"{}\"", connection.session)});
+  return nullptr;
+}
+
+std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& item) const {
+  if (!item.payload && !item.progress) return std::nullopt;
+  if (item.federate >= parts_.spec.federates.size()) return "there is no such port in this shard";
+  const FederateSpec& port = parts_.spec.federates[item.federate];
+  const abi::TypeInfo& type = parts_.spec.types[port.type];
+  if (type.kind != abi::Kind::ingress) return fmt::format("{} is not an ingress port", port.name);
+  const bool promises = item.progress && *item.progress != Tag::never();
+  if (!port.ingress.client_tags && (item.tag || promises)) {
+    return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
+  }
+  if ((item.tag && item.tag->time > latest_time) || (promises && item.progress->time > latest_time)) {
+    return fmt::format("tags go no further than {}", to_text(latest_time));
+  }
+  if (!item.payload) return std::nullopt;
+  if (item.payload->size() > max_payload_bytes) {
+    return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(), max_payload_bytes);
+  }
+  const Schema& schema = type.outputs[0].schema;
+  if (!module::conforms(schema, *item.payload)) return fmt::format("{} takes a {}, and this is not one", port.name, schema.name);
+  const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
+  if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
+  if (!port.ingress.client_tags) return std::nullopt;
+  if (!item.tag) return fmt::format("a message for {} needs a tag", port.name);
+  if (*item.tag >= earliest) return std::nullopt;
+  return fmt::format("tag {} is behind the progress of {}, which is {}", to_text(*item.tag), port.name, to_text(earliest));
+}
+
+void IngressDesk::publish(ClientId client, const protocol::Publish& request, const std::optional<std::string>& no_room) {
+  Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  const std::uint64_t saved_before = saved_in(connection->session);
+  protocol::Saved saved{saved_before};
+  std::optional<protocol::Refused> refusal;
+  for (std::size_t i = 0; i < request.items.size() && !refusal; ++i) {
+    const protocol::PublishItem& item = request.items[i];
+    const std::uint64_t number = request.first_number + i;
+    if (number > 0 && number <= saved.through) continue;
+    if (number != saved.through + 1) {
+      refusal = {number, false, fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
+    } else if (auto fault = fault_in(item)) {
+      refusal = {number, false, std::move(*fault)};
+    } else if (no_room && item.payload) {
+      refusal = {number, true, *no_room};
+    } else {
+      if (item.payload) {
+        saved.last_tag = item.tag.value_or(parts_.engine.next_ingress_tag(item.federate));
+        parts_.engine.publish(item.federate, saved.last_tag, *item.payload);
+      }
+      if (item.progress) parts_.engine.promise(item.federate, *item.progress);
+      saved.through = number;
+    }
+  }
+  if (saved.through != saved_before) record({connection->session, saved.through});
+  if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
+  if (!refusal) return;
+  connection->refused = true;
+  parts_.reply_after_commit(client, std::move(*refusal));
+}
+
+void IngressDesk::close(ClientId client) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  record({connection->session, 0});
+  forget(client);
+  parts_.reply_after_commit(client, protocol::SessionClosed{});
+}
+
+void IngressDesk::forget(ClientId client) {
+  const auto node = connections_.extract(client);
+  if (!node) return;
+  const auto holder = holders_.find(node.mapped().session);
+  if (holder != holders_.end() && holder->second == client) holders_.erase(holder);
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "shard/leader_parts.hpp"
+
+namespace tw::shard {
+
+/// Takes clients' messages into ingress ports: each once, however often it is sent.
+class IngressDesk {
+ public:
+  static constexpr std::size_t max_sessions = 65'536;
+  static constexpr std::size_t max_name_bytes = 200;
+
+  explicit IngressDesk(const LeaderParts& parts) : parts_(parts) {}
+
+  void open(ClientId client, const protocol::OpenSession& request);
+  /// `no_room` says why the shard can save nothing more just now, if that is so.
+  void publish(ClientId client, const protocol::Publish& request, const std::optional<std::string>& no_room);
+  void close(ClientId client);
+  void forget(ClientId client);
+
+ private:
+  struct Connection {
+    std::string session;
+    bool refused = false;
+  };
+
+  /// Null, with a refusal sent, if the client holds no session.
+  Connection* connection_of(ClientId client);
+  [[nodiscard]] std::uint64_t saved_in(const std::string& session) const;
+  [[nodiscard]] std::optional<std::string> fault_in(const protocol::PublishItem& item) const;
+  void record(const history::Session& session);
+
+  LeaderParts parts_;
+  std::map<ClientId, Connection> connections_;
+  std::map<std::string, ClientId> holders_;
+};
+
+}  // namespace tw::shard

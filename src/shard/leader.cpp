@@ -1,0 +1,175 @@
+#include "shard/leader.hpp"
+
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+// One call of `work` ends at the first of these, so that sockets are read and heartbeats sent in time.
+constexpr Duration slice = 1ms;
+constexpr int runs_per_slice = 4'096;
+constexpr std::size_t batch_bytes = std::size_t{1} << 20U;
+
+constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
+constexpr std::size_t waits_in_status = 8;
+
+/// Opens the first batch before the engine, which may write as it starts.
+history::Writer& first_batch(CommitGate& gate, const Seat& seat, Time now) {
+  gate.batch().clock(now);
+  gate.batch().note(history::Resume{seat.node, seat.consensus.term()});
+  return gate.batch();
+}
+
+}  // namespace
+
+Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round)
+    : seat_(seat), replayed_(std::move(replayed)), epoch_(seat.log.last() + 1),
+      gate_(seat.consensus, seat.log.last(), round),
+      engine_(replayed_->state(), first_batch(gate_, seat, seat.clock.local()), seat.clock.local()),
+      parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_, gate_, seat.log, seat.network, seat.observer},
+      links_(parts_, epoch_, seat.counters, [this](std::string reason) { failure_ = std::move(reason); }),
+      ingress_(parts_), subscriptions_(parts_), sinks_(parts_, seat.clock.source()),
+      snapshotter_(parts_, seat.options.snapshot_interval, monotonic()), planned_stop_(seat.options.stop_at),
+      lost_(seat.clock.lost()), last_active_(epoch_) {
+  // A stop from before this process started is over. A later one is still going on.
+  const std::optional<Tag>& stop = parts_.state.stop;
+  if (stop && stop->time < seat.started && stop != planned_stop_) engine_.resume(seat.options.resume_at.value_or(engine_.now()));
+  seal();
+}
+
+Time Leader::read_clock() {
+  const Time now = seat_.clock.local();
+  engine_.set_time(now);
+  if (seat_.clock.lost() != lost_) [[unlikely]] {
+    engine_.excuse(history::OverrunCause::frozen, seat_.clock.lost() - lost_);
+    lost_ = seat_.clock.lost();
+  }
+  // Logged only once it is reached, so that a run that is killed earlier leaves no stop behind.
+  if (planned_stop_ && now >= planned_stop_->time) [[unlikely]] {
+    if (!parts_.state.stop) engine_.stop_at(*planned_stop_);
+    planned_stop_.reset();
+  }
+  return now;
+}
+
+bool Leader::may_run() const {
+  return !winding_down_ && !wants_replay_ && seat_.consensus.accepts_proposals() &&
+         gate_.uncommitted_bytes() < max_uncommitted_bytes;
+}
+
+void Leader::work(Time heard) {
+  const Time start = read_clock();
+  if (may_run()) {
+    if (const auto since = std::exchange(held_since_, std::nullopt)) engine_.excuse(history::OverrunCause::capped, start - *since);
+    const std::size_t full = gate_.batch().size() + batch_bytes;
+    for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
+      if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
+    }
+    snapshot_at_ = snapshotter_.poll(reached_stop(), monotonic());
+  } else if (!held_since_) {
+    held_since_ = start;
+  }
+  seal();
+}
+
+void Leader::seal() {
+  if (!seat_.consensus.accepts_proposals()) return;
+  const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now());
+  if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity()) last_active_ = gate_.sealed();
+  links_.sealed(gate_.sealed());
+  snapshotter_.count_logged(bytes);
+  seat_.counters.logged_bytes += bytes;
+  seat_.counters.batches += bytes > 0 ? 1 : 0;
+}
+
+Duration Leader::release() {
+  while (std::optional<CommitGate::Cleared> cleared = gate_.take_cleared()) {
+    if (cleared->batch) links_.exports().release(cleared->index, *cleared->batch);
+    links_.exports().release(cleared->news);
+    for (const auto& action : cleared->actions) action();
+    // What was committed may let the snapshotter go on.
+    if (!cleared->actions.empty()) snapshot_at_ = Duration::min();
+  }
+  const Duration now = monotonic();
+  Duration wake = forever;
+  if (serving() && !failure_) wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now)});
+  if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news())) return {};
+  if (!may_run()) return wake == forever ? forever : std::max(wake, now) - now;
+  if (has_work_ || held_since_) return {};
+
+  Time next = engine_.next_wake();
+  if (planned_stop_) next = std::min(next, planned_stop_->time);
+  if (parts_.state.stop && parts_.state.stop->time >= engine_.now()) next = std::min(next, parts_.state.stop->time + 1ns);
+  const auto until = [](Duration at, Duration from) { return at == forever ? forever : std::max(at, from) - from; };
+  return std::min(until(std::min(wake, snapshot_at_), now), until(next, seat_.clock.local()));
+}
+
+void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
+  if (!serving() || failure_) return;
+  read_clock();
+  links_.receive(from, envelope, message, monotonic());
+}
+
+std::optional<std::string> Leader::no_room() const {
+  if (seat_.log.stored_bytes() >= seat_.spec.retention.quota_bytes) {
+    return fmt::format("shard {} is at its quota of {} bytes: a receiver or a durable subscriber is far behind",
+                       seat_.spec.id, seat_.spec.retention.quota_bytes);
+  }
+  if (gate_.uncommitted_bytes() < max_uncommitted_bytes) return std::nullopt;
+  return fmt::format("shard {} cannot commit as fast as it is sent messages{}", seat_.spec.id,
+                     seat_.log.disk_full() ? ": its disk is full" : "");
+}
+
+void Leader::on_request(ClientId client, const protocol::Request& request, std::function<void()> answer) {
+  read_clock();
+  std::visit(Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open); },
+                        [&](const protocol::Publish& publish) { ingress_.publish(client, publish, no_room()); },
+                        [&](const protocol::CloseSession&) { ingress_.close(client); },
+                        [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
+                        [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
+                        [&](const protocol::GetStatus&) { answer(); },
+                        [&](const protocol::StopAt& stop) {
+                          engine_.stop_at(stop.tag);
+                          gate_.after_commit(std::move(answer));
+                        },
+                        [&](const protocol::Release& release) { release_federate(client, release.federate, std::move(answer)); }},
+             request);
+}
+
+void Leader::release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer) {
+  if (parts_.state.quarantined.erase(federate) == 0) {
+    return parts_.reply_after_commit(client, protocol::Refused{.reason = "that federate is not quarantined"});
+  }
+  engine_.note(history::Release{federate});
+  gate_.after_commit(std::move(answer));
+  wants_replay_ = true;
+}
+
+void Leader::on_client_closed(ClientId client) {
+  ingress_.forget(client);
+  subscriptions_.forget(client);
+}
+
+bool Leader::reached_stop() const {
+  const std::optional<Tag>& stop = parts_.state.stop;
+  return stop && engine_.now() > stop->time && !engine_.has_events_through(*stop);
+}
+
+void Leader::describe(protocol::ShardStatus& status) const {
+  status.serving = serving();
+  status.now = seat_.clock.local();
+  status.furthest = engine_.furthest();
+  status.stop = parts_.state.stop;
+  status.drained = reached_stop() && snapshotter_.covers_everything() && parts_.tables.sinks_done >= last_active_ &&
+                   links_.exports().delivered(last_active_) && subscriptions_.sent(last_active_);
+  status.activity = (epoch_ << 32U) + engine_.activity();
+  for (const order::Blocked& blocked : engine_.blocked(waits_in_status)) {
+    status.waits.push_back({seat_.spec.federates[blocked.federate].name, blocked.event, seat_.spec.channel_name(blocked.channel), blocked.ever_heard});
+  }
+  for (const auto& [federate, note] : parts_.state.quarantined) status.quarantined.push_back(note);
+}
+
+}  // namespace tw::shard

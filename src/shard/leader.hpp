@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+
+#include "shard/host_clock.hpp"
+#include "shard/ingress_desk.hpp"
+#include "shard/links.hpp"
+#include "shard/replayer.hpp"
+#include "shard/sink_feed.hpp"
+#include "shard/snapshotter.hpp"
+#include "shard/subscriptions.hpp"
+#include "shard/worker.hpp"
+
+namespace tw::shard {
+
+/// What a copy lends its leader.
+struct Seat {
+  const ShardSpec& spec;
+  NodeId node = 0;
+  const ReplicaOptions& options;
+  Time started{};  // When the process did.
+  storage::Log& log;
+  replication::Consensus& consensus;
+  HostClock& clock;
+  Network& network;
+  Observer& observer;
+  Counters& counters;
+};
+
+/// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all that
+/// it had not committed.
+class Leader {
+ public:
+  /// `replayed` has been fed the whole log.
+  Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round);
+
+  /// Its first batch is committed, so it knows that it leads.
+  [[nodiscard]] bool serving() const { return gate_.released() >= epoch_; }
+
+  void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
+  void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, monotonic()); }
+  /// `answer` sends the client the shard's status.
+  void on_request(ClientId client, const protocol::Request& request, std::function<void()> answer);
+  void on_client_closed(ClientId client);
+  void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
+
+  /// Runs federates for a moment, and proposes what they did.
+  void work(Time heard);
+  /// Lets out what is committed. Returns how long it can wait.
+  Duration release();
+
+  /// Starts no more work, so that the process can leave.
+  void wind_down() { winding_down_ = true; }
+  [[nodiscard]] bool settled() const { return gate_.released() == gate_.sealed(); }
+  /// A federate was released, and its state can only come from a fresh replay.
+  [[nodiscard]] bool wants_replay() const { return wants_replay_ && !gate_.has_unsealed() && settled(); }
+  [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+  void describe(protocol::ShardStatus& status) const;
+
+ private:
+  Duration monotonic() { return seat_.clock.source().monotonic(); }
+  Time read_clock();
+  [[nodiscard]] bool may_run() const;
+  [[nodiscard]] std::optional<std::string> no_room() const;
+  [[nodiscard]] bool reached_stop() const;
+  void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
+  void seal();
+
+  Seat seat_;
+  std::unique_ptr<Replayer> replayed_;
+  link::Epoch epoch_;
+  CommitGate gate_;
+  order::Engine engine_;
+  LeaderParts parts_;
+  Links links_;
+  IngressDesk ingress_;
+  Subscriptions subscriptions_;
+  SinkFeed sinks_;
+  Snapshotter snapshotter_;
+
+  std::optional<Tag> planned_stop_;
+  Duration lost_;
+  std::optional<Time> held_since_;
+  bool has_work_ = true;
+  Duration snapshot_at_ = forever;
+  std::uint64_t sealed_activity_ = 0;
+  Index last_active_;  // The last entry with work that a stop must wait for.
+  bool winding_down_ = false;
+  bool wants_replay_ = false;
+  std::optional<std::string> failure_;
+};
+
+}  // namespace tw::shard

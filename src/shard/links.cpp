@@ -1,0 +1,76 @@
+#include "shard/links.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace tw::shard {
+
+Links::Links(const LeaderParts& parts, link::Epoch epoch, Counters& counters, std::function<void(std::string)> halt)
+    : parts_(parts), counters_(counters), halt_(std::move(halt)), exports_(parts.spec, epoch, parts.tables.outbound, *this) {
+  link::Wire& wire = *this;
+  for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
+    inbound_.try_emplace(parts.spec.inbound[link].from, parts.spec, link, epoch, parts.tables.inbound[link], parts.engine, wire);
+  }
+}
+
+link::Inbound& Links::inbound_from(ShardId shard) {
+  const auto found = inbound_.find(shard);
+  if (found == inbound_.end()) throw DecodeError("the plan has no link from that shard");
+  return found->second;
+}
+
+link::Outbound& Links::outbound_to(ShardId shard) {
+  link::Outbound* link = exports_.find(shard);
+  if (link == nullptr) throw DecodeError("the plan has no link to that shard");
+  return *link;
+}
+
+void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now) {
+  if (envelope.kind == Envelope::Kind::parcel) {
+    const link::Parcel parcel = link::unpack_parcel(message);
+    return inbound_from(envelope.from).receive(from, parcel, message, now);
+  }
+  std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
+                        [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
+                        [&](const link::Subscribe& subscribe) { outbound_to(envelope.from).receive(from, subscribe, now); },
+                        [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack); }},
+             from_bytes<link::Control>(message));
+}
+
+void Links::reconnected(WorkerAddress peer, Duration now) {
+  for (auto& [shard, link] : inbound_) link.reconnected(peer, now);
+}
+
+void Links::sealed(Index index) {
+  for (auto& [shard, link] : inbound_) link.sealed(index);
+}
+
+Duration Links::poll(Duration now) {
+  Duration wake = exports_.poll(parts_.log, parts_.engine.frontiers(), now);
+  for (auto& [shard, link] : inbound_) wake = std::min(wake, link.poll(parts_.gate.released(), now));
+  return wake;
+}
+
+void Links::send(WorkerAddress to, ShardId shard, const link::Control& control) {
+  frame_.clear();
+  Envelope{Envelope::Kind::link_control, shard, parts_.spec.id}.pack(frame_);
+  encode(frame_, control);
+  counters_.progress_bytes += frame_.size();
+  parts_.network.send(to, frame_, nullptr);
+}
+
+void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, ByteView messages) {
+  frame_.clear();
+  Envelope{Envelope::Kind::parcel, shard, parts_.spec.id}.pack(frame_);
+  link::pack(frame_, parcel);
+  counters_.progress_bytes += frame_.size();
+  counters_.data_bytes += messages.size();
+  parts_.network.send(to, frame_, messages.empty() ? nullptr : std::make_shared<const Bytes>(copy_of(messages)));
+}
+
+void Links::found_behind(std::string evidence) {
+  // A deposed leader is behind as well, and harmlessly. Only one that can still commit has lost data.
+  parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
+  parts_.gate.after_commit([this, evidence = std::move(evidence)] { halt_("its disk is out of date: " + evidence); });
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "order/replay.hpp"
+#include "shard/round.hpp"
+#include "shard/tables.hpp"
+
+namespace tw::shard {
+
+/// Rebuilds a shard from its log alone, running each federate from a snapshot and comparing what it emits.
+/// Those that differ end up in `state().broken`.
+class Replayer {
+ public:
+  /// For recovery: it wants the entries from `round.replay_from()`.
+  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const Round& round);
+
+  /// For checking: it runs the `chosen` federates over a log that starts at entry `first`, each from its initial
+  /// state if that is entry 1, or else from its first snapshot after a checkpoint. Give it no thin entries.
+  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen, Index first);
+
+  [[nodiscard]] Index next() const { return next_; }
+  /// False for an entry that was thinned after this replay began, and so may lack records that it needs.
+  [[nodiscard]] bool can_use(const storage::Entry& entry) const;
+  /// `entry.index` is `next()`. Throws Error or DecodeError if it does not fit the shard.
+  void feed(const storage::Entry& entry);
+
+  order::State& state() { return state_; }
+  Tables& tables() { return tables_; }
+  [[nodiscard]] const order::Replay& replay() const { return replay_; }
+
+ private:
+  order::State state_;
+  Tables tables_;
+  order::Replay replay_;
+  Index round_ = 0;
+  Index checkpoint_ = 0;
+  bool knows_gaps_ = true;
+  Index next_;
+  std::vector<Index> wake_from_;  // A dormant federate wakes at its first snapshot from this entry on.
+};
+
+}  // namespace tw::shard

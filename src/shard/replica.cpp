@@ -1,0 +1,234 @@
+#include "shard/replica.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t replay_bytes_per_poll = 128 * std::size_t{1024};
+constexpr Duration housekeeping_period = 250ms;
+/// A follower this few entries behind can take over at once.
+constexpr Index ready_within = 64;
+
+/// Bulk shards may run long reactions on the thread that sends their heartbeats.
+replication::Settings settings_for(const ShardSpec& spec, replication::CopyId self, const ReplicaOptions& options) {
+  return {.self = self, .copies = static_cast<std::uint32_t>(spec.copies.size()), .pinned = spec.pinned,
+          .origin = options.origin, .heartbeat = spec.realtime ? 10ms : 50ms,
+          .election_timeout = spec.realtime ? 45ms : 500ms, .seed = options.seed};
+}
+
+}  // namespace
+
+Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options, const abi::Catalog& catalog,
+                 storage::Log& log, HostClock& clock, Network& network, Observer& observer)
+    : spec_(spec), self_(self), options_(options), catalog_(catalog), log_(log), clock_(clock), network_(network),
+      observer_(observer), started_(clock.local()), trimmer_(spec, log) {
+  order::check_types(spec, catalog);
+  invariant(copy_at(self) != none, "a worker was given a shard that has no copy on it");
+  consensus_ = replication::make_consensus(
+      settings_for(spec, copy_at(self), options), log,
+      [this](replication::CopyId to, ByteView head, const SharedBytes& body) { send_to_copy(to, head, body); }, monotonic());
+}
+
+replication::CopyId Replica::copy_at(WorkerAddress address) const {
+  const auto found = std::ranges::find(spec_.copies, address);
+  return found == spec_.copies.end() ? none : static_cast<replication::CopyId>(found - spec_.copies.begin());
+}
+
+void Replica::send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body) {
+  frame_.clear();
+  Envelope{Envelope::Kind::consensus, spec_.id, spec_.id}.pack(frame_);
+  append(frame_, head);
+  counters_.copy_bytes += frame_.size() + (body ? body->size() : 0);
+  network_.send(spec_.copies[to], frame_, body);
+}
+
+void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
+  if (halted_) return;
+  if (envelope.kind != Envelope::Kind::consensus) {
+    if (leader_) leader_->on_link_frame(from, envelope, message);
+    return;
+  }
+  const replication::CopyId copy = copy_at(from);
+  if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
+  consensus_->receive(copy, message, monotonic());
+  if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_)) step_down();
+}
+
+void Replica::on_peer_connected(WorkerAddress peer) {
+  if (leader_) leader_->on_reconnect(peer);
+}
+
+void Replica::on_peer_lost(WorkerAddress peer) {
+  if (!halted_ && peer != self_ && copy_at(peer) != none) consensus_->suspect(copy_at(peer), monotonic());
+}
+
+void Replica::on_client_frame(ClientId client, ByteView frame) {
+  protocol::Request request;
+  try {
+    request = from_bytes<protocol::Request>(frame);
+  } catch (const DecodeError& error) {
+    return reply(network_, client, protocol::Refused{.reason = fmt::format("the request is malformed: {}", error.what())});
+  }
+  const auto answer = [this, client] { reply(network_, client, status()); };
+  if (std::holds_alternative<protocol::GetStatus>(request)) return answer();
+  if (!serving_) return reply(network_, client, protocol::NotLeader{status().leader});
+  clients_.insert(client);
+  leader_->on_request(client, request, answer);
+}
+
+void Replica::on_client_closed(ClientId client) {
+  if (clients_.erase(client) > 0) leader_->on_client_closed(client);
+}
+
+Duration Replica::poll_consensus() {
+  const Duration wake = consensus_->poll(monotonic());
+  if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_)) step_down();
+  return wake;
+}
+
+Duration Replica::poll(Time heard) {
+  log_.poll();
+  if (!halted_ && log_.failure()) halt(*log_.failure());
+  if (halted_) return forever;
+  Duration wake = poll_consensus();
+  Duration wait = forever;
+  if (!leader_ && consensus_->accepts_proposals() && take_over()) wait = {};
+  if (leader_) {
+    // What is already committed goes out before new work is started.
+    leader_->release();
+    leader_->work(heard);
+    wake = poll_consensus();
+  }
+  if (leader_) {
+    wait = leader_->release();
+    if (!serving_ && leader_->serving()) observer_.serving(spec_, serving_ = true);
+    if (leader_->failure()) {
+      halt(std::string{*leader_->failure()});
+    } else if (leader_->wants_replay()) {
+      step_down();
+      wait = {};
+    }
+  }
+  if (!halted_ && consensus_->status().role == replication::Role::halted) halt(consensus_->status().detail);
+  if (halted_) return forever;
+  const Duration now = monotonic();
+  if (now >= housekeeping_at_) keep_house(now);
+  return std::min(wait, std::max(std::min(wake, housekeeping_at_), now) - now);
+}
+
+bool Replica::replay_through(Index last) {
+  if (replayer_ && replayer_->next() < log_.first()) replayer_.reset();
+  try {
+    if (!replayer_) {
+      const Round* round = rounds_.latest(log_);
+      if (round == nullptr || round->replay_from() < log_.first()) return false;
+      replayer_ = std::make_unique<Replayer>(spec_, catalog_, *round);
+    }
+    for (std::size_t bytes = 0; replayer_->next() <= last;) {
+      if (bytes >= replay_bytes_per_poll) return true;
+      const std::optional<storage::Entry> entry = log_.read(replayer_->next());
+      if (!entry) break;
+      if (!replayer_->can_use(*entry)) {
+        replayer_.reset();
+        break;
+      }
+      replayer_->feed(*entry);
+      bytes += entry->payload->size();
+    }
+  } catch (const std::exception& error) {
+    halt(fmt::format("entry {} of its log cannot be replayed: {}", replayer_ ? replayer_->next() : log_.last(), error.what()));
+  }
+  return false;
+}
+
+bool Replica::stand_by() {
+  if (halted_ || leader_ || consensus_->leading()) return false;
+  // A takeover that was cut short has replayed entries that may never be committed.
+  if (std::exchange(replayed_ahead_, false)) replayer_.reset();
+  const bool more = replay_through(consensus_->committed());
+  consensus_->set_ready_to_lead(replayer_ && replayer_->next() + ready_within > consensus_->committed());
+  return more;
+}
+
+bool Replica::take_over() {
+  if (replayed_ahead_ && leader_term_ != consensus_->term()) replayer_.reset();
+  replayed_ahead_ = true;
+  leader_term_ = consensus_->term();
+  if (replay_through(log_.last())) return true;
+  if (halted_ || !replayer_ || replayer_->next() <= log_.last()) return false;
+  const Round* round = rounds_.latest(log_);
+  if (round == nullptr) return false;
+  const Seat seat{spec_, self_.node, options_, started_, log_, *consensus_, clock_, network_, observer_, counters_};
+  leader_ = std::make_unique<Leader>(seat, std::move(replayer_), *round);
+  for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
+  if (retiring_ && !can_hand_over()) leader_->wind_down();
+  return true;
+}
+
+void Replica::step_down() {
+  leader_.reset();
+  consensus_->set_ready_to_lead(false);
+  if (std::exchange(serving_, false)) observer_.serving(spec_, false);
+  for (const ClientId client : std::exchange(clients_, {})) reply(network_, client, protocol::NotLeader{status().leader});
+}
+
+void Replica::halt(const std::string& reason) {
+  halted_ = reason;
+  step_down();
+  replayer_.reset();
+  observer_.halted(spec_, reason);
+}
+
+void Replica::keep_house(Duration now) {
+  housekeeping_at_ = now + housekeeping_period;
+  if (const Round* round = rounds_.latest(log_)) {
+    // Starting again from newer snapshots is quicker than replaying up to them.
+    if (replayer_ && replayer_->next() < round->replay_from()) replayer_.reset();
+    trimmer_.trim(*round, clock_.local());
+  }
+  const bool at_quota = log_.stored_bytes() >= spec_.retention.quota_bytes;
+  if (!std::exchange(short_of_room_, at_quota || log_.disk_full()) && short_of_room_) {
+    observer_.warn(spec_, at_quota ? "its log is at its quota, so new ingress is refused; nothing saved is dropped"
+                                   : "its disk is full, so this copy saves nothing more until there is room");
+  }
+}
+
+protocol::ShardStatus Replica::status() const {
+  constexpr std::array roles{"recovering", "follower", "candidate", "leader", "halted"};
+  const replication::Status copy = consensus_->status();
+  const std::optional<replication::CopyId> leader = consensus_->leader();
+  protocol::ShardStatus status{.role = halted_ ? roles.back() : roles.at(static_cast<std::size_t>(copy.role)),
+                               .detail = halted_.value_or(copy.detail),
+                               .leader = leader && !halted_ ? spec_.copies[*leader].node : none,
+                               .term = consensus_->term(),
+                               .committed = consensus_->committed(),
+                               .current_copies = copy.current_copies,
+                               .stored_bytes = log_.stored_bytes()};
+  if (leader_) leader_->describe(status);
+  return status;
+}
+
+void Replica::set_lag(std::uint32_t federate, Duration lag) {
+  lags_[federate] = lag;
+  if (leader_) leader_->set_lag(federate, lag);
+}
+
+void Replica::retire() {
+  retiring_ = true;
+  consensus_->retire();
+  if (leader_ && !can_hand_over()) leader_->wind_down();
+}
+
+bool Replica::can_hand_over() const { return !spec_.pinned && consensus_->status().current_copies > 1; }
+
+bool Replica::retired() const {
+  if (halted_ || !consensus_->leading()) return true;
+  return !can_hand_over() && (!leader_ || leader_->settled());
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "shard/leader.hpp"
+#include "shard/trimmer.hpp"
+
+namespace tw::shard {
+
+/// One copy of one shard. As a follower it replays the committed log, so that it is ready to lead.
+class Replica {
+ public:
+  Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options, const abi::Catalog& catalog,
+          storage::Log& log, HostClock& clock, Network& network, Observer& observer);
+
+  /// Throws DecodeError.
+  void on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
+  void on_peer_connected(WorkerAddress peer);
+  void on_peer_lost(WorkerAddress peer);
+  void on_client_frame(ClientId client, ByteView frame);
+  void on_client_closed(ClientId client);
+
+  /// The work that deadlines depend on. Returns how long it can wait.
+  Duration poll(Time heard);
+  /// Replays a little as a follower. Returns whether there is more.
+  bool stand_by();
+
+  void set_lag(std::uint32_t federate, Duration lag);
+  void retire();
+  [[nodiscard]] bool retired() const;
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+
+ private:
+  Duration monotonic() { return clock_.source().monotonic(); }
+  [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
+  void send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body);
+  Duration poll_consensus();
+  /// Returns whether it stopped only to let other work run.
+  bool replay_through(Index last);
+  /// Returns whether it should be called again at once.
+  bool take_over();
+  void step_down();
+  [[nodiscard]] bool can_hand_over() const;
+  void halt(const std::string& reason);
+  void keep_house(Duration now);
+  [[nodiscard]] protocol::ShardStatus status() const;
+
+  const ShardSpec& spec_;
+  WorkerAddress self_;
+  ReplicaOptions options_;
+  const abi::Catalog& catalog_;
+  storage::Log& log_;
+  HostClock& clock_;
+  Network& network_;
+  Observer& observer_;
+  Time started_;
+  Counters counters_;
+  Bytes frame_;
+  std::unique_ptr<replication::Consensus> consensus_;
+  RoundFinder rounds_;
+  Trimmer trimmer_;
+  std::unique_ptr<Replayer> replayer_;
+  std::unique_ptr<Leader> leader_;
+  Term leader_term_ = 0;
+  bool replayed_ahead_ = false;  // The replayer may be past the committed entries.
+  bool serving_ = false;
+  bool retiring_ = false;
+  std::set<ClientId> clients_;  // Those that the leader has served.
+  std::map<std::uint32_t, Duration> lags_;
+  Duration housekeeping_at_ = Duration::min();
+  bool short_of_room_ = false;
+  std::optional<std::string> halted_;
+};
+
+}  // namespace tw::shard

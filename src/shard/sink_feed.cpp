@@ -1,0 +1,113 @@
+#include "shard/sink_feed.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::shard {
+namespace {
+
+constexpr std::size_t bytes_per_poll = std::size_t{4} << 20U;
+constexpr Duration retry_delay = std::chrono::milliseconds{100};
+
+}  // namespace
+
+SinkFeed::SinkFeed(const LeaderParts& parts, Clock& clock)
+    : parts_(parts), clock_(clock), sinks_(parts.spec.federates.size()), next_(parts.tables.sinks_done + 1) {
+  for (const FederateSpec& federate : parts.spec.federates) {
+    reports_steps_.push_back(federate.budget != none && parts.spec.types[federate.type].kind != abi::Kind::sink);
+  }
+}
+
+bool SinkFeed::deliver(const history::Effect& effect) {
+  const FederateSpec& spec = parts_.spec.federates[effect.federate];
+  const InputSpec& input = spec.inputs[effect.input];
+  std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
+  if (spec.budget != none && !effect.tardy) parts_.observer.released(parts_.spec, effect.federate, effect.tag);
+  const auto failure = order::attempt([&] {
+    if (!sink) sink = order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
+    const Duration lag = std::max(clock_.local(), parts_.engine.now()) - effect.tag.time;
+    sink->deliver({input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload});
+  });
+  unrecorded_ |= !failure;
+  if (failure && !retries_.contains(effect.federate)) {
+    parts_.observer.warn(parts_.spec, fmt::format("sink {} failed, and gets the message again until it succeeds: {}", spec.name, *failure));
+  }
+  return !failure;
+}
+
+void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
+  const auto give = [&](const history::Effect& effect) {
+    if (retries_.contains(effect.federate) || deliver(effect)) return;
+    history::Cursor cursor{entry.index};
+    history::scan_batch(*entry.payload, [&](const history::Effect& other) {
+      if (other.federate == effect.federate && other.payload.data() < effect.payload.data()) ++cursor.taken;
+    });
+    retries_[effect.federate] = {cursor, now + retry_delay};
+  };
+  Observer& observer = parts_.observer;
+  history::scan_batch(*entry.payload, Overloaded{
+      give,
+      [&](const history::Step& step) {
+        if (!reports_steps_[step.federate]) return;
+        const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
+        if (step.second_phase == has_second_phase) observer.released(parts_.spec, step.federate, step.tag);
+      },
+      [&](const history::StopRequest& request) {
+        observer.stop_requested(parts_.spec, request.federate);
+        unrecorded_ = true;
+      },
+      [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
+}
+
+Duration SinkFeed::feed_one(std::uint32_t sink, Retry& retry, Duration now) {
+  for (std::size_t bytes = 0; now >= retry.at && retry.cursor.index < next_;) {
+    if (bytes >= bytes_per_poll) return now;
+    const std::optional<storage::Entry> entry = parts_.log.read(retry.cursor.index);
+    if (!entry) return forever;
+    bytes += entry->payload->size();
+    std::uint32_t seen = 0;
+    history::scan_batch(*entry->payload, [&](const history::Effect& effect) {
+      if (effect.federate != sink || seen++ != retry.cursor.taken) return;
+      if (deliver(effect)) {
+        ++retry.cursor.taken;
+      } else {
+        retry.at = now + retry_delay;
+      }
+    });
+    if (now >= retry.at) retry.cursor = {entry->index + 1};
+  }
+  return retry.cursor.index < next_ ? retry.at : forever;
+}
+
+Duration SinkFeed::poll(Duration now) {
+  Duration wake = forever;
+  for (std::size_t bytes = 0; next_ <= parts_.gate.released(); ++next_) {
+    if (bytes >= bytes_per_poll) {
+      wake = now;
+      break;
+    }
+    const std::optional<storage::Entry> entry = parts_.log.read(next_);
+    if (!entry) break;
+    bytes += entry->payload->size();
+    feed_all(*entry, now);
+  }
+  for (auto& [sink, retry] : retries_) wake = std::min(wake, feed_one(sink, retry, now));
+  std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
+  record_progress();
+  return wake;
+}
+
+void SinkFeed::record_progress() {
+  Index& done = parts_.tables.sinks_done;
+  done = next_ - 1;
+  for (const auto& [sink, retry] : retries_) done = std::min(done, retry.cursor.index - 1);
+  // It only shortens what is given again after a crash, so it waits for a batch that is logged anyway.
+  if (!unrecorded_ || parts_.gate.batch().empty()) return;
+  parts_.engine.note(history::SinksDone{done});
+  unrecorded_ = false;
+}
+
+}  // namespace tw::shard

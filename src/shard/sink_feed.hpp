@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "shard/leader_parts.hpp"
+
+namespace tw::shard {
+
+/// Gives committed messages to the shard's sinks, and tells the observer of other committed events.
+/// A sink that throws is tried again from the same message, on its own, so that it holds up no other.
+class SinkFeed {
+ public:
+  SinkFeed(const LeaderParts& parts, Clock& clock);
+
+  /// Returns when to call it again.
+  Duration poll(Duration now);
+
+ private:
+  struct Retry {
+    history::Cursor cursor;  // Counting that sink's messages only.
+    Duration at{};
+  };
+
+  void feed_all(const storage::Entry& entry, Duration now);
+  /// Returns when to try again.
+  Duration feed_one(std::uint32_t sink, Retry& retry, Duration now);
+  bool deliver(const history::Effect& effect);
+  void record_progress();
+
+  LeaderParts parts_;
+  Clock& clock_;
+  std::vector<std::unique_ptr<abi::Instance>> sinks_;
+  std::vector<bool> reports_steps_;
+  Index next_;
+  bool unrecorded_ = false;
+  std::map<std::uint32_t, Retry> retries_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,94 @@
+#include "shard/snapshotter.hpp"
+
+#include <algorithm>
+
+#include "order/snapshot.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A federate with more waiting than this is not copied into the log again. Its old entries are kept instead.
+constexpr std::size_t max_snapshot_backlog = 256 * std::size_t{1024};
+constexpr std::size_t max_state_bytes = std::size_t{64} << 20U;
+constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
+/// However little happens, so that the log can be trimmed.
+constexpr Duration longest_interval = 10s;
+/// Snapshots ride in the batches that other work causes, unless there is none for this long.
+constexpr Duration patience = 20ms;
+
+}  // namespace
+
+Duration Snapshotter::next_round_at(bool hurry) const {
+  if (hurry && !covers_everything()) return Duration::min();
+  // Large states are saved less often, so that snapshots stay a bounded share of the log.
+  return started_at_ + (logged_since_ >= 3 * round_bytes_ && !covers_everything() ? interval_ : longest_interval);
+}
+
+Duration Snapshotter::poll(bool hurry, Duration now) {
+  if (stage_ == Stage::committing) return forever;
+  if (stage_ == Stage::idle) {
+    if (now < next_round_at(hurry)) return next_round_at(hurry);
+    begin(now);
+  }
+  const auto all = static_cast<std::uint32_t>(parts_.state.members.size());
+  const Duration spread = interval_ / 2;
+  const auto due_at = [&](std::uint32_t federate) { return hurry ? started_at_ : started_at_ + spread * federate / all; };
+  history::Writer& batch = parts_.gate.batch();
+  if (batch.empty() && !hurry && now < due_at(written_) + patience) return due_at(written_) + patience;
+
+  const std::size_t start = batch.size();
+  while (written_ < all && due_at(written_) <= now && batch.size() - start < bytes_per_poll) write(written_++);
+  round_bytes_ += batch.size() - start;
+  if (written_ < all) return hurry ? now : due_at(written_) + patience;
+  finish();
+  return forever;
+}
+
+void Snapshotter::begin(Duration now) {
+  stage_ = Stage::writing;
+  started_at_ = now;
+  activity_at_start_ = parts_.engine.activity();
+  written_ = 0;
+  round_bytes_ = logged_since_ = 0;
+  round_ = {.done = {.checkpoint = parts_.gate.open_index()}};
+  order::save_tables(parts_.state, round_.checkpoint);
+  parts_.tables.save(round_.checkpoint);
+  parts_.engine.note(round_.checkpoint);
+}
+
+void Snapshotter::write(std::uint32_t federate) {
+  const order::Member& member = parts_.state.members[federate];
+  Index& last_snapshot = parts_.tables.last_snapshots[federate];
+  if (member.health == order::Health::sound && order::backlog_bytes(member) <= max_snapshot_backlog) {
+    history::Snapshot snapshot;
+    auto failure = order::attempt([&] { snapshot = order::take_snapshot(parts_.state, federate); });
+    if (snapshot.state.size() > max_state_bytes) failure = "it is larger than the limit of 64 MiB";
+    if (!failure) {
+      parts_.engine.note(snapshot);
+      last_snapshot = parts_.gate.open_index();
+      return;
+    }
+    parts_.engine.quarantine(federate, member.floor, "its state could not be saved: " + *failure);
+  }
+  round_.done.stragglers.push_back({federate, last_snapshot});
+}
+
+void Snapshotter::finish() {
+  stage_ = Stage::committing;
+  round_.index = parts_.gate.open_index();
+  parts_.engine.note(round_.done);
+  parts_.gate.after_commit([this] {
+    parts_.gate.set_round(round_);
+    // Copies learn of the round from the header of a later batch, so make sure that there is one.
+    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
+    parts_.gate.after_commit([this] {
+      covered_activity_ = activity_at_start_;
+      stage_ = Stage::idle;
+    });
+  });
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "shard/leader_parts.hpp"
+
+namespace tw::shard {
+
+/// Writes rounds of snapshots into the log, a few federates at a time, so that no tag waits for one.
+class Snapshotter {
+ public:
+  Snapshotter(const LeaderParts& parts, Duration interval, Duration now)
+      : parts_(parts), interval_(interval), started_at_(now) {}
+
+  void count_logged(std::size_t bytes) { logged_since_ += bytes; }
+  /// With `hurry` it finishes as soon as it can a round that covers every step so far. Returns when to call it again.
+  Duration poll(bool hurry, Duration now);
+  /// A recovery would have no step to run again.
+  [[nodiscard]] bool covers_everything() const { return covered_activity_ == parts_.engine.activity(); }
+
+ private:
+  enum class Stage : std::uint8_t { idle, writing, committing };
+
+  [[nodiscard]] Duration next_round_at(bool hurry) const;
+  void begin(Duration now);
+  void write(std::uint32_t federate);
+  void finish();
+
+  LeaderParts parts_;
+  Duration interval_;
+  Stage stage_ = Stage::idle;
+  Round round_;
+  std::uint32_t written_ = 0;
+  Duration started_at_;
+  std::size_t round_bytes_ = 0;
+  std::size_t logged_since_ = 0;
+  std::uint64_t activity_at_start_ = 0;
+  std::optional<std::uint64_t> covered_activity_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,40 @@
+#include "shard/tables.hpp"
+
+#include "base/error.hpp"
+
+namespace tw::shard {
+
+Tables::Tables(const ShardSpec& spec)
+    : inbound(spec.inbound.size()), outbound(spec.outbound.size()), subscribers(spec.subscribers.size()),
+      last_snapshots(spec.federates.size()) {}
+
+void Tables::save(history::Checkpoint& checkpoint) const {
+  checkpoint.inbound = inbound;
+  checkpoint.outbound = outbound;
+  for (const auto& [name, saved] : sessions) checkpoint.sessions.push_back({name, saved});
+  checkpoint.subscribers = subscribers;
+  checkpoint.sinks_done = sinks_done;
+}
+
+void Tables::restore(const history::Checkpoint& checkpoint) {
+  if (checkpoint.inbound.size() != inbound.size() || checkpoint.outbound.size() != outbound.size() ||
+      checkpoint.subscribers.size() != subscribers.size()) {
+    throw Error("a checkpoint in the log does not fit the shard's plan");
+  }
+  inbound = checkpoint.inbound;
+  outbound = checkpoint.outbound;
+  sessions.clear();
+  for (const history::Session& session : checkpoint.sessions) apply(session);
+  subscribers = checkpoint.subscribers;
+  sinks_done = checkpoint.sinks_done;
+}
+
+void Tables::apply(const history::Session& session) {
+  if (session.saved == 0) {
+    sessions.erase(session.name);
+  } else {
+    sessions[session.name] = session.saved;
+  }
+}
+
+}  // namespace tw::shard

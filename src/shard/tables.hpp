@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "history/notes.hpp"
+#include "model/shard_spec.hpp"
+
+namespace tw::shard {
+
+/// What a shard remembers about the world around it.
+struct Tables {
+  explicit Tables(const ShardSpec& spec);
+
+  void save(history::Checkpoint& checkpoint) const;
+  /// Throws Error if the checkpoint is another shard's.
+  void restore(const history::Checkpoint& checkpoint);
+  void apply(const history::Session& session);
+
+  std::vector<Index> inbound;
+  std::vector<history::Receipt> outbound;
+  std::map<std::string, std::uint64_t> sessions;
+  std::vector<history::Cursor> subscribers;
+  Index sinks_done = 0;
+  std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
+};
+
+}  // namespace tw::shard

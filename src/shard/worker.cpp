@@ -1,0 +1,73 @@
+#include "shard/worker.hpp"
+
+#include "shard/replica.hpp"
+
+namespace tw::shard {
+
+Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Clock& clock, Network& network, Observer& observer)
+    : self_(self), catalog_(catalog), clock_(clock), network_(network), observer_(observer) {}
+
+Worker::~Worker() = default;
+
+void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
+  replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, log, clock_, network_, observer_);
+}
+
+void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
+  const Envelope envelope = Envelope::unpack(frame);
+  const auto found = replicas_.find(envelope.to);
+  if (found == replicas_.end()) throw DecodeError("the frame is for a shard that has no copy here");
+  found->second->on_peer_frame(from, envelope, frame);
+}
+
+void Worker::on_peer_connected(WorkerAddress peer) {
+  for (auto& [shard, replica] : replicas_) replica->on_peer_connected(peer);
+}
+
+void Worker::on_peer_lost(WorkerAddress peer) {
+  for (auto& [shard, replica] : replicas_) replica->on_peer_lost(peer);
+}
+
+void Worker::on_client_frame(ClientId client, ShardId shard, ByteView frame) {
+  replicas_.at(shard)->on_client_frame(client, frame);
+}
+
+void Worker::on_client_closed(ClientId client, ShardId shard) { replicas_.at(shard)->on_client_closed(client); }
+
+Duration Worker::poll() {
+  clock_.local();
+  Duration sleep = std::chrono::seconds{1};
+  for (auto& [shard, replica] : replicas_) sleep = std::min(sleep, replica->poll(heard_));
+  // Followers replay in the time that leaders leave, and now and then even if they leave none.
+  constexpr unsigned polls_per_turn = 8;
+  if (sleep > Duration{} || ++busy_polls_ % polls_per_turn == 0) {
+    const Duration start = clock_.source().monotonic();
+    for (auto& [shard, replica] : replicas_) {
+      if (replica->stand_by()) sleep = {};
+    }
+    sleep = std::max(Duration{}, sleep - (clock_.source().monotonic() - start));
+  }
+  // The owner reads its sockets after this, so the next poll has heard everything up to now.
+  heard_ = clock_.will_sleep(sleep);
+  return sleep;
+}
+
+void Worker::set_lag(ShardId shard, std::uint32_t federate, Duration lag) { replicas_.at(shard)->set_lag(federate, lag); }
+
+void Worker::retire() {
+  for (auto& [shard, replica] : replicas_) replica->retire();
+}
+
+bool Worker::retired() const {
+  return std::ranges::all_of(replicas_, [](const auto& replica) { return replica.second->retired(); });
+}
+
+Counters Worker::counters() const {
+  Counters total;
+  for (const auto& [shard, replica] : replicas_) {
+    boost::pfr::for_each_field(replica->counters(), [&](std::uint64_t count, auto field) { boost::pfr::get<field>(total) += count; });
+  }
+  return total;
+}
+
+}  // namespace tw::shard
