@@ -3,19 +3,11 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "cli/command.hpp"
-#include "config/limits.hpp"
+#include "cli/planning_options.hpp"
 #include "config/load.hpp"
 
 namespace tw::cli {
 namespace {
-
-struct CheckOptions {
-  std::string file;
-  std::string cluster_file;
-  std::uint32_t nodes = 1;
-  bool json = false;
-};
 
 /// The counts are known only if the files are accepted.
 struct Verdict {
@@ -27,7 +19,7 @@ struct Verdict {
   std::size_t nodes = 0;
 };
 
-Verdict judge(const CheckOptions& options) {
+Verdict judge(const PlanningOptions& options) {
   config::LoadedCluster given{config::local_cluster(options.nodes)};
   if (!options.cluster_file.empty()) given = config::load_cluster(options.cluster_file);
   if (!given.cluster) return {.problems = given.problems};
@@ -74,17 +66,10 @@ void print_text(const std::string& file, const Verdict& verdict) {
 }  // namespace
 
 void add_check(CLI::App& app) {
-  const auto options = std::make_shared<CheckOptions>();
+  const auto options = std::make_shared<PlanningOptions>();
   CLI::App* command =
       app.add_subcommand("check", "List every problem in a federation file, without running it");
-  command->add_option("FILE", options->file, "The federation file")->required();
-  CLI::Option* cluster =
-      command->add_option("--cluster", options->cluster_file, "The cluster file to plan for");
-  command->add_option("--nodes", options->nodes, "Plan for this many local nodes instead")
-      ->check(CLI::Range(1U, config::limits::nodes))
-      ->capture_default_str()
-      ->excludes(cluster);
-  command->add_flag("--json", options->json, "Print the result as JSON");
+  add_planning_options(*command, *options);
   command->callback([options] {
     const Verdict verdict = judge(*options);
     options->json ? print_json(verdict) : print_text(options->file, verdict);

@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", TAGWARDEN_VERSION);
   app.require_subcommand(1);
   tw::cli::add_check(app);
+  tw::cli::add_plan(app);
 
   try {
     app.parse(argc, argv);
