@@ -117,7 +117,7 @@ TEST_F(Banks, AnIngressTakesTheTypeOfTheInputItFeeds) {
 
 TEST_F(Banks, FilesAreReadAsPeopleSaveThem) {
   write("m.csv",
-        "\xEF\xBB\xBFzone , label,lit\r\n\r\n 4 ,\"say \"\"hi\"\", "
+        "\xEF\xBB\xBFzone , label,lit\r\n\r\n 4.0 ,\"say \"\"hi\"\", "
         "C:\\x\",TRUE\r\n,,\r\n5,\"two\nlines\",false");
   const auto file = write("f.toml", "\xEF\xBB\xBFmodule = '" FIXTURE_MODULE
                                     "'\r\n\r\n[federate.s]\r\n"

@@ -12,7 +12,8 @@ namespace {
 std::string line_of(std::string_view text, std::uint32_t line) {
   for (; line > 1 && !text.empty(); --line)
     text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
-  return boost::trim_copy(std::string{text.substr(0, std::min<std::size_t>(text.find('\n'), 120))});
+  return boost::trim_copy(
+      std::string{text.substr(0, std::min<std::size_t>(text.find_first_of("\r\n"), 120))});
 }
 
 /// toml++ limits the depth of values but not of dotted keys, where it would run out of stack.
@@ -38,9 +39,9 @@ std::optional<toml::table> parse_toml(std::string_view text, Problems& problems)
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
     const std::uint32_t line = error.source().begin.line;
-    problems.error({0, line}, fmt::format("this is not valid TOML, which wants text and durations in quotes: "
-                                          "`{}` ({})",
-                                          line_of(text, line), error.description()));
+    const std::string shown = line_of(text, line);
+    const char* hint = shown.find('=') != std::string::npos ? "; text and durations go in quotes" : "";
+    problems.error({0, line}, fmt::format("`{}` is not valid TOML ({}){}", shown, error.description(), hint));
     return std::nullopt;
   }
 }

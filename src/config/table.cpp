@@ -66,7 +66,9 @@ void Table::add_row(std::uint32_t line, const std::vector<std::string>& cells) {
 std::size_t Table::column(std::string_view name) const {
   const auto found = std::ranges::find(columns_, name);
   if (found == columns_.end() && has_header()) {
-    throw Error("there is no column \"{}\" in {}{}", name, name_, suggest(name, columns_));
+    std::vector<std::string> named = columns_;
+    std::erase(named, "");
+    throw Error("there is no column \"{}\" in {}{}", name, name_, suggest(name, named));
   }
   return static_cast<std::size_t>(found - columns_.begin());
 }
@@ -99,7 +101,7 @@ const Table* Tables::from_file(const std::string& name) {
   if (!is_new) return entry->second;
   const std::string text = read_file(path, limits::csv_bytes);
   const std::uint32_t file = problems_.add_file(path.string());
-  Table table{name, file};
+  Table table{"the first line of " + name, file};
   read_csv(text, file, [&](std::uint32_t line, const auto& cells) { table.add_row(line, cells); });
   if (!table.has_header()) throw Error("{} is empty; its first line must name the columns", name);
   return entry->second = &tables_.emplace_back(std::move(table));

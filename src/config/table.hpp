@@ -15,7 +15,7 @@ class Table {
  public:
   Table(std::string name, std::uint32_t file) : name_(std::move(name)), file_(file) {}
 
-  /// The first row names the columns. Each throws LocatedError.
+  /// The first row names the columns. Throws LocatedError.
   void add_row(std::uint32_t line, const std::vector<std::string>& cells);
 
   [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(lines_.size()); }
@@ -28,7 +28,7 @@ class Table {
  private:
   void set_header(std::uint32_t line, const std::vector<std::string>& cells);
 
-  std::string name_;
+  std::string name_;  // Where the columns are named, for messages.
   std::uint32_t file_;
   std::vector<std::string> columns_;
   std::vector<std::uint32_t> lines_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
+#include <cmath>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -32,6 +33,13 @@ Value convert(const toml::node& node, int depth) {
   });
 }
 
+/// Data tools write 3 as "3.0" in a column that has gaps.
+Value whole_if_exact(double number) {
+  const bool exact = std::abs(number) < 0x1p53 && std::trunc(number) == number;
+  const bool negative_zero = number == 0 && std::signbit(number);
+  return exact && !negative_zero ? Value(static_cast<std::int64_t>(number)) : Value(number);
+}
+
 [[noreturn]] void expected(std::string_view what, const Value& got) {
   throw Error("expected {}, not {}", what, quoted(got));
 }
@@ -51,7 +59,8 @@ Value spelt_by(const Value& value) {
   };
   const bool nested = text.starts_with('[') || text.starts_with('{');
   Value parsed = Value::parse(text, nested ? Value::parser_callback_t{shallow} : nullptr, false);
-  return parsed.is_discarded() ? value : parsed;
+  if (parsed.is_discarded()) return value;
+  return parsed.is_number_float() ? whole_if_exact(parsed.get<double>()) : parsed;
 }
 
 std::string quoted(const Value& value) {
