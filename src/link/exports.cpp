@@ -30,7 +30,8 @@ Exports::Exports(const ShardSpec& shard, Epoch epoch, std::vector<history::Recei
 }
 
 Outbound* Exports::find(ShardId to) {
-  const auto found = std::ranges::find_if(links_, [to](const Outbound& link) { return link.spec().to == to; });
+  const auto found =
+      std::ranges::find_if(links_, [to](const Outbound& link) { return link.spec().to == to; });
   return found == links_.end() ? nullptr : &*found;
 }
 

@@ -34,7 +34,8 @@ class Exports {
   };
 
   [[nodiscard]] std::span<const Route> routes(Channel channel) const {
-    return std::span{routes_}.subspan(first_route_[channel], first_route_[channel + 1] - first_route_[channel]);
+    return std::span{routes_}.subspan(first_route_[channel],
+                                      first_route_[channel + 1] - first_route_[channel]);
   }
   /// Returns true if it stopped only to let other work run.
   bool serve_backlog(std::uint32_t link, storage::Log& log);

@@ -16,9 +16,14 @@ constexpr std::uint64_t ack_bytes = 512 * std::uint64_t{1024};
 
 }  // namespace
 
-Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position, order::Engine& engine,
-                 Wire& wire)
-    : spec_(shard.inbound[link]), link_(link), position_(position), engine_(engine), wire_(wire), session_{epoch, 0},
+Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position,
+                 order::Engine& engine, Wire& wire)
+    : spec_(shard.inbound[link]),
+      link_(link),
+      position_(position),
+      engine_(engine),
+      wire_(wire),
+      session_{epoch, 0},
       through_(position) {
   start_over(Duration::min());
 }
@@ -48,7 +53,8 @@ void Inbound::check(const Parcel& parcel, ByteView messages) const {
   const std::size_t channels = spec_.imports.size();
   if (!messages.empty() && parcel.through <= position_) throw DecodeError("a parcel repeats old messages");
   for (const FrontierRun& run : parcel.frontiers) {
-    if (std::size_t{run.first} + run.count > channels) throw DecodeError("a frontier is for no channel of the link");
+    if (std::size_t{run.first} + run.count > channels)
+      throw DecodeError("a frontier is for no channel of the link");
   }
   history::scan_records(messages, [&](const history::Arrive& message) {
     if (message.channel >= channels) throw DecodeError("a message is for no channel of the link");
@@ -85,16 +91,18 @@ void Inbound::receive(const Hello& hello, Duration now) {
 
 void Inbound::receive(const Ahead& ahead) {
   if (ahead.position > position_) {
-    wire_.found_behind(fmt::format("it had acknowledged entries {} to {} of shard {}, and no longer has their messages",
-                                   position_ + 1, ahead.position, spec_.from));
+    wire_.found_behind(
+        fmt::format("it had acknowledged entries {} to {} of shard {}, and no longer has their messages",
+                    position_ + 1, ahead.position, spec_.from));
   } else if (ahead.receiver > session_.receiver) {
-    wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them", spec_.from,
-                                   session_.receiver, ahead.receiver));
+    wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them",
+                                   spec_.from, session_.receiver, ahead.receiver));
   }
 }
 
 void Inbound::reconnected(WorkerAddress peer, Duration now) {
-  const bool concerned = sender_ ? *sender_ == peer : std::ranges::find(spec_.copies, peer) != spec_.copies.end();
+  const bool concerned =
+      sender_ ? *sender_ == peer : std::ranges::find(spec_.copies, peer) != spec_.copies.end();
   if (concerned) start_over(now);
 }
 
@@ -111,7 +119,8 @@ Duration Inbound::poll(Index committed, Duration now) {
   if (sender_ && now >= heard_at_ + silence_limit) start_over(now);
   if (!sender_) {
     if (now >= subscribe_at_) {
-      for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.from, Subscribe{session_, position_, through_});
+      for (const WorkerAddress copy : spec_.copies)
+        wire_.send(copy, spec_.from, Subscribe{session_, position_, through_});
       subscribe_at_ = now + retry_;
       retry_ = std::min(2 * retry_, keepalive);
     }

@@ -8,11 +8,13 @@
 
 namespace tw::link {
 
-/// The receiving end of one link, in a shard's leader. Duplicates stop here, before the engine can judge them.
+/// The receiving end of one link, in a shard's leader. Duplicates stop here, before the engine can judge
+/// them.
 class Inbound {
  public:
   /// `position` is this link's entry in the shard's tables.
-  Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position, order::Engine& engine, Wire& wire);
+  Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position, order::Engine& engine,
+          Wire& wire);
 
   /// Throws DecodeError if the parcel does not fit the link, and is then unchanged.
   void receive(WorkerAddress from, const Parcel& parcel, ByteView messages, Duration now);

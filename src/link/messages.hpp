@@ -1,7 +1,7 @@
 #pragma once
 
-// A link carries one shard's committed messages and frontiers to another. Its sequence numbers are the sender's
-// log indexes, which no failover changes, and what it resends comes from that log.
+// A link carries one shard's committed messages and frontiers to another. Its sequence numbers are the
+// sender's log indexes, which no failover changes, and what it resends comes from that log.
 //
 // The receiver drives it: it subscribes from its position, and subscribes again whenever anything is lost or
 // either side has a new leader. So the network may lose, double and reorder frames.

@@ -34,13 +34,18 @@ void join_runs(std::vector<FrontierRun>& runs) {
 }  // namespace
 
 Outbound::Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& receipt, Wire& wire)
-    : spec_(spec), epoch_(epoch), receipt_(receipt), wire_(wire), furthest_sent_(epoch - 1), last_message_(epoch - 1),
+    : spec_(spec),
+      epoch_(epoch),
+      receipt_(receipt),
+      wire_(wire),
+      furthest_sent_(epoch - 1),
+      last_message_(epoch - 1),
       hello_retry_(first_hello_retry) {}
 
 void Outbound::receive(WorkerAddress from, const Subscribe& subscribe, Duration now) {
   if (subscribe.seen > furthest_sent_) {
-    return wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them", spec_.to,
-                                          furthest_sent_ + 1, subscribe.seen));
+    return wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them",
+                                          spec_.to, furthest_sent_ + 1, subscribe.seen));
   }
   if (subscribe.position < receipt_.position || subscribe.session.receiver < session_.receiver) {
     return wire_.send(from, spec_.to, Ahead{receipt_.position, session_.receiver});
@@ -78,7 +83,8 @@ Duration Outbound::flush(Index released, Duration now) {
   // What the receiver has committed may be trimmed, so never go back to it.
   through_ = std::max(through_, receipt_.clear);
   if (receiver_) {
-    if (!messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() || now >= speak_at_) send_parcel(now);
+    if (!messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() || now >= speak_at_)
+      send_parcel(now);
   } else if (now >= speak_at_) {
     for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.to, Hello{epoch_});
     speak_at_ = now + hello_retry_;

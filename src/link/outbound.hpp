@@ -7,8 +7,8 @@
 
 namespace tw::link {
 
-/// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is served
-/// from the log.
+/// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is
+/// served from the log.
 class Outbound {
  public:
   /// `receipt` is this link's entry in the shard's tables.
@@ -26,7 +26,9 @@ class Outbound {
 
   /// The entry being released has a message for this link, whether or not it can take it now.
   void note_message(Index index) { last_message_ = index; }
-  void add_message(std::uint32_t position, Tag tag, ByteView payload) { messages_.arrive(position, tag, payload); }
+  void add_message(std::uint32_t position, Tag tag, ByteView payload) {
+    messages_.arrive(position, tag, payload);
+  }
   void add_frontier(std::uint32_t position, Tag frontier) { frontiers_.push_back({position, 1, frontier}); }
   void add_loop_report(const order::LoopReport& report) { loop_reports_.push_back(report); }
   /// All of that entry's messages have been added.
@@ -41,7 +43,9 @@ class Outbound {
 
  private:
   void send_parcel(Duration now);
-  [[nodiscard]] std::uint64_t in_flight() const { return bytes_sent_ + messages_.size() - bytes_acknowledged_; }
+  [[nodiscard]] std::uint64_t in_flight() const {
+    return bytes_sent_ + messages_.size() - bytes_acknowledged_;
+  }
 
   const OutboundLinkSpec& spec_;
   Epoch epoch_;

@@ -8,7 +8,8 @@ std::size_t CommitGate::seal(order::News news, Time now) {
   SharedBytes batch;
   if (!batch_.empty()) {
     batch = std::make_shared<const Bytes>(batch_.seal({now, round_}));
-    invariant(consensus_.propose(batch, needed_from_) == ++sealed_, "the log has an entry that its leader did not write");
+    invariant(consensus_.propose(batch, needed_from_) == ++sealed_,
+              "the log has an entry that its leader did not write");
   }
   const std::size_t size = batch ? batch->size() : 0;
   waiting_bytes_ += size;

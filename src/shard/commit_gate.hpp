@@ -11,8 +11,8 @@
 
 namespace tw::shard {
 
-/// The one rule: nothing leaves a shard before it is committed. All that a leader would say waits here behind the
-/// batch that produced it.
+/// The one rule: nothing leaves a shard before it is committed. All that a leader would say waits here behind
+/// the batch that produced it.
 class CommitGate {
  public:
   struct Cleared {

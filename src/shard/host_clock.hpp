@@ -7,15 +7,17 @@
 
 namespace tw::shard {
 
-/// A worker's clock. It notices when local time moves on while the thread neither runs nor means to sleep: the
-/// host was paused or starved, or its clock jumped.
+/// A worker's clock. It notices when local time moves on while the thread neither runs nor means to sleep:
+/// the host was paused or starved, or its clock jumped.
 class HostClock {
  public:
-  explicit HostClock(Clock& clock) : clock_(clock), read_(clock.local()), mark_(read_), busy_at_mark_(clock.busy()) {}
+  explicit HostClock(Clock& clock)
+      : clock_(clock), read_(clock.local()), mark_(read_), busy_at_mark_(clock.busy()) {}
 
   Time local() {
     const Time now = clock_.local();
-    if (now - read_ > noticeable || may_sleep_ > Duration{}) [[unlikely]] take_stock(now);
+    if (now - read_ > noticeable || may_sleep_ > Duration{}) [[unlikely]]
+      take_stock(now);
     return read_ = now;
   }
 

@@ -31,7 +31,8 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   }
   const std::uint64_t saved = saved_in(request.name);
   if (saved == 0 && parts_.tables.sessions.size() >= max_sessions) {
-    return refuse(fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
+    return refuse(
+        fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
   }
   forget(client);
   connections_[client] = {request.name};
@@ -49,12 +50,14 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
   }
   Connection& connection = found->second;
   if (connection.refused) return nullptr;
-  if (const auto holder = holders_.find(connection.session); holder != holders_.end() && holder->second == client) {
+  if (const auto holder = holders_.find(connection.session);
+      holder != holders_.end() && holder->second == client) {
     return &connection;
   }
   connection.refused = true;
   parts_.reply_after_commit(
-      client, protocol::Refused{.reason = fmt::format("another client has opened session \"{}\"", connection.session)});
+      client, protocol::Refused{
+                  .reason = fmt::format("another client has opened session \"{}\"", connection.session)});
   return nullptr;
 }
 
@@ -73,19 +76,23 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& it
   }
   if (!item.payload) return std::nullopt;
   if (item.payload->size() > max_payload_bytes) {
-    return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(), max_payload_bytes);
+    return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(),
+                       max_payload_bytes);
   }
   const Schema& schema = type.outputs[0].schema;
-  if (!module::conforms(schema, *item.payload)) return fmt::format("{} takes a {}, and this is not one", port.name, schema.name);
+  if (!module::conforms(schema, *item.payload))
+    return fmt::format("{} takes a {}, and this is not one", port.name, schema.name);
   const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
   if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
   if (!port.ingress.client_tags) return std::nullopt;
   if (!item.tag) return fmt::format("a message for {} needs a tag", port.name);
   if (*item.tag >= earliest) return std::nullopt;
-  return fmt::format("tag {} is behind the progress of {}, which is {}", to_text(*item.tag), port.name, to_text(earliest));
+  return fmt::format("tag {} is behind the progress of {}, which is {}", to_text(*item.tag), port.name,
+                     to_text(earliest));
 }
 
-void IngressDesk::publish(ClientId client, const protocol::Publish& request, const std::optional<std::string>& no_room) {
+void IngressDesk::publish(ClientId client, const protocol::Publish& request,
+                          const std::optional<std::string>& no_room) {
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
   const std::uint64_t saved_before = saved_in(connection->session);
@@ -96,7 +103,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     const std::uint64_t number = request.first_number + i;
     if (number > 0 && number <= saved.through) continue;
     if (number != saved.through + 1) {
-      refusal = {number, false, fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
+      refusal = {number, false,
+                 fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
     } else if (auto fault = fault_in(item)) {
       refusal = {number, false, std::move(*fault)};
     } else if (no_room && item.payload) {

@@ -26,17 +26,25 @@ history::Writer& first_batch(CommitGate& gate, const Seat& seat, Time now) {
 }  // namespace
 
 Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round)
-    : seat_(seat), replayed_(std::move(replayed)), epoch_(seat.log.last() + 1),
+    : seat_(seat),
+      replayed_(std::move(replayed)),
+      epoch_(seat.log.last() + 1),
       gate_(seat.consensus, seat.log.last(), round),
       engine_(replayed_->state(), first_batch(gate_, seat, seat.clock.local()), seat.clock.local()),
-      parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_, gate_, seat.log, seat.network, seat.observer},
+      parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,
+             gate_,     seat.log,           seat.network,        seat.observer},
       links_(parts_, epoch_, seat.counters, [this](std::string reason) { failure_ = std::move(reason); }),
-      ingress_(parts_), subscriptions_(parts_), sinks_(parts_, seat.clock.source()),
-      snapshotter_(parts_, seat.options.snapshot_interval, monotonic()), planned_stop_(seat.options.stop_at),
-      lost_(seat.clock.lost()), last_active_(epoch_) {
+      ingress_(parts_),
+      subscriptions_(parts_),
+      sinks_(parts_, seat.clock.source()),
+      snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
+      planned_stop_(seat.options.stop_at),
+      lost_(seat.clock.lost()),
+      last_active_(epoch_) {
   // A stop from before this process started is over. A later one is still going on.
   const std::optional<Tag>& stop = parts_.state.stop;
-  if (stop && stop->time < seat.started && stop != planned_stop_) engine_.resume(seat.options.resume_at.value_or(engine_.now()));
+  if (stop && stop->time < seat.started && stop != planned_stop_)
+    engine_.resume(seat.options.resume_at.value_or(engine_.now()));
   seal();
 }
 
@@ -63,7 +71,8 @@ bool Leader::may_run() const {
 void Leader::work(Time heard) {
   const Time start = read_clock();
   if (may_run()) {
-    if (const auto since = std::exchange(held_since_, std::nullopt)) engine_.excuse(history::OverrunCause::capped, start - *since);
+    if (const auto since = std::exchange(held_since_, std::nullopt))
+      engine_.excuse(history::OverrunCause::capped, start - *since);
     const std::size_t full = gate_.batch().size() + batch_bytes;
     for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
       if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
@@ -78,7 +87,8 @@ void Leader::work(Time heard) {
 void Leader::seal() {
   if (!seat_.consensus.accepts_proposals()) return;
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now());
-  if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity()) last_active_ = gate_.sealed();
+  if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity())
+    last_active_ = gate_.sealed();
   links_.sealed(gate_.sealed());
   snapshotter_.count_logged(bytes);
   seat_.counters.logged_bytes += bytes;
@@ -96,14 +106,18 @@ Duration Leader::release() {
   const Duration now = monotonic();
   Duration wake = forever;
   if (serving() && !failure_) wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now)});
-  if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news())) return {};
+  if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news()))
+    return {};
   if (!may_run()) return wake == forever ? forever : std::max(wake, now) - now;
   if (has_work_ || held_since_) return {};
 
   Time next = engine_.next_wake();
   if (planned_stop_) next = std::min(next, planned_stop_->time);
-  if (parts_.state.stop && parts_.state.stop->time >= engine_.now()) next = std::min(next, parts_.state.stop->time + 1ns);
-  const auto until = [](Duration at, Duration from) { return at == forever ? forever : std::max(at, from) - from; };
+  if (parts_.state.stop && parts_.state.stop->time >= engine_.now())
+    next = std::min(next, parts_.state.stop->time + 1ns);
+  const auto until = [](Duration at, Duration from) {
+    return at == forever ? forever : std::max(at, from) - from;
+  };
   return std::min(until(std::min(wake, snapshot_at_), now), until(next, seat_.clock.local()));
 }
 
@@ -115,8 +129,9 @@ void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteVie
 
 std::optional<std::string> Leader::no_room() const {
   if (seat_.log.stored_bytes() >= seat_.spec.retention.quota_bytes) {
-    return fmt::format("shard {} is at its quota of {} bytes: a receiver or a durable subscriber is far behind",
-                       seat_.spec.id, seat_.spec.retention.quota_bytes);
+    return fmt::format(
+        "shard {} is at its quota of {} bytes: a receiver or a durable subscriber is far behind",
+        seat_.spec.id, seat_.spec.retention.quota_bytes);
   }
   if (gate_.uncommitted_bytes() < max_uncommitted_bytes) return std::nullopt;
   return fmt::format("shard {} cannot commit as fast as it is sent messages{}", seat_.spec.id,
@@ -125,18 +140,21 @@ std::optional<std::string> Leader::no_room() const {
 
 void Leader::on_request(ClientId client, const protocol::Request& request, std::function<void()> answer) {
   read_clock();
-  std::visit(Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open); },
-                        [&](const protocol::Publish& publish) { ingress_.publish(client, publish, no_room()); },
-                        [&](const protocol::CloseSession&) { ingress_.close(client); },
-                        [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
-                        [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
-                        [&](const protocol::GetStatus&) { answer(); },
-                        [&](const protocol::StopAt& stop) {
-                          engine_.stop_at(stop.tag);
-                          gate_.after_commit(std::move(answer));
-                        },
-                        [&](const protocol::Release& release) { release_federate(client, release.federate, std::move(answer)); }},
-             request);
+  std::visit(
+      Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open); },
+                 [&](const protocol::Publish& publish) { ingress_.publish(client, publish, no_room()); },
+                 [&](const protocol::CloseSession&) { ingress_.close(client); },
+                 [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
+                 [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
+                 [&](const protocol::GetStatus&) { answer(); },
+                 [&](const protocol::StopAt& stop) {
+                   engine_.stop_at(stop.tag);
+                   gate_.after_commit(std::move(answer));
+                 },
+                 [&](const protocol::Release& release) {
+                   release_federate(client, release.federate, std::move(answer));
+                 }},
+      request);
 }
 
 void Leader::release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer) {
@@ -163,11 +181,13 @@ void Leader::describe(protocol::ShardStatus& status) const {
   status.now = seat_.clock.local();
   status.furthest = engine_.furthest();
   status.stop = parts_.state.stop;
-  status.drained = reached_stop() && snapshotter_.covers_everything() && parts_.tables.sinks_done >= last_active_ &&
-                   links_.exports().delivered(last_active_) && subscriptions_.sent(last_active_);
+  status.drained = reached_stop() && snapshotter_.covers_everything() &&
+                   parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
+                   subscriptions_.sent(last_active_);
   status.activity = (epoch_ << 32U) + engine_.activity();
   for (const order::Blocked& blocked : engine_.blocked(waits_in_status)) {
-    status.waits.push_back({seat_.spec.federates[blocked.federate].name, blocked.event, seat_.spec.channel_name(blocked.channel), blocked.ever_heard});
+    status.waits.push_back({seat_.spec.federates[blocked.federate].name, blocked.event,
+                            seat_.spec.channel_name(blocked.channel), blocked.ever_heard});
   }
   for (const auto& [federate, note] : parts_.state.quarantined) status.quarantined.push_back(note);
 }

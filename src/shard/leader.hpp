@@ -27,8 +27,8 @@ struct Seat {
   Counters& counters;
 };
 
-/// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all that
-/// it had not committed.
+/// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all
+/// that it had not committed.
 class Leader {
  public:
   /// `replayed` has been fed the whole log.

@@ -24,7 +24,8 @@ struct LeaderParts {
   Observer& observer;
 
   void reply_after_commit(ClientId client, protocol::Reply answer) const {
-    gate.after_commit([&network = network, client, answer = std::move(answer)] { reply(network, client, answer); });
+    gate.after_commit(
+        [&network = network, client, answer = std::move(answer)] { reply(network, client, answer); });
   }
 };
 

@@ -4,11 +4,16 @@
 
 namespace tw::shard {
 
-Links::Links(const LeaderParts& parts, link::Epoch epoch, Counters& counters, std::function<void(std::string)> halt)
-    : parts_(parts), counters_(counters), halt_(std::move(halt)), exports_(parts.spec, epoch, parts.tables.outbound, *this) {
+Links::Links(const LeaderParts& parts, link::Epoch epoch, Counters& counters,
+             std::function<void(std::string)> halt)
+    : parts_(parts),
+      counters_(counters),
+      halt_(std::move(halt)),
+      exports_(parts.spec, epoch, parts.tables.outbound, *this) {
   link::Wire& wire = *this;
   for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
-    inbound_.try_emplace(parts.spec.inbound[link].from, parts.spec, link, epoch, parts.tables.inbound[link], parts.engine, wire);
+    inbound_.try_emplace(parts.spec.inbound[link].from, parts.spec, link, epoch, parts.tables.inbound[link],
+                         parts.engine, wire);
   }
 }
 
@@ -31,7 +36,9 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
   }
   std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
                         [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
-                        [&](const link::Subscribe& subscribe) { outbound_to(envelope.from).receive(from, subscribe, now); },
+                        [&](const link::Subscribe& subscribe) {
+                          outbound_to(envelope.from).receive(from, subscribe, now);
+                        },
                         [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack); }},
              from_bytes<link::Control>(message));
 }
@@ -64,13 +71,15 @@ void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, By
   link::pack(frame_, parcel);
   counters_.progress_bytes += frame_.size();
   counters_.data_bytes += messages.size();
-  parts_.network.send(to, frame_, messages.empty() ? nullptr : std::make_shared<const Bytes>(copy_of(messages)));
+  parts_.network.send(to, frame_,
+                      messages.empty() ? nullptr : std::make_shared<const Bytes>(copy_of(messages)));
 }
 
 void Links::found_behind(std::string evidence) {
   // A deposed leader is behind as well, and harmlessly. Only one that can still commit has lost data.
   parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
-  parts_.gate.after_commit([this, evidence = std::move(evidence)] { halt_("its disk is out of date: " + evidence); });
+  parts_.gate.after_commit(
+      [this, evidence = std::move(evidence)] { halt_("its disk is out of date: " + evidence); });
 }
 
 }  // namespace tw::shard

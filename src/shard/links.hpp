@@ -13,7 +13,8 @@ namespace tw::shard {
 class Links final : private link::Wire {
  public:
   /// `halt` is called if this leader proves to have an old disk.
-  Links(const LeaderParts& parts, link::Epoch epoch, Counters& counters, std::function<void(std::string)> halt);
+  Links(const LeaderParts& parts, link::Epoch epoch, Counters& counters,
+        std::function<void(std::string)> halt);
 
   /// Throws DecodeError.
   void receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now);

@@ -8,9 +8,15 @@
 namespace tw::shard {
 
 Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const Round& round)
-    : state_(spec, catalog), tables_(spec), replay_(state_), round_(round.index), checkpoint_(round.done.checkpoint),
-      next_(round.replay_from()), wake_from_(spec.federates.size(), checkpoint_) {
-  for (const history::Straggler& straggler : round.done.stragglers) wake_from_.at(straggler.federate) = straggler.snapshot;
+    : state_(spec, catalog),
+      tables_(spec),
+      replay_(state_),
+      round_(round.index),
+      checkpoint_(round.done.checkpoint),
+      next_(round.replay_from()),
+      wake_from_(spec.federates.size(), checkpoint_) {
+  for (const history::Straggler& straggler : round.done.stragglers)
+    wake_from_.at(straggler.federate) = straggler.snapshot;
   for (std::size_t federate = 0; federate < wake_from_.size(); ++federate) {
     if (wake_from_[federate] > 0) state_.members[federate].health = order::Health::dormant;
   }
@@ -18,7 +24,8 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const Rou
   for (const history::Gap& gap : round.checkpoint.gaps) state_.add_gap(gap);
 }
 
-Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen, Index first)
+Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
+                   Index first)
     : state_(spec, catalog), tables_(spec), replay_(state_), knows_gaps_(first == 1), next_(first) {
   for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
     wake_from_.push_back(chosen[federate] ? 0 : std::numeric_limits<Index>::max());
@@ -45,14 +52,17 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position.index; },
       [&](const history::Session& session) { tables_.apply(session); },
-      [&](const history::SubscriberPosition& position) { tables_.subscribers.at(position.subscriber) = position.cursor; },
+      [&](const history::SubscriberPosition& position) {
+        tables_.subscribers.at(position.subscriber) = position.cursor;
+      },
       [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
-      [&]<class Record>(const Record& record) requires std::is_invocable_v<order::Replay&, const Record&> {
-        replay_(record);
-      }};
-  history::scan_batch(*entry.payload, visit);
-  replay_.end_batch();
-  ++next_;
+      [&]<class Record>(const Record& record) requires std::is_invocable_v<order::Replay&, const Record&>{
+          replay_(record);
+}
+};  // namespace tw::shard
+history::scan_batch(*entry.payload, visit);
+replay_.end_batch();
+++next_;
 }
 
 }  // namespace tw::shard

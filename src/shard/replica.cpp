@@ -15,23 +15,40 @@ constexpr Duration housekeeping_period = 250ms;
 constexpr Index ready_within = 64;
 
 /// Bulk shards may run long reactions on the thread that sends their heartbeats.
-replication::Settings settings_for(const ShardSpec& spec, replication::CopyId self, const ReplicaOptions& options) {
-  return {.self = self, .copies = static_cast<std::uint32_t>(spec.copies.size()), .pinned = spec.pinned,
-          .origin = options.origin, .heartbeat = spec.realtime ? 10ms : 50ms,
-          .election_timeout = spec.realtime ? 45ms : 500ms, .seed = options.seed};
+replication::Settings settings_for(const ShardSpec& spec, replication::CopyId self,
+                                   const ReplicaOptions& options) {
+  return {.self = self,
+          .copies = static_cast<std::uint32_t>(spec.copies.size()),
+          .pinned = spec.pinned,
+          .origin = options.origin,
+          .heartbeat = spec.realtime ? 10ms : 50ms,
+          .election_timeout = spec.realtime ? 45ms : 500ms,
+          .seed = options.seed};
 }
 
 }  // namespace
 
-Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options, const abi::Catalog& catalog,
-                 storage::Log& log, HostClock& clock, Network& network, Observer& observer)
-    : spec_(spec), self_(self), options_(options), catalog_(catalog), log_(log), clock_(clock), network_(network),
-      observer_(observer), started_(clock.local()), trimmer_(spec, log) {
+Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
+                 const abi::Catalog& catalog, storage::Log& log, HostClock& clock, Network& network,
+                 Observer& observer)
+    : spec_(spec),
+      self_(self),
+      options_(options),
+      catalog_(catalog),
+      log_(log),
+      clock_(clock),
+      network_(network),
+      observer_(observer),
+      started_(clock.local()),
+      trimmer_(spec, log) {
   order::check_types(spec, catalog);
   invariant(copy_at(self) != none, "a worker was given a shard that has no copy on it");
   consensus_ = replication::make_consensus(
       settings_for(spec, copy_at(self), options), log,
-      [this](replication::CopyId to, ByteView head, const SharedBytes& body) { send_to_copy(to, head, body); }, monotonic());
+      [this](replication::CopyId to, ByteView head, const SharedBytes& body) {
+        send_to_copy(to, head, body);
+      },
+      monotonic());
 }
 
 replication::CopyId Replica::copy_at(WorkerAddress address) const {
@@ -72,7 +89,8 @@ void Replica::on_client_frame(ClientId client, ByteView frame) {
   try {
     request = from_bytes<protocol::Request>(frame);
   } catch (const DecodeError& error) {
-    return reply(network_, client, protocol::Refused{.reason = fmt::format("the request is malformed: {}", error.what())});
+    return reply(network_, client,
+                 protocol::Refused{.reason = fmt::format("the request is malformed: {}", error.what())});
   }
   const auto answer = [this, client] { reply(network_, client, status()); };
   if (std::holds_alternative<protocol::GetStatus>(request)) return answer();
@@ -141,7 +159,8 @@ bool Replica::replay_through(Index last) {
       bytes += entry->payload->size();
     }
   } catch (const std::exception& error) {
-    halt(fmt::format("entry {} of its log cannot be replayed: {}", replayer_ ? replayer_->next() : log_.last(), error.what()));
+    halt(fmt::format("entry {} of its log cannot be replayed: {}",
+                     replayer_ ? replayer_->next() : log_.last(), error.what()));
   }
   return false;
 }
@@ -163,7 +182,8 @@ bool Replica::take_over() {
   if (halted_ || !replayer_ || replayer_->next() <= log_.last()) return false;
   const Round* round = rounds_.latest(log_);
   if (round == nullptr) return false;
-  const Seat seat{spec_, self_.node, options_, started_, log_, *consensus_, clock_, network_, observer_, counters_};
+  const Seat seat{spec_,       self_.node, options_, started_,  log_,
+                  *consensus_, clock_,     network_, observer_, counters_};
   leader_ = std::make_unique<Leader>(seat, std::move(replayer_), *round);
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
@@ -174,7 +194,8 @@ void Replica::step_down() {
   leader_.reset();
   consensus_->set_ready_to_lead(false);
   if (std::exchange(serving_, false)) observer_.serving(spec_, false);
-  for (const ClientId client : std::exchange(clients_, {})) reply(network_, client, protocol::NotLeader{status().leader});
+  for (const ClientId client : std::exchange(clients_, {}))
+    reply(network_, client, protocol::NotLeader{status().leader});
 }
 
 void Replica::halt(const std::string& reason) {
@@ -193,8 +214,9 @@ void Replica::keep_house(Duration now) {
   }
   const bool at_quota = log_.stored_bytes() >= spec_.retention.quota_bytes;
   if (!std::exchange(short_of_room_, at_quota || log_.disk_full()) && short_of_room_) {
-    observer_.warn(spec_, at_quota ? "its log is at its quota, so new ingress is refused; nothing saved is dropped"
-                                   : "its disk is full, so this copy saves nothing more until there is room");
+    observer_.warn(spec_, at_quota
+                              ? "its log is at its quota, so new ingress is refused; nothing saved is dropped"
+                              : "its disk is full, so this copy saves nothing more until there is room");
   }
 }
 

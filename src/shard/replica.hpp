@@ -12,8 +12,9 @@ namespace tw::shard {
 /// One copy of one shard. As a follower it replays the committed log, so that it is ready to lead.
 class Replica {
  public:
-  Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options, const abi::Catalog& catalog,
-          storage::Log& log, HostClock& clock, Network& network, Observer& observer);
+  Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
+          const abi::Catalog& catalog, storage::Log& log, HostClock& clock, Network& network,
+          Observer& observer);
 
   /// Throws DecodeError.
   void on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message);

@@ -8,8 +8,8 @@
 
 namespace tw::shard {
 
-/// A committed round of snapshots. It alone decides where recovery starts and what the log must keep, so every
-/// copy decides alike.
+/// A committed round of snapshots. It alone decides where recovery starts and what the log must keep, so
+/// every copy decides alike.
 struct Round {
   Index index = 0;  // Of the entry that ends it. Zero stands for the state before the first entry.
   history::RoundDone done;
@@ -19,8 +19,8 @@ struct Round {
   [[nodiscard]] Index needed_from() const;
 };
 
-/// The round that the log's last entry points to. Returns nothing while the entries are being fetched, or if this
-/// copy is still catching up and does not have them.
+/// The round that the log's last entry points to. Returns nothing while the entries are being fetched, or if
+/// this copy is still catching up and does not have them.
 class RoundFinder {
  public:
   const Round* latest(storage::Log& log);
@@ -32,8 +32,8 @@ class RoundFinder {
   Term looked_at_term_ = 0;
 };
 
-/// Keeps, of the entries before the round, only what its stragglers and its stalled receivers still need. A thin
-/// batch's header names that round.
+/// Keeps, of the entries before the round, only what its stragglers and its stalled receivers still need. A
+/// thin batch's header names that round.
 storage::Thinner make_thinner(const ShardSpec& spec, const Round& round);
 
 }  // namespace tw::shard

@@ -17,7 +17,8 @@ constexpr Duration retry_delay = std::chrono::milliseconds{100};
 SinkFeed::SinkFeed(const LeaderParts& parts, Clock& clock)
     : parts_(parts), clock_(clock), sinks_(parts.spec.federates.size()), next_(parts.tables.sinks_done + 1) {
   for (const FederateSpec& federate : parts.spec.federates) {
-    reports_steps_.push_back(federate.budget != none && parts.spec.types[federate.type].kind != abi::Kind::sink);
+    reports_steps_.push_back(federate.budget != none &&
+                             parts.spec.types[federate.type].kind != abi::Kind::sink);
   }
 }
 
@@ -25,15 +26,21 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
-  if (spec.budget != none && !effect.tardy) parts_.observer.released(parts_.spec, effect.federate, effect.tag);
+  if (spec.budget != none && !effect.tardy)
+    parts_.observer.released(parts_.spec, effect.federate, effect.tag);
   const auto failure = order::attempt([&] {
-    if (!sink) sink = order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
+    if (!sink)
+      sink =
+          order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
     const Duration lag = std::max(clock_.local(), parts_.engine.now()) - effect.tag.time;
-    sink->deliver({input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload});
+    sink->deliver(
+        {input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload});
   });
   unrecorded_ |= !failure;
   if (failure && !retries_.contains(effect.federate)) {
-    parts_.observer.warn(parts_.spec, fmt::format("sink {} failed, and gets the message again until it succeeds: {}", spec.name, *failure));
+    parts_.observer.warn(
+        parts_.spec,
+        fmt::format("sink {} failed, and gets the message again until it succeeds: {}", spec.name, *failure));
   }
   return !failure;
 }
@@ -48,18 +55,21 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
     retries_[effect.federate] = {cursor, now + retry_delay};
   };
   Observer& observer = parts_.observer;
-  history::scan_batch(*entry.payload, Overloaded{
-      give,
-      [&](const history::Step& step) {
-        if (!reports_steps_[step.federate]) return;
-        const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
-        if (step.second_phase == has_second_phase) observer.released(parts_.spec, step.federate, step.tag);
-      },
-      [&](const history::StopRequest& request) {
-        observer.stop_requested(parts_.spec, request.federate);
-        unrecorded_ = true;
-      },
-      [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
+  history::scan_batch(
+      *entry.payload,
+      Overloaded{
+          give,
+          [&](const history::Step& step) {
+            if (!reports_steps_[step.federate]) return;
+            const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
+            if (step.second_phase == has_second_phase)
+              observer.released(parts_.spec, step.federate, step.tag);
+          },
+          [&](const history::StopRequest& request) {
+            observer.stop_requested(parts_.spec, request.federate);
+            unrecorded_ = true;
+          },
+          [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
 }
 
 Duration SinkFeed::feed_one(std::uint32_t sink, Retry& retry, Duration now) {

@@ -24,7 +24,8 @@ constexpr Duration patience = 20ms;
 Duration Snapshotter::next_round_at(bool hurry) const {
   if (hurry && !covers_everything()) return Duration::min();
   // Large states are saved less often, so that snapshots stay a bounded share of the log.
-  return started_at_ + (logged_since_ >= 3 * round_bytes_ && !covers_everything() ? interval_ : longest_interval);
+  return started_at_ +
+         (logged_since_ >= 3 * round_bytes_ && !covers_everything() ? interval_ : longest_interval);
 }
 
 Duration Snapshotter::poll(bool hurry, Duration now) {
@@ -35,12 +36,15 @@ Duration Snapshotter::poll(bool hurry, Duration now) {
   }
   const auto all = static_cast<std::uint32_t>(parts_.state.members.size());
   const Duration spread = interval_ / 2;
-  const auto due_at = [&](std::uint32_t federate) { return hurry ? started_at_ : started_at_ + spread * federate / all; };
+  const auto due_at = [&](std::uint32_t federate) {
+    return hurry ? started_at_ : started_at_ + spread * federate / all;
+  };
   history::Writer& batch = parts_.gate.batch();
   if (batch.empty() && !hurry && now < due_at(written_) + patience) return due_at(written_) + patience;
 
   const std::size_t start = batch.size();
-  while (written_ < all && due_at(written_) <= now && batch.size() - start < bytes_per_poll) write(written_++);
+  while (written_ < all && due_at(written_) <= now && batch.size() - start < bytes_per_poll)
+    write(written_++);
   round_bytes_ += batch.size() - start;
   if (written_ < all) return hurry ? now : due_at(written_) + patience;
   finish();

@@ -11,7 +11,8 @@ class Snapshotter {
       : parts_(parts), interval_(interval), started_at_(now) {}
 
   void count_logged(std::size_t bytes) { logged_since_ += bytes; }
-  /// With `hurry` it finishes as soon as it can a round that covers every step so far. Returns when to call it again.
+  /// With `hurry` it finishes as soon as it can a round that covers every step so far. Returns when to call
+  /// it again.
   Duration poll(bool hurry, Duration now);
   /// A recovery would have no step to run again.
   [[nodiscard]] bool covers_everything() const { return covered_activity_ == parts_.engine.activity(); }

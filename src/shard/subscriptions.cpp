@@ -17,12 +17,16 @@ constexpr Duration congestion_retry = 2ms;
 }  // namespace
 
 void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& request) {
-  const auto refuse = [&](std::string reason) { reply(parts_.network, client, protocol::Refused{.reason = std::move(reason)}); };
-  Feed feed{.channels = std::vector<bool>(parts_.spec.own_channels()), .cursor = {parts_.gate.released() + 1}};
+  const auto refuse = [&](std::string reason) {
+    reply(parts_.network, client, protocol::Refused{.reason = std::move(reason)});
+  };
+  Feed feed{.channels = std::vector<bool>(parts_.spec.own_channels()),
+            .cursor = {parts_.gate.released() + 1}};
   if (!request.durable.empty()) {
     const auto& known = parts_.spec.subscribers;
     const auto found = std::ranges::find(known, request.durable, &SubscriberSpec::name);
-    if (found == known.end()) return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
+    if (found == known.end())
+      return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
     feed.durable = static_cast<std::uint32_t>(found - known.begin());
     feed.channels[found->channel] = true;
     feed.cursor = parts_.tables.subscribers[feed.durable];
@@ -41,9 +45,11 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
 
 void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
   const auto found = feeds_.find(client);
-  if (found == feeds_.end() || found->second.durable == none || cursor > history::Cursor{parts_.gate.released() + 1}) {
-    return reply(parts_.network, client,
-                 protocol::Refused{.reason = "only a durable subscriber acknowledges, and only what it was sent"});
+  if (found == feeds_.end() || found->second.durable == none ||
+      cursor > history::Cursor{parts_.gate.released() + 1}) {
+    return reply(
+        parts_.network, client,
+        protocol::Refused{.reason = "only a durable subscriber acknowledges, and only what it was sent"});
   }
   history::Cursor& position = parts_.tables.subscribers[found->second.durable];
   if (cursor > position) {
@@ -78,7 +84,9 @@ Subscriptions::Progress Subscriptions::collect(Feed& feed, std::vector<protocol:
   return Progress::waiting;
 }
 
-bool Subscriptions::is_congested(ClientId client) const { return parts_.network.unsent(client) > max_unsent_bytes; }
+bool Subscriptions::is_congested(ClientId client) const {
+  return parts_.network.unsent(client) > max_unsent_bytes;
+}
 
 Duration Subscriptions::poll(Duration now) {
   Duration wake = forever;
@@ -99,15 +107,17 @@ Duration Subscriptions::poll(Duration now) {
     wake = std::min(wake, progress == Progress::more ? now : feed.speak_at);
     if (progress != Progress::lost) continue;
     reply(parts_.network, client,
-          protocol::Refused{.reason = "the messages at that cursor are older than the replay window, and are gone; "
-                                      "a durable subscriber would have kept them"});
+          protocol::Refused{.reason =
+                                "the messages at that cursor are older than the replay window, and are gone; "
+                                "a durable subscriber would have kept them"});
     feeds_.erase(current);
   }
   return wake;
 }
 
 bool Subscriptions::sent(Index index) const {
-  return std::ranges::all_of(feeds_, [&](const auto& feed) { return feed.second.cursor.index > index || is_congested(feed.first); });
+  return std::ranges::all_of(
+      feeds_, [&](const auto& feed) { return feed.second.cursor.index > index || is_congested(feed.first); });
 }
 
 }  // namespace tw::shard

@@ -5,7 +5,9 @@
 namespace tw::shard {
 
 Tables::Tables(const ShardSpec& spec)
-    : inbound(spec.inbound.size()), outbound(spec.outbound.size()), subscribers(spec.subscribers.size()),
+    : inbound(spec.inbound.size()),
+      outbound(spec.outbound.size()),
+      subscribers(spec.subscribers.size()),
       last_snapshots(spec.federates.size()) {}
 
 void Tables::save(history::Checkpoint& checkpoint) const {

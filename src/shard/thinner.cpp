@@ -20,7 +20,9 @@ struct Needs {
 Needs needs_of(const ShardSpec& spec, const Round& round) {
   Needs needs{round.index, round.checkpoint.sinks_done + 1, std::vector(spec.federates.size(), never_needed),
               std::vector(spec.all_channels(), never_needed)};
-  const auto need = [&](Channel channel, Index from) { needs.channels[channel] = std::min(needs.channels[channel], from); };
+  const auto need = [&](Channel channel, Index from) {
+    needs.channels[channel] = std::min(needs.channels[channel], from);
+  };
   for (const auto [federate, snapshot] : round.done.stragglers) {
     needs.federates.at(federate) = snapshot;
     for (const InputSpec& input : spec.federates[federate].inputs) need(input.channel, snapshot);
@@ -29,7 +31,8 @@ Needs needs_of(const ShardSpec& spec, const Round& round) {
     }
   }
   for (std::size_t link = 0; link < spec.outbound.size(); ++link) {
-    for (const Channel channel : spec.outbound[link].channels) need(channel, round.checkpoint.outbound.at(link).clear + 1);
+    for (const Channel channel : spec.outbound[link].channels)
+      need(channel, round.checkpoint.outbound.at(link).clear + 1);
   }
   for (std::size_t subscriber = 0; subscriber < spec.subscribers.size(); ++subscriber) {
     need(spec.subscribers[subscriber].channel, round.checkpoint.subscribers.at(subscriber).index);
@@ -48,10 +51,12 @@ class Sieve {
     if (needs_.channels.at(emit.channel) <= index_) kept_.emit(emit.channel, emit.tag, emit.payload);
   }
   void operator()(const history::Arrive& arrive) {
-    if (needs_.channels.at(arrive.channel) <= index_) kept_.arrive(arrive.channel, arrive.tag, arrive.payload);
+    if (needs_.channels.at(arrive.channel) <= index_)
+      kept_.arrive(arrive.channel, arrive.tag, arrive.payload);
   }
   void operator()(const history::Effect& effect) {
-    if (needs_.sinks <= index_) kept_.effect(effect.federate, effect.input, effect.tardy, effect.tag, effect.payload);
+    if (needs_.sinks <= index_)
+      kept_.effect(effect.federate, effect.input, effect.tardy, effect.tag, effect.payload);
   }
   template <class Note>
   requires requires(Note note) { note.federate; }

@@ -8,13 +8,15 @@ namespace tw::shard {
 
 Index Trimmer::window_start(Time now) {
   const Duration window = spec_.retention.replay_window;
-  if (window != forever && log_.last() >= log_.first() && (marks_.empty() || marks_.back().index < log_.last())) {
+  if (window != forever && log_.last() >= log_.first() &&
+      (marks_.empty() || marks_.back().index < log_.last())) {
     if (const std::optional<storage::Entry> last = log_.read(log_.last())) {
       ByteView batch = *last->payload;
       marks_.push_back({last->index, history::take_header(batch).sealed});
     }
   }
-  for (; !marks_.empty() && later_by(marks_.front().time, window) <= now; marks_.pop_front()) aged_ = marks_.front().index;
+  for (; !marks_.empty() && later_by(marks_.front().time, window) <= now; marks_.pop_front())
+    aged_ = marks_.front().index;
   return aged_ + 1;
 }
 

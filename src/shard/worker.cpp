@@ -4,13 +4,15 @@
 
 namespace tw::shard {
 
-Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Clock& clock, Network& network, Observer& observer)
+Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Clock& clock, Network& network,
+               Observer& observer)
     : self_(self), catalog_(catalog), clock_(clock), network_(network), observer_(observer) {}
 
 Worker::~Worker() = default;
 
 void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
-  replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, log, clock_, network_, observer_);
+  replicas_[spec.id] =
+      std::make_unique<Replica>(spec, self_, options, catalog_, log, clock_, network_, observer_);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -32,7 +34,9 @@ void Worker::on_client_frame(ClientId client, ShardId shard, ByteView frame) {
   replicas_.at(shard)->on_client_frame(client, frame);
 }
 
-void Worker::on_client_closed(ClientId client, ShardId shard) { replicas_.at(shard)->on_client_closed(client); }
+void Worker::on_client_closed(ClientId client, ShardId shard) {
+  replicas_.at(shard)->on_client_closed(client);
+}
 
 Duration Worker::poll() {
   clock_.local();
@@ -52,7 +56,9 @@ Duration Worker::poll() {
   return sleep;
 }
 
-void Worker::set_lag(ShardId shard, std::uint32_t federate, Duration lag) { replicas_.at(shard)->set_lag(federate, lag); }
+void Worker::set_lag(ShardId shard, std::uint32_t federate, Duration lag) {
+  replicas_.at(shard)->set_lag(federate, lag);
+}
 
 void Worker::retire() {
   for (auto& [shard, replica] : replicas_) replica->retire();
@@ -65,7 +71,9 @@ bool Worker::retired() const {
 Counters Worker::counters() const {
   Counters total;
   for (const auto& [shard, replica] : replicas_) {
-    boost::pfr::for_each_field(replica->counters(), [&](std::uint64_t count, auto field) { boost::pfr::get<field>(total) += count; });
+    boost::pfr::for_each_field(replica->counters(), [&](std::uint64_t count, auto field) {
+      boost::pfr::get<field>(total) += count;
+    });
   }
   return total;
 }
