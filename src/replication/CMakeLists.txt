@@ -1,1 +1,2 @@
-tagwarden_library(replication USES tw_storage)
+tagwarden_library(replication USES tw_storage TESTS_USE tw_replication_sim)
+add_subdirectory(sim)

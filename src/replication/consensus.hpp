@@ -63,7 +63,7 @@ class Consensus {
   [[nodiscard]] virtual Index committed() const = 0;
   [[nodiscard]] virtual Status status() const = 0;
 
-  /// False unless leading, and during a handover.
+  /// False unless leading, during a handover, and while too much waits for this copy's own disk.
   [[nodiscard]] virtual bool accepts_proposals() const = 0;
   virtual Index propose(SharedBytes payload, Index needed_from) = 0;
 

@@ -3,18 +3,20 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "replication/disk_state.hpp"
+#include "replication/position.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::replication {
 
 SoleCopy::SoleCopy(const Settings& settings, storage::Log& log) : log_(log) {
-  if (settings.origin == Origin::empty) {
+  if (disk_state_at_start(settings.origin, log) == DiskState::blank) {
     status_ = {Role::halted, 0, "the disk is empty, and the shard has no other copy to recover from"};
-  } else if (log.first() > log.needed_from()) {
+  } else if (!holds_all_needed(log)) {
     status_ = {Role::halted, 0, "the log lacks entries that the shard needs, and there is no other copy"};
   } else {
     const Term latest = std::max(log.ballot().term, log.term_at(log.last()));
-    log.save_ballot({.term = latest + 1, .voted_for = 0, .incarnation = log.ballot().incarnation + 1});
+    log.save_ballot({.term = latest + 1, .voted_for = 0, .incarnation = next_incarnation(log.ballot())});
   }
 }
 

@@ -1,0 +1,142 @@
+#include "replication/leadership.hpp"
+
+#include <fmt/core.h>
+
+namespace tw::replication {
+namespace {
+
+// In election timeouts.
+constexpr int cut_off_after = 2;
+constexpr int greatest_current_lag = 4;
+constexpr int healthy_before_handback = 10;
+constexpr int rest_after_failed_handover = 4;
+
+/// A leader whose disk stands still commits on the other two, until it holds this much in memory.
+constexpr std::size_t max_leader_unsynced_bytes = 64 * mebibyte;
+
+}  // namespace
+
+Leadership::Leadership(Local& local) : local_(local), supported_at_(local.now()) {
+  for (const CopyId peer : local.peers()) {
+    followers_.push_back({.id = peer,
+                          .feeder = {local, peer, from_leader},
+                          .goal = local.log().last(),
+                          .goal_set_at = local.now(),
+                          .unfit_at = local.now()});
+  }
+}
+
+Leadership::Follower& Leadership::follower(CopyId copy) {
+  return *std::ranges::find(followers_, copy, &Follower::id);
+}
+
+void Leadership::on_ack(CopyId from, const Ack& ack) {
+  Follower& peer = follower(from);
+  if (!peer.feeder.on_ack(ack)) return;
+  peer.latest = ack;
+  if (!ack.counts) return;
+  supported_at_ = local_.now();
+  peer.counted = std::max(peer.counted, ack.synced);
+  if (peer.counted >= peer.goal) {
+    peer.goal = local_.log().last();
+    peer.caught_up_at = peer.counted == peer.goal ? local_.now() : peer.goal_set_at;
+    peer.goal_set_at = local_.now();
+  }
+  advance_commit();
+}
+
+void Leadership::on_restarted(CopyId copy) {
+  Follower& peer = follower(copy);
+  peer.feeder.start_over();
+  peer.latest = {};
+  peer.counted = 0;
+  peer.caught_up_at = long_ago;
+}
+
+void Leadership::suspect(CopyId copy) { follower(copy).feeder.suspect(); }
+
+void Leadership::advance_commit() {
+  Index highest = local_.log().synced();
+  Index on_two_disks = 0;
+  for (const Follower& peer : followers_) {
+    on_two_disks = std::max(on_two_disks, std::min(highest, peer.counted));
+    highest = std::max(highest, peer.counted);
+  }
+  // An entry of an earlier term can still be overwritten while it is on two disks.
+  if (on_two_disks > local_.committed() && local_.log().term_at(on_two_disks) == local_.term()) {
+    local_.commit(on_two_disks);
+  }
+}
+
+bool Leadership::poll(bool retiring) {
+  if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
+  advance_commit();
+  for (Follower& peer : followers_) {
+    const auto stands_in = [&](const Follower& other) { return other.id != peer.id && current(other); };
+    peer.feeder.poll(std::ranges::none_of(followers_, stands_in));
+  }
+  if (!local_.settings().pinned) hand_over(retiring);
+  return true;
+}
+
+bool Leadership::current(const Follower& follower) const {
+  return follower.latest.counts && follower.feeder.responsive() &&
+         local_.now() - follower.caught_up_at < greatest_current_lag * local_.settings().election_timeout;
+}
+
+bool Leadership::overloaded() const { return local_.unsynced_bytes() >= max_leader_unsynced_bytes; }
+
+std::optional<CopyId> Leadership::choose_successor(bool retiring) {
+  const Duration proven = healthy_before_handback * local_.settings().election_timeout;
+  std::optional<CopyId> chosen;
+  for (Follower& peer : followers_) {
+    // An overloaded leader is doing no work, so even a slow start elsewhere is better.
+    if (!current(peer) || !peer.latest.can_lead || !(peer.latest.ready || overloaded())) {
+      peer.unfit_at = local_.now();
+      continue;
+    }
+    const bool planned = peer.id == 0 && local_.now() - peer.unfit_at >= proven;
+    const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
+    if (!chosen && (planned || retiring || disk_trouble)) chosen = peer.id;
+  }
+  return chosen;
+}
+
+void Leadership::hand_over(bool retiring) {
+  const Settings& settings = local_.settings();
+  const std::optional<CopyId> successor = choose_successor(retiring);
+  if (!handover_ && successor && local_.now() >= next_handover_at_) {
+    handover_ = {*successor, local_.now() + settings.election_timeout};
+  }
+  if (!handover_) return;
+  Follower& peer = follower(handover_->to);
+  if (local_.due(handover_->give_up_at)) {
+    handover_.reset();
+    peer.unfit_at = local_.now();
+    next_handover_at_ = local_.now() + rest_after_failed_handover * settings.election_timeout;
+    return;
+  }
+  // Waiting for the commit lets the owner release all its work before it loses the lead.
+  const Position end = end_of(local_.log());
+  const bool drained =
+      peer.counted == end.index && (local_.committed() == end.index || end.term < local_.term());
+  if (drained && local_.due(handover_->asked_at + settings.heartbeat)) {
+    peer.feeder.send_heartbeat(true);
+    handover_->asked_at = local_.now();
+  }
+}
+
+bool Leadership::accepts_proposals() const { return !handover_ && !overloaded(); }
+
+Status Leadership::status() const {
+  Status status{Role::leader, 1, {}};
+  for (const Follower& peer : followers_) status.current_copies += current(peer) ? 1 : 0;
+  if (handover_) {
+    status.detail = fmt::format("handing over to copy {}", handover_->to);
+  } else if (!local_.has_room()) {
+    status.detail = local_.log().disk_full() ? "its disk is full" : "its disk is far behind";
+  }
+  return status;
+}
+
+}  // namespace tw::replication

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/feeder.hpp"
+
+namespace tw::replication {
+
+/// One term as leader: feeds the followers, commits, and hands over when another copy should lead.
+class Leadership {
+ public:
+  explicit Leadership(Local& local);
+
+  void on_ack(CopyId from, const Ack& ack);
+  void on_restarted(CopyId copy);
+  void suspect(CopyId copy);
+  /// Returns false once the leader is cut off, and must step down.
+  bool poll(bool retiring);
+
+  [[nodiscard]] bool accepts_proposals() const;
+  [[nodiscard]] Status status() const;
+
+ private:
+  struct Follower {
+    CopyId id;
+    Feeder feeder;
+    Ack latest;
+    Index counted = 0;  // Synced there, and good toward a commit.
+    /// Lag is measured in time: the follower has all that the leader had at `caught_up_at`.
+    Duration caught_up_at = long_ago;
+    Index goal = 0;
+    Duration goal_set_at{};
+    Duration unfit_at{};  // When it was last seen unfit to lead.
+  };
+  struct Handover {
+    CopyId to = 0;
+    Duration give_up_at{};
+    Duration asked_at = long_ago;
+  };
+
+  Follower& follower(CopyId copy);
+  void advance_commit();
+  [[nodiscard]] bool current(const Follower& follower) const;
+  [[nodiscard]] bool overloaded() const;
+  std::optional<CopyId> choose_successor(bool retiring);
+  void hand_over(bool retiring);
+
+  Local& local_;
+  std::vector<Follower> followers_;
+  Duration supported_at_;  // When a follower that counts was last heard.
+  std::optional<Handover> handover_;
+  Duration next_handover_at_ = long_ago;
+};
+
+}  // namespace tw::replication

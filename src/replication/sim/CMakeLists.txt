@@ -1,0 +1,1 @@
+tagwarden_library(replication_sim USES tw_replication)
