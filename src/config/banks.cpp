@@ -84,12 +84,12 @@ class Expander {
 
   void run(std::uint32_t number) {
     create(number);
-    set("pin", &Federate::pin, [&](const Value& node) { return as_node(node); });
-    set("copies", &Federate::copies, as_copies);
+    set("pin", &FederateDecl::pin, [&](const Value& node) { return as_node(node); });
+    set("copies", &FederateDecl::copies, as_copies);
     if (bank_.ingress) return read_ingress();
-    set("complete", &Federate::complete, as_bool);
-    set("cost", &Federate::cost, as_duration);
-    set("deadline", &Federate::deadline, [&](const Value& deadline) {
+    set("complete", &FederateDecl::complete, as_bool);
+    set("cost", &FederateDecl::cost, as_duration);
+    set("deadline", &FederateDecl::deadline, [&](const Value& deadline) {
       if (type_.kind != abi::Kind::sink) throw Error("only a sink has a deadline; {} is not one", type_.name);
       return as_wait(deadline);
     });
@@ -100,7 +100,7 @@ class Expander {
 
  private:
   void create(std::uint32_t number) {
-    Federate model{.bank = number, .type = bank_.type, .location = section_.location()};
+    FederateDecl model{.bank = number, .type = bank_.type, .location = section_.location()};
     for (const abi::TimerInfo& timer : type_.timers) model.timers.push_back({timer.offset, timer.period});
     for (const abi::PortInfo& output : type_.outputs) model.output_widths.push_back(output.wide ? 0 : 1);
     for (; model.index < bank_.rows.count; ++model.index) {
@@ -110,7 +110,7 @@ class Expander {
     bank_.widths.resize(type_.outputs.size());
   }
 
-  [[nodiscard]] std::span<Federate> members() const {
+  [[nodiscard]] std::span<FederateDecl> members() const {
     return std::span{draft_.federation.federates}.subspan(bank_.first, bank_.rows.count);
   }
 
@@ -119,7 +119,7 @@ class Expander {
   void set_from(const Section& section, std::string_view key, Field field, Convert convert) {
     if (!section.has(key)) return;
     const auto each = read_each(section, key, bank_.rows, convert);
-    for (Federate& federate : members()) each.apply(federate.index, std::invoke(field, federate));
+    for (FederateDecl& federate : members()) each.apply(federate.index, std::invoke(field, federate));
   }
 
   template <class Field, class Convert>
@@ -137,13 +137,13 @@ class Expander {
   }
 
   void read_ingress() {
-    const auto client_tags = [](Federate& federate) -> bool& { return federate.ingress.client_tags; };
+    const auto client_tags = [](FederateDecl& federate) -> bool& { return federate.ingress.client_tags; };
     set("tags", client_tags, [](const Value& who) {
       if (who != "node" && who != "client")
         throw Error("expected \"node\" or \"client\", not {}", quoted(who));
       return who == "client";
     });
-    const auto every = [](Federate& federate) -> Duration& { return federate.ingress.progress_every; };
+    const auto every = [](FederateDecl& federate) -> Duration& { return federate.ingress.progress_every; };
     set("progress_every", every, [](const Value& value) {
       const Duration period = as_duration(value);
       if (period == Duration{}) throw Error("it must be longer than zero");
@@ -172,7 +172,7 @@ class Expander {
     });
     if (section_.has("maxwait") && given.values.empty()) return;
     section_.attempt("maxwait_range", [&] {
-      for (Federate& federate : members()) {
+      for (FederateDecl& federate : members()) {
         const auto* own = given.find(federate.index);
         std::tie(federate.maxwait, federate.auto_maxwait) = own ? *own : std::pair{fixed(forever), false};
       }
@@ -186,7 +186,7 @@ class Expander {
       const Section timer = timers.child(type_.timers[i].name);
       timer.allow({"offset", "period", "skip"});
       const auto field = [i](auto member) {
-        return [=](Federate & federate) -> auto& { return federate.timers[i].*member; };
+        return [=](FederateDecl & federate) -> auto& { return federate.timers[i].*member; };
       };
       set_from(timer, "offset", field(&TimerSpec::offset), as_duration);
       set_from(timer, "period", field(&TimerSpec::period), as_duration);
@@ -206,7 +206,8 @@ class Expander {
       if (!type_.outputs[i].wide) continue;
       bank_.widths[i] = read_each(widths, wide.emplace_back(type_.outputs[i].name), bank_.rows,
                                   [](const Value& width) { return as_whole(width, 0, limits::slots); });
-      for (Federate& federate : members()) bank_.widths[i].apply(federate.index, federate.output_widths[i]);
+      for (FederateDecl& federate : members())
+        bank_.widths[i].apply(federate.index, federate.output_widths[i]);
     }
     widths.allow(wide, "wide output");
   }

@@ -79,7 +79,7 @@ class ParamReader {
     return each;
   }
 
-  void join(Federate& federate, const std::vector<Field>& fields, const std::vector<Each<Bytes>>& given) {
+  void join(FederateDecl& federate, const std::vector<Field>& fields, const std::vector<Each<Bytes>>& given) {
     if (total_ > limits::params_bytes) throw AlreadyReported{};
     for (std::size_t i = 0; i < fields.size(); ++i) {
       const Bytes* value = given[i].find(federate.index);

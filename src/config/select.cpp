@@ -95,7 +95,7 @@ std::vector<std::uint32_t> select_members(std::string_view ranges, std::string_v
 }
 
 std::vector<FederateId> select(const Federation& federation, std::string_view pattern) {
-  return select_from(std::views::transform(federation.federates, &Federate::name), pattern);
+  return select_from(std::views::transform(federation.federates, &FederateDecl::name), pattern);
 }
 
 std::vector<std::uint32_t> select(std::span<const std::string> names, std::string_view pattern) {

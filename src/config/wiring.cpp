@@ -191,7 +191,7 @@ class Wiring {
   }
 
   void claim_input(const Connection& connection) {
-    const Federate& receiver = federation_.federates[connection.to];
+    const FederateDecl& receiver = federation_.federates[connection.to];
     const abi::PortInfo& input = federation_.types[receiver.type].inputs[connection.input];
     abi::Mask& wired = wired_[connection.to];
     if (!input.wide && (wired & abi::bit(connection.input)) != 0) {
@@ -207,7 +207,7 @@ class Wiring {
 
   /// Widens the output to hold `wanted`, or else the slot after the highest one in use.
   std::uint32_t claim_slot(FederateId id, std::uint16_t port, std::optional<std::uint32_t> wanted) {
-    Federate& sender = federation_.federates[id];
+    FederateDecl& sender = federation_.federates[id];
     const abi::PortInfo& output = federation_.types[sender.type].outputs[port];
     if (!output.wide) return 0;
     std::uint32_t& next = next_slots_[std::uint64_t{id} << 16U | port];

@@ -21,6 +21,7 @@ class Connections : public Loading {
   std::vector<std::string> edges(const std::string& keys) {
     const Federation federation = wired("connect = [{" + keys + "}]");
     std::vector<std::string> found;
+    found.reserve(federation.connections.size());
     for (const Connection& edge : federation.connections) {
       found.push_back(fmt::format("{}{}>{}", federation.federates[edge.from].name,
                                   edge.output_slot > 0 ? fmt::format("#{}", edge.output_slot) : "",
