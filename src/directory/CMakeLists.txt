@@ -1,1 +1,1 @@
-tagwarden_library(directory USES tw_model tw_protocol)
+tagwarden_library(directory USES tw_config tw_model tw_protocol)

@@ -27,7 +27,7 @@ class Directory {
   protocol::Ports find_ports(const std::vector<std::string>& patterns);
   [[nodiscard]] protocol::Ports find_subscriber(const std::string& name) const;
   protocol::Federates find_federates(const std::string& pattern);
-  const Names& names();
+  std::vector<FederateId> select(std::string_view pattern);
 
   const Plan& plan_;
   std::unique_ptr<Names> names_;  // Built at the first question, since most nodes are never asked one.

@@ -16,7 +16,7 @@ namespace tw::protocol {
 /// The answer is an Overview.
 struct Describe {};
 
-/// Each pattern names federates and, unless they have only one, an output: "gate", "guard[0..9].brake",
+/// Each pattern names federates, and all their outputs or one: "gate", "guard[0..9].brake",
 /// "tally[2].charges[40]". The answer is Ports, in the order asked.
 struct FindPorts {
   std::vector<std::string> patterns;

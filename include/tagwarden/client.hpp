@@ -1,0 +1,57 @@
+#pragma once
+
+// For programs outside the federation. Link with Tagwarden::client.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "tagwarden/client_publisher.hpp"
+#include "tagwarden/client_subscriber.hpp"
+#include "tagwarden/client_watchdog.hpp"
+
+namespace tw {
+
+namespace client {
+class Hub;
+}
+
+struct ClientOptions {
+  /// How long a call waits on a federation that makes no progress before it throws Unavailable.
+  Duration timeout = std::chrono::seconds{30};
+  /// After this much silence from a leader, the shard's other copies are asked whether one has taken over.
+  Duration patience = std::chrono::milliseconds{50};
+  /// Hears why the client is kept waiting, at most once a second. It runs on the client's thread.
+  std::function<void(const std::string&)> on_trouble;
+};
+
+/// A connection to a federation, with one thread of its own. Any thread may call it, and its publishers and
+/// subscribers may outlive it.
+class Client {
+ public:
+  /// `addresses` are "host:port" of any of the nodes. Waits until one answers, or throws Unavailable.
+  explicit Client(const std::vector<std::string>& addresses, ClientOptions options = {});
+
+  [[nodiscard]] std::string federation_name() const;
+  /// The instant from which tags count.
+  [[nodiscard]] std::chrono::system_clock::time_point origin() const;
+  /// This host's clock, counted from the origin.
+  [[nodiscard]] Time now() const { return std::chrono::system_clock::now() - origin(); }
+
+  std::unique_ptr<Publisher> publisher(PublisherOptions options = {});
+
+  /// Returns once the subscription has begun. Its messages must have the shape of `expected`, if it is given.
+  std::unique_ptr<Subscriber> subscribe_raw(const SubscriberOptions& options, const Schema* expected = nullptr);
+
+  template <class T>
+  std::unique_ptr<Subscriber> subscribe(const SubscriberOptions& options) {
+    const Schema expected = schema_of<T>();
+    return subscribe_raw(options, &expected);
+  }
+
+ private:
+  std::shared_ptr<client::Hub> hub_;
+};
+
+}  // namespace tw

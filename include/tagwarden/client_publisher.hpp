@@ -1,0 +1,114 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tagwarden/client_error.hpp"
+#include "tagwarden/codec.hpp"
+#include "tagwarden/schema_of.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw {
+
+/// An ingress port, as one publisher knows it.
+struct RawPort {
+  std::uint32_t handle = 0;
+  std::string name;
+  bool client_tags = false;  // Otherwise the node stamps each message.
+  std::shared_ptr<const Schema> schema;
+};
+
+template <class T>
+struct Port : RawPort {};
+
+struct Receipt {
+  std::uint64_t number = 0;
+  bool earlier = false;  // An earlier publisher of this session had saved it, so it was passed over.
+};
+
+struct PublisherOptions {
+  /// The name under which the federation remembers what is saved. A newer publisher takes it over from an
+  /// older one. If it is empty, the session ends with the publisher.
+  std::string session;
+  /// The program sends the session's messages again from the first, in the same order, and those that are
+  /// already saved are passed over. Otherwise every message is a new one.
+  bool replays = false;
+  /// The most that waits to be saved, for each shard.
+  std::size_t window_bytes = std::size_t{4} << 20U;
+
+  // These run on the client's thread, in order for each port. They must not block or throw.
+  std::function<void(Receipt)> on_saved;
+  /// With this, a refused message is skipped. Without, it fails the publisher: nothing after it is saved on
+  /// that shard, and later calls throw MessageRefused.
+  std::function<void(const MessageRefused&)> on_refused;
+};
+
+/// A message, a promise of silence, or both.
+struct Outgoing {
+  std::optional<ByteView> payload;
+  std::optional<Tag> tag;       // The payload's, on a port where the client tags.
+  std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
+};
+
+/// Feeds ingress ports. It numbers what it is given from 1, keeps it until it is saved, and resends it after
+/// any failure without making a duplicate. Any thread may call it. Destroying it drops what is not yet saved.
+class Publisher {
+ public:
+  virtual ~Publisher() = default;
+
+  /// The ingress ports that a pattern such as "gate" or "lidar[0..99]" names. Their messages must have the
+  /// shape of `expected`, if it is given.
+  virtual std::vector<RawPort> raw_ports(const std::string& pattern, const Schema* expected = nullptr) = 0;
+
+  template <class T>
+  std::vector<Port<T>> ports(const std::string& pattern) {
+    const Schema expected = schema_of<T>();
+    std::vector<Port<T>> typed;
+    for (RawPort& port : raw_ports(pattern, &expected)) typed.push_back({std::move(port)});
+    return typed;
+  }
+
+  template <class T>
+  Port<T> port(const std::string& name) {
+    std::vector<Port<T>> found = ports<T>(name);
+    if (found.size() != 1) throw ClientError(name + " names " + std::to_string(found.size()) + " ports, not one");
+    return std::move(found.front());
+  }
+
+  /// Returns the message's number at once, unless the window is full. If it throws, the message was not taken.
+  virtual std::uint64_t send(const RawPort& port, const Outgoing& message) = 0;
+  /// The same, but a full window gives no number instead of a wait.
+  virtual std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) = 0;
+
+  /// `tag` is for a port where the client tags.
+  template <class T>
+  std::uint64_t publish(const Port<T>& port, const std::type_identity_t<T>& value,
+                        std::optional<Tag> tag = std::nullopt) {
+    thread_local Bytes encoded;
+    encoded.clear();
+    encode(encoded, value);
+    return send(port, {.payload = encoded, .tag = tag, .progress = std::nullopt});
+  }
+
+  /// Promises that the port has nothing more before `tag`.
+  std::uint64_t advance(const RawPort& port, Tag tag) { return send(port, {std::nullopt, std::nullopt, tag}); }
+  std::uint64_t end_stream(const RawPort& port) { return advance(port, Tag::never()); }
+
+  /// Every number up to this one is saved, or was given to `on_refused`.
+  [[nodiscard]] virtual std::uint64_t saved() const = 0;
+  virtual void wait_saved(std::uint64_t number) = 0;
+  /// Waits until all that was sent is saved.
+  virtual void flush() = 0;
+
+  /// How many numbers earlier publishers of this session saved on the port's shard. For a session with one
+  /// port, this is where a restarted program goes on.
+  virtual std::uint64_t saved_earlier(const RawPort& port) = 0;
+
+  /// Flushes, then has the federation forget the session, so that its name starts afresh.
+  virtual void close_session() = 0;
+};
+
+}  // namespace tw
