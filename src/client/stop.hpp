@@ -28,8 +28,8 @@ struct StopResult {
   std::vector<std::string> obstacles;  // If suspended: the unreachable shards, and who waits for whom.
 };
 
-/// Brings every shard to one tag, waits until all are drained, and tells the nodes to exit. It blocks, on the
-/// calling thread alone. Several may run at once. `addresses` are "host:port" of any of the nodes.
+/// Brings every shard to one tag, waits until all are drained, and tells the nodes to exit. It blocks.
+/// Several may run at once. `addresses` are "host:port" of any of the nodes.
 /// Throws Error if none of them answers.
 StopResult stop_federation(const std::vector<std::string>& addresses, const StopOptions& options = {});
 

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/directory.hpp"
+
+namespace tw::client {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  /// Reads "host:port" or "[::1]:port". Throws ClientError.
+  static Address parse(const std::string& text);
+  [[nodiscard]] std::string text() const;
+  friend auto operator<=>(const Address&, const Address&) = default;
+};
+
+/// Which federation a client talks to, and where its parts are.
+struct Topology : protocol::Overview {
+  std::uint64_t federation = 0;
+  std::uint64_t plan = 0;
+  Duration origin{};  // Since the Unix epoch.
+
+  [[nodiscard]] Address address_of(NodeId node) const { return {nodes[node].host, nodes[node].port}; }
+};
+
+}  // namespace tw::client

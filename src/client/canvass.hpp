@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/hub.hpp"
+
+namespace tw::client {
+
+/// One request to one node, on a connection of its own.
+struct Errand {
+  NodeId node = 0;
+  Connection::Purpose purpose;
+  Bytes frames;
+
+  std::optional<Bytes> answer;  // The first frame back.
+  std::string failure = "no answer";
+};
+
+template <class Message>
+Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& message) {
+  Errand errand{.node = node, .purpose = purpose};
+  net::append_frame(errand.frames, message);
+  return errand;
+}
+
+/// Runs all the errands at once, and returns when each is answered or has failed, or after `timeout`.
+void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout);
+
+/// Lets this process open as many sockets as it is allowed, since it may need some for each of 1,000 nodes.
+void raise_open_file_limit();
+
+}  // namespace tw::client

@@ -1,0 +1,156 @@
+#include "client/connection.hpp"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+
+namespace tw::client {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr std::size_t max_reply_bytes = std::size_t{256} << 20U;
+
+}  // namespace
+
+/// Outlives its Connection for as long as an operation is under way.
+class Connection::Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  Socket(boost::asio::io_context& io, std::optional<std::uint64_t> plan, Handlers handlers)
+      : resolver_(io), socket_(io), plan_(plan), handlers_(std::move(handlers)) {}
+
+  void connect(const Address& address) {
+    resolver_.async_resolve(
+        address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+        [self = shared_from_this()](error_code error, const tcp::resolver::results_type& found) {
+          if (self->failed(error)) return;
+          boost::asio::async_connect(self->socket_, found,
+                                     [self](error_code outcome, const tcp::endpoint&) { self->begin(outcome); });
+        });
+  }
+
+  void close() {
+    closed_ = true;
+    error_code ignored;
+    resolver_.cancel();
+    socket_.close(ignored);
+  }
+
+  // A failed write is left for the read to report, since replies may still be waiting in the socket.
+  void flush() {
+    if (!connected_ || closed_ || !writing_.empty() || outgoing.empty()) return;
+    std::swap(writing_, outgoing);
+    boost::asio::async_write(socket_, boost::asio::buffer(writing_.data(), writing_.size()),
+                             [self = shared_from_this()](error_code error, std::size_t) {
+                               if (error) return;
+                               self->writing_.clear();
+                               self->flush();
+                             });
+  }
+
+  void read() {
+    if (!connected_ || closed_ || paused || reading_) return;
+    reading_ = true;
+    const std::span<std::uint8_t> space = reader_.space();
+    socket_.async_read_some(boost::asio::buffer(space.data(), space.size()),
+                            [self = shared_from_this()](error_code error, std::size_t bytes) {
+                              if (self->failed(error)) return;
+                              self->receive(bytes);
+                              self->reading_ = false;
+                              self->read();
+                            });
+  }
+
+  Bytes outgoing;
+  bool paused = false;
+  Instant heard_at = steady_now();
+  std::optional<protocol::Welcome> welcome;
+
+ private:
+  void begin(error_code error) {
+    if (!error) socket_.set_option(tcp::no_delay(true), error);
+    if (failed(error)) return;
+    connected_ = true;
+    flush();
+    read();
+  }
+
+  void receive(std::size_t bytes) {
+    heard_at = steady_now();
+    reader_.filled(bytes);
+    try {
+      while (!closed_) {
+        const std::optional<ByteView> frame = reader_.next();
+        if (!frame) break;
+        if (welcome) {
+          handlers_.frame(*frame);
+        } else {
+          greet(from_bytes<protocol::HelloReply>(*frame));
+        }
+      }
+    } catch (const DecodeError& error) {
+      fail(std::string("it does not speak Tagwarden's protocol: ") + error.what());
+    }
+  }
+
+  void greet(const protocol::HelloReply& reply) {
+    if (const auto* rejection = std::get_if<protocol::Rejection>(&reply)) return fail(rejection->reason);
+    welcome = std::get<protocol::Welcome>(reply);
+    if (plan_ && *plan_ != welcome->plan) return fail("the federation has changed since this client connected");
+    reader_.set_limit(max_reply_bytes);
+  }
+
+  bool failed(error_code error) {
+    if (error) fail(error == boost::asio::error::eof ? "it closed the connection" : error.message());
+    return closed_;
+  }
+
+  void fail(const std::string& cause) {
+    if (closed_) return;
+    close();
+    handlers_.closed(cause);
+  }
+
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  std::optional<std::uint64_t> plan_;
+  Handlers handlers_;
+  net::FrameReader reader_{protocol::max_handshake_bytes};
+  Bytes writing_;
+  bool connected_ = false;
+  bool reading_ = false;
+  bool closed_ = false;
+};
+
+Connection::Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
+                       const Topology* expected, Handlers handlers) {
+  protocol::Hello hello{.purpose = purpose};
+  std::optional<std::uint64_t> plan;
+  if (expected != nullptr) {
+    hello.federation = expected->federation;
+    plan = expected->plan;
+  }
+  socket_ = std::make_shared<Socket>(io, plan, std::move(handlers));
+  send(hello);
+  socket_->connect(address);
+}
+
+Connection::~Connection() { socket_->close(); }
+
+Bytes& Connection::outgoing() { return socket_->outgoing; }
+
+void Connection::flush() { socket_->flush(); }
+
+void Connection::pause(bool paused) {
+  if (socket_->paused == paused) return;
+  socket_->paused = paused;
+  socket_->heard_at = steady_now();
+  socket_->read();
+}
+
+Duration Connection::silence() const { return socket_->paused ? Duration{} : steady_now() - socket_->heard_at; }
+
+const protocol::Welcome& Connection::welcome() const { return *socket_->welcome; }
+
+}  // namespace tw::client

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "client/address.hpp"
+#include "client/alarm.hpp"
+#include "net/frame.hpp"
+#include "protocol/handshake.hpp"
+
+namespace tw::client {
+
+/// One socket to a node: the handshake, then frames each way. Use it on its io_context's thread.
+/// No handler runs inside a call to it or after its destruction, and a handler may destroy it.
+class Connection {
+ public:
+  using Purpose = decltype(protocol::Hello::purpose);
+
+  struct Handlers {
+    /// A DecodeError from here closes the connection.
+    std::function<void(ByteView frame)> frame;
+    std::function<void(const std::string& cause)> closed;
+  };
+
+  /// If `expected` is given, a node of any other federation or plan is turned down.
+  Connection(boost::asio::io_context& io, const Address& address, Purpose purpose, const Topology* expected,
+             Handlers handlers);
+  ~Connection();
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  template <class Message>
+  void send(const Message& message) {
+    net::append_frame(outgoing(), message);
+    flush();
+  }
+
+  /// Whole frames may be appended here, and then flushed.
+  Bytes& outgoing();
+  void flush();
+
+  /// While it is paused nothing more is read, which in the end holds back the node.
+  void pause(bool paused);
+
+  /// How long nothing has arrived. Time spent paused does not count.
+  [[nodiscard]] Duration silence() const;
+  /// Valid once a frame has come.
+  [[nodiscard]] const protocol::Welcome& welcome() const;
+
+ private:
+  class Socket;
+  std::shared_ptr<Socket> socket_;
+};
+
+}  // namespace tw::client

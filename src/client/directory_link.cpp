@@ -1,0 +1,123 @@
+#include "client/directory_link.hpp"
+
+#include <fmt/core.h>
+
+#include <set>
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_calls = 50ms;
+constexpr Duration overdue = 1s;
+constexpr Duration stuck = 2s;
+constexpr std::size_t failures_shown = 3;
+
+void check(const protocol::Overview& overview) {
+  for (const protocol::ShardEntry& shard : overview.shards) {
+    const auto unknown = [&](NodeId node) { return node >= overview.nodes.size(); };
+    if (shard.copies.empty() || std::ranges::any_of(shard.copies, unknown)) {
+      throw DecodeError("a shard is on no known node");
+    }
+  }
+}
+
+}  // namespace
+
+DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds, Handlers handlers)
+    : io_(io), handlers_(std::move(handlers)), alarm_(io, [this] { tick(); }) {
+  for (const Address& seed : seeds) candidates_.push_back({.address = seed});
+  alarm_.set({});
+}
+
+void DirectoryLink::ask(protocol::Question question, std::function<void(protocol::Answer)> answered) {
+  if (chosen_) candidates_[*chosen_].connection->send(question);
+  pending_.push_back({std::move(question), std::move(answered)});
+  if (pending_.size() > 1) return;
+  waiting_since_ = steady_now();
+  alarm_.set(between_calls);
+}
+
+std::string DirectoryLink::trouble() const {
+  std::string text;
+  for (const Candidate& candidate : std::span(candidates_).first(std::min(failures_shown, candidates_.size()))) {
+    text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", candidate.address.text(),
+                        candidate.failure.empty() ? "no answer" : candidate.failure);
+  }
+  if (candidates_.size() > failures_shown) text += fmt::format("; and {} more", candidates_.size() - failures_shown);
+  return fmt::format("no node answers ({})", text);
+}
+
+void DirectoryLink::tick() {
+  if (chosen_ && pending_.empty()) return;
+  const Duration waited = steady_now() - waiting_since_;
+  if (chosen_ && std::min(waited, candidates_[*chosen_].connection->silence()) > stuck) drop(*chosen_, "");
+  if (!chosen_) call((first_ + calls_++) % candidates_.size());
+  if (waited > overdue && (!topology_ || !pending_.empty())) handlers_.troubled(trouble());
+  alarm_.set(between_calls);
+}
+
+void DirectoryLink::call(std::size_t candidate) {
+  std::unique_ptr<Connection>& connection = candidates_[candidate].connection;
+  if (connection && connection->silence() < stuck) return;
+  connection = std::make_unique<Connection>(
+      io_, candidates_[candidate].address, protocol::DirectoryPurpose{}, topology_ ? &*topology_ : nullptr,
+      Connection::Handlers{
+          .frame = [this, candidate](ByteView frame) { on_answer(candidate, from_bytes<protocol::Answer>(frame)); },
+          .closed = [this, candidate](const std::string& cause) { drop(candidate, cause); }});
+  connection->send(protocol::Question{protocol::Describe{}});
+}
+
+void DirectoryLink::on_answer(std::size_t candidate, protocol::Answer answer) {
+  if (const auto* exiting = std::get_if<protocol::Exiting>(&answer)) {
+    handlers_.exiting(exiting->outcome);
+  } else if (auto* overview = std::get_if<protocol::Overview>(&answer); overview != nullptr && !chosen_) {
+    adopt(candidate, std::move(*overview));
+  } else if (candidate == chosen_ && !pending_.empty()) {
+    const Pending pending = std::move(pending_.front());
+    pending_.pop_front();
+    waiting_since_ = steady_now();
+    pending.answered(std::move(answer));
+  }
+}
+
+void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
+  check(overview);
+  if (topology_ && overview.nodes.size() != topology_->nodes.size()) throw DecodeError("the nodes have changed");
+  chosen_ = candidate;
+  candidates_[candidate].failure.clear();
+  std::set<Address> known;
+  for (std::size_t other = 0; other < candidates_.size(); ++other) {
+    if (other != candidate) candidates_[other].connection.reset();
+    known.insert(candidates_[other].address);
+  }
+  for (const protocol::NodeEntry& node : overview.nodes) {
+    if (known.insert({node.host, node.port}).second) candidates_.push_back({.address = {node.host, node.port}});
+  }
+
+  Connection& connection = *candidates_[candidate].connection;
+  for (const Pending& pending : pending_) connection.send(pending.question);
+  if (topology_) {
+    topology_->nodes = std::move(overview.nodes);
+    return;
+  }
+  const protocol::Welcome& welcome = connection.welcome();
+  topology_ = Topology{std::move(overview), welcome.federation, welcome.plan, welcome.origin};
+  handlers_.ready();
+}
+
+void DirectoryLink::drop(std::size_t candidate, const std::string& failure) {
+  candidates_[candidate].connection.reset();
+  candidates_[candidate].failure = failure;
+  if (candidate == chosen_) {
+    chosen_.reset();
+    first_ = candidate + 1;
+    calls_ = 0;
+    alarm_.set(between_calls);
+  } else if (calls_ < candidates_.size()) {
+    alarm_.set({});  // The first round hurries past nodes that are plainly down.
+  }
+}
+
+}  // namespace tw::client

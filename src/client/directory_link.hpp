@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "client/connection.hpp"
+
+namespace tw::client {
+
+/// Stays connected to the directory of some node. Use it on its io_context's thread.
+class DirectoryLink {
+ public:
+  struct Handlers {
+    /// The topology is known for the first time.
+    std::function<void()> ready;
+    std::function<void(protocol::StopOutcome)> exiting;
+    /// Called now and then while an answer is overdue.
+    std::function<void(const std::string&)> troubled;
+  };
+
+  DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds, Handlers handlers);
+
+  /// Valid after `ready`. Only node addresses change later.
+  [[nodiscard]] const Topology& topology() const { return *topology_; }
+
+  /// The question is asked again of other nodes until one answers.
+  void ask(protocol::Question question, std::function<void(protocol::Answer)> answered);
+
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Candidate {
+    Address address;
+    std::unique_ptr<Connection> connection;
+    std::string failure;
+  };
+
+  struct Pending {
+    protocol::Question question;
+    std::function<void(protocol::Answer)> answered;
+  };
+
+  void tick();
+  void call(std::size_t candidate);
+  void on_answer(std::size_t candidate, protocol::Answer answer);
+  void adopt(std::size_t candidate, protocol::Overview overview);
+  void drop(std::size_t candidate, const std::string& failure);
+
+  boost::asio::io_context& io_;
+  Handlers handlers_;
+  std::vector<Candidate> candidates_;
+  std::optional<std::size_t> chosen_;
+  std::size_t calls_ = 0;  // Since the search began; candidates are called in turn.
+  std::size_t first_ = 0;
+  std::optional<Topology> topology_;
+  std::deque<Pending> pending_;
+  Instant waiting_since_ = steady_now();
+  Alarm alarm_;
+};
+
+}  // namespace tw::client

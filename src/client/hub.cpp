@@ -1,0 +1,111 @@
+#include "client/hub.hpp"
+
+#include <fmt/core.h>
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::vector<Address> parse_all(const std::vector<std::string>& addresses) {
+  if (addresses.empty()) throw ClientError("a client needs the address of at least one node");
+  std::vector<Address> parsed;
+  parsed.reserve(addresses.size());
+  for (const std::string& address : addresses) parsed.push_back(Address::parse(address));
+  return parsed;
+}
+
+/// Types match by their fields, not by their C++ names, so a client may declare its own.
+void check_type(const std::string& port, const Schema& actual, const Schema& expected) {
+  const auto [theirs, ours] = std::ranges::mismatch(actual.nodes, expected.nodes);
+  if (theirs == actual.nodes.end() && ours == expected.nodes.end()) return;
+  const bool named = theirs != actual.nodes.end() && !theirs->field.empty();
+  throw ClientError(fmt::format("{} carries {}, which does not have the shape of this program's {}{}", port,
+                                actual.name, expected.name,
+                                named ? fmt::format(" (they differ at the field \"{}\")", theirs->field) : ""));
+}
+
+}  // namespace
+
+Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up)
+    : options_(std::move(options)),
+      directory_(io_, parse_all(addresses),
+                 {.ready = [this] { ready_.set_value(); },
+                  .exiting =
+                      [this](protocol::StopOutcome outcome) {
+                        for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
+                      },
+                  .troubled = [this](const std::string& trouble) { report(trouble); }}) {
+  if (options_.patience < 1ms || options_.patience > 1h || options_.timeout <= 0s) {
+    throw ClientError("a client's patience must be from 1ms to 1h, and its timeout above zero");
+  }
+  const std::future<void> ready = ready_.get_future();
+  thread_ = std::thread([this] { io_.run(); });
+  const Instant deadline = instant_in(options_.timeout);
+  while (ready.wait_for(10ms) != std::future_status::ready) {
+    if (steady_now() < deadline && !give_up.stop_requested()) continue;
+    finish();
+    throw Unavailable(directory_.trouble());
+  }
+}
+
+Hub::~Hub() { finish(); }
+
+void Hub::finish() {
+  io_.stop();
+  thread_.join();
+}
+
+template <class Expected>
+Expected Hub::ask(protocol::Question question) {
+  if (to_bytes(question).size() > protocol::max_request_bytes) throw ClientError("the names are too long");
+  const auto promise = std::make_shared<std::promise<protocol::Answer>>();
+  std::future<protocol::Answer> future = promise->get_future();
+  run([&] {
+    directory_.ask(std::move(question), [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });
+  });
+  if (future.wait_until(instant_in(options_.timeout)) != std::future_status::ready) {
+    throw Unavailable(run([&] { return directory_.trouble(); }));
+  }
+  protocol::Answer answer = future.get();
+  if (auto* expected = std::get_if<Expected>(&answer)) return std::move(*expected);
+  const auto* unknown = std::get_if<protocol::Unknown>(&answer);
+  throw ClientError(unknown != nullptr ? unknown->reason : "a node gave an answer of the wrong kind");
+}
+
+protocol::Ports Hub::find_ports(protocol::Question question, const Schema* expected) {
+  auto found = ask<protocol::Ports>(std::move(question));
+  for (const protocol::PortEntry& port : found.ports) {
+    if (port.shard >= topology().shards.size() || port.schema >= found.schemas.size()) {
+      throw ClientError("a node gave a malformed list of ports");
+    }
+    if (expected != nullptr) check_type(port.name, found.schemas[port.schema], *expected);
+  }
+  return found;
+}
+
+protocol::Federates Hub::find_federates(const std::string& pattern) {
+  return ask<protocol::Federates>(protocol::FindFederates{pattern});
+}
+
+std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers) {
+  handlers.troubled = [this](const std::string& trouble) { report(trouble); };
+  return std::make_unique<LeaderLink>(io_, topology(), shard, LeaderLink::Options{options_.patience},
+                                      std::move(handlers));
+}
+
+void Hub::report(const std::string& trouble) {
+  if (!options_.on_trouble || steady_now() < next_report_) return;
+  next_report_ = instant_in(1s);
+  options_.on_trouble(trouble);
+}
+
+void Hub::listen_for_exit(const void* owner, std::function<void(protocol::StopOutcome)> listener) {
+  if (listener) {
+    exit_listeners_[owner] = std::move(listener);
+  } else {
+    exit_listeners_.erase(owner);
+  }
+}
+
+}  // namespace tw::client

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <future>
+#include <map>
+#include <stop_token>
+#include <thread>
+
+#include "client/directory_link.hpp"
+#include "client/leader_link.hpp"
+#include "tagwarden/client.hpp"
+
+namespace tw::client {
+
+/// The thread that does a client's I/O, and its link to the directory. Calls that wait are for other threads.
+class Hub {
+ public:
+  /// Waits for a node to answer. Throws ClientError.
+  Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up = {});
+  ~Hub();
+  Hub(const Hub&) = delete;
+  Hub& operator=(const Hub&) = delete;
+
+  [[nodiscard]] const ClientOptions& options() const { return options_; }
+  boost::asio::io_context& io() { return io_; }
+  /// Its nodes are for the hub's thread alone.
+  [[nodiscard]] const Topology& topology() const { return directory_.topology(); }
+
+  /// Runs `work` on the hub's thread, and waits for its result.
+  template <class Work>
+  auto run(Work work) {
+    std::packaged_task<decltype(work())()> task(std::move(work));
+    auto result = task.get_future();
+    boost::asio::post(io_, [task = std::move(task)]() mutable { task(); });
+    return result.get();
+  }
+
+  /// Each waits for the directory. They throw ClientError for an unknown name or a port of another type.
+  protocol::Ports find_ports(protocol::Question question, const Schema* expected);
+  protocol::Federates find_federates(const std::string& pattern);
+
+  // The rest is for the hub's thread.
+
+  /// A link that pings, and reports its troubles to the user.
+  std::unique_ptr<LeaderLink> link_to(ShardId shard, LeaderLink::Handlers handlers);
+  void report(const std::string& trouble);
+  /// `listener` hears of each stop that makes the nodes exit, until it is replaced by an empty one.
+  void listen_for_exit(const void* owner, std::function<void(protocol::StopOutcome)> listener);
+
+ private:
+  template <class Expected>
+  Expected ask(protocol::Question question);
+  void finish();
+
+  ClientOptions options_;
+  boost::asio::io_context io_{1};
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{io_.get_executor()};
+  std::promise<void> ready_;
+  DirectoryLink directory_;
+  std::map<const void*, std::function<void(protocol::StopOutcome)>> exit_listeners_;
+  Instant next_report_{};
+  std::thread thread_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,130 @@
+#include "client/leader_link.hpp"
+
+#include <fmt/core.h>
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// After this much silence a socket is replaced, since TCP's own retries back off for minutes.
+constexpr Duration stuck_leader = 10s;
+constexpr Duration stuck_probe = 2s;
+/// A search that lasts longer is an outage and not a failover, and any deposed leader has stepped down.
+constexpr Duration long_search = 1s;
+constexpr Duration slow_retry = 100ms;
+
+}  // namespace
+
+LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
+                       Handlers handlers)
+    : io_(io),
+      topology_(topology),
+      shard_(shard),
+      options_(options),
+      handlers_(std::move(handlers)),
+      alarm_(io, [this] { tick(); }) {
+  for (const NodeId node : topology.shards.at(shard).copies) copies_.push_back({.node = node});
+  ask(0);
+  alarm_.set(options_.patience / 5);
+}
+
+void LeaderLink::send(const protocol::Request& request) const {
+  if (leader_) leader()->send(request);
+}
+
+void LeaderLink::reconnect(Duration wait) {
+  if (leader_) drop(*leader_, "");
+  hang_up_on_others();
+  alarm_.set(wait);
+}
+
+bool LeaderLink::searching() const { return !leader_ || leader()->silence() > options_.patience; }
+
+std::string LeaderLink::trouble() const {
+  if (!searching()) return fmt::format("shard {} on {} is slow", shard_, topology_.nodes[copies_[*leader_].node].name);
+  std::string text;
+  for (const Copy& copy : copies_) {
+    const bool silent = copy.state.empty() || (copy.connection && copy.connection->silence() > long_search);
+    text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", topology_.nodes[copy.node].name,
+                        silent ? "no answer" : copy.state);
+  }
+  return fmt::format("shard {} has no leader within reach ({})", shard_, text);
+}
+
+void LeaderLink::tick() {
+  if (leader_ && leader()->silence() > stuck_leader + options_.patience) drop(*leader_, "");
+  if (leader_ && options_.pings && leader()->silence() >= options_.patience / 2) ask(*leader_);
+  if (!searching()) {
+    content_at_ = steady_now();
+    hang_up_on_others();
+    return alarm_.set(options_.patience / 3);
+  }
+  for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    if (copy == leader_) continue;
+    if (copies_[copy].connection && copies_[copy].connection->silence() > stuck_probe) drop(copy, "");
+    ask(copy);
+  }
+  const bool outage = steady_now() - content_at_ > long_search;
+  alarm_.set(outage ? slow_retry : std::min(slow_retry, options_.patience / 5));
+  if (outage && handlers_.troubled) handlers_.troubled(trouble());
+}
+
+void LeaderLink::ask(std::size_t copy) {
+  Copy& target = copies_[copy];
+  if (!target.connection) {
+    target.asked = false;
+    target.connection = std::make_unique<Connection>(
+        io_, topology_.address_of(target.node), protocol::ShardPurpose{shard_}, &topology_,
+        Connection::Handlers{
+            .frame = [this, copy](ByteView frame) { on_reply(copy, from_bytes<protocol::Reply>(frame)); },
+            .closed = [this, copy](const std::string& cause) { drop(copy, cause); }});
+  }
+  if (!std::exchange(target.asked, true)) target.connection->send(protocol::Request{protocol::GetStatus{}});
+}
+
+void LeaderLink::on_reply(std::size_t copy, protocol::Reply reply) {
+  const auto* status = std::get_if<protocol::ShardStatus>(&reply);
+  if (std::holds_alternative<protocol::NotLeader>(reply)) {
+    drop(copy, "not the leader");
+  } else if (status != nullptr && (copies_[copy].asked || !status->serving)) {
+    on_status(copy, *status);
+  } else if (copy == leader_) {
+    handlers_.reply(reply);
+  }
+}
+
+void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status) {
+  copies_[copy].asked = false;
+  const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
+  if (copy == leader_) {
+    if (!status.serving) drop(copy, state);
+    return;
+  }
+  copies_[copy].state = state;
+  const bool current = leader_ ? status.term > term_ : status.term >= term_ || steady_now() - content_at_ > long_search;
+  if (!status.serving || !current) return;
+  if (leader_) drop(*leader_, "");
+  leader_ = copy;
+  term_ = status.term;
+  copies_[copy].state.clear();
+  content_at_ = steady_now();
+  hang_up_on_others();
+  handlers_.connected(status);
+}
+
+void LeaderLink::drop(std::size_t copy, const std::string& state) {
+  copies_[copy].connection.reset();
+  copies_[copy].state = state;
+  if (copy != leader_) return;
+  leader_.reset();
+  if (handlers_.lost) handlers_.lost();
+}
+
+void LeaderLink::hang_up_on_others() {
+  for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    if (copy != leader_) copies_[copy].connection.reset();
+  }
+}
+
+}  // namespace tw::client

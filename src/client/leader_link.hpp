@@ -1,0 +1,80 @@
+#pragma once
+
+// A paused or cut-off leader closes no socket, so silence is the only sign. Hanging up on silence would need a
+// long timeout, or a busy leader would be dropped for nothing. Instead the link keeps the connection and asks the
+// other copies, which costs little if it is wrong. It moves only when one of them leads in a later term.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/connection.hpp"
+#include "protocol/client_messages.hpp"
+
+namespace tw::client {
+
+/// Stays connected to whichever copy leads a shard. Use it on its io_context's thread.
+class LeaderLink {
+ public:
+  struct Options {
+    Duration patience{};
+    /// Without pings, every ShardStatus answers a request of the owner's.
+    bool pings = true;
+  };
+
+  /// A handler may call the link, but not destroy it. Only the first two must be given.
+  struct Handlers {
+    /// A new connection: nothing sent before will be answered.
+    std::function<void(const protocol::ShardStatus&)> connected;
+    std::function<void(protocol::Reply&)> reply;
+    std::function<void()> lost;
+    /// Called now and then while no leader has been heard for some time.
+    std::function<void(const std::string&)> troubled;
+  };
+
+  LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
+             Handlers handlers);
+
+  /// The connection to the leader, or null.
+  [[nodiscard]] Connection* leader() const { return leader_ ? copies_[*leader_].connection.get() : nullptr; }
+
+  /// Sends nothing if there is no leader.
+  void send(const protocol::Request& request) const;
+
+  /// Hangs up, and looks for the leader again after `wait`.
+  void reconnect(Duration wait);
+
+  /// Whether there is no leader, or a silent one.
+  [[nodiscard]] bool searching() const;
+  /// What each copy last said, or why it could not be reached.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Copy {
+    NodeId node = 0;
+    std::unique_ptr<Connection> connection;
+    bool asked = false;  // The link's own GetStatus has no answer yet.
+    std::string state;
+  };
+
+  void tick();
+  void ask(std::size_t copy);
+  void on_reply(std::size_t copy, protocol::Reply reply);
+  void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void drop(std::size_t copy, const std::string& state);
+  void hang_up_on_others();
+
+  boost::asio::io_context& io_;
+  const Topology& topology_;
+  ShardId shard_;
+  Options options_;
+  Handlers handlers_;
+  std::vector<Copy> copies_;
+  std::optional<std::size_t> leader_;
+  Term term_ = 0;
+  Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
+  Alarm alarm_;
+};
+
+}  // namespace tw::client

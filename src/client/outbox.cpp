@@ -1,0 +1,109 @@
+#include "client/outbox.hpp"
+
+#include <fmt/core.h>
+
+#include <boost/mp11/algorithm.hpp>
+
+#include "net/frame.hpp"
+
+namespace tw::client {
+namespace {
+
+constexpr std::size_t frame_target_bytes = std::size_t{128} << 10U;
+/// Past this many, items gather into larger frames, which spares the node packets.
+constexpr std::size_t max_frames_under_way = 16;
+
+/// An encoded Request that holds a Publish, up to its first item.
+struct PublishHead {
+  std::uint8_t kind = boost::mp11::mp_find<protocol::Request, protocol::Publish>::value;
+  std::uint64_t first_number = 0;
+  std::uint32_t items = 0;
+};
+
+}  // namespace
+
+void Outbox::add(std::uint64_t number, const protocol::PublishItem& item) {
+  const std::size_t before = bytes_.size();
+  encode(bytes_, item);
+  entries_.push_back({number, static_cast<std::uint32_t>(bytes_.size() - before)});
+}
+
+void Outbox::opened(std::uint64_t saved) {
+  if (!saved_earlier_) {
+    saved_earlier_ = ever_sent_ = saved;
+    if (!replays_) first_ = saved + 1;
+  }
+  if (saved < saved_) {
+    throw ClientError(fmt::format(
+        "the shard had saved {} of its messages and now has {}: it was closed, or a disk was rolled back", saved_,
+        saved));
+  }
+  if (saved > ever_sent_) throw ClientError("another publisher has taken it over");
+  saved_ = saved;
+  sent_entries_ = sent_bytes_ = 0;
+  frame_ends_.clear();
+}
+
+void Outbox::saved(std::uint64_t through) { saved_ = std::max(saved_, std::min(through, ever_sent_)); }
+
+void Outbox::settle(std::vector<Receipt>& receipts) {
+  for (; !entries_.empty() && first_ <= saved_; ++first_) {
+    const Entry entry = entries_.front();
+    entries_.pop_front();
+    if (!entry.skipped) receipts.push_back({entry.number, first_ <= *saved_earlier_});
+    head_ += entry.size;
+    if (sent_entries_ > 0) {
+      --sent_entries_;
+      sent_bytes_ -= entry.size;
+    }
+  }
+  while (!frame_ends_.empty() && frame_ends_.front() <= saved_) frame_ends_.pop_front();
+  if (head_ > bytes_.size() / 2) {
+    bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<std::ptrdiff_t>(head_));
+    head_ = 0;
+  }
+}
+
+bool Outbox::take_frame(Bytes& out) {
+  if (sent_entries_ == entries_.size() || frame_ends_.size() >= max_frames_under_way) return false;
+  std::size_t end = sent_entries_;
+  for (std::size_t size = 0; end < entries_.size() && size < frame_target_bytes; ++end) size += entries_[end].size;
+
+  const std::size_t start = out.size();
+  net::append_frame(out, PublishHead{.first_number = first_ + sent_entries_,
+                                     .items = static_cast<std::uint32_t>(end - sent_entries_)});
+  for (; sent_entries_ < end; ++sent_entries_) {
+    const Entry& entry = entries_[sent_entries_];
+    ByteView item = ByteView{bytes_}.subspan(head_ + sent_bytes_, entry.size);
+    sent_bytes_ += entry.size;
+    if (entry.skipped) {
+      encode(out, protocol::PublishItem{.federate = from_bytes<protocol::PublishItem>(item).federate});
+    } else {
+      append(out, item);
+    }
+  }
+  const auto size = static_cast<std::uint32_t>(out.size() - start - net::frame_prefix_bytes);
+  std::memcpy(&out[start], &size, sizeof size);
+
+  frame_ends_.push_back(first_ + end - 1);
+  ever_sent_ = std::max(ever_sent_, frame_ends_.back());
+  return true;
+}
+
+std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {
+  if (place < first_ || place - first_ >= entries_.size() ) return std::nullopt;
+  return entries_[place - first_].number;
+}
+
+void Outbox::skip(std::uint64_t place) { entries_.at(place - first_).skipped = true; }
+
+void Outbox::truncate(std::uint64_t place) {
+  while (first_ + entries_.size() > place && !entries_.empty()) {
+    bytes_.resize(bytes_.size() - entries_.back().size);
+    entries_.pop_back();
+  }
+  sent_entries_ = entries_.size();
+  sent_bytes_ = bytes_.size() - head_;
+}
+
+}  // namespace tw::client

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "protocol/client_messages.hpp"
+#include "tagwarden/client_publisher.hpp"
+
+namespace tw::client {
+
+/// What one session has for one shard that is not yet saved. It does no I/O.
+///
+/// An item has two numbers: the publisher's, which counts across shards, and its *place* in this shard's
+/// session, which is the one on the wire.
+class Outbox {
+ public:
+  explicit Outbox(bool replays) : replays_(replays) {}
+
+  void add(std::uint64_t number, const protocol::PublishItem& item);
+
+  /// The session was opened, perhaps again, so all that is not saved will be sent. Throws ClientError if the
+  /// shard's count cannot be squared with this publisher's.
+  void opened(std::uint64_t saved);
+  void saved(std::uint64_t through);
+
+  /// Removes the items that are saved, and appends their receipts.
+  void settle(std::vector<Receipt>& receipts);
+
+  /// Appends one frame of unsent items, unless there are none or enough frames are under way. Settle first.
+  bool take_frame(Bytes& out);
+
+  /// The publisher's number of the item in that place, if it is here.
+  [[nodiscard]] std::optional<std::uint64_t> number_at(std::uint64_t place) const;
+  /// Sends an empty item in that place, so that later ones keep theirs.
+  void skip(std::uint64_t place);
+  /// Drops that item and all after it.
+  void truncate(std::uint64_t place);
+
+  [[nodiscard]] std::optional<std::uint64_t> oldest() const { return number_at(first_); }
+  [[nodiscard]] std::size_t bytes() const { return bytes_.size() - head_ + entries_.size() * sizeof(Entry); }
+  /// What the session had saved when this publisher first opened it.
+  [[nodiscard]] std::optional<std::uint64_t> saved_earlier() const { return saved_earlier_; }
+
+ private:
+  struct Entry {
+    std::uint64_t number = 0;
+    std::uint32_t size = 0;
+    bool skipped = false;
+  };
+
+  bool replays_;
+  std::deque<Entry> entries_;
+  Bytes bytes_;  // The encoded items, from `head_` on.
+  std::size_t head_ = 0;
+  std::uint64_t first_ = 1;  // The place of the first entry.
+  std::uint64_t saved_ = 0;
+  std::optional<std::uint64_t> saved_earlier_;
+  std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.
+  std::size_t sent_entries_ = 0;
+  std::size_t sent_bytes_ = 0;
+  std::deque<std::uint64_t> frame_ends_;  // The last place of each frame under way.
+};
+
+}  // namespace tw::client

@@ -1,0 +1,360 @@
+#include "client/publisher.hpp"
+
+#include <fmt/core.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <random>
+
+#include "base/overloaded.hpp"
+#include "base/text.hpp"
+#include "client/outbox.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration after_temporary_refusal = 100ms;
+constexpr Duration farewell = 1s;
+constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
+
+std::string unique_session_name() {
+  std::random_device random;
+  return fmt::format("~{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+void check(const RawPort& port, const Outgoing& message) {
+  const auto refuse = [&](const std::string& cause) { throw ClientError(port.name + ": " + cause); };
+  if (!message.payload && !message.progress) refuse("there is neither a value nor progress to send");
+  if (message.payload && message.payload->size() > max_payload_bytes) {
+    refuse(fmt::format("a payload of {} bytes is over the limit of {}", message.payload->size(), max_payload_bytes));
+  }
+  if (message.tag && !message.payload) refuse("a tag needs a value");
+  if (port.client_tags && message.payload && !message.tag) refuse("the client tags this port, so a value needs a tag");
+  if (!port.client_tags && (message.tag || message.progress.value_or(Tag::never()) != Tag::never())) {
+    refuse("the node stamps this port, so it takes no tag or progress");
+  }
+  if (message.tag && (message.tag->time < Time{} || message.tag->time == forever)) {
+    refuse(fmt::format("{} is not a possible tag", to_text(*message.tag)));
+  }
+}
+
+/// The session on one shard.
+struct Lane {
+  explicit Lane(bool replays) : outbox(replays) {}
+
+  /// The lowest number that the user has not yet been told is saved.
+  [[nodiscard]] std::uint64_t unsaved() const {
+    return std::min({reporting, outbox.oldest().value_or(no_number), refused});
+  }
+
+  /// Nothing more will be saved.
+  [[nodiscard]] bool dead() const { return failure && reporting == no_number && (broken || !outbox.oldest()); }
+
+  Outbox outbox;
+  std::unique_ptr<LeaderLink> link;  // For the hub's thread alone.
+  bool open = false;
+  bool pump_posted = false;
+  bool closed = false;
+  bool broken = false;  // The session itself is lost, not just one item.
+  std::exception_ptr failure;
+  std::uint64_t refused = no_number;
+  std::uint64_t reporting = no_number;  // The first number whose callback is running.
+  std::uint64_t progress = 0;           // Changes whenever a waiting caller should be patient again.
+  std::string temporary_refusal;
+};
+
+class SessionPublisher final : public Publisher {
+ public:
+  SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions options)
+      : hub_(std::move(hub)),
+        options_(std::move(options)),
+        session_(options_.session.empty() ? unique_session_name() : options_.session) {}
+
+  ~SessionPublisher() override {
+    if (options_.session.empty()) {
+      std::unique_lock lock(mutex_);
+      begin_closing();
+      changed_.wait_for(lock, farewell, [&] {
+        return find_lane([](const Lane& lane) { return !lane.closed && !lane.broken; }) == nullptr;
+      });
+    }
+    hub_->run([&] {
+      alive_.reset();
+      lanes_.clear();
+    });
+  }
+
+  std::vector<RawPort> raw_ports(const std::string& pattern, const Schema* expected) override {
+    protocol::Ports found = hub_->find_ports(protocol::FindPorts{{pattern}}, expected);
+    for (const protocol::PortEntry& entry : found.ports) {
+      if (entry.ingress == protocol::Ingress::no) throw ClientError(entry.name + " is not an ingress port");
+    }
+    const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(found.schemas));
+    return hub_->run([&] {
+      const std::scoped_lock lock(mutex_);
+      std::vector<RawPort> ports;
+      for (protocol::PortEntry& entry : found.ports) {
+        const auto [known, added] = handles_.try_emplace(entry.name, routes_.size());
+        if (added) routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name});
+        ports.push_back({.handle = known->second,
+                         .name = std::move(entry.name),
+                         .client_tags = entry.ingress == protocol::Ingress::client_tags,
+                         .schema = {schemas, &(*schemas)[entry.schema]}});
+      }
+      return ports;
+    });
+  }
+
+  std::uint64_t send(const RawPort& port, const Outgoing& message) override {
+    check(port, message);
+    std::unique_lock lock(mutex_);
+    Lane* const lane = route_of(port).lane;
+    wait(lock, [&] { return full(*lane) && !failure_ ? lane : nullptr; });
+    return *add(port, message);
+  }
+
+  std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) override {
+    check(port, message);
+    const std::scoped_lock lock(mutex_);
+    return add(port, message);
+  }
+
+  [[nodiscard]] std::uint64_t saved() const override {
+    const std::scoped_lock lock(mutex_);
+    std::uint64_t through = numbered_;
+    for (const auto& [shard, lane] : lanes_) through = std::min(through, lane.unsaved() - 1);
+    return through;
+  }
+
+  void wait_saved(std::uint64_t number) override {
+    std::unique_lock lock(mutex_);
+    number = std::min(number, numbered_);
+    wait_for_lanes(lock, [&](const Lane& lane) { return lane.unsaved() <= number; });
+  }
+
+  void flush() override { wait_saved(no_number); }
+
+  std::uint64_t saved_earlier(const RawPort& port) override {
+    std::unique_lock lock(mutex_);
+    Lane* const lane = route_of(port).lane;
+    wait(lock, [&] { return lane->outbox.saved_earlier() ? nullptr : lane; });
+    return *lane->outbox.saved_earlier();
+  }
+
+  void close_session() override {
+    flush();
+    std::unique_lock lock(mutex_);
+    begin_closing();
+    wait_for_lanes(lock, [](const Lane& lane) { return !lane.closed; });
+  }
+
+ private:
+  struct Route {
+    Lane* lane = nullptr;
+    std::uint32_t federate = 0;
+    std::string name;
+  };
+
+  // These run on the user's threads, with the lock held.
+
+  [[nodiscard]] const Route& route_of(const RawPort& port) const {
+    if (port.handle >= routes_.size() || routes_[port.handle].name != port.name) {
+      throw ClientError("the port \"" + port.name + "\" did not come from this publisher");
+    }
+    return routes_[port.handle];
+  }
+
+  [[nodiscard]] bool full(const Lane& lane) const { return lane.outbox.bytes() > options_.window_bytes; }
+
+  std::optional<std::uint64_t> add(const RawPort& port, const Outgoing& message) {
+    if (failure_) std::rethrow_exception(failure_);
+    const Route& route = route_of(port);
+    if (full(*route.lane)) return std::nullopt;
+    protocol::PublishItem item{.federate = route.federate, .tag = message.tag, .progress = message.progress};
+    if (message.payload) {
+      item.payload = std::move(spare_payload_);
+      item.payload->clear();
+      append(*item.payload, *message.payload);
+    }
+    route.lane->outbox.add(++numbered_, item);
+    if (item.payload) spare_payload_ = std::move(*item.payload);
+    if (!std::exchange(route.lane->pump_posted, true)) post([this, lane = route.lane] { pump(*lane); });
+    return numbered_;
+  }
+
+  void begin_closing() {
+    if (std::exchange(closing_, true)) return;
+    if (!failure_) failure_ = std::make_exception_ptr(ClientError("the session is closed"));
+    post([this] {
+      for (auto& [shard, lane] : lanes_) {
+        if (lane.open) lane.link->send(protocol::CloseSession{});
+      }
+    });
+  }
+
+  template <class Work>
+  void post(Work work) {
+    boost::asio::post(hub_->io(), [work, alive = std::weak_ptr(alive_)] {
+      if (!alive.expired()) work();
+    });
+  }
+
+  template <class Predicate>
+  Lane* find_lane(Predicate wanted) {
+    for (auto& [shard, lane] : lanes_) {
+      if (wanted(lane)) return &lane;
+    }
+    return nullptr;
+  }
+
+  /// Lanes that can still save are waited for first, so that all receipts are in when a failure is thrown.
+  template <class Predicate>
+  void wait_for_lanes(std::unique_lock<std::mutex>& lock, Predicate unfinished) {
+    wait(lock, [&] {
+      Lane* const alive = find_lane([&](const Lane& lane) { return unfinished(lane) && !lane.dead(); });
+      return alive != nullptr ? alive : find_lane(unfinished);
+    });
+  }
+
+  /// Waits until `blocker` names no lane. Throws if the lane that it names has failed, or stands still too long.
+  template <class Blocker>
+  void wait(std::unique_lock<std::mutex>& lock, Blocker blocker) {
+    while (Lane* const lane = blocker()) {
+      if (lane->dead()) std::rethrow_exception(lane->failure);
+      const std::uint64_t before = lane->progress;
+      if (changed_.wait_until(lock, instant_in(hub_->options().timeout),
+                              [&] { return lane->progress != before || blocker() != lane; })) {
+        continue;
+      }
+      const std::string refusal = lane->temporary_refusal;
+      lock.unlock();
+      throw Unavailable(refusal.empty() ? hub_->run([&] { return lane->link->trouble(); }) : refusal);
+    }
+  }
+
+  // These run on the hub's thread.
+
+  Lane& lane_of(ShardId shard) {
+    const auto [position, added] = lanes_.try_emplace(shard, options_.replays);
+    Lane& lane = position->second;
+    if (!added) return lane;
+    lane.link = hub_->link_to(
+        shard, {.connected =
+                    [this, &lane](const protocol::ShardStatus&) {
+                      if (!lane.broken && !lane.closed) lane.link->send(protocol::OpenSession{session_});
+                    },
+                .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
+                .lost = [&lane] { lane.open = false; }});
+    return lane;
+  }
+
+  void on_reply(Lane& lane, const protocol::Reply& reply) {
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply)) {
+      on_refused(lane, *refused);
+    } else {
+      const std::scoped_lock lock(mutex_);
+      std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened.saved); },
+                            [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
+                            [&](const protocol::SessionClosed&) { lane.closed = true; }, [](const auto&) {}},
+                 reply);
+    }
+    pump(lane);
+  }
+
+  void on_opened(Lane& lane, std::uint64_t saved) {
+    if (closing_) return lane.link->send(protocol::CloseSession{});
+    try {
+      lane.outbox.opened(saved);
+      lane.open = true;
+    } catch (const ClientError& error) {
+      break_session(lane, error.what());
+    }
+  }
+
+  // Hanging up also discards the refusals of the frames that were under way behind this one.
+  void on_refused(Lane& lane, const protocol::Refused& refused) {
+    lane.link->reconnect(refused.temporary ? after_temporary_refusal : Duration{});
+    std::unique_lock lock(mutex_);
+    if (refused.temporary) {
+      lane.temporary_refusal = refused.reason;
+      lock.unlock();
+      return hub_->report(refused.reason);
+    }
+    const std::optional<std::uint64_t> number = lane.outbox.number_at(refused.number);
+    if (!number || *number == last_skipped_) return break_session(lane, refused.reason);
+    const MessageRefused error(*number, refused.reason);
+    if (options_.on_refused) {
+      lane.outbox.skip(refused.number);
+      last_skipped_ = *number;
+      lock.unlock();
+      return options_.on_refused(error);
+    }
+    lane.outbox.truncate(refused.number);
+    lane.refused = *number;
+    fail(lane, std::make_exception_ptr(error));
+  }
+
+  void break_session(Lane& lane, const std::string& cause) {
+    lane.broken = true;
+    fail(lane, std::make_exception_ptr(ClientError(fmt::format("session \"{}\": {}", session_, cause))));
+  }
+
+  void fail(Lane& lane, const std::exception_ptr& failure) {
+    lane.failure = failure;
+    ++lane.progress;
+    if (!failure_) failure_ = failure;
+  }
+
+  /// Sends what can be sent, and tells the user what is saved.
+  void pump(Lane& lane) {
+    std::unique_lock lock(mutex_);
+    lane.pump_posted = false;
+    receipts_.clear();
+    const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
+    lane.outbox.settle(receipts_);
+    const bool moved = oldest != lane.outbox.oldest();
+    Connection* const connection = lane.open && !closing_ ? lane.link->leader() : nullptr;
+    while (connection != nullptr && lane.outbox.take_frame(connection->outgoing())) {
+    }
+    if (moved) lane.reporting = *oldest;
+    lock.unlock();
+
+    if (connection != nullptr) connection->flush();
+    if (options_.on_saved) std::ranges::for_each(receipts_, std::ref(options_.on_saved));
+    if (moved) {
+      lock.lock();
+      lane.reporting = no_number;
+      lane.temporary_refusal.clear();
+      ++lane.progress;
+      lock.unlock();
+    }
+    changed_.notify_all();
+  }
+
+  std::shared_ptr<Hub> hub_;
+  const PublisherOptions options_;
+  const std::string session_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::vector<Receipt> receipts_;
+  std::uint64_t last_skipped_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<ShardId, Lane> lanes_;
+  std::vector<Route> routes_;  // By handle.
+  std::map<std::string, std::uint32_t> handles_;
+  std::uint64_t numbered_ = 0;
+  Bytes spare_payload_;
+  std::exception_ptr failure_;
+  bool closing_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Publisher> make_publisher(std::shared_ptr<Hub> hub, PublisherOptions options) {
+  return std::make_unique<SessionPublisher>(std::move(hub), std::move(options));
+}
+
+}  // namespace tw::client

@@ -1,0 +1,93 @@
+#include "client/stop_tally.hpp"
+
+#include <fmt/core.h>
+
+#include "base/text.hpp"
+
+namespace tw::client {
+namespace {
+
+constexpr Duration longest_lead = std::chrono::seconds{2};
+
+}  // namespace
+
+StopTally::StopTally(std::size_t shards, std::optional<Tag> at, Duration lead)
+    : shards_(shards), tag_(at), lead_(lead) {}
+
+void StopTally::connected(ShardId shard, const protocol::ShardStatus& status) {
+  // A stop that is already under way is joined, so that it is not moved for nothing.
+  if (!tag_) tag_ = std::min(ahead_of(status), status.stop.value_or(Tag::never()));
+  shards_[shard].asked_in = 0;
+  observe(shards_[shard], status);
+}
+
+protocol::Request StopTally::ask(ShardId shard) {
+  Shard& asked = shards_[shard];
+  asked.asked_in = round_;
+  asked.proposed = asked.status.stop == tag_ ? std::nullopt : tag_;
+  if (asked.proposed) return protocol::StopAt{*tag_};
+  return protocol::GetStatus{};
+}
+
+void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
+  if (status.stop > tag_) {
+    raise(*status.stop);
+  } else if (shards_[shard].proposed == tag_ && status.stop != tag_) {
+    raise(std::max(ahead_of(status), tag_->next()));
+    lead_ = std::max(lead_, std::min(lead_ * 2, longest_lead));
+  }
+  observe(shards_[shard], status);
+}
+
+void StopTally::observe(Shard& shard, const protocol::ShardStatus& status) {
+  const bool drained = status.drained && status.stop == tag_;
+  if (drained != shard.drained || status.activity != shard.status.activity) begin_round();
+  drained_ += static_cast<std::size_t>(drained) - static_cast<std::size_t>(shard.drained);
+  shard.drained = drained;
+  shard.status = status;
+  if (drained_ == shards_.size() && shard.asked_in == round_ && shard.confirmed_in != round_) {
+    shard.confirmed_in = round_;
+    ++confirmed_;
+  }
+}
+
+void StopTally::raise(Tag tag) {
+  tag_ = tag;
+  for (Shard& shard : shards_) shard.drained = false;
+  drained_ = 0;
+  begin_round();
+}
+
+void StopTally::begin_round() {
+  ++round_;
+  confirmed_ = 0;
+}
+
+Tag StopTally::ahead_of(const protocol::ShardStatus& status) const {
+  return {later_by(std::max({status.now, status.furthest.time, Time{}}), lead_)};
+}
+
+std::vector<std::string> StopTally::obstacles(ShardId shard) const {
+  const Shard& known = shards_[shard];
+  std::vector<std::string> lines;
+  if (known.drained) return lines;
+  for (const history::Quarantine& quarantine : known.status.quarantined) {
+    lines.push_back(fmt::format("shard {} has a federate in quarantine since {}: {}", shard,
+                                to_text(quarantine.tag), quarantine.reason));
+  }
+  for (const protocol::Wait& wait : known.status.waits) lines.push_back(describe(wait));
+  if (lines.empty()) {
+    lines.push_back(fmt::format("shard {} {}", shard,
+                                known.status.stop != tag_        ? "has not agreed to the stop tag"
+                                : known.status.now <= tag_->time ? "has not reached the stop tag"
+                                                                 : "has work or unacknowledged messages left"));
+  }
+  return lines;
+}
+
+std::string describe(const protocol::Wait& wait) {
+  return fmt::format("{} holds {}, waiting for {}{}", wait.federate, to_text(wait.tag), wait.source,
+                     wait.ever_heard ? "" : " (never heard from)");
+}
+
+}  // namespace tw::client

@@ -1,0 +1,345 @@
+#include "client/subscriber.hpp"
+
+#include <xxhash.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <set>
+#include <unordered_map>
+
+#include "base/overloaded.hpp"
+#include "client/cursor_text.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+using history::Cursor;
+
+constexpr Duration after_temporary_refusal = 100ms;
+/// How long a leader may stay up after the word that nodes are exiting, before its stream counts as ended.
+constexpr Duration exit_grace = 3s;
+
+/// The subscription on one shard.
+struct Lane {
+  ShardId shard = 0;
+  std::vector<std::uint32_t> channels;
+  std::unordered_map<std::uint32_t, const Source*> sources;  // By channel.
+  std::unique_ptr<LeaderLink> link;                          // For the hub's thread alone.
+  std::optional<Cursor> received;                            // Where a new connection resumes.
+  std::optional<Instant> lost_at = steady_now();
+  bool begun = false;
+  bool ended = false;
+  bool paused = false;
+  std::size_t queued_bytes = 0;
+};
+
+/// A message, or with no source just a later cursor.
+struct Arrival {
+  std::size_t lane = 0;
+  Received message;
+  Cursor after;
+
+  [[nodiscard]] std::size_t bytes() const { return sizeof(Arrival) + message.payload.size(); }
+};
+
+class ShardSubscriber final : public Subscriber {
+ public:
+  ShardSubscriber(std::shared_ptr<Hub> hub, SubscriberOptions options, protocol::Ports ports)
+      : hub_(std::move(hub)), options_(std::move(options)) {
+    lay_out(std::move(ports));
+    if (!options_.cursor.empty()) {
+      taken_ = parse_cursor(options_.cursor, fingerprint_, lanes_.size());
+      for (std::size_t lane = 0; lane < lanes_.size(); ++lane) lanes_[lane].received = taken_[lane];
+    }
+    hub_->run([&] { connect(); });
+  }
+
+  ~ShardSubscriber() override {
+    hub_->run([&] {
+      hub_->listen_for_exit(this, nullptr);
+      exit_alarm_.reset();
+      lanes_.clear();
+    });
+  }
+
+  void wait_until_begun() {
+    std::unique_lock lock(mutex_);
+    for (Lane& lane : lanes_) wait(lock, lane, [&] { return lane.begun; });
+  }
+
+  [[nodiscard]] const std::vector<Source>& sources() const override { return sources_; }
+
+  std::optional<Received> next(Duration wait) override {
+    const Instant deadline = instant_in(std::max(wait, Duration{}));
+    std::unique_lock lock(mutex_);
+    while (true) {
+      while (!arrivals_.empty()) {
+        Received message = take_arrival();
+        if (message.source != nullptr) return message;
+      }
+      if (failure_) throw ClientError(*failure_);
+      if (ended_lanes_ == lanes_.size()) return std::nullopt;
+      const Instant now = steady_now();
+      if (now >= next_check_) check_leaders(lock, now);
+      if (now >= deadline) return std::nullopt;
+      changed_.wait_until(lock, std::min(deadline, next_check_));
+    }
+  }
+
+  [[nodiscard]] bool ended() const override {
+    const std::scoped_lock lock(mutex_);
+    return ended_lanes_ == lanes_.size() && arrivals_.empty() && !failure_;
+  }
+
+  [[nodiscard]] std::string cursor() const override {
+    const std::scoped_lock lock(mutex_);
+    return cursor_text(fingerprint_, taken_);
+  }
+
+  void acknowledge() override {
+    if (options_.durable.empty()) throw ClientError("only a durable subscriber can acknowledge");
+    const std::scoped_lock lock(mutex_);
+    to_acknowledge_ = taken_.front();
+    boost::asio::post(hub_->io(), [this] {
+      const std::scoped_lock held(mutex_);
+      send_acknowledgement();
+    });
+  }
+
+  void flush() override {
+    std::unique_lock lock(mutex_);
+    if (to_acknowledge_ <= acknowledged_) return;
+    // The answer is behind whatever the node has already sent, so that must be let in.
+    flushing_ = true;
+    resume(lanes_.front());
+    wait(lock, lanes_.front(), [&] { return to_acknowledge_ <= acknowledged_; });
+  }
+
+ private:
+  void lay_out(protocol::Ports ports) {
+    const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(ports.schemas));
+    std::map<ShardId, std::map<std::uint32_t, std::uint32_t>> positions;
+    for (protocol::PortEntry& port : ports.ports) {
+      const auto position = static_cast<std::uint32_t>(sources_.size());
+      if (!positions[port.shard].try_emplace(port.channel, position).second) continue;
+      sources_.push_back({std::move(port.name), position, {schemas, &(*schemas)[port.schema]}});
+    }
+    Bytes identity = to_bytes(std::array{hub_->topology().federation, hub_->topology().plan});
+    for (const auto& [shard, channels] : positions) {
+      Lane& lane = lanes_.emplace_back();
+      lane.shard = shard;
+      for (const auto& [channel, position] : channels) {
+        lane.channels.push_back(channel);
+        lane.sources[channel] = &sources_[position];
+      }
+      encode(identity, shard);
+      encode(identity, lane.channels);
+    }
+    fingerprint_ = XXH3_64bits(identity.data(), identity.size());
+    taken_.resize(lanes_.size());
+  }
+
+  // These run on the user's thread, with the lock held.
+
+  Received take_arrival() {
+    Arrival arrival = std::move(arrivals_.front());
+    arrivals_.pop_front();
+    taken_[arrival.lane] = arrival.after;
+    Lane& lane = lanes_[arrival.lane];
+    lane.queued_bytes -= arrival.bytes();
+    if (lane.queued_bytes <= options_.window_bytes / 2) resume(lane);
+    return std::move(arrival.message);
+  }
+
+  void resume(Lane& lane) {
+    if (!std::exchange(lane.paused, false)) return;
+    boost::asio::post(hub_->io(), [&lane] {
+      if (lane.link->leader() != nullptr) lane.link->leader()->pause(false);
+    });
+  }
+
+  template <class Predicate>
+  void wait(std::unique_lock<std::mutex>& lock, const Lane& lane, Predicate done) {
+    changed_.wait_until(lock, instant_in(hub_->options().timeout), [&] { return done() || failure_ || lane.ended; });
+    flushing_ = false;
+    if (done()) return;
+    if (failure_) throw ClientError(*failure_);
+    if (lane.ended) throw Unavailable("the federation has stopped");
+    give_up(lock, lane);
+  }
+
+  void check_leaders(std::unique_lock<std::mutex>& lock, Instant now) {
+    next_check_ = now + 100ms;
+    for (Lane& lane : lanes_) {
+      if (lane.ended || !lane.lost_at || now - *lane.lost_at < hub_->options().timeout) continue;
+      lane.lost_at = now;
+      give_up(lock, lane);
+    }
+  }
+
+  [[noreturn]] void give_up(std::unique_lock<std::mutex>& lock, const Lane& lane) {
+    const std::string refusal = temporary_refusal_;
+    lock.unlock();
+    throw Unavailable(refusal.empty() ? hub_->run([&] { return lane.link->trouble(); }) : refusal);
+  }
+
+  // These run on the hub's thread.
+
+  void connect() {
+    for (Lane& lane : lanes_) {
+      lane.link = hub_->link_to(lane.shard, {.connected = [this, &lane](const auto&) { subscribe(lane); },
+                                             .reply = [this, &lane](auto& reply) { on_reply(lane, reply); },
+                                             .lost = [this, &lane] { on_lost(lane); }});
+    }
+    if (options_.until_stop) hub_->listen_for_exit(this, [this](protocol::StopOutcome) { on_exit(); });
+  }
+
+  void subscribe(Lane& lane) {
+    const std::scoped_lock lock(mutex_);
+    if (failure_ || lane.ended) return;
+    lane.link->send(protocol::Subscribe{
+        .channels = options_.durable.empty() ? lane.channels : std::vector<std::uint32_t>{},
+        .durable = options_.durable,
+        .cursor = lane.received,
+        .start = options_.from_start ? protocol::Start::earliest : protocol::Start::now});
+  }
+
+  void on_reply(Lane& lane, protocol::Reply& reply) {
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply); refused != nullptr && refused->temporary) {
+      lane.link->reconnect(after_temporary_refusal);
+      hub_->report(refused->reason);
+    }
+    std::unique_lock lock(mutex_);
+    std::visit(Overloaded{[&](protocol::Subscribed& subscribed) { on_subscribed(lane, subscribed.cursor); },
+                          [&](protocol::Messages& messages) { on_messages(lane, messages); },
+                          [&](protocol::Acknowledged& acknowledged) { on_acknowledged(acknowledged.cursor); },
+                          [&](protocol::Refused& refused) {
+                            if (refused.temporary) {
+                              temporary_refusal_ = refused.reason;
+                            } else {
+                              failure_ = refused.reason;
+                            }
+                          },
+                          [](auto&) {}},
+               reply);
+    lock.unlock();
+    changed_.notify_all();
+  }
+
+  void on_subscribed(Lane& lane, Cursor cursor) {
+    if (!lane.received) lane.received = taken_[index_of(lane)] = cursor;
+    lane.begun = true;
+    lane.lost_at.reset();
+    temporary_refusal_.clear();
+    acknowledging_ = false;
+    send_acknowledgement();
+  }
+
+  void on_messages(Lane& lane, protocol::Messages& batch) {
+    if (lane.ended) return;
+    for (protocol::Message& message : batch.messages) {
+      const auto source = lane.sources.find(message.channel);
+      if (source == lane.sources.end()) throw DecodeError("a message came on a channel that was not asked for");
+      enqueue(lane, {source->second, message.tag, std::move(message.payload)}, message.after);
+    }
+    if (batch.after > lane.received) enqueue(lane, {}, batch.after);
+    if (lane.queued_bytes > options_.window_bytes && !flushing_) {
+      lane.paused = true;
+      lane.link->leader()->pause(true);
+    }
+  }
+
+  void enqueue(Lane& lane, Received message, Cursor after) {
+    lane.received = after;
+    arrivals_.push_back({index_of(lane), std::move(message), after});
+    lane.queued_bytes += arrivals_.back().bytes();
+  }
+
+  /// One is under way at a time, so that acknowledging every message costs no more than a commit each round.
+  void send_acknowledgement() {
+    if (acknowledging_ || to_acknowledge_ <= acknowledged_ || lanes_.front().lost_at) return;
+    acknowledging_ = true;
+    lanes_.front().link->send(protocol::Acknowledge{*to_acknowledge_});
+  }
+
+  void on_acknowledged(Cursor cursor) {
+    acknowledged_ = std::max(acknowledged_, std::optional{cursor});
+    acknowledging_ = false;
+    send_acknowledgement();
+  }
+
+  void on_lost(Lane& lane) {
+    const std::scoped_lock lock(mutex_);
+    if (!lane.lost_at) lane.lost_at = steady_now();
+    if (exit_alarm_) end(lane);
+  }
+
+  /// What the leaders sent before they exit is still read, so a stream ends when its connection does.
+  void on_exit() {
+    const std::scoped_lock lock(mutex_);
+    if (exit_alarm_) return;
+    exit_alarm_.emplace(hub_->io(), [this] {
+      const std::scoped_lock held(mutex_);
+      for (Lane& lane : lanes_) end(lane);
+    });
+    exit_alarm_->set(exit_grace);
+    for (Lane& lane : lanes_) {
+      behind_ = behind_ || lane.paused;
+      if (lane.lost_at) end(lane);
+    }
+  }
+
+  void end(Lane& lane) {
+    if (std::exchange(lane.ended, true)) return;
+    if (++ended_lanes_ == lanes_.size() && behind_) {
+      failure_ = "the federation stopped while this subscriber was behind; resume it after the next start";
+    }
+    changed_.notify_all();
+  }
+
+  [[nodiscard]] std::size_t index_of(const Lane& lane) const { return &lane - lanes_.data(); }
+
+  std::shared_ptr<Hub> hub_;
+  const SubscriberOptions options_;
+  std::vector<Source> sources_;
+  std::uint64_t fingerprint_ = 0;
+  std::optional<Alarm> exit_alarm_;  // Set once the nodes are exiting.
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Lane> lanes_;    // By shard.
+  std::vector<Cursor> taken_;  // By lane.
+  std::deque<Arrival> arrivals_;
+  std::size_t ended_lanes_ = 0;
+  Instant next_check_{};
+  std::optional<std::string> failure_;
+  std::string temporary_refusal_;
+  std::optional<Cursor> to_acknowledge_;
+  std::optional<Cursor> acknowledged_;
+  bool acknowledging_ = false;
+  bool flushing_ = false;
+  bool behind_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Subscriber> make_subscriber(std::shared_ptr<Hub> hub, const SubscriberOptions& options,
+                                            const Schema* expected) {
+  if (options.ports.empty() == options.durable.empty()) {
+    throw ClientError("a subscription needs either ports or a durable name, and not both");
+  }
+  if (options.from_start && !(options.cursor.empty() && options.durable.empty())) {
+    throw ClientError("a subscription with a cursor or a durable name cannot also begin from the start");
+  }
+  protocol::Ports ports = options.durable.empty()
+                              ? hub->find_ports(protocol::FindPorts{options.ports}, expected)
+                              : hub->find_ports(protocol::FindSubscriber{options.durable}, expected);
+  if (ports.ports.empty()) throw ClientError("the subscription names no port");
+  auto subscriber = std::make_unique<ShardSubscriber>(std::move(hub), options, std::move(ports));
+  subscriber->wait_until_begun();
+  return subscriber;
+}
+
+}  // namespace tw::client
