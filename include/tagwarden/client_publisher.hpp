@@ -8,7 +8,7 @@
 
 #include "tagwarden/client_error.hpp"
 #include "tagwarden/codec.hpp"
-#include "tagwarden/schema_of.hpp"
+#include "tagwarden/describe.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw {

@@ -1,0 +1,69 @@
+#include "cli/connect.hpp"
+
+#include <charconv>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "client/address.hpp"
+#include "config/load.hpp"
+#include "tagwarden/client_error.hpp"
+
+namespace tw::cli {
+
+void ConnectOptions::add_to(CLI::App& command, const std::string& default_timeout,
+                            const std::string& timeout_help) {
+  CLI::Option* cluster =
+      command.add_option("--cluster", cluster_, "The cluster file; `up --data DIR` writes DIR/cluster.toml")
+          ->type_name("FILE");
+  command.add_option("--connect", connect_, "Any one node, instead of --cluster. May be repeated")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false)
+      ->excludes(cluster);
+  timeout_ = default_timeout;
+  command.add_option("--timeout", timeout_, timeout_help)->type_name("DURATION")->capture_default_str();
+}
+
+std::vector<std::string> ConnectOptions::addresses() const {
+  if (!connect_.empty()) return connect_;
+  if (cluster_.empty()) throw Error("say where the federation is, with --cluster FILE or --connect HOST:PORT");
+  std::vector<std::string> addresses;
+  for (const NodeSpec& node : config::read_cluster(cluster_).nodes) {
+    addresses.push_back(client::Address{node.host, node.port}.text());
+  }
+  return addresses;
+}
+
+Duration ConnectOptions::timeout() const {
+  const Duration timeout = parse_duration(timeout_);
+  if (timeout <= Duration{}) throw Error("--timeout must be above zero");
+  return timeout;
+}
+
+void set_client_callback(CLI::App& command, std::function<void()> work) {
+  command.callback([work = std::move(work)] {
+    try {
+      work();
+    } catch (const Unavailable& error) {
+      remark(error.what());
+      throw CLI::RuntimeError(exit_unavailable);
+    }
+  });
+}
+
+void remark(const std::string& text) { fmt::print(stderr, "tagwarden: {}\n", text); }
+
+Tag parse_tag_text(const std::string& text) {
+  const std::size_t plus = text.find('+', 1);
+  Tag tag{parse_duration(text.substr(0, plus))};
+  if (plus != std::string::npos) {
+    const char* const end = text.data() + text.size();
+    const auto [last, error] = std::from_chars(text.data() + plus + 1, end, tag.microstep);
+    if (error != std::errc{} || last != end) throw Error("\"{}\" has no valid microstep after the +", text);
+  }
+  if (tag.time < Time{} || tag.time == forever) throw Error("a tag's time must be finite and not negative");
+  return tag;
+}
+
+nlohmann::ordered_json tag_json(Tag tag) { return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}}; }
+
+}  // namespace tw::cli

@@ -1,0 +1,48 @@
+#pragma once
+
+// What the commands that talk to a running federation have in common.
+
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/command.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::cli {
+
+/// The exit code when part of the federation is out of reach or unwell, so that trying later may help.
+inline constexpr int exit_unavailable = 2;
+
+class ConnectOptions {
+ public:
+  void add_to(CLI::App& command, const std::string& default_timeout, const std::string& timeout_help);
+
+  [[nodiscard]] std::vector<std::string> addresses() const;
+  [[nodiscard]] Duration timeout() const;
+
+ private:
+  std::string cluster_;
+  std::vector<std::string> connect_;
+  std::string timeout_;
+};
+
+/// Makes `work` the command's callback, and turns an Unavailable into its exit code.
+void set_client_callback(CLI::App& command, std::function<void()> work);
+
+/// Prints a line on standard error.
+void remark(const std::string& text);
+
+/// Reads "1.5s", or "1.5s+2" for microstep 2. Throws Error.
+Tag parse_tag_text(const std::string& text);
+
+nlohmann::ordered_json tag_json(Tag tag);
+
+/// One line of JSON, in which bytes that are not UTF-8 are replaced.
+template <class Json>
+std::string json_line(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,165 @@
+#include <fstream>
+#include <iostream>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/error.hpp"
+#include "cli/connect.hpp"
+#include "cli/publish_input.hpp"
+#include "module/json.hpp"
+#include "tagwarden/client.hpp"
+
+namespace tw::cli {
+namespace {
+
+struct PublishOptions {
+  ConnectOptions connect;
+  std::string port;
+  std::string input;
+  std::string session;
+};
+
+/// Knows the line of each message that is not yet saved, and prints the receipts.
+class Receipts {
+ public:
+  void expect(std::uint64_t line) {
+    const std::scoped_lock lock(mutex_);
+    lines_[++numbered_] = line;
+  }
+
+  std::uint64_t line_of(std::uint64_t number) {
+    const std::scoped_lock lock(mutex_);
+    return lines_.at(number);
+  }
+
+  void print(Receipt receipt) {
+    const std::scoped_lock lock(mutex_);
+    const std::string text = fmt::format("{{\"line\":{},\"saved\":true,\"earlier\":{}}}\n",
+                                         lines_.extract(receipt.number).mapped(), receipt.earlier);
+    std::fputs(text.c_str(), stdout);
+    std::fflush(stdout);
+    passed_over_ += receipt.earlier ? 1 : 0;
+  }
+
+  std::uint64_t passed_over() {
+    const std::scoped_lock lock(mutex_);
+    return passed_over_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unordered_map<std::uint64_t, std::uint64_t> lines_;
+  std::uint64_t numbered_ = 0;
+  std::uint64_t passed_over_ = 0;
+};
+
+class Publication {
+ public:
+  explicit Publication(const PublishOptions& options)
+      : options_(options),
+        client_(options.connect.addresses(), {.timeout = options.connect.timeout(), .on_trouble = remark}),
+        publisher_(client_.publisher({.session = options.session,
+                                      .replays = true,
+                                      .on_saved = [this](Receipt receipt) { receipts_.print(receipt); }})) {}
+
+  void run(std::istream& in) {
+    if (!options_.port.empty() && port_named(options_.port).client_tags) {
+      throw Error(R"({0} needs tags: leave it off the command line and write lines such as )"
+                  R"({{"port": "{0}", "tag": "1.5s", "value": ...}})",
+                  options_.port);
+    }
+    JsonLines lines(in);
+    const std::optional<std::string> bad_line = send_all(lines);
+    try {
+      publisher_->flush();
+    } catch (const MessageRefused& refused) {
+      throw Error("line {}: refused: {}", receipts_.line_of(refused.number), refused.what());
+    }
+    if (receipts_.passed_over() > 0) {
+      remark(fmt::format("session \"{}\" had already saved {} of the lines, so they were not sent again",
+                         options_.session, receipts_.passed_over()));
+    }
+    if (bad_line) throw Error("line {}: {}", lines.line(), *bad_line);
+    if (std::ferror(stdout) != 0) throw Error("every line is saved, but the receipts could not be written");
+  }
+
+ private:
+  /// Stops at the first line that cannot be sent, and says why. Those before it are still to be saved.
+  std::optional<std::string> send_all(JsonLines& lines) {
+    try {
+      while (std::optional<nlohmann::json> line = lines.next()) {
+        Envelope envelope{.port = options_.port};
+        if (options_.port.empty()) {
+          envelope = open_envelope(std::move(*line));
+        } else {
+          envelope.value.swap(line);
+        }
+        send(envelope, lines.line());
+      }
+    } catch (const Unavailable&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+    return std::nullopt;
+  }
+
+  void send(const Envelope& envelope, std::uint64_t line) {
+    const RawPort& port = port_named(envelope.port);
+    Outgoing message{.tag = envelope.tag, .progress = envelope.progress};
+    Bytes payload;
+    if (envelope.value) {
+      payload = module::from_json(*port.schema, *envelope.value);
+      message.payload = payload;
+    }
+    receipts_.expect(line);
+    publisher_->send(port, message);
+  }
+
+  const RawPort& port_named(const std::string& name) {
+    if (const auto known = ports_.find(name); known != ports_.end()) return known->second;
+    std::vector<RawPort> found = publisher_->raw_ports(name);
+    if (found.size() != 1) throw Error("{} names {} ports; name one, such as {}", name, found.size(), found.at(0).name);
+    return ports_[name] = std::move(found.front());
+  }
+
+  const PublishOptions& options_;
+  Receipts receipts_;
+  Client client_;
+  std::unique_ptr<Publisher> publisher_;
+  std::unordered_map<std::string, RawPort> ports_;
+};
+
+void publish(const PublishOptions& options) {
+  std::ios::sync_with_stdio(false);
+  std::ifstream file;
+  if (!options.input.empty()) {
+    file.open(options.input, std::ios::binary);
+    if (!file) throw Error("cannot read {}: {}", options.input, std::strerror(errno));
+  }
+  Publication(options).run(options.input.empty() ? std::cin : file);
+}
+
+}  // namespace
+
+void add_publish(CLI::App& app) {
+  const auto options = std::make_shared<PublishOptions>();
+  CLI::App& command = *app.add_subcommand("publish", "Send JSON lines to ingress ports, and print each one's receipt");
+  command.add_option("port", options->port, "The port that all lines go to; each line is then a bare value");
+  command.add_option("--input", options->input, "Read this file instead of standard input")->type_name("FILE");
+  command.add_option("--session", options->session,
+                     "Names this input. Run again under the same name, it passes over as many lines as are saved")
+      ->type_name("NAME");
+  options->connect.add_to(command, "10s", "Give up after this long without progress");
+  command.footer(R"(Without a port, each line names its own:
+  {"port": "gate", "value": {"truck": 7}}
+  {"port": "meter[2]", "tag": "1.5s", "value": 12}    where the client tags
+  {"port": "meter[2]", "progress": "2s"}              nothing more comes before this tag
+  {"port": "meter[2]", "end": true}                   nothing more comes at all
+
+Exit codes: 0 every line is saved; 1 a line is wrong or refused, and those before it are saved;
+2 the federation is unavailable, and lines without a receipt may or may not be saved.)");
+  set_client_callback(command, [options] { publish(*options); });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,43 @@
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "cli/connect.hpp"
+#include "client/operator.hpp"
+
+namespace tw::cli {
+namespace {
+
+struct ReleaseOptions {
+  ConnectOptions connect;
+  std::string pattern;
+};
+
+void release(const ReleaseOptions& options) {
+  client::Operator federation(options.connect.addresses(), options.connect.timeout());
+  const std::vector<client::Operator::Released> released = federation.release(options.pattern);
+  if (released.empty()) throw Error("{} is not in quarantine", options.pattern);
+  bool failed = false;
+  for (const auto& [name, again] : released) {
+    if (again) {
+      remark(fmt::format("{} is in quarantine again, at {}: {}", name, to_text(again->tag), again->reason));
+      failed = true;
+    } else {
+      fmt::print("released {}\n", name);
+    }
+  }
+  if (failed) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_release(CLI::App& app) {
+  const auto options = std::make_shared<ReleaseOptions>();
+  CLI::App& command = *app.add_subcommand("release", "Let a quarantined federate run again");
+  command.add_option("federate", options->pattern, "Its name, or a pattern such as 'guard[0..9]'")->required();
+  options->connect.add_to(command, "5s", "How long to wait for each answer");
+  command.footer(
+      "It goes on with the inputs that were kept for it, so deploy the fixed code first.\n"
+      "Exit codes: 0 released; 1 not in quarantine, or in it again; 2 its shard is unavailable.");
+  set_client_callback(command, [options] { release(*options); });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,153 @@
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "cli/connect.hpp"
+#include "client/operator.hpp"
+#include "client/stop_tally.hpp"
+
+namespace tw::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct StatusOptions {
+  ConnectOptions connect;
+  bool json = false;
+};
+
+class StatusReport {
+ public:
+  explicit StatusReport(client::Operator& federation)
+      : federation_(federation), survey_(federation.survey()), risks_(client::restart_risks(survey_)) {}
+
+  [[nodiscard]] bool healthy() const { return survey_.healthy(); }
+
+  Json json() {
+    Json report{{"federation", survey_.name},
+                {"id", fmt::format("{:016x}", survey_.federation)},
+                {"healthy", healthy()},
+                {"nodes", Json::array()},
+                {"shards", Json::array()}};
+    for (NodeId node = 0; node < survey_.nodes.size(); ++node) report["nodes"].push_back(node_json(node));
+    for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) report["shards"].push_back(shard_json(shard));
+    return report;
+  }
+
+  void print() {
+    fmt::print("{}: {}\n\n", survey_.name, healthy() ? "healthy" : "NOT HEALTHY");
+    for (NodeId node = 0; node < survey_.nodes.size(); ++node) print_node(node);
+    for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) print_shard(shard);
+  }
+
+ private:
+  [[nodiscard]] const std::string& name_of(NodeId node) const { return survey_.nodes[node].entry.name; }
+
+  [[nodiscard]] std::string address_of(NodeId node) const {
+    return client::Address{survey_.nodes[node].entry.host, survey_.nodes[node].entry.port}.text();
+  }
+
+  [[nodiscard]] Json node_json(NodeId node) const {
+    const std::optional<std::string>& failure = survey_.nodes[node].failure;
+    return {{"name", name_of(node)},
+            {"address", address_of(node)},
+            {"up", !failure},
+            {"failure", failure ? Json(*failure) : Json()},
+            {"safe_to_restart", !risks_[node]},
+            {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()}};
+  }
+
+  [[nodiscard]] Json copy_json(const client::CopyState& copy) const {
+    if (!copy.status) return {{"node", name_of(copy.node)}, {"role", "unreachable"}, {"detail", copy.failure}};
+    return {{"node", name_of(copy.node)},          {"role", copy.status->role},
+            {"detail", copy.status->detail},       {"term", copy.status->term},
+            {"committed", copy.status->committed}, {"stored_bytes", copy.status->stored_bytes}};
+  }
+
+  Json shard_json(ShardId id) {
+    const client::ShardState& shard = survey_.shards[id];
+    Json report{{"id", id},          {"healthy", shard.healthy()}, {"pinned", shard.pinned},
+                {"leader", nullptr}, {"copies", Json::array()},    {"waits", Json::array()},
+                {"quarantined", Json::array()}};
+    for (const client::CopyState& copy : shard.copies) report["copies"].push_back(copy_json(copy));
+    if (shard.leader() == nullptr) return report;
+
+    const protocol::ShardStatus& status = *shard.leader()->status;
+    report["leader"] = name_of(shard.leader()->node);
+    report["current_copies"] = status.current_copies;
+    report["now_ns"] = status.now.count();
+    report["stop"] = status.stop ? tag_json(*status.stop) : Json();
+    for (const protocol::Wait& wait : status.waits) {
+      report["waits"].push_back({{"federate", wait.federate},
+                                 {"tag", tag_json(wait.tag)},
+                                 {"source", wait.source},
+                                 {"ever_heard", wait.ever_heard}});
+    }
+    for (const history::Quarantine& quarantine : status.quarantined) {
+      report["quarantined"].push_back({{"federate", federation_.federate_name(id, quarantine.federate)},
+                                       {"tag", tag_json(quarantine.tag)},
+                                       {"reason", quarantine.reason}});
+    }
+    return report;
+  }
+
+  void print_node(NodeId node) const {
+    std::string state = risks_[node] ? "up, not safe to restart: " + *risks_[node] : "up, safe to restart";
+    if (survey_.nodes[node].failure) state = "UNREACHABLE: " + *survey_.nodes[node].failure;
+    fmt::print("{:<12} {:<21} {}\n", name_of(node), address_of(node), state);
+  }
+
+  void print_copy(const client::CopyState& copy) const {
+    if (!copy.status) return fmt::print("  {:<12} unreachable: {}\n", name_of(copy.node), copy.failure);
+    const protocol::ShardStatus& status = *copy.status;
+    fmt::print("  {:<12} {:<10} term {}, {} entries committed, {:.1f} MiB{}{}\n", name_of(copy.node), status.role,
+               status.term, status.committed, static_cast<double>(status.stored_bytes) / (1U << 20U),
+               status.detail.empty() ? "" : "; ", status.detail);
+  }
+
+  void print_shard(ShardId id) {
+    const client::ShardState& shard = survey_.shards[id];
+    const client::CopyState* leader = shard.leader();
+    fmt::print("\nshard {}{}: {}\n", id, shard.pinned ? " (pinned)" : "",
+               leader == nullptr
+                   ? "NO LEADER"
+                   : fmt::format("{} of {} copies current", leader->status->current_copies, shard.copies.size()));
+    for (const client::CopyState& copy : shard.copies) print_copy(copy);
+    if (leader == nullptr) return;
+    if (leader->status->stop) fmt::print("  stops at {}\n", to_text(*leader->status->stop));
+    for (const protocol::Wait& wait : leader->status->waits) fmt::print("  {}\n", client::describe(wait));
+    for (const history::Quarantine& quarantine : leader->status->quarantined) {
+      fmt::print("  QUARANTINED: {} at {}: {}\n", federation_.federate_name(id, quarantine.federate),
+                 to_text(quarantine.tag), quarantine.reason);
+    }
+  }
+
+  client::Operator& federation_;
+  client::Survey survey_;
+  std::vector<std::optional<std::string>> risks_;
+};
+
+void status(const StatusOptions& options) {
+  client::Operator federation(options.connect.addresses(), options.connect.timeout());
+  StatusReport report(federation);
+  if (options.json) {
+    fmt::print("{}\n", json_line(report.json()));
+  } else {
+    report.print();
+  }
+  if (!report.healthy()) throw CLI::RuntimeError(exit_unavailable);
+}
+
+}  // namespace
+
+void add_status(CLI::App& app) {
+  const auto options = std::make_shared<StatusOptions>();
+  CLI::App& command =
+      *app.add_subcommand("status", "Show nodes, shards, waits and quarantines, and what is safe to restart");
+  command.add_flag("--json", options->json, "Print the status as JSON");
+  options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
+  command.footer(
+      "Exit codes: 0 healthy; 1 an error; 2 a node is unreachable, a copy is not current, or a federate is in\n"
+      "quarantine.");
+  set_client_callback(command, [options] { status(*options); });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,62 @@
+#include "client/stop.hpp"
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "cli/connect.hpp"
+
+namespace tw::cli {
+namespace {
+
+constexpr std::size_t obstacles_shown = 20;
+
+struct StopCommandOptions {
+  ConnectOptions connect;
+  std::string at;
+  bool json = false;
+};
+
+void print(const client::StopResult& result) {
+  if (result.complete) return fmt::print("stopped at {}\n", to_text(result.tag));
+  fmt::print("suspended before {} was complete; nothing saved is lost, and the next start goes on\n",
+             to_text(result.tag));
+  for (std::size_t i = 0; i < std::min(obstacles_shown, result.obstacles.size()); ++i) {
+    fmt::print("  {}\n", result.obstacles[i]);
+  }
+  if (result.obstacles.size() > obstacles_shown) {
+    fmt::print("  and {} more, which --json lists\n", result.obstacles.size() - obstacles_shown);
+  }
+}
+
+void stop(const StopCommandOptions& options) {
+  client::StopOptions request{.timeout = options.connect.timeout(), .progress = remark};
+  if (!options.at.empty()) request.at = parse_tag_text(options.at);
+  const client::StopResult result = client::stop_federation(options.connect.addresses(), request);
+  if (request.at && result.tag != *request.at) {
+    remark(fmt::format("a shard had passed {}, or another stop chose a later tag", to_text(*request.at)));
+  }
+  if (options.json) {
+    fmt::print("{}\n", json_line(nlohmann::ordered_json{{"result", result.complete ? "stopped" : "suspended"},
+                                                        {"tag", tag_json(result.tag)},
+                                                        {"obstacles", result.obstacles}}));
+  } else {
+    print(result);
+  }
+  if (!result.complete) throw CLI::RuntimeError(exit_unavailable);
+}
+
+}  // namespace
+
+void add_stop(CLI::App& app) {
+  const auto options = std::make_shared<StopCommandOptions>();
+  CLI::App& command = *app.add_subcommand("stop", "Bring every federate to one tag, then have the nodes exit");
+  command.add_option("--at", options->at, "Stop at this tag, such as 90s, or later if it has passed")
+      ->type_name("TAG");
+  command.add_flag("--json", options->json, "Print the result as JSON");
+  options->connect.add_to(command, "10s", "Suspend if the shards have not drained by then");
+  command.footer(
+      "Exit codes: 0 stopped; 1 an error, or no node answers; 2 suspended, because a shard is unreachable or a\n"
+      "federate still waits. The nodes that can be reached exit in either case.");
+  set_client_callback(command, [options] { stop(*options); });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,99 @@
+#include <atomic>
+#include <csignal>
+
+#include "base/error.hpp"
+#include "cli/connect.hpp"
+#include "module/json.hpp"
+#include "tagwarden/client.hpp"
+
+namespace tw::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t lines_per_flush = 1000;
+
+struct TailOptions {
+  ConnectOptions connect;
+  SubscriberOptions subscription;
+  std::uint64_t count = std::numeric_limits<std::uint64_t>::max();
+  bool follow = false;
+};
+
+std::atomic<bool> interrupted = false;
+
+void print(const Received& message, const std::string& cursor) {
+  fmt::print("{{\"id\":{},\"port\":{},\"tag\":{},\"value\":{},\"cursor\":\"{}\"}}\n",
+             json_line(nlohmann::json(message.id())), json_line(nlohmann::json(message.source->name)),
+             json_line(tag_json(message.tag)), json_line(module::to_json(*message.source->schema, message.payload)),
+             cursor);
+}
+
+void tail(TailOptions options) {
+  options.subscription.until_stop = !options.follow;
+  Client client(options.connect.addresses(),
+                {.timeout = options.follow ? forever : options.connect.timeout(), .on_trouble = remark});
+  const std::unique_ptr<Subscriber> subscriber = client.subscribe_raw(options.subscription);
+  for (const int signal : {SIGINT, SIGTERM}) {
+    std::signal(signal, [](int caught) {
+      interrupted = true;
+      std::signal(caught, SIG_DFL);
+    });
+  }
+  remark(fmt::format("reading from cursor {}", subscriber->cursor()));
+
+  std::uint64_t unflushed = 0;
+  // A line is acknowledged only once it has left this process.
+  const auto flush = [&] {
+    if (std::exchange(unflushed, 0) == 0) return;
+    if (std::fflush(stdout) != 0) throw Error("cannot write the output: {}", std::strerror(errno));
+    if (!options.subscription.durable.empty()) subscriber->acknowledge();
+  };
+  while (options.count > 0 && !interrupted && !subscriber->ended()) {
+    const std::optional<Received> message = subscriber->next(unflushed > 0 ? 0ms : 100ms);
+    if (message) {
+      print(*message, subscriber->cursor());
+      --options.count;
+      ++unflushed;
+    }
+    if (!message || unflushed == lines_per_flush) flush();
+  }
+  flush();
+  try {
+    subscriber->flush();
+  } catch (const Unavailable&) {
+    if (!subscriber->ended()) throw;
+    remark("the federation stopped before the last lines were acknowledged, so they will come again");
+  }
+}
+
+}  // namespace
+
+void add_tail(CLI::App& app) {
+  const auto options = std::make_shared<TailOptions>();
+  SubscriberOptions& subscription = options->subscription;
+  CLI::App& command = *app.add_subcommand("tail", "Print the committed messages of some outputs as JSON lines");
+  CLI::Option* ports =
+      command.add_option("ports", subscription.ports, "Outputs, such as ledger.statement or 'guard[0..9].brake'");
+  CLI::Option* durable =
+      command.add_option("--durable", subscription.durable,
+                         "Read as this subscriber of the federation file, and acknowledge what is printed")
+          ->type_name("NAME")
+          ->excludes(ports);
+  CLI::Option* cursor =
+      command.add_option("--cursor", subscription.cursor, "Go on after the line that had this cursor")
+          ->type_name("CURSOR");
+  command.add_flag("--from-start", subscription.from_start, "Begin with the oldest message that is still kept")
+      ->excludes(cursor, durable);
+  command.add_option("--count", options->count, "End after this many messages")
+      ->type_name("N")
+      ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()).description(""));
+  command.add_flag("--follow", options->follow, "Wait through stops and outages instead of ending");
+  options->connect.add_to(command, "30s", "Give up when a shard has had no leader for this long");
+  command.footer(
+      "Exit codes: 0 the count was reached, the federation was stopped, or Ctrl-C; 1 an error;\n"
+      "2 the federation is unavailable.");
+  set_client_callback(command, [options] { tail(*options); });
+}
+
+}  // namespace tw::cli

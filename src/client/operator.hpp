@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/survey.hpp"
+
+namespace tw::client {
+
+class Hub;
+
+/// An operator's requests. Each call blocks, and throws ClientError.
+class Operator {
+ public:
+  Operator(const std::vector<std::string>& addresses, Duration timeout);
+  ~Operator();
+  Operator(const Operator&) = delete;
+  Operator& operator=(const Operator&) = delete;
+
+  /// Asks every node and every copy at once. Those that are silent for the timeout count as unreachable.
+  Survey survey();
+
+  /// The name of a federate that a status gives by number.
+  std::string federate_name(ShardId shard, std::uint32_t federate);
+
+  struct Released {
+    std::string name;
+    std::optional<history::Quarantine> again;  // It failed as soon as it ran.
+  };
+
+  /// Releases those of the federates that are in quarantine.
+  std::vector<Released> release(const std::string& pattern);
+
+ private:
+  std::unique_ptr<Hub> hub_;
+  std::map<std::pair<ShardId, std::uint32_t>, std::string> names_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,52 @@
+#pragma once
+
+// The state of a whole federation, as its nodes tell it.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/address.hpp"
+#include "protocol/client_messages.hpp"
+
+namespace tw::client {
+
+struct CopyState {
+  NodeId node = 0;
+  std::optional<protocol::ShardStatus> status;
+  std::string failure;  // If there is no status.
+
+  /// It votes and counts toward commits.
+  [[nodiscard]] bool sound() const {
+    return status && (status->role == "leader" || status->role == "follower" || status->role == "candidate");
+  }
+};
+
+struct ShardState {
+  bool pinned = false;
+  std::vector<CopyState> copies;  // The planned leader first.
+
+  /// The copy that serves in the latest term, or null.
+  [[nodiscard]] const CopyState* leader() const;
+  /// It has a leader, all its copies are current, and it has nothing in quarantine.
+  [[nodiscard]] bool healthy() const;
+};
+
+struct NodeState {
+  protocol::NodeEntry entry;
+  std::optional<std::string> failure;  // Why it could not be reached.
+};
+
+struct Survey {
+  std::string name;
+  std::uint64_t federation = 0;
+  std::vector<NodeState> nodes;
+  std::vector<ShardState> shards;
+
+  [[nodiscard]] bool healthy() const;
+};
+
+/// For each node, why restarting it now would halt a shard, at least until it is back. None: it is safe.
+std::vector<std::optional<std::string>> restart_risks(const Survey& survey);
+
+}  // namespace tw::client
