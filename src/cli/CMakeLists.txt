@@ -1,7 +1,9 @@
 tagwarden_library(cli USES
   CLI11::CLI11
   tw_base
+  tw_client
   tw_config
+  tw_module
 )
 
 add_executable(tagwarden main.cpp)

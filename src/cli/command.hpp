@@ -10,6 +10,11 @@ namespace tw::cli {
 // throwing: tw::Error to print a cause and exit with 1, or CLI::RuntimeError to exit with a code of its own.
 
 void add_check(CLI::App& app);
+void add_publish(CLI::App& app);
+void add_tail(CLI::App& app);
+void add_stop(CLI::App& app);
+void add_status(CLI::App& app);
+void add_release(CLI::App& app);
 void add_plan(CLI::App& app);
 
 }  // namespace tw::cli

@@ -8,6 +8,11 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", TAGWARDEN_VERSION);
   app.require_subcommand(1);
   tw::cli::add_check(app);
+  tw::cli::add_publish(app);
+  tw::cli::add_tail(app);
+  tw::cli::add_stop(app);
+  tw::cli::add_status(app);
+  tw::cli::add_release(app);
   tw::cli::add_plan(app);
 
   try {

@@ -1,0 +1,121 @@
+#include "client/outbox.hpp"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <random>
+
+#include "net/frame.hpp"
+
+namespace tw::client {
+namespace {
+
+using testing::ElementsAre;
+
+protocol::PublishItem item(std::uint64_t value) { return {.federate = 3, .payload = to_bytes(value)}; }
+
+std::optional<protocol::Publish> next_frame(Outbox& outbox) {
+  Bytes out;
+  if (!outbox.take_frame(out)) return std::nullopt;
+  ByteView frame = out;
+  EXPECT_EQ(from_bytes<std::uint32_t>(take(frame, net::frame_prefix_bytes)), out.size() - net::frame_prefix_bytes);
+  return std::get<protocol::Publish>(from_bytes<protocol::Request>(frame));
+}
+
+std::vector<std::uint64_t> settle(Outbox& outbox, bool earlier = false) {
+  std::vector<Receipt> receipts;
+  outbox.settle(receipts);
+  std::vector<std::uint64_t> numbers;
+  for (const Receipt receipt : receipts) {
+    EXPECT_EQ(receipt.earlier, earlier);
+    numbers.push_back(receipt.number);
+  }
+  return numbers;
+}
+
+Outbox with_three(bool replays) {
+  Outbox outbox(replays);
+  for (const std::uint64_t number : {2, 4, 6}) outbox.add(number, item(number));
+  return outbox;
+}
+
+TEST(Outbox, NewMessagesFollowThoseOfAnEarlierPublisher) {
+  Outbox outbox = with_three(false);
+  outbox.opened(10);
+  EXPECT_THAT(settle(outbox), ElementsAre());
+  EXPECT_EQ(next_frame(outbox)->first_number, 11);
+  outbox.saved(12);
+  EXPECT_THAT(settle(outbox), ElementsAre(2, 4));
+  EXPECT_EQ(outbox.oldest(), 6);
+}
+
+TEST(Outbox, AReplayPassesOverWhatIsSaved) {
+  Outbox outbox = with_three(true);
+  outbox.opened(2);
+  EXPECT_THAT(settle(outbox, true), ElementsAre(2, 4));
+  const protocol::Publish frame = *next_frame(outbox);
+  EXPECT_EQ(frame.first_number, 3);
+  ASSERT_EQ(frame.items.size(), 1);
+  EXPECT_EQ(frame.items[0].payload, item(6).payload);
+}
+
+TEST(Outbox, ASkippedItemKeepsItsPlaceAndGetsNoReceipt) {
+  Outbox outbox = with_three(false);
+  outbox.opened(0);
+  next_frame(outbox);
+  outbox.skip(2);
+  outbox.opened(0);
+  const protocol::Publish frame = *next_frame(outbox);
+  ASSERT_EQ(frame.items.size(), 3);
+  EXPECT_EQ(frame.items[1].payload, std::nullopt);
+  EXPECT_EQ(frame.items[2].payload, item(6).payload);
+  outbox.saved(3);
+  EXPECT_THAT(settle(outbox), ElementsAre(2, 6));
+}
+
+TEST(Outbox, NothingAfterATruncationIsSentAgain) {
+  Outbox outbox = with_three(false);
+  outbox.opened(0);
+  next_frame(outbox);
+  outbox.truncate(2);
+  outbox.opened(0);
+  EXPECT_EQ(next_frame(outbox)->items.size(), 1);
+}
+
+TEST(Outbox, NoticesACountThatItCannotExplain) {
+  Outbox outbox = with_three(false);
+  outbox.opened(5);
+  next_frame(outbox);
+  EXPECT_THROW(outbox.opened(9), ClientError);
+  EXPECT_THROW(outbox.opened(4), ClientError);
+}
+
+TEST(Outbox, SavesEachMessageOnceThroughLostFramesAndReplies) {
+  std::mt19937 random(7);
+  Outbox outbox(false);
+  outbox.opened(0);
+  std::vector<std::uint64_t> stored;
+  std::vector<std::uint64_t> receipts;
+  std::vector<std::uint64_t> sent(5000);
+  std::iota(sent.begin(), sent.end(), 1);
+  for (std::size_t added = 0; receipts.size() < sent.size();) {
+    for (auto burst = random() % 5; burst > 0 && added < sent.size(); --burst, ++added) {
+      outbox.add(sent[added], item(sent[added]));
+    }
+    const std::optional<protocol::Publish> frame = next_frame(outbox);
+    const bool lost = random() % 8 == 0;
+    if (frame && !lost) {
+      ASSERT_EQ(frame->first_number, stored.size() + 1);
+      for (const auto& one : frame->items) stored.push_back(from_bytes<std::uint64_t>(*one.payload));
+    }
+    if (lost) outbox.opened(stored.size());
+    if (random() % 3 == 0) outbox.saved(stored.size() - std::min<std::size_t>(stored.size(), random() % 3));
+    std::ranges::copy(settle(outbox), std::back_inserter(receipts));
+  }
+  EXPECT_EQ(stored, sent);
+  EXPECT_EQ(receipts, sent);
+  EXPECT_EQ(outbox.bytes(), 0);
+}
+
+}  // namespace
+}  // namespace tw::client
