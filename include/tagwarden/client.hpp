@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "tagwarden/client_publisher.hpp"
-#include "tagwarden/client_subscriber.hpp"
+#include "tagwarden/client_subscription.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
 namespace tw {
@@ -42,10 +42,10 @@ class Client {
   std::unique_ptr<Publisher> publisher(PublisherOptions options = {});
 
   /// Returns once the subscription has begun. Its messages must have the shape of `expected`, if it is given.
-  std::unique_ptr<Subscriber> subscribe_raw(const SubscriberOptions& options, const Schema* expected = nullptr);
+  std::unique_ptr<Subscription> subscribe_raw(const SubscriptionOptions& options, const Schema* expected = nullptr);
 
   template <class T>
-  std::unique_ptr<Subscriber> subscribe(const SubscriberOptions& options) {
+  std::unique_ptr<Subscription> subscribe(const SubscriptionOptions& options) {
     const Schema expected = schema_of<T>();
     return subscribe_raw(options, &expected);
   }

@@ -15,7 +15,7 @@ constexpr std::uint64_t lines_per_flush = 1000;
 
 struct TailOptions {
   ConnectOptions connect;
-  SubscriberOptions subscription;
+  SubscriptionOptions subscription;
   std::uint64_t count = std::numeric_limits<std::uint64_t>::max();
   bool follow = false;
 };
@@ -33,7 +33,7 @@ void tail(TailOptions options) {
   options.subscription.until_stop = !options.follow;
   Client client(options.connect.addresses(),
                 {.timeout = options.follow ? forever : options.connect.timeout(), .on_trouble = remark});
-  const std::unique_ptr<Subscriber> subscriber = client.subscribe_raw(options.subscription);
+  const std::unique_ptr<Subscription> subscriber = client.subscribe_raw(options.subscription);
   for (const int signal : {SIGINT, SIGTERM}) {
     std::signal(signal, [](int caught) {
       interrupted = true;
@@ -71,7 +71,7 @@ void tail(TailOptions options) {
 
 void add_tail(CLI::App& app) {
   const auto options = std::make_shared<TailOptions>();
-  SubscriberOptions& subscription = options->subscription;
+  SubscriptionOptions& subscription = options->subscription;
   CLI::App& command = *app.add_subcommand("tail", "Print the committed messages of some outputs as JSON lines");
   CLI::Option* ports =
       command.add_option("ports", subscription.ports, "Outputs, such as ledger.statement or 'guard[0..9].brake'");

@@ -2,7 +2,7 @@
 
 #include "client/hub.hpp"
 #include "client/publisher.hpp"
-#include "client/subscriber.hpp"
+#include "client/subscription.hpp"
 
 namespace tw {
 
@@ -19,8 +19,8 @@ std::unique_ptr<Publisher> Client::publisher(PublisherOptions options) {
   return client::make_publisher(hub_, std::move(options));
 }
 
-std::unique_ptr<Subscriber> Client::subscribe_raw(const SubscriberOptions& options, const Schema* expected) {
-  return client::make_subscriber(hub_, options, expected);
+std::unique_ptr<Subscription> Client::subscribe_raw(const SubscriptionOptions& options, const Schema* expected) {
+  return client::make_subscription(hub_, options, expected);
 }
 
 }  // namespace tw

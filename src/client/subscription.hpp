@@ -4,7 +4,7 @@
 
 namespace tw::client {
 
-std::unique_ptr<Subscriber> make_subscriber(std::shared_ptr<Hub> hub, const SubscriberOptions& options,
+std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
                                             const Schema* expected);
 
 }  // namespace tw::client

@@ -1,4 +1,4 @@
-#include "client/subscriber.hpp"
+#include "client/subscription.hpp"
 
 #include <xxhash.h>
 
@@ -44,9 +44,9 @@ struct Arrival {
   [[nodiscard]] std::size_t bytes() const { return sizeof(Arrival) + message.payload.size(); }
 };
 
-class ShardSubscriber final : public Subscriber {
+class ShardSubscription final : public Subscription {
  public:
-  ShardSubscriber(std::shared_ptr<Hub> hub, SubscriberOptions options, protocol::Ports ports)
+  ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, protocol::Ports ports)
       : hub_(std::move(hub)), options_(std::move(options)) {
     lay_out(std::move(ports));
     if (!options_.cursor.empty()) {
@@ -56,7 +56,7 @@ class ShardSubscriber final : public Subscriber {
     hub_->run([&] { connect(); });
   }
 
-  ~ShardSubscriber() override {
+  ~ShardSubscription() override {
     hub_->run([&] {
       hub_->listen_for_exit(this, nullptr);
       exit_alarm_.reset();
@@ -302,7 +302,7 @@ class ShardSubscriber final : public Subscriber {
   [[nodiscard]] std::size_t index_of(const Lane& lane) const { return &lane - lanes_.data(); }
 
   std::shared_ptr<Hub> hub_;
-  const SubscriberOptions options_;
+  const SubscriptionOptions options_;
   std::vector<Source> sources_;
   std::uint64_t fingerprint_ = 0;
   std::optional<Alarm> exit_alarm_;  // Set once the nodes are exiting.
@@ -325,7 +325,7 @@ class ShardSubscriber final : public Subscriber {
 
 }  // namespace
 
-std::unique_ptr<Subscriber> make_subscriber(std::shared_ptr<Hub> hub, const SubscriberOptions& options,
+std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
                                             const Schema* expected) {
   if (options.ports.empty() == options.durable.empty()) {
     throw ClientError("a subscription needs either ports or a durable name, and not both");
@@ -337,9 +337,9 @@ std::unique_ptr<Subscriber> make_subscriber(std::shared_ptr<Hub> hub, const Subs
                               ? hub->find_ports(protocol::FindPorts{options.ports}, expected)
                               : hub->find_ports(protocol::FindSubscriber{options.durable}, expected);
   if (ports.ports.empty()) throw ClientError("the subscription names no port");
-  auto subscriber = std::make_unique<ShardSubscriber>(std::move(hub), options, std::move(ports));
-  subscriber->wait_until_begun();
-  return subscriber;
+  auto subscription = std::make_unique<ShardSubscription>(std::move(hub), options, std::move(ports));
+  subscription->wait_until_begun();
+  return subscription;
 }
 
 }  // namespace tw::client

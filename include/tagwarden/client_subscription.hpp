@@ -15,18 +15,18 @@ namespace tw {
 /// An output that a subscriber reads.
 struct Source {
   std::string name;         // Such as "guard[7].brake".
-  std::uint32_t index = 0;  // In Subscriber::sources().
+  std::uint32_t index = 0;  // In Subscription::sources().
   std::shared_ptr<const Schema> schema;
 };
 
 struct Received {
-  const Source* source = nullptr;  // Lasts as long as the subscriber.
+  const Source* source = nullptr;  // Lasts as long as the subscription.
   Tag tag;
   Bytes payload;
 
-  /// "guard[7].brake@1500000000.0": the same however often, and from whichever copy, the message is read.
+  /// "guard[7].brake@1500000000+0": the same however often, and from whichever copy, the message is read.
   [[nodiscard]] std::string id() const {
-    return source->name + '@' + std::to_string(tag.time.count()) + '.' + std::to_string(tag.microstep);
+    return source->name + '@' + std::to_string(tag.time.count()) + '+' + std::to_string(tag.microstep);
   }
 
   /// `T` is the type that was given to Client::subscribe.
@@ -36,12 +36,12 @@ struct Received {
   }
 };
 
-struct SubscriberOptions {
+struct SubscriptionOptions {
   /// Patterns such as "ledger.statement" or "guard[0..99].brake". Give these or `durable`.
   std::vector<std::string> ports;
   /// A subscriber in the federation file. It starts after what it last acknowledged, and misses nothing.
   std::string durable;
-  /// Start here. It comes from Subscriber::cursor() of a subscription to the same ports.
+  /// Start here. It comes from Subscription::cursor() of a subscription to the same ports.
   std::string cursor;
   /// Start with the oldest message that is still kept, instead of the next one.
   bool from_start = false;
@@ -53,9 +53,9 @@ struct SubscriberOptions {
 
 /// Reads committed messages, each once and each port's in tag order, across any failure of nodes or of the
 /// network. Use it from one thread at a time.
-class Subscriber {
+class Subscription {
  public:
-  virtual ~Subscriber() = default;
+  virtual ~Subscription() = default;
 
   [[nodiscard]] virtual const std::vector<Source>& sources() const = 0;
 
