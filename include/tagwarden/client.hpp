@@ -42,7 +42,8 @@ class Client {
   std::unique_ptr<Publisher> publisher(PublisherOptions options = {});
 
   /// Returns once the subscription has begun. Its messages must have the shape of `expected`, if it is given.
-  std::unique_ptr<Subscription> subscribe_raw(const SubscriptionOptions& options, const Schema* expected = nullptr);
+  std::unique_ptr<Subscription> subscribe_raw(const SubscriptionOptions& options,
+                                              const Schema* expected = nullptr);
 
   template <class T>
   std::unique_ptr<Subscription> subscribe(const SubscriptionOptions& options) {

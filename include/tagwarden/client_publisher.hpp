@@ -74,11 +74,13 @@ class Publisher {
   template <class T>
   Port<T> port(const std::string& name) {
     std::vector<Port<T>> found = ports<T>(name);
-    if (found.size() != 1) throw ClientError(name + " names " + std::to_string(found.size()) + " ports, not one");
+    if (found.size() != 1)
+      throw ClientError(name + " names " + std::to_string(found.size()) + " ports, not one");
     return std::move(found.front());
   }
 
-  /// Returns the message's number at once, unless the window is full. If it throws, the message was not taken.
+  /// Returns the message's number at once, unless the window is full. If it throws, the message was not
+  /// taken.
   virtual std::uint64_t send(const RawPort& port, const Outgoing& message) = 0;
   /// The same, but a full window gives no number instead of a wait.
   virtual std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) = 0;
@@ -94,7 +96,9 @@ class Publisher {
   }
 
   /// Promises that the port has nothing more before `tag`.
-  std::uint64_t advance(const RawPort& port, Tag tag) { return send(port, {std::nullopt, std::nullopt, tag}); }
+  std::uint64_t advance(const RawPort& port, Tag tag) {
+    return send(port, {std::nullopt, std::nullopt, tag});
+  }
   std::uint64_t end_stream(const RawPort& port) { return advance(port, Tag::never()); }
 
   /// Every number up to this one is saved, or was given to `on_refused`.

@@ -59,8 +59,8 @@ class Subscription {
 
   [[nodiscard]] virtual const std::vector<Source>& sources() const = 0;
 
-  /// The next message, or none if `wait` passes first or the subscription has ended. With nothing left to read,
-  /// it throws Unavailable once in each timeout for which a shard has had no leader.
+  /// The next message, or none if `wait` passes first or the subscription has ended. With nothing left to
+  /// read, it throws Unavailable once in each timeout for which a shard has had no leader.
   virtual std::optional<Received> next(Duration wait = forever) = 0;
 
   /// With `until_stop`: the federation has stopped, and all that came has been read.
@@ -69,7 +69,8 @@ class Subscription {
   /// The place just after the last message that `next` returned.
   [[nodiscard]] virtual std::string cursor() const = 0;
 
-  /// For a durable subscriber: all that `next` has returned is dealt with and need not be kept. It does not wait.
+  /// For a durable subscriber: all that `next` has returned is dealt with and need not be kept. It does not
+  /// wait.
   virtual void acknowledge() = 0;
   /// Waits until the last acknowledgement is saved.
   virtual void flush() = 0;

@@ -32,8 +32,8 @@ class CommandTimer {
   /// The first command is owed from the start, so a device that never hears one still stops.
   CommandTimer(CommandSchedule schedule, Duration now) : schedule_(schedule), due_(next_due(now)) {}
 
-  /// A command arrived `lag` after its tag. Returns whether it is fresh: on time, and newer than all before it.
-  /// A fresh command also stands in for any older one that is still owed.
+  /// A command arrived `lag` after its tag. Returns whether it is fresh: on time, and newer than all before
+  /// it. A fresh command also stands in for any older one that is still owed.
   bool feed(Tag tag, Duration lag, Duration now) {
     if (last_ && tag <= *last_) return false;
     last_ = tag;
@@ -70,7 +70,8 @@ class Watchdog {
   /// throw nor call the watchdog.
   Watchdog(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe)
       : fail_safe_(std::move(fail_safe)), alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
-    if (alarm_ < 0) throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
+    if (alarm_ < 0)
+      throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
     const Duration start = now();
     for (const CommandSchedule& device : devices) timers_.emplace_back(device, start);
     thread_ = std::thread([this] { watch(); });
@@ -92,7 +93,8 @@ class Watchdog {
     close(alarm_);
   }
 
-  /// Call this for each command, with local time less the tag's, and obey the command only if it returns true.
+  /// Call this for each command, with local time less the tag's, and obey the command only if it returns
+  /// true.
   bool feed(Tag tag, Duration lag, std::size_t device = 0) {
     const std::scoped_lock lock(mutex_);
     const Duration time = now();

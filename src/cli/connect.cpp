@@ -25,7 +25,8 @@ void ConnectOptions::add_to(CLI::App& command, const std::string& default_timeou
 
 std::vector<std::string> ConnectOptions::addresses() const {
   if (!connect_.empty()) return connect_;
-  if (cluster_.empty()) throw Error("say where the federation is, with --cluster FILE or --connect HOST:PORT");
+  if (cluster_.empty())
+    throw Error("say where the federation is, with --cluster FILE or --connect HOST:PORT");
   std::vector<std::string> addresses;
   for (const NodeSpec& node : config::read_cluster(cluster_).nodes) {
     addresses.push_back(client::Address{node.host, node.port}.text());
@@ -64,6 +65,8 @@ Tag parse_tag_text(const std::string& text) {
   return tag;
 }
 
-nlohmann::ordered_json tag_json(Tag tag) { return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}}; }
+nlohmann::ordered_json tag_json(Tag tag) {
+  return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}};
+}
 
 }  // namespace tw::cli

@@ -119,7 +119,8 @@ class Publication {
   const RawPort& port_named(const std::string& name) {
     if (const auto known = ports_.find(name); known != ports_.end()) return known->second;
     std::vector<RawPort> found = publisher_->raw_ports(name);
-    if (found.size() != 1) throw Error("{} names {} ports; name one, such as {}", name, found.size(), found.at(0).name);
+    if (found.size() != 1)
+      throw Error("{} names {} ports; name one, such as {}", name, found.size(), found.at(0).name);
     return ports_[name] = std::move(found.front());
   }
 
@@ -144,11 +145,15 @@ void publish(const PublishOptions& options) {
 
 void add_publish(CLI::App& app) {
   const auto options = std::make_shared<PublishOptions>();
-  CLI::App& command = *app.add_subcommand("publish", "Send JSON lines to ingress ports, and print each one's receipt");
+  CLI::App& command =
+      *app.add_subcommand("publish", "Send JSON lines to ingress ports, and print each one's receipt");
   command.add_option("port", options->port, "The port that all lines go to; each line is then a bare value");
-  command.add_option("--input", options->input, "Read this file instead of standard input")->type_name("FILE");
-  command.add_option("--session", options->session,
-                     "Names this input. Run again under the same name, it passes over as many lines as are saved")
+  command.add_option("--input", options->input, "Read this file instead of standard input")
+      ->type_name("FILE");
+  command
+      .add_option(
+          "--session", options->session,
+          "Names this input. Run again under the same name, it passes over as many lines as are saved")
       ->type_name("NAME");
   options->connect.add_to(command, "10s", "Give up after this long without progress");
   command.footer(R"(Without a port, each line names its own:

@@ -21,14 +21,16 @@ json parse(std::string_view text) {
     // The library's text begins with its own error code, and a line number that is always 1.
     const std::string_view cause = error.what();
     const std::size_t column = cause.find("column");
-    throw Error("not JSON: {:.200}", cause.substr(column != std::string_view::npos ? column : cause.find(' ') + 1));
+    throw Error("not JSON: {:.200}",
+                cause.substr(column != std::string_view::npos ? column : cause.find(' ') + 1));
   }
 }
 
 Tag read_tag(const json& value) {
   if (value.is_string()) return parse_tag_text(value.get<std::string>());
   const auto whole = [&](const char* field, std::uint64_t most) {
-    return value.contains(field) && value[field].is_number_unsigned() && value[field].get<std::uint64_t>() <= most;
+    return value.contains(field) && value[field].is_number_unsigned() &&
+           value[field].get<std::uint64_t>() <= most;
   };
   const bool has_microstep = whole("microstep", std::numeric_limits<std::uint32_t>::max());
   if (!whole("time_ns", forever.count() - 1) || value.size() != (has_microstep ? 2 : 1)) {
@@ -58,16 +60,19 @@ void read_field(Envelope& envelope, const std::string& field, json& value) {
 
 }  // namespace
 
-JsonLines::JsonLines(std::istream& in) : in_(in), buffer_(std::make_unique_for_overwrite<char[]>(max_line_bytes)) {}
+JsonLines::JsonLines(std::istream& in)
+    : in_(in), buffer_(std::make_unique_for_overwrite<char[]>(max_line_bytes)) {}
 
 std::optional<json> JsonLines::next() {
   while (!in_.eof()) {
     ++line_;
     in_.getline(buffer_.get(), max_line_bytes);
     if (in_.bad()) throw Error("the input cannot be read");
-    if (in_.fail() && !in_.eof()) throw Error("the line is longer than the limit of {} bytes", max_line_bytes);
+    if (in_.fail() && !in_.eof())
+      throw Error("the line is longer than the limit of {} bytes", max_line_bytes);
     std::string_view text(buffer_.get(), in_.gcount() - (in_.eof() ? 0 : 1));
-    if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) throw Error("this is UTF-16; save it as UTF-8");
+    if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF"))
+      throw Error("this is UTF-16; save it as UTF-8");
     if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
     if (text.find('\0') != std::string_view::npos) throw Error("not JSON: there is a zero byte");
     if (text.find_first_not_of(" \t\r") != std::string_view::npos) return std::make_optional(parse(text));

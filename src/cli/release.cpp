@@ -32,7 +32,8 @@ void release(const ReleaseOptions& options) {
 void add_release(CLI::App& app) {
   const auto options = std::make_shared<ReleaseOptions>();
   CLI::App& command = *app.add_subcommand("release", "Let a quarantined federate run again");
-  command.add_option("federate", options->pattern, "Its name, or a pattern such as 'guard[0..9]'")->required();
+  command.add_option("federate", options->pattern, "Its name, or a pattern such as 'guard[0..9]'")
+      ->required();
   options->connect.add_to(command, "5s", "How long to wait for each answer");
   command.footer(
       "It goes on with the inputs that were kept for it, so deploy the fixed code first.\n"

@@ -28,7 +28,8 @@ class StatusReport {
                 {"nodes", Json::array()},
                 {"shards", Json::array()}};
     for (NodeId node = 0; node < survey_.nodes.size(); ++node) report["nodes"].push_back(node_json(node));
-    for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) report["shards"].push_back(shard_json(shard));
+    for (ShardId shard = 0; shard < survey_.shards.size(); ++shard)
+      report["shards"].push_back(shard_json(shard));
     return report;
   }
 
@@ -56,7 +57,8 @@ class StatusReport {
   }
 
   [[nodiscard]] Json copy_json(const client::CopyState& copy) const {
-    if (!copy.status) return {{"node", name_of(copy.node)}, {"role", "unreachable"}, {"detail", copy.failure}};
+    if (!copy.status)
+      return {{"node", name_of(copy.node)}, {"role", "unreachable"}, {"detail", copy.failure}};
     return {{"node", name_of(copy.node)},          {"role", copy.status->role},
             {"detail", copy.status->detail},       {"term", copy.status->term},
             {"committed", copy.status->committed}, {"stored_bytes", copy.status->stored_bytes}};
@@ -64,8 +66,12 @@ class StatusReport {
 
   Json shard_json(ShardId id) {
     const client::ShardState& shard = survey_.shards[id];
-    Json report{{"id", id},          {"healthy", shard.healthy()}, {"pinned", shard.pinned},
-                {"leader", nullptr}, {"copies", Json::array()},    {"waits", Json::array()},
+    Json report{{"id", id},
+                {"healthy", shard.healthy()},
+                {"pinned", shard.pinned},
+                {"leader", nullptr},
+                {"copies", Json::array()},
+                {"waits", Json::array()},
                 {"quarantined", Json::array()}};
     for (const client::CopyState& copy : shard.copies) report["copies"].push_back(copy_json(copy));
     if (shard.leader() == nullptr) return report;
@@ -98,18 +104,19 @@ class StatusReport {
   void print_copy(const client::CopyState& copy) const {
     if (!copy.status) return fmt::print("  {:<12} unreachable: {}\n", name_of(copy.node), copy.failure);
     const protocol::ShardStatus& status = *copy.status;
-    fmt::print("  {:<12} {:<10} term {}, {} entries committed, {:.1f} MiB{}{}\n", name_of(copy.node), status.role,
-               status.term, status.committed, static_cast<double>(status.stored_bytes) / (1U << 20U),
-               status.detail.empty() ? "" : "; ", status.detail);
+    fmt::print("  {:<12} {:<10} term {}, {} entries committed, {:.1f} MiB{}{}\n", name_of(copy.node),
+               status.role, status.term, status.committed,
+               static_cast<double>(status.stored_bytes) / (1U << 20U), status.detail.empty() ? "" : "; ",
+               status.detail);
   }
 
   void print_shard(ShardId id) {
     const client::ShardState& shard = survey_.shards[id];
     const client::CopyState* leader = shard.leader();
     fmt::print("\nshard {}{}: {}\n", id, shard.pinned ? " (pinned)" : "",
-               leader == nullptr
-                   ? "NO LEADER"
-                   : fmt::format("{} of {} copies current", leader->status->current_copies, shard.copies.size()));
+               leader == nullptr ? "NO LEADER"
+                                 : fmt::format("{} of {} copies current", leader->status->current_copies,
+                                               shard.copies.size()));
     for (const client::CopyState& copy : shard.copies) print_copy(copy);
     if (leader == nullptr) return;
     if (leader->status->stop) fmt::print("  stops at {}\n", to_text(*leader->status->stop));
@@ -145,7 +152,8 @@ void add_status(CLI::App& app) {
   command.add_flag("--json", options->json, "Print the status as JSON");
   options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
   command.footer(
-      "Exit codes: 0 healthy; 1 an error; 2 a node is unreachable, a copy is not current, or a federate is in\n"
+      "Exit codes: 0 healthy; 1 an error; 2 a node is unreachable, a copy is not current, or a federate is "
+      "in\n"
       "quarantine.");
   set_client_callback(command, [options] { status(*options); });
 }

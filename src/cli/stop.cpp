@@ -48,13 +48,15 @@ void stop(const StopCommandOptions& options) {
 
 void add_stop(CLI::App& app) {
   const auto options = std::make_shared<StopCommandOptions>();
-  CLI::App& command = *app.add_subcommand("stop", "Bring every federate to one tag, then have the nodes exit");
+  CLI::App& command =
+      *app.add_subcommand("stop", "Bring every federate to one tag, then have the nodes exit");
   command.add_option("--at", options->at, "Stop at this tag, such as 90s, or later if it has passed")
       ->type_name("TAG");
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->connect.add_to(command, "10s", "Suspend if the shards have not drained by then");
   command.footer(
-      "Exit codes: 0 stopped; 1 an error, or no node answers; 2 suspended, because a shard is unreachable or a\n"
+      "Exit codes: 0 stopped; 1 an error, or no node answers; 2 suspended, because a shard is unreachable or "
+      "a\n"
       "federate still waits. The nodes that can be reached exit in either case.");
   set_client_callback(command, [options] { stop(*options); });
 }

@@ -25,8 +25,8 @@ std::atomic<bool> interrupted = false;
 void print(const Received& message, const std::string& cursor) {
   fmt::print("{{\"id\":{},\"port\":{},\"tag\":{},\"value\":{},\"cursor\":\"{}\"}}\n",
              json_line(nlohmann::json(message.id())), json_line(nlohmann::json(message.source->name)),
-             json_line(tag_json(message.tag)), json_line(module::to_json(*message.source->schema, message.payload)),
-             cursor);
+             json_line(tag_json(message.tag)),
+             json_line(module::to_json(*message.source->schema, message.payload)), cursor);
 }
 
 void tail(TailOptions options) {
@@ -72,18 +72,21 @@ void tail(TailOptions options) {
 void add_tail(CLI::App& app) {
   const auto options = std::make_shared<TailOptions>();
   SubscriptionOptions& subscription = options->subscription;
-  CLI::App& command = *app.add_subcommand("tail", "Print the committed messages of some outputs as JSON lines");
-  CLI::Option* ports =
-      command.add_option("ports", subscription.ports, "Outputs, such as ledger.statement or 'guard[0..9].brake'");
+  CLI::App& command =
+      *app.add_subcommand("tail", "Print the committed messages of some outputs as JSON lines");
+  CLI::Option* ports = command.add_option("ports", subscription.ports,
+                                          "Outputs, such as ledger.statement or 'guard[0..9].brake'");
   CLI::Option* durable =
-      command.add_option("--durable", subscription.durable,
-                         "Read as this subscriber of the federation file, and acknowledge what is printed")
+      command
+          .add_option("--durable", subscription.durable,
+                      "Read as this subscriber of the federation file, and acknowledge what is printed")
           ->type_name("NAME")
           ->excludes(ports);
   CLI::Option* cursor =
       command.add_option("--cursor", subscription.cursor, "Go on after the line that had this cursor")
           ->type_name("CURSOR");
-  command.add_flag("--from-start", subscription.from_start, "Begin with the oldest message that is still kept")
+  command
+      .add_flag("--from-start", subscription.from_start, "Begin with the oldest message that is still kept")
       ->excludes(cursor, durable);
   command.add_option("--count", options->count, "End after this many messages")
       ->type_name("N")

@@ -19,7 +19,8 @@ std::unique_ptr<Publisher> Client::publisher(PublisherOptions options) {
   return client::make_publisher(hub_, std::move(options));
 }
 
-std::unique_ptr<Subscription> Client::subscribe_raw(const SubscriptionOptions& options, const Schema* expected) {
+std::unique_ptr<Subscription> Client::subscribe_raw(const SubscriptionOptions& options,
+                                                    const Schema* expected) {
   return client::make_subscription(hub_, options, expected);
 }
 

@@ -25,8 +25,9 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
         address.host, std::to_string(address.port), tcp::resolver::numeric_service,
         [self = shared_from_this()](error_code error, const tcp::resolver::results_type& found) {
           if (self->failed(error)) return;
-          boost::asio::async_connect(self->socket_, found,
-                                     [self](error_code outcome, const tcp::endpoint&) { self->begin(outcome); });
+          boost::asio::async_connect(self->socket_, found, [self](error_code outcome, const tcp::endpoint&) {
+            self->begin(outcome);
+          });
         });
   }
 
@@ -97,7 +98,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   void greet(const protocol::HelloReply& reply) {
     if (const auto* rejection = std::get_if<protocol::Rejection>(&reply)) return fail(rejection->reason);
     welcome = std::get<protocol::Welcome>(reply);
-    if (plan_ && *plan_ != welcome->plan) return fail("the federation has changed since this client connected");
+    if (plan_ && *plan_ != welcome->plan)
+      return fail("the federation has changed since this client connected");
     reader_.set_limit(max_reply_bytes);
   }
 
@@ -149,7 +151,9 @@ void Connection::pause(bool paused) {
   socket_->read();
 }
 
-Duration Connection::silence() const { return socket_->paused ? Duration{} : steady_now() - socket_->heard_at; }
+Duration Connection::silence() const {
+  return socket_->paused ? Duration{} : steady_now() - socket_->heard_at;
+}
 
 const protocol::Welcome& Connection::welcome() const { return *socket_->welcome; }
 

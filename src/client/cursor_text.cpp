@@ -10,11 +10,13 @@ namespace tw::client {
 
 std::string cursor_text(std::uint64_t fingerprint, std::span<const history::Cursor> places) {
   std::string text = fmt::format("{:016x}", fingerprint);
-  for (const history::Cursor place : places) fmt::format_to(std::back_inserter(text), "-{}.{}", place.index, place.taken);
+  for (const history::Cursor place : places)
+    fmt::format_to(std::back_inserter(text), "-{}.{}", place.index, place.taken);
   return text;
 }
 
-std::vector<history::Cursor> parse_cursor(std::string_view text, std::uint64_t fingerprint, std::size_t shards) {
+std::vector<history::Cursor> parse_cursor(std::string_view text, std::uint64_t fingerprint,
+                                          std::size_t shards) {
   const char* const end = text.data() + text.size();
   std::uint64_t owner = 0;
   const char* next = std::from_chars(text.data(), end, owner, 16).ptr;

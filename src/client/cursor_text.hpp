@@ -15,6 +15,7 @@ namespace tw::client {
 std::string cursor_text(std::uint64_t fingerprint, std::span<const history::Cursor> places);
 
 /// Throws ClientError for malformed text, or for another subscription's.
-std::vector<history::Cursor> parse_cursor(std::string_view text, std::uint64_t fingerprint, std::size_t shards);
+std::vector<history::Cursor> parse_cursor(std::string_view text, std::uint64_t fingerprint,
+                                          std::size_t shards);
 
 }  // namespace tw::client

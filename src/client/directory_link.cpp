@@ -25,7 +25,8 @@ void check(const protocol::Overview& overview) {
 
 }  // namespace
 
-DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds, Handlers handlers)
+DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
+                             Handlers handlers)
     : io_(io), handlers_(std::move(handlers)), alarm_(io, [this] { tick(); }) {
   for (const Address& seed : seeds) candidates_.push_back({.address = seed});
   alarm_.set({});
@@ -41,11 +42,13 @@ void DirectoryLink::ask(protocol::Question question, std::function<void(protocol
 
 std::string DirectoryLink::trouble() const {
   std::string text;
-  for (const Candidate& candidate : std::span(candidates_).first(std::min(failures_shown, candidates_.size()))) {
+  for (const Candidate& candidate :
+       std::span(candidates_).first(std::min(failures_shown, candidates_.size()))) {
     text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", candidate.address.text(),
                         candidate.failure.empty() ? "no answer" : candidate.failure);
   }
-  if (candidates_.size() > failures_shown) text += fmt::format("; and {} more", candidates_.size() - failures_shown);
+  if (candidates_.size() > failures_shown)
+    text += fmt::format("; and {} more", candidates_.size() - failures_shown);
   return fmt::format("no node answers ({})", text);
 }
 
@@ -64,7 +67,8 @@ void DirectoryLink::call(std::size_t candidate) {
   connection = std::make_unique<Connection>(
       io_, candidates_[candidate].address, protocol::DirectoryPurpose{}, topology_ ? &*topology_ : nullptr,
       Connection::Handlers{
-          .frame = [this, candidate](ByteView frame) { on_answer(candidate, from_bytes<protocol::Answer>(frame)); },
+          .frame = [this,
+                    candidate](ByteView frame) { on_answer(candidate, from_bytes<protocol::Answer>(frame)); },
           .closed = [this, candidate](const std::string& cause) { drop(candidate, cause); }});
   connection->send(protocol::Question{protocol::Describe{}});
 }
@@ -84,7 +88,8 @@ void DirectoryLink::on_answer(std::size_t candidate, protocol::Answer answer) {
 
 void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
   check(overview);
-  if (topology_ && overview.nodes.size() != topology_->nodes.size()) throw DecodeError("the nodes have changed");
+  if (topology_ && overview.nodes.size() != topology_->nodes.size())
+    throw DecodeError("the nodes have changed");
   chosen_ = candidate;
   candidates_[candidate].failure.clear();
   std::set<Address> known;
@@ -93,7 +98,8 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
     known.insert(candidates_[other].address);
   }
   for (const protocol::NodeEntry& node : overview.nodes) {
-    if (known.insert({node.host, node.port}).second) candidates_.push_back({.address = {node.host, node.port}});
+    if (known.insert({node.host, node.port}).second)
+      candidates_.push_back({.address = {node.host, node.port}});
   }
 
   Connection& connection = *candidates_[candidate].connection;

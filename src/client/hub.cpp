@@ -20,9 +20,9 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
   const auto [theirs, ours] = std::ranges::mismatch(actual.nodes, expected.nodes);
   if (theirs == actual.nodes.end() && ours == expected.nodes.end()) return;
   const bool named = theirs != actual.nodes.end() && !theirs->field.empty();
-  throw ClientError(fmt::format("{} carries {}, which does not have the shape of this program's {}{}", port,
-                                actual.name, expected.name,
-                                named ? fmt::format(" (they differ at the field \"{}\")", theirs->field) : ""));
+  throw ClientError(fmt::format(
+      "{} carries {}, which does not have the shape of this program's {}{}", port, actual.name, expected.name,
+      named ? fmt::format(" (they differ at the field \"{}\")", theirs->field) : ""));
 }
 
 }  // namespace
@@ -62,7 +62,8 @@ Expected Hub::ask(protocol::Question question) {
   const auto promise = std::make_shared<std::promise<protocol::Answer>>();
   std::future<protocol::Answer> future = promise->get_future();
   run([&] {
-    directory_.ask(std::move(question), [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });
+    directory_.ask(std::move(question),
+                   [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });
   });
   if (future.wait_until(instant_in(options_.timeout)) != std::future_status::ready) {
     throw Unavailable(run([&] { return directory_.trouble(); }));

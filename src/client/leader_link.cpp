@@ -42,7 +42,8 @@ void LeaderLink::reconnect(Duration wait) {
 bool LeaderLink::searching() const { return !leader_ || leader()->silence() > options_.patience; }
 
 std::string LeaderLink::trouble() const {
-  if (!searching()) return fmt::format("shard {} on {} is slow", shard_, topology_.nodes[copies_[*leader_].node].name);
+  if (!searching())
+    return fmt::format("shard {} on {} is slow", shard_, topology_.nodes[copies_[*leader_].node].name);
   std::string text;
   for (const Copy& copy : copies_) {
     const bool silent = copy.state.empty() || (copy.connection && copy.connection->silence() > long_search);
@@ -102,7 +103,8 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
     return;
   }
   copies_[copy].state = state;
-  const bool current = leader_ ? status.term > term_ : status.term >= term_ || steady_now() - content_at_ > long_search;
+  const bool current =
+      leader_ ? status.term > term_ : status.term >= term_ || steady_now() - content_at_ > long_search;
   if (!status.serving || !current) return;
   if (leader_) drop(*leader_, "");
   leader_ = copy;

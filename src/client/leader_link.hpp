@@ -1,8 +1,9 @@
 #pragma once
 
-// A paused or cut-off leader closes no socket, so silence is the only sign. Hanging up on silence would need a
-// long timeout, or a busy leader would be dropped for nothing. Instead the link keeps the connection and asks the
-// other copies, which costs little if it is wrong. It moves only when one of them leads in a later term.
+// A paused or cut-off leader closes no socket, so silence is the only sign. Hanging up on silence would need
+// a long timeout, or a busy leader would be dropped for nothing. Instead the link keeps the connection and
+// asks the other copies, which costs little if it is wrong. It moves only when one of them leads in a later
+// term.
 
 #include <functional>
 #include <memory>

@@ -21,7 +21,8 @@ std::optional<protocol::ShardStatus> status_from(Errand& errand) {
   return std::nullopt;
 }
 
-std::optional<history::Quarantine> quarantine_of(const protocol::ShardStatus& status, std::uint32_t federate) {
+std::optional<history::Quarantine> quarantine_of(const protocol::ShardStatus& status,
+                                                 std::uint32_t federate) {
   const auto found = std::ranges::find(status.quarantined, federate, &history::Quarantine::federate);
   if (found == status.quarantined.end()) return std::nullopt;
   return *found;
@@ -44,7 +45,8 @@ Survey Operator::survey() {
   }
   for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
     for (const NodeId node : topology.shards[shard].copies) {
-      errands.push_back(make_errand(node, protocol::ShardPurpose{shard}, protocol::Request{protocol::GetStatus{}}));
+      errands.push_back(
+          make_errand(node, protocol::ShardPurpose{shard}, protocol::Request{protocol::GetStatus{}}));
     }
   }
   canvass(*hub_, errands, hub_->options().timeout);
@@ -83,7 +85,8 @@ std::vector<Operator::Released> Operator::release(const std::string& pattern) {
   for (const protocol::FederateEntry& entry : named) {
     const CopyState* leader = state.shards.at(entry.shard).leader();
     if (leader == nullptr) {
-      throw Unavailable(fmt::format("{} is in shard {}, which has no leader within reach", entry.name, entry.shard));
+      throw Unavailable(
+          fmt::format("{} is in shard {}, which has no leader within reach", entry.name, entry.shard));
     }
     if (!quarantine_of(*leader->status, entry.federate)) continue;
     chosen.push_back(&entry);
@@ -96,7 +99,8 @@ std::vector<Operator::Released> Operator::release(const std::string& pattern) {
   for (std::size_t i = 0; i < errands.size(); ++i) {
     const std::optional<protocol::ShardStatus> status = status_from(errands[i]);
     if (!status) {
-      throw Unavailable(fmt::format("the release of {} was not confirmed: {}", chosen[i]->name, errands[i].failure));
+      throw Unavailable(
+          fmt::format("the release of {} was not confirmed: {}", chosen[i]->name, errands[i].failure));
     }
     released.push_back({chosen[i]->name, quarantine_of(*status, chosen[i]->federate)});
   }

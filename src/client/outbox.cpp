@@ -35,8 +35,8 @@ void Outbox::opened(std::uint64_t saved) {
   }
   if (saved < saved_) {
     throw ClientError(fmt::format(
-        "the shard had saved {} of its messages and now has {}: it was closed, or a disk was rolled back", saved_,
-        saved));
+        "the shard had saved {} of its messages and now has {}: it was closed, or a disk was rolled back",
+        saved_, saved));
   }
   if (saved > ever_sent_) throw ClientError("another publisher has taken it over");
   saved_ = saved;
@@ -67,7 +67,8 @@ void Outbox::settle(std::vector<Receipt>& receipts) {
 bool Outbox::take_frame(Bytes& out) {
   if (sent_entries_ == entries_.size() || frame_ends_.size() >= max_frames_under_way) return false;
   std::size_t end = sent_entries_;
-  for (std::size_t size = 0; end < entries_.size() && size < frame_target_bytes; ++end) size += entries_[end].size;
+  for (std::size_t size = 0; end < entries_.size() && size < frame_target_bytes; ++end)
+    size += entries_[end].size;
 
   const std::size_t start = out.size();
   net::append_frame(out, PublishHead{.first_number = first_ + sent_entries_,
@@ -91,7 +92,7 @@ bool Outbox::take_frame(Bytes& out) {
 }
 
 std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {
-  if (place < first_ || place - first_ >= entries_.size() ) return std::nullopt;
+  if (place < first_ || place - first_ >= entries_.size()) return std::nullopt;
   return entries_[place - first_].number;
 }
 

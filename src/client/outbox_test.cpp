@@ -18,7 +18,8 @@ std::optional<protocol::Publish> next_frame(Outbox& outbox) {
   Bytes out;
   if (!outbox.take_frame(out)) return std::nullopt;
   ByteView frame = out;
-  EXPECT_EQ(from_bytes<std::uint32_t>(take(frame, net::frame_prefix_bytes)), out.size() - net::frame_prefix_bytes);
+  EXPECT_EQ(from_bytes<std::uint32_t>(take(frame, net::frame_prefix_bytes)),
+            out.size() - net::frame_prefix_bytes);
   return std::get<protocol::Publish>(from_bytes<protocol::Request>(frame));
 }
 

@@ -28,10 +28,12 @@ void check(const RawPort& port, const Outgoing& message) {
   const auto refuse = [&](const std::string& cause) { throw ClientError(port.name + ": " + cause); };
   if (!message.payload && !message.progress) refuse("there is neither a value nor progress to send");
   if (message.payload && message.payload->size() > max_payload_bytes) {
-    refuse(fmt::format("a payload of {} bytes is over the limit of {}", message.payload->size(), max_payload_bytes));
+    refuse(fmt::format("a payload of {} bytes is over the limit of {}", message.payload->size(),
+                       max_payload_bytes));
   }
   if (message.tag && !message.payload) refuse("a tag needs a value");
-  if (port.client_tags && message.payload && !message.tag) refuse("the client tags this port, so a value needs a tag");
+  if (port.client_tags && message.payload && !message.tag)
+    refuse("the client tags this port, so a value needs a tag");
   if (!port.client_tags && (message.tag || message.progress.value_or(Tag::never()) != Tag::never())) {
     refuse("the node stamps this port, so it takes no tag or progress");
   }
@@ -50,7 +52,9 @@ struct Lane {
   }
 
   /// Nothing more will be saved.
-  [[nodiscard]] bool dead() const { return failure && reporting == no_number && (broken || !outbox.oldest()); }
+  [[nodiscard]] bool dead() const {
+    return failure && reporting == no_number && (broken || !outbox.oldest());
+  }
 
   Outbox outbox;
   std::unique_ptr<LeaderLink> link;  // For the hub's thread alone.
@@ -218,7 +222,8 @@ class SessionPublisher final : public Publisher {
     });
   }
 
-  /// Waits until `blocker` names no lane. Throws if the lane that it names has failed, or stands still too long.
+  /// Waits until `blocker` names no lane. Throws if the lane that it names has failed, or stands still too
+  /// long.
   template <class Blocker>
   void wait(std::unique_lock<std::mutex>& lock, Blocker blocker) {
     while (Lane* const lane = blocker()) {
@@ -240,13 +245,14 @@ class SessionPublisher final : public Publisher {
     const auto [position, added] = lanes_.try_emplace(shard, options_.replays);
     Lane& lane = position->second;
     if (!added) return lane;
-    lane.link = hub_->link_to(
-        shard, {.connected =
-                    [this, &lane](const protocol::ShardStatus&) {
-                      if (!lane.broken && !lane.closed) lane.link->send(protocol::OpenSession{session_});
-                    },
-                .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
-                .lost = [&lane] { lane.open = false; }});
+    lane.link =
+        hub_->link_to(shard, {.connected =
+                                  [this, &lane](const protocol::ShardStatus&) {
+                                    if (!lane.broken && !lane.closed)
+                                      lane.link->send(protocol::OpenSession{session_});
+                                  },
+                              .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
+                              .lost = [&lane] { lane.open = false; }});
     return lane;
   }
 

@@ -33,8 +33,9 @@ class Coordinator {
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
       shards_[shard].link = std::make_unique<LeaderLink>(
           hub.io(), hub.topology(), shard, link_options,
-          LeaderLink::Handlers{.connected = [this, shard](const auto& status) { on_connected(shard, status); },
-                               .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
+          LeaderLink::Handlers{
+              .connected = [this, shard](const auto& status) { on_connected(shard, status); },
+              .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
     }
     hub.listen_for_exit(this, [this](protocol::StopOutcome outcome) { finish(outcome); });
     alarm_.set(interval_);
@@ -59,7 +60,8 @@ class Coordinator {
 
   void on_reply(ShardId shard, const protocol::Reply& reply) {
     shards_[shard].asked = false;
-    if (const auto* refused = std::get_if<protocol::Refused>(&reply)) shards_[shard].refusal = refused->reason;
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply))
+      shards_[shard].refusal = refused->reason;
     const auto* status = std::get_if<protocol::ShardStatus>(&reply);
     if (status == nullptr) return;
     shards_[shard].refusal.clear();
@@ -88,7 +90,8 @@ class Coordinator {
       next_progress_ = now + 1s;
       const std::vector<std::string> left = obstacles();
       if (!left.empty()) {
-        options_.progress(left.size() == 1 ? left[0] : fmt::format("{}, and {} more", left[0], left.size() - 1));
+        options_.progress(left.size() == 1 ? left[0]
+                                           : fmt::format("{}, and {} more", left[0], left.size() - 1));
       }
     }
     alarm_.set(interval_);
@@ -116,7 +119,8 @@ class Coordinator {
     StopResult result{.complete = outcome.complete, .tag = outcome.tag};
     if (!outcome.complete) {
       result.obstacles = obstacles();
-      if (result.obstacles.empty()) result.obstacles.emplace_back("the shards had not all confirmed the stop");
+      if (result.obstacles.empty())
+        result.obstacles.emplace_back("the shards had not all confirmed the stop");
     }
     result_.set_value(std::move(result));
   }
@@ -147,7 +151,8 @@ void tell_nodes_to_exit(Hub& hub, const StopResult& result) {
   const protocol::Question exit = protocol::Exit{{result.tag, result.complete}};
   const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
   std::vector<Errand> errands;
-  for (NodeId node = 0; node < nodes; ++node) errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
+  for (NodeId node = 0; node < nodes; ++node)
+    errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
   canvass(hub, errands, exit_wait + poll_interval(nodes));
 }
 

@@ -80,9 +80,10 @@ std::vector<std::string> StopTally::obstacles(ShardId shard) const {
   for (const protocol::Wait& wait : known.status.waits) lines.push_back(describe(wait));
   if (lines.empty()) {
     lines.push_back(fmt::format("shard {} {}", shard,
-                                known.status.stop != tag_        ? "has not agreed to the stop tag"
-                                : known.status.now <= tag_->time ? "has not reached the stop tag"
-                                                                 : "has work or unacknowledged messages left"));
+                                known.status.stop != tag_ ? "has not agreed to the stop tag"
+                                : known.status.now <= tag_->time
+                                    ? "has not reached the stop tag"
+                                    : "has work or unacknowledged messages left"));
   }
   return lines;
 }

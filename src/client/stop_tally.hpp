@@ -3,8 +3,9 @@
 // The logic of a stop, with no I/O and no clock.
 //
 // One look at each shard proves nothing: a shard seen drained may get a message from one that is looked at
-// later, and that is drained by then. So once all look drained, all are asked again. If none has done anything
-// between its two answers, there was a moment when all were drained together, and then nothing is left to happen.
+// later, and that is drained by then. So once all look drained, all are asked again. If none has done
+// anything between its two answers, there was a moment when all were drained together, and then nothing is
+// left to happen.
 
 #include <optional>
 #include <string>

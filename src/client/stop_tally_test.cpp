@@ -79,14 +79,16 @@ TEST(StopTally, JoinsAStopThatIsUnderWayButNotADistantOne) {
 TEST(StopTally, NamesWhoWaitsForWhom) {
   StopTally tally(1, Tag{5s}, 100ms);
   tally.connected(0, {.stop = Tag{5s}, .waits = {{"ledger", Tag{2s}, "gate", false}}});
-  EXPECT_THAT(tally.obstacles(0), testing::ElementsAre("ledger holds 2s, waiting for gate (never heard from)"));
+  EXPECT_THAT(tally.obstacles(0),
+              testing::ElementsAre("ledger holds 2s, waiting for gate (never heard from)"));
 }
 
 TEST(StopTally, TwoCoordinatorsAgreeOnThousandsOfShards) {
   for (unsigned seed = 0; seed < 10; ++seed) {
     std::mt19937 random(seed);
     std::vector<IdleShard> shards(3000);
-    std::array tallies{StopTally(shards.size(), std::nullopt, 10ms), StopTally(shards.size(), Tag{30ms}, 35ms)};
+    std::array tallies{StopTally(shards.size(), std::nullopt, 10ms),
+                       StopTally(shards.size(), Tag{30ms}, 35ms)};
     std::array<std::vector<bool>, 2> connected;
     connected.fill(std::vector<bool>(shards.size()));
     for (Time now = 0s; !tallies[0].complete() || !tallies[1].complete(); now += 5us) {

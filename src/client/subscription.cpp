@@ -162,7 +162,8 @@ class ShardSubscription final : public Subscription {
 
   template <class Predicate>
   void wait(std::unique_lock<std::mutex>& lock, const Lane& lane, Predicate done) {
-    changed_.wait_until(lock, instant_in(hub_->options().timeout), [&] { return done() || failure_ || lane.ended; });
+    changed_.wait_until(lock, instant_in(hub_->options().timeout),
+                        [&] { return done() || failure_ || lane.ended; });
     flushing_ = false;
     if (done()) return;
     if (failure_) throw ClientError(*failure_);
@@ -207,7 +208,8 @@ class ShardSubscription final : public Subscription {
   }
 
   void on_reply(Lane& lane, protocol::Reply& reply) {
-    if (const auto* refused = std::get_if<protocol::Refused>(&reply); refused != nullptr && refused->temporary) {
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply);
+        refused != nullptr && refused->temporary) {
       lane.link->reconnect(after_temporary_refusal);
       hub_->report(refused->reason);
     }
@@ -241,7 +243,8 @@ class ShardSubscription final : public Subscription {
     if (lane.ended) return;
     for (protocol::Message& message : batch.messages) {
       const auto source = lane.sources.find(message.channel);
-      if (source == lane.sources.end()) throw DecodeError("a message came on a channel that was not asked for");
+      if (source == lane.sources.end())
+        throw DecodeError("a message came on a channel that was not asked for");
       enqueue(lane, {source->second, message.tag, std::move(message.payload)}, message.after);
     }
     if (batch.after > lane.received) enqueue(lane, {}, batch.after);
@@ -326,7 +329,7 @@ class ShardSubscription final : public Subscription {
 }  // namespace
 
 std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
-                                            const Schema* expected) {
+                                                const Schema* expected) {
   if (options.ports.empty() == options.durable.empty()) {
     throw ClientError("a subscription needs either ports or a durable name, and not both");
   }

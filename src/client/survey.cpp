@@ -21,7 +21,8 @@ std::optional<std::string> risk_to(const Survey& survey, ShardId id, const CopyS
   if (shard.pinned && &restarted == &shard.copies.front()) return fmt::format("shard {} is pinned to it", id);
   const CopyState* leader = shard.leader();
   if (leader == nullptr) return fmt::format("shard {} has no leader", id);
-  if (leader->status->current_copies < shard.copies.size()) return fmt::format("a copy of shard {} is behind", id);
+  if (leader->status->current_copies < shard.copies.size())
+    return fmt::format("a copy of shard {} is behind", id);
   return std::nullopt;
 }
 
@@ -30,7 +31,8 @@ std::optional<std::string> risk_to(const Survey& survey, ShardId id, const CopyS
 const CopyState* ShardState::leader() const {
   const CopyState* best = nullptr;
   for (const CopyState& copy : copies) {
-    if (copy.status && copy.status->serving && (best == nullptr || copy.status->term > best->status->term)) best = &copy;
+    if (copy.status && copy.status->serving && (best == nullptr || copy.status->term > best->status->term))
+      best = &copy;
   }
   return best;
 }

@@ -60,7 +60,8 @@ class PortList {
         slots = config::select_members(*output->ranges, spec.name + '.' + outputs[port].name,
                                        spec.outputs[port].width);
       }
-      for (const std::uint32_t slot : slots) add(shard, federate, port, spec.outputs[port].first_channel + slot);
+      for (const std::uint32_t slot : slots)
+        add(shard, federate, port, spec.outputs[port].first_channel + slot);
     }
     if (output && !found) {
       throw Error("{} has no output \"{}\"{}", spec.name, output->name,
@@ -149,7 +150,8 @@ protocol::Answer Directory::answer(const protocol::Question& question) {
 
 protocol::Overview Directory::overview() const {
   protocol::Overview overview{.name = plan_.name};
-  for (const NodeSpec& node : plan_.cluster.nodes) overview.nodes.push_back({node.name, node.host, node.port});
+  for (const NodeSpec& node : plan_.cluster.nodes)
+    overview.nodes.push_back({node.name, node.host, node.port});
   for (const ShardSpec& shard : plan_.shards) {
     protocol::ShardEntry& entry = overview.shards.emplace_back();
     for (const WorkerAddress copy : shard.copies) entry.copies.push_back(copy.node);
@@ -202,7 +204,8 @@ protocol::Ports Directory::find_subscriber(const std::string& name) const {
       known.push_back(subscriber.name);
     }
   }
-  throw Error("the federation file declares no durable subscriber \"{}\"{}", name, config::suggest(name, known));
+  throw Error("the federation file declares no durable subscriber \"{}\"{}", name,
+              config::suggest(name, known));
 }
 
 protocol::Federates Directory::find_federates(const std::string& pattern) {

@@ -58,12 +58,14 @@ class DirectoryTest : public testing::Test {
 TEST_F(DirectoryTest, FindsOutputsAndSlotsInTheOrderAsked) {
   const protocol::Ports found = find({"splitter[2..3].whole", "splitter[0].parts[1..]", "splitter[1]"});
   EXPECT_THAT(config::names_of(found.ports),
-              ElementsAre("splitter[2].whole", "splitter[3].whole", "splitter[0].parts[1]", "splitter[0].parts[2]",
-                          "splitter[1].whole", "splitter[1].parts[0]", "splitter[1].parts[1]", "splitter[1].parts[2]"));
+              ElementsAre("splitter[2].whole", "splitter[3].whole", "splitter[0].parts[1]",
+                          "splitter[0].parts[2]", "splitter[1].whole", "splitter[1].parts[0]",
+                          "splitter[1].parts[1]", "splitter[1].parts[2]"));
   EXPECT_EQ(found.schemas.size(), 2);
   for (const protocol::PortEntry& port : found.ports) {
     EXPECT_EQ(plan.shards[port.shard].channel_name(port.channel), port.name);
-    EXPECT_EQ(found.schemas[port.schema], port.name.ends_with("whole") ? schema_of<double>() : schema_of<int>());
+    EXPECT_EQ(found.schemas[port.schema],
+              port.name.ends_with("whole") ? schema_of<double>() : schema_of<int>());
     EXPECT_EQ(port.ingress, protocol::Ingress::no);
   }
 }
@@ -86,8 +88,9 @@ TEST_F(DirectoryTest, SuggestsWhatWasMeant) {
 }
 
 TEST_F(DirectoryTest, RefusesMalformedPatterns) {
-  for (const std::string pattern : {"", ".", "[", "]", "meter[", "meter[4]", "meter[]", "meter.", "meter[0]..",
-                                    "splitter[0].parts[3]", "splitter[0].parts[", "meter[-1]"}) {
+  for (const std::string pattern :
+       {"", ".", "[", "]", "meter[", "meter[4]", "meter[]", "meter.", "meter[0]..", "splitter[0].parts[3]",
+        "splitter[0].parts[", "meter[-1]"}) {
     EXPECT_NE(refusal(protocol::FindPorts{{pattern}}), "") << pattern;
   }
   EXPECT_THAT(refusal(protocol::FindFederates{std::string(5000, 'a')}), HasSubstr("at most"));
