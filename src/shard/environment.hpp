@@ -2,6 +2,7 @@
 
 // What a worker needs from the world. A node supplies sockets, and the simulator fakes.
 
+#include <boost/pfr/core.hpp>
 #include <cstdint>
 #include <string>
 
@@ -37,6 +38,12 @@ struct Counters {
   std::uint64_t copy_bytes = 0;      // Sent to the shard's other copies.
   std::uint64_t logged_bytes = 0;
   std::uint64_t batches = 0;
+
+  Counters& operator+=(const Counters& more) {
+    boost::pfr::for_each_field(
+        more, [this](std::uint64_t count, auto field) { boost::pfr::get<field>(*this) += count; });
+    return *this;
+  }
 };
 
 /// Hears what happens, on the worker's thread. Calls must be quick.

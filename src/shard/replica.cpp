@@ -132,7 +132,6 @@ Duration Replica::poll(Time heard) {
       wait = {};
     }
   }
-  if (!halted_ && consensus_->status().role == replication::Role::halted) halt(consensus_->status().detail);
   if (halted_) return forever;
   const Duration now = monotonic();
   if (now >= housekeeping_at_) keep_house(now);
@@ -211,6 +210,12 @@ void Replica::keep_house(Duration now) {
     // Starting again from newer snapshots is quicker than replaying up to them.
     if (replayer_ && replayer_->next() < round->replay_from()) replayer_.reset();
     trimmer_.trim(*round, clock_.local());
+  }
+  // With other copies this can end, when an operator vouches for one of them.
+  const replication::Status copy = consensus_->status();
+  if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {
+    if (spec_.copies.size() == 1) return halt(copy.detail);
+    observer_.warn(spec_, copy.detail);
   }
   const bool at_quota = log_.stored_bytes() >= spec_.retention.quota_bytes;
   if (!std::exchange(short_of_room_, at_quota || log_.disk_full()) && short_of_room_) {

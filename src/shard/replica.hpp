@@ -71,6 +71,7 @@ class Replica {
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
   Duration housekeeping_at_ = Duration::min();
+  bool stalled_ = false;
   bool short_of_room_ = false;
   std::optional<std::string> halted_;
 };

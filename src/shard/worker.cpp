@@ -70,11 +70,7 @@ bool Worker::retired() const {
 
 Counters Worker::counters() const {
   Counters total;
-  for (const auto& [shard, replica] : replicas_) {
-    boost::pfr::for_each_field(replica->counters(), [&](std::uint64_t count, auto field) {
-      boost::pfr::get<field>(total) += count;
-    });
-  }
+  for (const auto& [shard, replica] : replicas_) total += replica->counters();
   return total;
 }
 

@@ -1,0 +1,1 @@
+tagwarden_library(sim USES tw_shard tw_storage_sim tw_audit tw_config)

@@ -1,0 +1,247 @@
+#include "sim/cluster.hpp"
+
+#include "audit/verifier.hpp"
+#include "base/error.hpp"
+#include "config/load.hpp"
+
+namespace tw::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration client_delay = 100us;
+
+Plan plan_text(std::string_view federation, const abi::Catalog& catalog, std::uint32_t nodes,
+               std::uint32_t copies) {
+  tw::Cluster cluster = config::local_cluster(nodes);
+  cluster.copies = copies;
+  return config::prepare_text(federation, catalog, cluster).plan;
+}
+
+}  // namespace
+
+class Cluster::Witness final : public shard::Observer {
+ public:
+  Witness(Cluster& cluster, NodeId node) : cluster_(cluster), node_(node) {}
+
+  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override {
+    cluster_.happenings.releases.push_back({cluster_.now(), shard.federates[federate].id, tag});
+  }
+  void serving(const ShardSpec& shard, bool serving) override {
+    std::erase(cluster_.serving_[shard.id], node_);
+    if (!serving) return;
+    cluster_.serving_[shard.id].push_back(node_);
+    cluster_.happenings.takeovers.push_back({cluster_.now(), node_, shard.id});
+  }
+  void stop_requested(const ShardSpec& shard, std::uint32_t federate) override {
+    cluster_.happenings.stop_requests.push_back(
+        {cluster_.now(), node_, shard.id, shard.federates[federate].name});
+  }
+  void warn(const ShardSpec& shard, const std::string& text) override {
+    cluster_.happenings.warnings.push_back({cluster_.now(), node_, shard.id, text});
+  }
+  void halted(const ShardSpec& shard, const std::string& reason) override {
+    cluster_.happenings.halts.push_back({cluster_.now(), node_, shard.id, reason});
+  }
+
+ private:
+  Cluster& cluster_;
+  NodeId node_;
+};
+
+Cluster::Cluster(Plan plan, abi::Catalog catalog, std::uint64_t seed)
+    : timeline(seed, -100ms), plan_(std::move(plan)), catalog_(std::move(catalog)) {
+  Surroundings& around = *this;
+  for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
+    witnesses_.push_back(std::make_unique<Witness>(*this, node));
+    hosts_.emplace_back(node, plan_, catalog_, timeline, around);
+  }
+}
+
+Cluster::Cluster(std::string_view federation, const abi::Catalog& catalog, std::uint32_t nodes,
+                 std::uint32_t copies, std::uint64_t seed)
+    : Cluster(plan_text(federation, catalog, nodes, copies), catalog, seed) {}
+
+Cluster::~Cluster() = default;
+
+shard::Observer& Cluster::observer(NodeId node) { return *witnesses_.at(node); }
+
+Placement Cluster::find(std::string_view federate) const {
+  for (const Placement place : plan_.placements) {
+    if (plan_.shards[place.shard].federates[place.federate].name == federate) return place;
+  }
+  throw Error("there is no federate {}", federate);
+}
+
+void Cluster::start(NodeId node) {
+  host(node).start(options);
+  tell_peers(node, &shard::Worker::on_peer_connected);
+}
+
+void Cluster::start_all() {
+  for (NodeId node = 0; node < hosts_.size(); ++node) {
+    if (!host(node).running()) start(node);
+  }
+}
+
+void Cluster::kill(NodeId node) {
+  host(node).kill();
+  forget_process(node);
+  tell_peers(node, &shard::Worker::on_peer_lost);
+}
+
+void Cluster::lose_power(NodeId node) {
+  host(node).lose_power();
+  forget_process(node);
+}
+
+void Cluster::forget_process(NodeId node) {
+  for (auto& [shard, nodes] : serving_) std::erase(nodes, node);
+  std::erase_if(connections_, [&](const auto& entry) {
+    const Connection& connection = entry.second;
+    if (connection.worker.node != node) return false;
+    timeline.after(client_delay, [handler = connection.handler] { handler(std::nullopt); });
+    return true;
+  });
+}
+
+void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress)) {
+  for (NodeId peer = 0; peer < hosts_.size(); ++peer) {
+    if (peer == node) continue;
+    fabric.carry(node, peer, [this, node, peer, event] {
+      for (std::uint32_t worker = 0; worker <= plan_.cluster.nodes[node].threads; ++worker) {
+        host(peer).post_to_all([=](shard::Worker& told) { (told.*event)({node, worker}); });
+      }
+    });
+  }
+}
+
+void Cluster::isolate(NodeId node) {
+  for (NodeId peer = 0; peer < hosts_.size(); ++peer) {
+    fabric.cut(node, peer);
+    fabric.cut(peer, node);
+  }
+}
+
+void Cluster::heal() { fabric.heal(); }
+
+void Cluster::set_lag(std::string_view federate, Duration lag) {
+  const Placement place = find(federate);
+  for (const WorkerAddress copy : plan_.shards[place.shard].copies) {
+    host(copy.node).post(copy.worker,
+                         [=](shard::Worker& worker) { worker.set_lag(place.shard, place.federate, lag); });
+  }
+}
+
+std::optional<NodeId> Cluster::leader_of(ShardId shard) const {
+  const auto found = serving_.find(shard);
+  if (found == serving_.end() || found->second.empty()) return std::nullopt;
+  return found->second.back();
+}
+
+void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
+  fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
+    host(to.node).post(to.worker,
+                       [from, frame](shard::Worker& worker) { worker.on_peer_frame(from, *frame); });
+  });
+}
+
+shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handler) {
+  const auto& copies = plan_.shards.at(shard).copies;
+  const auto copy = std::ranges::find(copies, node, &WorkerAddress::node);
+  ++last_client_;
+  if (copy != copies.end() && host(node).running()) {
+    connections_[last_client_] = {shard, *copy, std::move(handler)};
+  } else {
+    timeline.after(client_delay, [handler = std::move(handler)] { handler(std::nullopt); });
+  }
+  return last_client_;
+}
+
+void Cluster::request(shard::ClientId client, const protocol::Request& request) {
+  timeline.after(client_delay, [this, client, frame = to_bytes(request)] {
+    const auto found = connections_.find(client);
+    if (found == connections_.end()) return;
+    const Connection& connection = found->second;
+    host(connection.worker.node)
+        .post(connection.worker.worker, [=, shard = connection.shard](shard::Worker& worker) {
+          worker.on_client_frame(client, shard, frame);
+        });
+  });
+}
+
+void Cluster::disconnect(shard::ClientId client) {
+  const auto closed = connections_.extract(client);
+  if (!closed) return;
+  const Connection& connection = closed.mapped();
+  host(connection.worker.node)
+      .post(connection.worker.worker, [client, shard = connection.shard](shard::Worker& worker) {
+        worker.on_client_closed(client, shard);
+      });
+}
+
+void Cluster::send(shard::ClientId to, Bytes frame) {
+  timeline.after(client_delay, [this, to, frame = std::move(frame)] {
+    const auto found = connections_.find(to);
+    if (found != connections_.end()) ReplyHandler{found->second.handler}(from_bytes<protocol::Reply>(frame));
+  });
+}
+
+std::optional<protocol::Reply> Cluster::ask(ShardId shard, const protocol::Request& question) {
+  const std::optional<NodeId> leader = leader_of(shard);
+  if (!leader) return std::nullopt;
+  const auto answer = std::make_shared<std::optional<protocol::Reply>>();
+  const shard::ClientId client = connect(shard, *leader, [answer](const auto& reply) {
+    if (!*answer) *answer = reply;
+  });
+  request(client, question);
+  for (const Time limit = now() + 1s; !*answer && now() < limit;) run_for(client_delay);
+  disconnect(client);
+  return *answer;
+}
+
+bool Cluster::stop_at(Tag tag, Duration patience) {
+  std::vector<std::uint64_t> previous;
+  for (const Time limit = std::max(now(), tag.time) + patience; now() < limit; run_for(20ms)) {
+    std::vector<std::uint64_t> activity;
+    for (const ShardSpec& shard : plan_.shards) {
+      const std::optional<protocol::Reply> reply = ask(shard.id, protocol::StopAt{tag});
+      const auto* status = reply ? std::get_if<protocol::ShardStatus>(&*reply) : nullptr;
+      if (status != nullptr && status->stop == tag && status->drained) activity.push_back(status->activity);
+    }
+    if (activity.size() == plan_.shards.size() && activity == previous) return true;
+    previous = activity;
+  }
+  return false;
+}
+
+std::vector<storage::Entry> Cluster::history(ShardId shard) {
+  const std::optional<NodeId> leader = leader_of(shard);
+  if (!leader) throw Error("shard {} has no leader", shard);
+  // A copy of its disk can be read without disturbing the run.
+  storage::SimDisk disk = host(*leader).volumes().at(shard).disk.clone();
+  storage::SimRunner runner;
+  const auto log = storage::open_log(disk, runner, {});
+  std::vector<storage::Entry> entries;
+  for (Index index = log->first(); index <= log->last();) {
+    if (const std::optional<storage::Entry> entry = log->read(index)) {
+      entries.push_back(*entry);
+      ++index;
+      continue;
+    }
+    runner.run_all();
+    log->poll();
+    if (log->failure()) throw Error("{}", *log->failure());
+  }
+  return entries;
+}
+
+audit::Findings Cluster::verify(bool stop_completed) {
+  audit::Verifier verifier{plan_};
+  for (const ShardSpec& shard : plan_.shards) {
+    for (const storage::Entry& entry : history(shard.id)) verifier.feed(shard.id, entry);
+  }
+  return verifier.finish(stop_completed);
+}
+
+}  // namespace tw::sim

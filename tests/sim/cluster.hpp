@@ -1,0 +1,122 @@
+#pragma once
+
+// A whole federation on the shipped core, log, replication and link code, with a fake network, disks and
+// clocks.
+
+#include <deque>
+#include <functional>
+#include <string_view>
+
+#include "audit/findings.hpp"
+#include "history/batch.hpp"
+#include "protocol/client_messages.hpp"
+#include "sim/host.hpp"
+
+namespace tw::sim {
+
+/// Nothing means that the connection closed.
+using ReplyHandler = std::function<void(const std::optional<protocol::Reply>&)>;
+
+/// What the nodes' observers were told.
+struct Happenings {
+  struct Entry {
+    Time time{};
+    NodeId node = 0;
+    ShardId shard = 0;
+    std::string text;
+  };
+  struct Release {
+    Time time{};
+    FederateId federate = 0;
+    Tag tag;
+  };
+
+  std::vector<Entry> warnings;
+  std::vector<Entry> halts;
+  std::vector<Entry> takeovers;
+  std::vector<Entry> stop_requests;
+  std::vector<Release> releases;
+};
+
+class Cluster final : private Surroundings {
+ public:
+  /// Time starts 100 ms before the origin, with no node running.
+  Cluster(Plan plan, abi::Catalog catalog, std::uint64_t seed = 1);
+  /// From the text of a federation file.
+  Cluster(std::string_view federation, const abi::Catalog& catalog, std::uint32_t nodes, std::uint32_t copies,
+          std::uint64_t seed = 1);
+  ~Cluster() override;
+
+  [[nodiscard]] const Plan& plan() const { return plan_; }
+  [[nodiscard]] Placement find(std::string_view federate) const;
+  Host& host(NodeId node) { return hosts_.at(node); }
+  [[nodiscard]] Time now() const { return timeline.now(); }
+  void run_until(Time end) { timeline.run_until(end); }
+  void run_for(Duration duration) { run_until(now() + duration); }
+
+  void start(NodeId node);
+  void start_all();
+  /// Peers see its connections close.
+  void kill(NodeId node);
+  /// Peers hear nothing.
+  void lose_power(NodeId node);
+  void isolate(NodeId node);
+  void heal();
+  void set_lag(std::string_view federate, Duration lag);
+
+  /// The node that most lately began to serve the shard, if it still believes that it does.
+  [[nodiscard]] std::optional<NodeId> leader_of(ShardId shard) const;
+
+  shard::ClientId connect(ShardId shard, NodeId node, ReplyHandler handler);
+  void request(shard::ClientId client, const protocol::Request& request);
+  void disconnect(shard::ClientId client);
+  /// Sends one request to the shard's leader, and runs until it answers or a second has passed.
+  std::optional<protocol::Reply> ask(ShardId shard, const protocol::Request& request);
+
+  /// Stops every shard at `tag`, and runs until all have drained. Returns false if they do not within
+  /// `patience`.
+  bool stop_at(Tag tag, Duration patience = std::chrono::seconds{5});
+
+  /// The entries that the shard's leader still holds.
+  std::vector<storage::Entry> history(ShardId shard);
+  /// Every record of that kind in the shard's history. Payload views do not outlive the call.
+  template <class Record>
+  std::vector<Record> records(ShardId shard) {
+    std::vector<Record> found;
+    for (const storage::Entry& entry : history(shard)) {
+      history::scan_batch(*entry.payload, [&](const Record& record) { found.push_back(record); });
+    }
+    return found;
+  }
+  /// Checks every shard's history against the five promises.
+  audit::Findings verify(bool stop_completed);
+
+  Timeline timeline;
+  Fabric fabric{timeline};
+  shard::ReplicaOptions options;  // For the nodes that start from now on.
+  Happenings happenings;
+
+ private:
+  class Witness;
+  struct Connection {
+    ShardId shard = 0;
+    WorkerAddress worker;
+    ReplyHandler handler;
+  };
+
+  void send(WorkerAddress from, WorkerAddress to, Bytes frame) override;
+  void send(shard::ClientId to, Bytes frame) override;
+  shard::Observer& observer(NodeId node) override;
+  void tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress));
+  void forget_process(NodeId node);
+
+  Plan plan_;
+  abi::Catalog catalog_;
+  std::vector<std::unique_ptr<Witness>> witnesses_;
+  std::deque<Host> hosts_;
+  std::map<ShardId, std::vector<NodeId>> serving_;
+  std::map<shard::ClientId, Connection> connections_;
+  shard::ClientId last_client_ = 0;
+};
+
+}  // namespace tw::sim

@@ -1,0 +1,192 @@
+#include "sim/host.hpp"
+
+#include "base/error.hpp"
+
+namespace tw::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Work is free here, but a thread that never rests must still let time pass.
+constexpr Duration turn = 2us;
+constexpr Duration full_disk_retry = 20ms;
+
+}  // namespace
+
+class Host::Thread final : public Clock, public shard::Network {
+ public:
+  Thread(Host& host, std::uint32_t number)
+      : host_(host),
+        self_{host.id_, number},
+        worker(self_, host.catalog_, *this, *this, host.around_.observer(host.id_)) {}
+
+  Time local() override { return host_.timeline_.now() + host_.clock_offset; }
+  Duration monotonic() override { return host_.timeline_.now() + 1h; }
+  Duration busy() override { return {}; }
+
+  void send(WorkerAddress to, ByteView head, const SharedBytes& body) override {
+    Bytes frame = copy_of(head);
+    if (body) append(frame, *body);
+    host_.around_.send(self_, to, std::move(frame));
+  }
+  void send(shard::ClientId to, ByteView frame) override { host_.around_.send(to, copy_of(frame)); }
+  [[nodiscard]] std::size_t unsent(shard::ClientId /*to*/) const override { return 0; }
+
+ private:
+  Host& host_;
+  WorkerAddress self_;
+
+ public:
+  shard::Worker worker;
+  std::vector<std::function<void(shard::Worker&)>> inbox;
+  Time next_turn = forever;
+};
+
+struct Host::Copy {
+  storage::SimRunner runner;
+  std::unique_ptr<storage::Log> log;
+  std::array<bool, storage::lane_count> busy{};
+  bool retrying = false;
+};
+
+struct Host::Process {
+  std::map<ShardId, Copy> copies;
+  std::map<std::uint32_t, Thread> threads;  // They use the logs, so they go first.
+};
+
+Host::Host(NodeId id, const Plan& plan, const abi::Catalog& catalog, Timeline& timeline, Surroundings& around)
+    : id_(id), plan_(plan), catalog_(catalog), timeline_(timeline), around_(around) {
+  for (const ShardSpec& shard : plan.shards) {
+    if (std::ranges::count(shard.copies, id, &WorkerAddress::node) > 0) {
+      storage::create_log(volumes_[shard.id].disk, timeline_.number());
+    }
+  }
+}
+
+Host::~Host() = default;
+
+void Host::start(const shard::ReplicaOptions& options) {
+  invariant(!running(), "a simulated host was started twice");
+  process_ = std::make_unique<Process>();
+  for (auto& [shard, volume] : volumes_) {
+    const ShardSpec& spec = plan_.shards[shard];
+    const std::uint32_t worker = std::ranges::find(spec.copies, id_, &WorkerAddress::node)->worker;
+    Thread& thread = process_->threads.try_emplace(worker, *this, worker).first->second;
+    Copy& copy = process_->copies[shard];
+    storage::LogOptions log = log_options;
+    log.wake = [this, &thread] { wake(thread, timeline_.now()); };
+    copy.log = storage::open_log(volume.disk, copy.runner, log);
+    shard::ReplicaOptions replica = options;
+    replica.origin = std::exchange(volume.origin, replication::Origin::restarted);
+    replica.seed = timeline_.number();
+    thread.worker.add(spec, *copy.log, replica);
+    wake(thread, timeline_.now());
+  }
+}
+
+void Host::kill() {
+  ++life_;
+  paused_ = false;
+  held_.clear();
+  process_.reset();
+}
+
+void Host::lose_power() {
+  // Let some of the jobs in progress get part of the way.
+  if (process_) {
+    for (auto& [shard, copy] : process_->copies) {
+      volumes_.at(shard).disk.stop_after(timeline_.below(4));
+      copy.runner.run_all();
+    }
+  }
+  kill();
+  for (auto& [shard, volume] : volumes_) volume.disk.lose_power(timeline_.number());
+}
+
+void Host::resume() {
+  paused_ = false;
+  for (auto& event : std::exchange(held_, {})) schedule(timeline_.now(), std::move(event));
+}
+
+void Host::wipe() {
+  for (auto& [shard, volume] : volumes_) {
+    volume = {.origin = replication::Origin::empty};
+    storage::create_log(volume.disk, timeline_.number());
+  }
+}
+
+Volumes Host::back_up() const {
+  Volumes backup;
+  for (const auto& [shard, volume] : volumes_) backup[shard] = {volume.disk.clone(), volume.origin};
+  return backup;
+}
+
+void Host::put_back(const Volumes& backup) {
+  for (const auto& [shard, volume] : backup) volumes_[shard] = {volume.disk.clone(), volume.origin};
+}
+
+storage::Log* Host::log(ShardId shard) {
+  return process_ && process_->copies.contains(shard) ? process_->copies.at(shard).log.get() : nullptr;
+}
+
+void Host::post(std::uint32_t worker, std::function<void(shard::Worker&)> input) {
+  if (!process_ || !process_->threads.contains(worker)) return;
+  Thread& thread = process_->threads.at(worker);
+  thread.inbox.push_back(std::move(input));
+  wake(thread, timeline_.now());
+}
+
+void Host::post_to_all(const std::function<void(shard::Worker&)>& input) {
+  if (!process_) return;
+  for (const auto& [worker, thread] : process_->threads) post(worker, input);
+}
+
+shard::Counters Host::counters() const {
+  shard::Counters total;
+  if (!process_) return total;
+  for (const auto& [worker, thread] : process_->threads) total += thread.worker.counters();
+  return total;
+}
+
+void Host::schedule(Time time, std::function<void()> event) {
+  timeline_.at(time, [this, life = life_, event = std::move(event)] {
+    if (life != life_) return;
+    if (paused_) return held_.push_back(event);
+    event();
+  });
+}
+
+void Host::wake(Thread& thread, Time time) {
+  if (time >= thread.next_turn) return;
+  thread.next_turn = time;
+  schedule(time, [this, &thread, time] {
+    if (thread.next_turn == time) take_turn(thread);
+  });
+}
+
+void Host::take_turn(Thread& thread) {
+  thread.next_turn = forever;
+  for (const auto& input : std::exchange(thread.inbox, {})) input(thread.worker);
+  wake(thread, later_by(timeline_.now(), std::max(turn, thread.worker.poll())));
+  for (auto& [shard, copy] : process_->copies) drive_disk(copy);
+}
+
+void Host::drive_disk(Copy& copy) {
+  for (std::size_t position = 0; position < storage::lane_count; ++position) {
+    const auto lane = static_cast<storage::Lane>(position);
+    if (!copy.runner.has_job(lane) || std::exchange(copy.busy.at(position), true)) continue;
+    schedule(timeline_.now() + timeline_.between(fastest_sync, slowest_sync), [this, &copy, lane, position] {
+      copy.busy.at(position) = false;
+      copy.runner.step(lane);
+      drive_disk(copy);
+    });
+  }
+  if (!copy.runner.has_paused_job() || std::exchange(copy.retrying, true)) return;
+  schedule(timeline_.now() + full_disk_retry, [this, &copy] {
+    copy.retrying = false;
+    copy.runner.end_pauses();
+    drive_disk(copy);
+  });
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "model/plan.hpp"
+#include "shard/worker.hpp"
+#include "sim/fabric.hpp"
+#include "storage/sim/sim_disk.hpp"
+#include "storage/sim/sim_runner.hpp"
+
+namespace tw::sim {
+
+/// What a host needs from the cluster around it.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+  virtual void send(WorkerAddress from, WorkerAddress to, Bytes frame) = 0;
+  virtual void send(shard::ClientId to, Bytes frame) = 0;
+  virtual shard::Observer& observer(NodeId node) = 0;
+};
+
+/// A copy's disk, with what the data folder would know about it.
+struct Volume {
+  storage::SimDisk disk;
+  replication::Origin origin = replication::Origin::created;
+};
+using Volumes = std::map<ShardId, Volume>;
+
+/// One machine: its disks, its clock, and the shipped workers and logs while its process runs.
+class Host {
+ public:
+  Host(NodeId id, const Plan& plan, const abi::Catalog& catalog, Timeline& timeline, Surroundings& around);
+  ~Host();
+
+  [[nodiscard]] bool running() const { return process_ != nullptr; }
+  [[nodiscard]] bool paused() const { return paused_; }
+
+  void start(const shard::ReplicaOptions& options);
+  /// SIGKILL: what was written but not synced stays in the page cache.
+  void kill();
+  void lose_power();
+  void pause() { paused_ = true; }
+  void resume();
+
+  // These three are for a host that is not running.
+  void wipe();
+  [[nodiscard]] Volumes back_up() const;
+  void put_back(const Volumes& backup);
+
+  Volumes& volumes() { return volumes_; }
+  /// Null unless it runs a copy of that shard.
+  storage::Log* log(ShardId shard);
+
+  /// Gives the worker something to take in before its next poll. It is dropped if the process is not running.
+  void post(std::uint32_t worker, std::function<void(shard::Worker&)> input);
+  void post_to_all(const std::function<void(shard::Worker&)>& input);
+  [[nodiscard]] shard::Counters counters() const;
+
+  Duration clock_offset{};
+  Duration fastest_sync = std::chrono::microseconds{150};
+  Duration slowest_sync = std::chrono::microseconds{500};
+  storage::LogOptions log_options = storage::small_log_options();
+
+ private:
+  class Thread;
+  struct Copy;
+  struct Process;
+
+  /// Runs `event` at that time, unless the process has ended; while it is paused, once it resumes.
+  void schedule(Time time, std::function<void()> event);
+  void wake(Thread& thread, Time time);
+  void take_turn(Thread& thread);
+  void drive_disk(Copy& copy);
+
+  NodeId id_;
+  const Plan& plan_;
+  const abi::Catalog& catalog_;
+  Timeline& timeline_;
+  Surroundings& around_;
+  Volumes volumes_;
+  std::unique_ptr<Process> process_;
+  std::uint64_t life_ = 0;
+  bool paused_ = false;
+  std::vector<std::function<void()>> held_;
+};
+
+}  // namespace tw::sim
