@@ -34,6 +34,7 @@ struct News {
   std::optional<Progress> progress;
   std::vector<Fetched> fetched;
   std::optional<std::string> failure;
+  bool damaged = false;
 };
 
 /// Starts a log's background jobs, and carries their news back to the owner.
@@ -73,7 +74,11 @@ class Background {
       try {
         work();
       } catch (const std::exception& error) {
-        if (!failed_.exchange(true)) tell([&] { news_.failure = error.what(); });
+        if (failed_.exchange(true)) return;
+        tell([&] {
+          news_.failure = error.what();
+          news_.damaged = dynamic_cast<const Damaged*>(&error) != nullptr;
+        });
       }
     };
   }

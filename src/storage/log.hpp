@@ -75,6 +75,9 @@ class Log {
   [[nodiscard]] virtual bool disk_full() const = 0;
   /// Why this copy must stop, such as a failed sync or a damaged entry. `synced` never moves again.
   [[nodiscard]] virtual const std::optional<std::string>& failure() const = 0;
+  /// The failure is damage to this log's files. An empty log in its place, refilled by other copies, cures
+  /// it.
+  [[nodiscard]] virtual bool damaged() const { return false; }
 };
 
 }  // namespace tw::storage

@@ -20,7 +20,7 @@ struct View {
   [[nodiscard]] Index last() const { return segments.empty() ? state.first - 1 : segments.back().last; }
   /// Whether `other` can differ from this only by entries appended, trimmed and thinned.
   [[nodiscard]] bool uncut(const State& other) const {
-    return state.log_id == other.log_id && state.open_from == other.open_from;
+    return state.log_id == other.log_id && state.closings == other.closings;
   }
 };
 
@@ -49,7 +49,8 @@ class LogReader::Body {
       // A write that was under way looks like damage once the next has begun.
       const StateFile after{disk_, Access::read};
       if (after.synced() == before.synced() && after.state().serial == before.state().serial) throw;
-      view_ = look(false);
+
+      look(Depth::whole);
     }
     position_ = view_.state.first;
   }
@@ -78,12 +79,12 @@ class LogReader::Body {
         if (attempt == looks) throw;
       }
       if (!has_log(disk_)) throw trimmed(position_);
-      adopt(look(false));
+      look(Depth::whole);
     }
   }
 
   void refresh() {
-    if (disk_.open(StateFile::name, Access::read, Caching::cached)) adopt(look(true));
+    if (disk_.open(StateFile::name, Access::read, Caching::cached)) look(Depth::end);
   }
 
  private:
@@ -98,42 +99,42 @@ class LogReader::Body {
     return entry;
   }
 
-  /// With `only_the_end`, segments that were complete at the last look are taken as they were.
-  View look(bool only_the_end) {
+  /// At the end only, segments that were complete at the last look are taken to be as they were.
+  enum class Depth : std::uint8_t { end, whole };
+
+  void look(Depth depth) {
     for (int attempt = 1;; ++attempt) {
       try {
         const StateFile file{disk_, Access::read};
-        if (!view_.uncut(file.state()) || view_.segments.empty()) {
-          return {file.state(), synced_segments(disk_, file, 0)};
-        }
-        return extended(file, only_the_end ? view_.segments.back().first : 0);
+        return view_.uncut(file.state()) ? extend(file, depth)
+                                         : replace({file.state(), synced_segments(disk_, file, 0)});
       } catch (const Damaged&) {
         if (attempt == looks) throw;
       }
     }
   }
 
-  View extended(const StateFile& file, Index since) {
-    View view{file.state(), view_.segments};
-    if (since == 0 || file.synced().last > view_.last()) {
+  void extend(const StateFile& file, Depth depth) {
+    Segments& segments = view_.segments;
+    if (depth == Depth::whole || file.synced().last > view_.last()) {
+      const Index since = depth == Depth::whole || segments.empty() ? 0 : segments.back().first;
       for (Segment& fresh : synced_segments(disk_, file, since)) {
-        const auto known = std::ranges::lower_bound(view.segments, fresh.first, {}, &Segment::first);
-        if (known == view.segments.end()) {
-          view.segments.push_back(std::move(fresh));
+        const auto known = std::ranges::lower_bound(segments, fresh.first, {}, &Segment::first);
+        if (known == segments.end()) {
+          segments.push_back(std::move(fresh));
         } else if (fresh.last >= known->last) {  // The first look may have seen more than the mark tells.
           *known = std::move(fresh);
         }
       }
     }
-    std::erase_if(view.segments, [&](const Segment& each) { return each.last < view.state.first; });
-    return view;
+    view_.state = file.state();
+    while (!segments.empty() && segments.front().last < view_.state.first) segments.pop_front();
   }
 
-  void adopt(View now) {
-    const bool uncut = view_.uncut(now.state);
-    const Index same_before = uncut ? position_ : first_difference(view_, now);
+  void replace(View now) {
+    const Index same_before = first_difference(view_, now);
     view_ = std::move(now);
-    if (!uncut) reader_.reset();
+    reader_.reset();
     if (position_ <= same_before) return;
     position_ = same_before;
     throw Rewound("the entries from {} on were taken back from the log at {}", position_, disk_.describe(""));

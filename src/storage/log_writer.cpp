@@ -24,6 +24,7 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
       state_(state_file_.state()),
       catalog_(recover_segments(disk, state_file_)),
       segment_(state_.log_id, disk.block_bytes()),
+      group_limit_(options.max_segment_bytes),
       janitor_(disk, state_.log_id) {
   std::set<std::string> in_use;
   for (const Segment& segment : catalog_.segments()) in_use.insert(segment.file.name());
@@ -140,6 +141,7 @@ void LogWriter::close_segment() {
   if (segment_.active() && !segment_.has_entries()) dropped_.push_back(segment_.file());
   segment_.end();
   state_.open_from = last_begun_ + 1;
+  ++state_.closings;
   state_changed_ = true;
 }
 
@@ -187,12 +189,10 @@ std::size_t LogWriter::writable_entries() const {
 }
 
 void LogWriter::write_group() {
-  // A full disk may have room for a little, and no group should outgrow a segment.
-  const std::uint64_t enough = progress_.disk_full ? options_.min_segment_bytes : options_.max_segment_bytes;
   const std::size_t writable = writable_entries();
   std::size_t count = 0;
   std::uint64_t bytes = 0;
-  while (count < writable && bytes < enough) bytes += record_bytes(entries_[count++].payload->size());
+  while (count < writable && bytes < group_limit_) bytes += record_bytes(entries_[count++].payload->size());
   const auto group = std::span{entries_}.first(count);
 
   try {
@@ -205,7 +205,8 @@ void LogWriter::write_group() {
   state_file_.mark(tail());
   entries_.erase(entries_.begin(), entries_.begin() + std::ssize(group));
   entries_done_ += count;
-  if (entries_.empty()) progress_.disk_full = false;
+  progress_.disk_full = false;
+  group_limit_ = std::min(2 * group_limit_, options_.max_segment_bytes);
 }
 
 void LogWriter::make_room_for(std::uint64_t bytes) {
@@ -232,6 +233,7 @@ void LogWriter::make_room_for(std::uint64_t bytes) {
 void LogWriter::on_disk_full() {
   progress_.disk_full = true;
   waiting_for_room_ = true;
+  group_limit_ = options_.min_segment_bytes;
   if (spare_) segment_capacity_ = 0;  // Its space is already ours.
   background_.post(Lane::tidy, [this] { janitor_.keep_at_most(0); });
   background_.post_later(Lane::sync, [this] {

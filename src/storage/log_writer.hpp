@@ -100,6 +100,7 @@ class LogWriter {
   std::uint64_t segment_capacity_ = 0;
   SegmentNumber last_begun_ = 0;
   SegmentNumber next_number_ = 0;
+  std::uint64_t group_limit_;  // In bytes. A disk that was full may have room for only a little.
   bool waiting_for_room_ = false;
 
   Janitor janitor_;

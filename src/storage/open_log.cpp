@@ -39,6 +39,7 @@ class DiskLog final : public Log {
     if (news->progress) take_note(*news->progress);
     read_ahead_.accept(std::move(news->fetched));
     failure_ = std::move(news->failure);
+    damaged_ = news->damaged;
   }
 
   [[nodiscard]] Index first() const override { return first_; }
@@ -112,6 +113,7 @@ class DiskLog final : public Log {
   [[nodiscard]] std::uint64_t stored_bytes() const override { return durable_.stored_bytes; }
   [[nodiscard]] bool disk_full() const override { return durable_.disk_full; }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return failure_; }
+  [[nodiscard]] bool damaged() const override { return damaged_; }
 
  private:
   void cut(const LogWriter::Cut& order, Index last_kept) {
@@ -160,6 +162,7 @@ class DiskLog final : public Log {
   Index trim_asked_ = 0;
   Index thin_asked_ = 0;
   std::optional<std::string> failure_;
+  bool damaged_ = false;
 
   std::unique_ptr<Runner> own_runner_;  // Last, so that its threads end before what they use.
 };

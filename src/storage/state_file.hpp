@@ -26,6 +26,8 @@ struct State {
   Tail tail;
   /// Only segments from this number on can hold entries past the tail. What earlier ones have there is void.
   SegmentNumber open_from = 1;
+  /// Counts the times that entries may have been taken back, for a reader in another process.
+  std::uint64_t closings = 0;
 };
 
 /// A small file of fixed size, overwritten in place. It holds the State twice, so that neither a torn write
