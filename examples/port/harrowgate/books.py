@@ -48,7 +48,8 @@ def price_cents(container: int) -> int:
     return lift + power + (2200 + details % 28000) // 20
 
 
-def machine_moves(layout: Layout, machine: int, phase_ns: int, spans: list[Span]) -> Iterator[tuple[int, int, int]]:
+def machine_moves(layout: Layout, machine: int, phase_ns: int,
+                  spans: list[Span]) -> Iterator[tuple[int, int, int]]:
     """The time, account and price of each move, in order."""
     key = splitmix(layout.seed, machine)
     tally = layout.tallies[machine // TALLY_FAN_IN]
@@ -75,8 +76,8 @@ class Books:
         self.gate_events = 0
         self.balances = [0] * layout.accounts
         self._layout = layout
-        self._moves = heapq.merge(*(machine_moves(layout, machine, zone.phase_ns, spans)
-                                    for zone in layout.zones for machine in zone.machines))
+        self._moves = iter(heapq.merge(*(machine_moves(layout, machine, zone.phase_ns, spans)
+                                         for zone in layout.zones for machine in zone.machines)))
         self._next_move = next(self._moves, None)
 
     def advance(self, time_ns: int, gate_events: int) -> None:

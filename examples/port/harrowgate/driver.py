@@ -1,0 +1,112 @@
+"""Writes Harrowgate Port's federation file, runs it on a local cluster, and checks the ledger."""
+
+import argparse
+import contextlib
+import dataclasses
+import functools
+import json
+import sys
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from .files import write_federation
+from .home import Home, Refusal, Settings
+from .layout import Layout, lay_out
+from .processes import TAGWARDEN, Clients, run_cluster
+from .statements import check_statements
+
+
+def number_from(kind: type[int] | type[float], least: float, most: float) -> Callable[[str], float]:
+    def read(text: str) -> float:
+        with contextlib.suppress(ValueError):
+            if least <= (value := kind(text)) <= most:
+                return value
+        whole = "whole " if kind is int else ""
+        raise argparse.ArgumentTypeError(f"expected a {whole}number from {least} to {most}, not {text!r}")
+    return read
+
+
+def parse(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="./dev port", description=__doc__, allow_abbrev=False,
+        epilog="Run again on the same --data, it goes on from where it stopped, with the same settings.")
+    add = parser.add_argument
+    add("--scale", type=number_from(float, 0.001, 50), metavar="X", help="1 is 20,000 federates [1]")
+    add("--seed", type=number_from(int, 0, 2**63 - 1), metavar="N", help="of zones, customers and motion [1]")
+    add("--nodes", type=number_from(int, 1, 256), metavar="N", help="node processes [4]")
+    add("--copies", type=number_from(int, 1, 3), metavar="N", help="of each shard, at most one a node [3]")
+    add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
+    add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
+    add("--pinned", action="store_true", default=None, help="pin sensors and drives to their nodes")
+    add("--gateways", type=number_from(int, 0, 1000), metavar="N", help="not supported yet")
+    add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
+    add("--fault", action="append", default=[], metavar="SPEC",
+        help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
+    add("--verify", action="store_true", help="check every message, and every ledger statement")
+    add("--report", type=Path, metavar="FILE", help="write the run's figures as JSON")
+    options = parser.parse_args(arguments)
+    if options.gateways:
+        parser.error("--gateways is not supported yet: sensors and drives run inside the nodes")
+    return options
+
+
+def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any]) -> list[str]:
+    verdict = check_statements(layout, home.spans(), home.statement_lines(),
+                               functools.partial(clients.gate_events_by, report["started_ns"]))
+    report["ledger"] = dataclasses.asdict(verdict)
+    report["verify"]["violations"] += len(verdict.problems)
+    if not verdict.problems:
+        print(f"ledger: {verdict.checked:,} statements equal the totals worked out from the seed "
+              f"({verdict.moves:,} moves, {verdict.gate_events:,} gate events, {verdict.cents:,} cents)")
+        if verdict.awaited:
+            print(f"ledger: {verdict.awaited} more came with the stop, for the next run to read and check")
+    return [f"ledger: {problem}" for problem in verdict.problems]
+
+
+def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, Any]]:
+    """Returns the exit code and the report, which is empty if the run did not get that far."""
+    asked = {field.name: getattr(options, field.name) for field in dataclasses.fields(Settings)}
+    settings = home.settle({name: value for name, value in asked.items() if value is not None})
+    layout = lay_out(settings.scale, settings.seed, settings.unaligned)
+    federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None)
+    report_file = home.next_report()
+    code, clients = run_cluster(home, layout, [
+        federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
+        f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
+        *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
+        *(["--verify"] if options.verify else [])])
+
+    failures = clients.finish() if clients else []
+    text = report_file.read_text() if report_file.exists() else ""
+    report: dict[str, Any] = json.loads(text or "{}")
+    if not report and not clients:
+        report_file.unlink(missing_ok=True)
+    if report and clients and options.verify:
+        failures += check_ledger(home, layout, clients, report)
+    for failure in failures[:10]:
+        print(f"port: {failure}", file=sys.stderr)
+    return (1 if failures or code < 0 else code), report
+
+
+def run(arguments: list[str]) -> tuple[int, dict[str, Any]]:
+    options = parse(arguments)
+    try:
+        if not TAGWARDEN.exists():
+            raise Refusal(f"{TAGWARDEN} is not built; ./dev port builds it first")
+        with contextlib.ExitStack() as stack:
+            # Opened first, so that a wrong path does not waste the run.
+            copy = stack.enter_context(options.report.open("w")) if options.report else None
+            # The build folder is on a real disk, which the system's temporary folder may not be.
+            data = options.data or Path(stack.enter_context(
+                tempfile.TemporaryDirectory(prefix="port-data-", dir=TAGWARDEN.parents[1])))
+            code, report = run_port(options, Home(data))
+            if copy and report:
+                print(json.dumps(report, indent=2), file=copy)
+        return code, report
+    except (Refusal, OSError, json.JSONDecodeError) as error:
+        print(f"port: {error}", file=sys.stderr)
+        return 1, {}
+    except KeyboardInterrupt:
+        return 130, {}

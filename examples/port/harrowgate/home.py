@@ -1,0 +1,78 @@
+"""The driver's own files, which it keeps in port/ beside the nodes' folders."""
+
+import dataclasses
+import fcntl
+import json
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .books import Span
+
+
+class Refusal(Exception):
+    """Something that the user can put right. The text names the cause."""
+
+
+@dataclass(frozen=True)
+class Settings:
+    """What is fixed when a port is created."""
+    scale: float = 1.0
+    seed: int = 1
+    nodes: int = 4
+    copies: int = 3
+    unaligned: bool = False
+    pinned: bool = False
+
+
+class Home:
+    def __init__(self, data: Path) -> None:
+        self.data = data
+        self.folder = data / "port"
+        self.statements = self.folder / "statements.jsonl"
+        self._settings = self.folder / "settings.json"
+        self._reports = self.folder / "reports"
+        self._reports.mkdir(parents=True, exist_ok=True)
+        try:
+            fcntl.flock(os.open(self.folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Refusal(f"{data} is in use by another run") from None
+
+    def settle(self, asked: dict[str, Any]) -> Settings:
+        """A port that exists keeps its settings, and refuses other ones."""
+        if not (self._settings.exists() and (self.data / "cluster.toml").exists()):
+            settings = Settings(**asked)
+            self._settings.write_text(json.dumps(dataclasses.asdict(settings)))
+            return settings
+        stored = json.loads(self._settings.read_text())
+        for name, value in asked.items():
+            if value != stored[name]:
+                raise Refusal(f"{self.data} holds a port with {name} {stored[name]}, not {value}: "
+                              f"leave out --{name}, or give another --data")
+        return Settings(**stored)
+
+    def next_report(self) -> Path:
+        return self._reports / f"{len(list(self._reports.iterdir())):06}.json"
+
+    def spans(self) -> list[Span]:
+        """When the timers ticked, over all runs. A run that died left no report, and no gap after it."""
+        spans: list[Span] = []
+        started_ns: int | None = None
+        for number, path in enumerate(sorted(self._reports.iterdir())):
+            if text := path.read_text():
+                report = json.loads(text)
+                spans.append(Span(report["started_ns"] if started_ns is None else started_ns,
+                                  report["stopped_ns"]))
+                started_ns = None
+            elif number == 0:
+                started_ns = 0
+            elif started_ns is None:
+                raise Refusal(f"cannot check the ledger: run {number + 1} died, so its start is not known")
+        return spans
+
+    def statement_lines(self) -> Iterator[str]:
+        if self.statements.exists():
+            with self.statements.open() as file:
+                yield from file

@@ -1,0 +1,69 @@
+"""Checks the ledger's statements against the books."""
+
+import json
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from .books import SECOND_NS, Books, Span, statement_times
+from .layout import Layout
+
+
+@dataclass
+class Verdict:
+    checked: int = 0
+    moves: int = 0
+    gate_events: int = 0
+    cents: int = 0
+    awaited: int = 0  # Issued as the run stopped. The subscriber gets them when the next run starts.
+    problems: list[str] = field(default_factory=list)
+
+
+def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
+                     gate_events_by: Callable[[int], range]) -> Verdict:
+    """`lines` are all that `tagwarden tail` ever printed. The node stamps gate events, so only a range is
+    known for how many came by a given time."""
+    verdict = Verdict()
+    books = Books(layout, spans)
+    due = statement_times(spans)
+    seen: dict[int, int] = {}
+    for line in lines:
+        message = json.loads(line)
+        time_ns, statement = message["tag"]["time_ns"], message["value"]
+        label = f"statement {statement['number']} at {time_ns / SECOND_NS:g} s"
+        digest = hash(json.dumps(statement))
+        if time_ns in seen:
+            if seen[time_ns] != digest:
+                verdict.problems.append(f"{label} came twice with different contents")
+            continue
+        seen[time_ns] = digest
+        if due[verdict.checked:verdict.checked + 1] != [time_ns]:
+            verdict.problems.append(f"{label} is not the next one due")
+            return verdict
+        verdict.checked += 1
+        possible = gate_events_by(time_ns)
+        if statement["gate_events"] not in possible:
+            verdict.problems.append(f"{label} has {statement['gate_events']} gate events, "
+                                    f"not {possible.start} to {possible.stop - 1}")
+            return verdict
+        books.advance(time_ns, statement["gate_events"])
+        verdict.problems += (f"{label}: {fault}" for fault in differences(statement, books, verdict.checked))
+
+    missing = due[verdict.checked:]
+    if missing and missing[0] < spans[-1].stopped_ns - SECOND_NS:
+        verdict.problems.append(f"{len(missing)} statements never came, from {missing[0] / SECOND_NS:g} s on")
+    verdict.awaited = len(missing)
+    verdict.moves, verdict.gate_events, verdict.cents = books.moves, books.gate_events, sum(books.balances)
+    return verdict
+
+
+def differences(statement: dict[str, Any], books: Books, number: int) -> list[str]:
+    expected = {"number": number, "moves": books.moves, "unassigned_cents": 0}
+    faults = [f"{key} is {statement[key]}, not {value}" for key, value in expected.items()
+              if statement[key] != value]
+    if statement["balances"] != books.balances:
+        wrong = (f"account {account} has {stated} cents, not {right}"
+                 for account, (stated, right) in enumerate(zip(statement["balances"], books.balances))
+                 if stated != right)
+        faults.append(next(wrong, f"it has {len(statement['balances'])} accounts, not {len(books.balances)}"))
+    return faults
