@@ -218,7 +218,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
                 "{} arrivals from shard {} have no link position, so they would come again",
                 inbound_[link].bundle.count, scene_.wiring.spec().inbound[link].from);
   }
-  if (stop_completed && !order_.stop() && coverage_.last != 0)
+  if (stop_completed && !order_.stop() && tables_known_ && coverage_.last != 0)
     scene_.flag(Promise::order, "its history does not end in a stop");
   for (std::uint32_t federate = 0; federate < state_known_.size(); ++federate) {
     if (state_known_[federate] == 0) continue;

@@ -23,6 +23,9 @@ class StoredHistory {
 
   [[nodiscard]] const Plan& plan() const { return plan_; }
 
+  /// Leaves a shard unread.
+  void pass_over(ShardId shard) { readers_[shard] = CommittedReader{shard, {}, 1, false}; }
+
   /// Reads entries as they are committed, on low-priority threads, until `finish`.
   void follow(Consumer consume);
   /// Returns once `follow` makes no more calls.

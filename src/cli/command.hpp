@@ -16,5 +16,7 @@ void add_stop(CLI::App& app);
 void add_status(CLI::App& app);
 void add_release(CLI::App& app);
 void add_plan(CLI::App& app);
+void add_verify(CLI::App& app);
+void add_history(CLI::App& app);
 
 }  // namespace tw::cli

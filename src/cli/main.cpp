@@ -14,6 +14,8 @@ int main(int argc, char** argv) {
   tw::cli::add_status(app);
   tw::cli::add_release(app);
   tw::cli::add_plan(app);
+  tw::cli::add_verify(app);
+  tw::cli::add_history(app);
 
   try {
     app.parse(argc, argv);

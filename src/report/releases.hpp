@@ -20,6 +20,7 @@ struct Release {
   std::uint32_t federate = 0;  // In ShardSpec::federates.
   Time tag{};
   Time released{};
+  friend bool operator==(const Release&, const Release&) = default;
 };
 
 /// One thread's samples.

@@ -1,0 +1,143 @@
+#include "report/report.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "audit/example_history.hpp"
+#include "report/blindness.hpp"
+#include "report/build.hpp"
+#include "report/releases.hpp"
+
+namespace tw::report {
+namespace {
+
+using namespace audit::example;
+using testing::HasSubstr;
+
+class Report : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove_all(run.releases); }
+
+  void release(Time tag, Duration lag) { ReleaseWriter{run.releases}.record({1, drive, tag, tag + lag}); }
+
+  nlohmann::ordered_json report(std::optional<audit::Findings> findings = std::nullopt) {
+    const audit::Graph graph{plan};
+    std::vector<Tally> tallies;
+    for (const ShardSpec& shard : plan.shards) {
+      TallyReader reader{graph, shard};
+      for (const storage::Entry& entry : logs[shard.id].entries()) reader.feed(entry);
+      tallies.push_back(reader.take());
+    }
+    return build(plan, graph, tallies, run, std::move(findings));
+  }
+
+  nlohmann::ordered_json avoid() { return report()["budgets"]["avoid"]; }
+
+  Plan plan = audit::example::plan();
+  std::array<Log, 2> logs = honest_logs();
+  RunRecord run{
+      .stopped = 30ms,
+      .releases = std::filesystem::temp_directory_path() / ("releases-" + std::to_string(::getpid()))};
+};
+
+TEST_F(Report, CountsLateAndMissingDecisionsAsMisses) {
+  release(0ms, 2ms);
+  release(10ms, 21ms);
+  release(30ms, 3ms);
+  EXPECT_EQ(
+      avoid().dump(),
+      R"({"within_ms":20.0,"owed":4,"on_time":2,"informed":2,"missing":1,"p50_ms":3.0,"p99_ms":21.0,)"
+      R"("p999_ms":21.0,"max_ms":21.0,"longest_gap_ms":20.0,"bystander_owed":0,"bystander_on_time":0})");
+  EXPECT_THAT(summary(report()), HasSubstr("4 owed, 50.000% on time, 50.000% informed"));
+}
+
+TEST_F(Report, TakesTheFirstReleaseOfATag) {
+  for (const Duration lag : {300ms, 4ms, 500ms}) release(0ms, lag);
+  EXPECT_EQ(avoid()["on_time"], 1);
+  EXPECT_EQ(avoid()["max_ms"], 4.0);
+}
+
+TEST_F(Report, NeverRoundsALateDecisionIntoTime) {
+  release(0ms, 20ms);
+  release(10ms, 20ms + 1ns);
+  EXPECT_EQ(avoid()["on_time"], 1);
+}
+
+TEST_F(Report, LeavesOutTheFirstTwoSecondsOfALongRun) {
+  run.stopped = 5s;
+  EXPECT_EQ(avoid()["owed"], 301);
+  EXPECT_EQ(report()["timeouts"], 0);
+  EXPECT_EQ(report()["warm_up"]["timeouts"], 1);
+}
+
+TEST_F(Report, OwesNothingAfterAnEndOfStream) {
+  logs[1].insert_after<Emit>(1, {EndOfStream{fusion}});
+  EXPECT_EQ(avoid()["owed"], 2);
+}
+
+TEST_F(Report, CountsEachDeliveryAsAMessage) {
+  run.stopped = 100ms;
+  EXPECT_DOUBLE_EQ(report()["messages_per_second"], 80);
+}
+
+TEST_F(Report, TakesAMachineForABystanderOnlyIfNoneOfItRanOnTheNode) {
+  release(20ms, 1ms);
+  run.faults = {{0, 15ms, 16ms}};
+  EXPECT_EQ(avoid()["bystander_owed"], 0);
+  logs[0].at<Resume>().node = 1;
+  EXPECT_EQ(avoid()["bystander_owed"], 2);
+  EXPECT_EQ(avoid()["bystander_on_time"], 1);
+}
+
+TEST_F(Report, BlamesTheSenderUnlessTheReceiverStalled) {
+  EXPECT_THAT(report()["incidents"].dump(),
+              HasSubstr(R"([{"cause":"late sender","node":0,"node_name":"n0","timeouts":1,"tardy":1,)"));
+  logs[1].insert_after<Timeout>(0, {Overrun{fusion, {10ms}, 6ms, OverrunCause::frozen}});
+  EXPECT_THAT(report()["incidents"].dump(), HasSubstr(R"([{"cause":"stalled","node":1,)"));
+  EXPECT_EQ(report()["hold_overruns_by_cause"].dump(), R"({"frozen":1})");
+}
+
+TEST_F(Report, BlamesTheOldLeaderForAFailover) {
+  logs[0].insert_after<Seal>(1, {Resume{1, 2}});
+  EXPECT_THAT(report()["incidents"].dump(), HasSubstr(R"([{"cause":"failover","node":0,)"));
+}
+
+TEST_F(Report, FailsAVerificationThatMissedPartOfTheRun) {
+  audit::Findings findings{
+      .shards = {{.first = 1, .last = 4}, {.first = 3, .last = 5, .checked_after = 27ms}}};
+  EXPECT_EQ(report(findings)["verify"]["violations"], 1);
+  run.started = 28ms;
+  EXPECT_EQ(report(findings)["verify"]["violations"], 0);
+}
+
+TEST_F(Report, FollowsATimeoutRoundALoopOnce) {
+  plan.shards[1].federates[fusion].inputs.push_back({.channel = fused, .delay = {200ms}});
+  std::vector<Spans> timed_out(3);
+  timed_out[0] += Spans::interval_type{0, 1};
+  const Spans blind = spread_timeouts(audit::Graph{plan}, timed_out)[2];
+  EXPECT_EQ(boost::icl::length(blind), 2U);
+  EXPECT_TRUE(boost::icl::contains(blind, Time{200ms}.count()));
+}
+
+TEST_F(Report, KeepsEverySampleOfAKilledProcess) {
+  constexpr std::uint32_t samples = 600'000;  // Several blocks.
+  const auto sample = [](std::uint32_t n) {
+    return report::Release{n / 5000 % 3, n * 7 % 3000, n / 100 * 10ms, n / 30 * release_grain};
+  };
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ReleaseWriter writer{run.releases};
+    for (std::uint32_t n = 0; n < samples; ++n) writer.record(sample(n));
+    ::raise(SIGKILL);
+  }
+  ::waitpid(child, nullptr, 0);
+  std::uint32_t same = 0;
+  read_releases(run.releases, [&](const report::Release& got) { same += got == sample(same) ? 1 : 0; });
+  EXPECT_EQ(same, samples);
+}
+
+}  // namespace
+}  // namespace tw::report
