@@ -5,6 +5,7 @@ tagwarden_library(cli USES
   tw_client
   tw_config
   tw_module
+  tw_replay
 )
 
 add_executable(tagwarden main.cpp)

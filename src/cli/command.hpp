@@ -18,5 +18,6 @@ void add_release(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_history(CLI::App& app);
+void add_replay(CLI::App& app);
 
 }  // namespace tw::cli

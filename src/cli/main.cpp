@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   tw::cli::add_plan(app);
   tw::cli::add_verify(app);
   tw::cli::add_history(app);
+  tw::cli::add_replay(app);
 
   try {
     app.parse(argc, argv);

@@ -1,0 +1,1 @@
+tagwarden_library(replay USES tw_shard)
