@@ -3,6 +3,7 @@ tagwarden_library(cli USES
   tw_audit
   tw_base
   tw_client
+  tw_launch
   tw_config
   tw_module
   tw_replay

@@ -19,5 +19,8 @@ void add_plan(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_history(CLI::App& app);
 void add_replay(CLI::App& app);
+void add_init(CLI::App& app);
+void add_node(CLI::App& app);
+void add_up(CLI::App& app);
 
 }  // namespace tw::cli

@@ -9,7 +9,7 @@
 #include "config/load.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
-#include "node/host_clock.hpp"
+#include "node/system_clock.hpp"
 
 namespace tw::launch {
 namespace {

@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
-#include "node/host_clock.hpp"
+#include "node/system_clock.hpp"
 
 namespace tw::launch {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/text.hpp"
 #include "launch/node_process.hpp"
-#include "node/host_clock.hpp"
+#include "node/system_clock.hpp"
 
 namespace tw::launch {
 namespace {
@@ -224,18 +224,11 @@ void Supervisor::stop(std::optional<Tag> tag) {
                                       .timeout = options_.stop_timeout,
                                       .progress = [this](const std::string& text) { say(text); },
                                       .give_up = give_up};
-    const auto deadline = std::chrono::steady_clock::now() + options_.stop_timeout;
     client::StopResult result;
-    // No node answers while they are all still starting, or held down by a fault.
-    for (bool answered = false; !answered;) {
-      try {
-        result = client::stop_federation(cluster_.addresses(), options);
-        answered = true;
-      } catch (const std::exception& error) {
-        result = {.tag = tag.value_or(Tag{now()}), .obstacles = {error.what()}};
-        if (give_up.stop_requested() || std::chrono::steady_clock::now() > deadline) break;
-        std::this_thread::sleep_for(100ms);
-      }
+    try {
+      result = client::stop_federation(cluster_.addresses(), options);
+    } catch (const std::exception& error) {
+      result = {.tag = tag.value_or(Tag{now()}), .obstacles = {error.what()}};
     }
     asio::post(io_, [this, result = std::move(result)] { on_stopped(result); });
   }};

@@ -4,7 +4,7 @@
 
 #include "base/text.hpp"
 #include "launch/supervisor.hpp"
-#include "node/host_clock.hpp"
+#include "node/system_clock.hpp"
 #include "report/report.hpp"
 
 namespace tw::launch {

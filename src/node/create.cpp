@@ -4,7 +4,7 @@
 #include <set>
 
 #include "config/load.hpp"
-#include "node/host_clock.hpp"
+#include "node/system_clock.hpp"
 #include "node/setup.hpp"
 
 namespace tw::node {

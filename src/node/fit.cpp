@@ -53,7 +53,7 @@ void compare_names(const Federation& federation, const Plan& plan, Findings& fin
   std::vector<std::string_view> before;
   now.reserve(federation.federates.size());
   before.reserve(plan.placements.size());
-  for (const Federate& federate : federation.federates) now.emplace_back(federate.name);
+  for (const FederateDecl& federate : federation.federates) now.emplace_back(federate.name);
   for (FederateId id = 0; id < plan.placements.size(); ++id) before.emplace_back(stored(plan, id).name);
   if (now == before) return;
   std::set<std::string_view> gone{before.begin(), before.end()};
@@ -67,7 +67,7 @@ void compare_names(const Federation& federation, const Plan& plan, Findings& fin
 void compare_types(const Federation& federation, const Plan& plan, Findings& findings) {
   std::set<std::uint32_t> compared;
   for (FederateId id = 0; id < plan.placements.size(); ++id) {
-    const Federate& federate = federation.federates[id];
+    const FederateDecl& federate = federation.federates[id];
     const abi::TypeInfo& now = federation.types[federate.type];
     const abi::TypeInfo& before = plan.shards[plan.placements[id].shard].types[stored(plan, id).type];
     if (now.name != before.name) {
@@ -88,7 +88,7 @@ void compare_types(const Federation& federation, const Plan& plan, Findings& fin
 
 void compare_settings(const Federation& federation, const Plan& plan, Findings& findings) {
   for (FederateId id = 0; id < plan.placements.size(); ++id) {
-    const Federate& now = federation.federates[id];
+    const FederateDecl& now = federation.federates[id];
     const FederateSpec& before = stored(plan, id);
     const ShardSpec& shard = plan.shards[plan.placements[id].shard];
     findings.compare(now.params, before.params, "params", now.name);

@@ -5,7 +5,7 @@
 #include "config/load.hpp"
 #include "net/listener.hpp"
 #include "node/fit.hpp"
-#include "node/host_clock.hpp"
+#include "node/system_clock.hpp"
 #include "node/logging.hpp"
 
 namespace tw::node {

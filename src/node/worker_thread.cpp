@@ -124,7 +124,7 @@ void WorkerThread::loop() {
   Duration woke = clock_.monotonic();
   Duration published{};
   while (true) {
-    receive_all();
+    loop_.receive();
     if (quitting_) return;
     rehearse_faults();
     const Duration rest = worker_.poll();
@@ -146,13 +146,6 @@ void WorkerThread::loop() {
       set_priority(raised ? Priority::worker : Priority::normal);
     }
   }
-}
-
-/// If the process was frozen while it read, more has come since, and nothing may time out before that is in.
-void WorkerThread::receive_all() {
-  const Duration began = clock_.monotonic();
-  loop_.receive();
-  if (clock_.monotonic() - began > 2ms) loop_.receive();
 }
 
 /// Returns how soon it must be called again.

@@ -7,7 +7,7 @@
 #include "folder/data_folder.hpp"
 #include "net/transport.hpp"
 #include "node/fault_shim.hpp"
-#include "node/host_clock.hpp"
+#include "node/system_clock.hpp"
 #include "node/node.hpp"
 #include "report/releases.hpp"
 #include "shard/worker.hpp"
@@ -64,7 +64,6 @@ class WorkerThread final : net::Receiver, shard::Observer {
   void add_copies();
   void connect_ahead(const ShardSpec& spec);
   void loop();
-  void receive_all();
   Duration rehearse_faults();
   void set_lags(Time now);
   void publish_counters();
@@ -87,7 +86,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   net::EventLoop loop_;
   net::Transport transport_;
   FaultShim shim_;
-  HostClock clock_;
+  SystemClock clock_;
   std::map<ShardId, Copy> copies_;
   std::optional<report::ReleaseWriter> releases_;
   shard::Worker worker_;

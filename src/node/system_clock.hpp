@@ -16,9 +16,9 @@ inline Duration read_clock(clockid_t clock) {
 inline Duration wall_time() { return read_clock(CLOCK_REALTIME); }
 
 /// The machine's clocks, with whatever skew a rehearsed fault adds.
-class HostClock final : public Clock {
+class SystemClock final : public Clock {
  public:
-  explicit HostClock(Duration origin) : origin_(origin) {}
+  explicit SystemClock(Duration origin) : origin_(origin) {}
 
   Time local() override { return unskewed() + skew_; }
   Duration monotonic() override { return read_clock(CLOCK_MONOTONIC); }

@@ -1,0 +1,179 @@
+#include <boost/algorithm/string/trim.hpp>
+
+#include "config/load.hpp"
+#include "folder/data_folder.hpp"
+#include "launch/reserved_port.hpp"
+#include "process/harness.hpp"
+
+namespace tw::test {
+namespace {
+
+using testing::HasSubstr;
+
+/// Each node has a data folder of its own, as on separate hosts.
+class Nodes : public ProcessTest {
+ protected:
+  void plan_cluster(std::uint32_t nodes) {
+    cluster_ = config::local_cluster(nodes);
+    for (std::uint32_t node = 0; node < nodes; ++node) move(node);
+  }
+
+  void move(NodeId node) {
+    cluster_.nodes[node].port = ports_.emplace_back(io_).number();
+    write_cluster();
+  }
+
+  void write_cluster() { std::ofstream{folder_ / "cluster.toml"} << config::cluster_file_text(cluster_); }
+
+  static Arguments command(const std::string& verb, NodeId node, Arguments options = {}) {
+    options.insert(options.begin(), {verb, "counting.toml", "--cluster=cluster.toml",
+                                     fmt::format("--data=host{}", node), fmt::format("--name=node{}", node)});
+    if (verb == "node") options.emplace_back("--no-realtime");
+    return options;
+  }
+
+  std::string init(NodeId node, const std::string& option) {
+    Program& program = start(command("init", node, {option}));
+    EXPECT_EQ(program.exit_code(), 0);
+    return boost::trim_copy(program.out());
+  }
+
+  /// Makes all the folders at once, so that no test races the federation's start.
+  void create(std::uint32_t nodes) {
+    plan_cluster(nodes);
+    Program& program =
+        start({"init", "counting.toml", "--cluster=cluster.toml", "--data=all", "--start-in=300ms"});
+    ASSERT_EQ(program.exit_code(), 0);
+    ticket_ = boost::trim_copy(program.out());
+    for (NodeId node = 0; node < nodes; ++node)
+      fs::create_directory_symlink("all", folder_ / fmt::format("host{}", node));
+  }
+
+  Program& run(NodeId node, const Arguments& options = {}) { return start(command("node", node, options)); }
+
+  std::array<Program*, 3> run_three() {
+    const std::array nodes{&run(0), &run(1), &run(2)};
+    await_progress();
+    return nodes;
+  }
+
+  void await_progress() {
+    const std::uint64_t before = sums_printed();
+    await("more sums", [&] { return sums_printed() > before + 30; });
+  }
+
+  /// Spoils the start of every large file of the node's logs.
+  void damage(NodeId node) {
+    const folder::FolderView view{folder_ / fmt::format("all/node{}", node)};
+    for (const ShardId shard : view.shard_ids()) {
+      for (const auto& file : fs::directory_iterator{view.log_path(shard)}) {
+        if (file.file_size() < 65'536) continue;
+        std::fstream{file.path(), std::ios::in | std::ios::out | std::ios::binary} << std::string(8192, 'x');
+      }
+    }
+  }
+
+  boost::asio::io_context io_;
+  std::vector<launch::ReservedPort> ports_;
+  Cluster cluster_;
+  std::string ticket_;
+};
+
+TEST_F(Nodes, FoldersMadeOnSeveralHostsAreOneFederation) {
+  plan_cluster(2);
+  const std::string ticket = init(0, "--start-in=1h");
+  expect_refusal(command("init", 1, {"--join=abc"}), "not a ticket");
+  EXPECT_EQ(init(1, "--join=" + ticket), ticket);
+  EXPECT_EQ(folder::FolderView{folder_ / "host0/node0"}.identity(),
+            folder::FolderView{folder_ / "host1/node1"}.identity());
+  expect_refusal(command("init", 1, {"--join=" + ticket}), "overwrites nothing");
+
+  fs::remove_all(folder_ / "host1");
+  write_federation("params.stop_after = 1");
+  expect_refusal(command("init", 1, {"--join=" + ticket}), "another plan");
+}
+
+TEST_F(Nodes, StartInAnyOrderAndExitAtTheAgreedStop) {
+  create(3);
+  std::vector<Program*> nodes;
+  for (const NodeId node : {2, 0, 1}) {
+    nodes.push_back(&run(node, {"--stop-at=1s"}));
+    nodes.back()->await_text("ready on");
+  }
+  nodes[0]->await_text("has stopped at 1s");
+  EXPECT_EQ(nodes[0]->exit_code(), 0);
+  EXPECT_EQ(sums_printed(), 101);
+}
+
+TEST_F(Nodes, OneRetiresAtSigtermAndIsReplacedAtAnotherAddress) {
+  create(3);
+  const auto nodes = run_three();
+  nodes[1]->signal(SIGTERM);
+  EXPECT_EQ(nodes[1]->exit_code(), 0);
+  await_progress();
+
+  fs::remove_all(folder_ / "all/node1");
+  move(1);
+  expect_refusal(command("node", 1), "init --replace");
+  expect_refusal(command("init", 1, {"--join=" + ticket_}), "Use --replace");
+  init(1, "--replace=" + ticket_);
+  run(1).await_text("leads shard");
+  await_progress();
+}
+
+TEST_F(Nodes, ADamagedLogIsSetAsideAndRefilled) {
+  create(3);
+  const auto nodes = run_three();
+  nodes[0]->signal(SIGTERM);
+  ASSERT_EQ(nodes[0]->exit_code(), 0);
+  damage(0);
+  Program& repaired = run(0);
+  repaired.await_text("leads shard");
+  EXPECT_THAT(repaired.err(), HasSubstr("set aside"));
+  await_progress();
+}
+
+TEST_F(Nodes, ADamagedOnlyCopyHaltsTheNode) {
+  create(1);
+  Program& first = run(0);
+  await_progress();
+  first.signal(SIGINT);
+  ASSERT_EQ(first.exit_code(), 0);
+  damage(0);
+  expect_refusal(command("node", 0), "no other copy");
+}
+
+TEST_F(Nodes, AVouchedDiskLetsTwoGoOnWithoutTheThird) {
+  create(3);
+  const auto nodes = run_three();
+  for (Program* node : {nodes[0], nodes[1]}) {
+    node->signal(SIGKILL);
+    node->exit_code();
+  }
+  run(1, {"--vouch"});
+  await_progress();
+}
+
+TEST_F(Nodes, AStartThatCannotWorkSaysWhy) {
+  create(2);
+  expect_refusal(command("node", 2), "no node named \"node2\"");
+  run(0).await_text("ready on");
+  expect_refusal(command("node", 0), "in use");
+
+  const NodeSpec own = cluster_.nodes[1];
+  cluster_.nodes[1].host = "192.0.2.1";  // Reserved for documentation; nothing is sent to it.
+  write_cluster();
+  expect_refusal(command("node", 1), "pass --listen 192.0.2.1");
+
+  cluster_.nodes[1] = own;
+  const boost::asio::ip::tcp::acceptor squatter{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  cluster_.nodes[1].port = squatter.local_endpoint().port();
+  write_cluster();
+  expect_refusal(command("node", 1), "Address already in use");
+
+  write_federation("params.stop_after = 1");
+  expect_refusal(command("node", 1), "counter has a change in its params");
+}
+
+}  // namespace
+}  // namespace tw::test

@@ -1,0 +1,134 @@
+#include <nlohmann/json.hpp>
+
+#include "process/harness.hpp"
+
+namespace tw::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Up : public ProcessTest {
+ protected:
+  static Arguments command(Arguments options) {
+    options.insert(options.begin(),
+                   {"up", "counting.toml", "--data=data", "--no-realtime", "--report=report.json"});
+    return options;
+  }
+
+  Program& up(const Arguments& options) { return start(command(options)); }
+
+  [[nodiscard]] nlohmann::json report() const {
+    return nlohmann::json::parse(read_text(folder_ / "report.json"));
+  }
+
+  static std::vector<pid_t> children(const Program& parent) {
+    std::ifstream list{fmt::format("/proc/{0}/task/{0}/children", parent.pid())};
+    return {std::istream_iterator<pid_t>{list}, {}};
+  }
+};
+
+TEST_F(Up, RunsExactlyAsLongAsAskedAndGoesOnFromThere) {
+  Program& first = up({"--nodes=3", "--for=500ms", "--verify"});
+  ASSERT_EQ(first.exit_code(), 0);
+  EXPECT_THAT(first.err(), HasSubstr("Stopped at tag 500ms"));
+  EXPECT_EQ(sums_printed(), 51);
+  EXPECT_EQ(report()["budgets"]["print"]["owed"].is_number(), true);
+  EXPECT_GT(report()["verify"]["messages_checked"], 100);
+  EXPECT_GT(report()["copy_bytes"], 0);
+  EXPECT_GT(report()["peak_rss_mib"], 0);
+
+  ASSERT_EQ(up({"--for=500ms", "--verify"}).exit_code(), 0);
+  EXPECT_THAT(sums_printed(), testing::AnyOf(101, 102)) << "no ticks between the runs";
+  EXPECT_EQ(report()["nodes"], 3);
+}
+
+TEST_F(Up, StopsCleanlyAtCtrlC) {
+  Program& run = up({"--nodes=2"});
+  await("some sums", [&] { return sums_printed() > 10; });
+  expect_refusal({"up", "counting.toml", "--data=data"}, "in use by another");
+  run.signal(SIGINT);
+  EXPECT_EQ(run.exit_code(), 0);
+  const std::int64_t stopped_ns = report()["stopped_ns"];
+  EXPECT_EQ(sums_printed(), stopped_ns / 10'000'000 + 1);
+}
+
+TEST_F(Up, StopsWhenAFederateAsks) {
+  write_federation("params.stop_after = 20");
+  EXPECT_EQ(up({"--nodes=3"}).exit_code(), 0);
+  EXPECT_GE(sums_printed(), 20);
+}
+
+TEST_F(Up, NodesDieWithItAndTheNextRunLosesNothing) {
+  Program& run = up({"--nodes=3"});
+  await("some sums", [&] { return sums_printed() > 10; });
+  const std::vector<pid_t> nodes = children(run);
+  ASSERT_EQ(nodes.size(), 3);
+  run.signal(SIGKILL);
+  for (const pid_t node : nodes) {
+    await("a node's end", [&] { return read_text(fmt::format("/proc/{}/cmdline", node)).empty(); });
+  }
+  const std::uint64_t before = sums_printed();
+  ASSERT_EQ(up({"--for=200ms"}).exit_code(), 0);
+  EXPECT_GT(sums_printed(), before + 20);
+}
+
+TEST_F(Up, ANodeThatFailsMakesTheRunFail) {
+  Program& run = up({"--nodes=3"});
+  await("some sums", [&] { return sums_printed() > 10; });
+  ::kill(children(run).at(1), SIGKILL);
+  run.await_text("node1 failed with signal 9");
+  const std::uint64_t before = sums_printed();
+  await("the other two to go on", [&] { return sums_printed() > before + 20; });
+  run.signal(SIGINT);
+  EXPECT_EQ(run.exit_code(), 1);
+}
+
+TEST_F(Up, AnUnreachableShardSuspendsTheStopAndIsNamed) {
+  Program& run =
+      up({"--nodes=3", "--copies=1", "--for=1s", "--stop-timeout=2s", "--fault=at=500ms,node=1,kill=1h"});
+  EXPECT_EQ(run.exit_code(), 2);
+  EXPECT_THAT(run.err(), testing::ContainsRegex("Suspended.*\n  shard [0-9]"));
+}
+
+TEST_F(Up, RefusesWhatDoesNotFit) {
+  expect_refusal(command({"--fault=at=1s,node=4,kill=1s"}), "node= takes all or a number");
+  expect_refusal(command({"--for=soon"}), "--for");
+  ASSERT_EQ(up({"--nodes=2", "--for=0s"}).exit_code(), 0);
+  expect_refusal(command({"--nodes=3"}), "it has 3 nodes, and had 2");
+  write_federation("timers.tick.period = \"20ms\"");
+  expect_refusal(command({}), "counter has a change in its timers");
+}
+
+struct Rehearsal {
+  std::string name;
+  Arguments options;
+};
+
+void PrintTo(const Rehearsal& rehearsal, std::ostream* out) { *out << rehearsal.name; }
+
+class UpWithFaults : public Up, public testing::WithParamInterface<Rehearsal> {};
+
+TEST_P(UpWithFaults, GivesEverySumAndBreaksNoPromise) {
+  Arguments options = GetParam().options;
+  options.insert(options.end(), {"--nodes=3", "--for=2s", "--verify"});
+  ASSERT_EQ(up(options).exit_code(), 0);
+  EXPECT_EQ(sums_printed(), 201);
+  EXPECT_EQ(report()["verify"]["violations"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, UpWithFaults,
+    testing::Values(
+        Rehearsal{"pause", {"--fault=at=500ms,node=0,pause=300ms", "--fault=at=1s,node=all,pause=300ms"}},
+        Rehearsal{"kill", {"--fault=at=500ms,node=1,kill=300ms"}},
+        Rehearsal{"kill_all", {"--fault=at=500ms,node=all,kill=100ms"}},
+        Rehearsal{"kill_only_copy", {"--copies=1", "--fault=at=500ms,node=1,kill=300ms"}},
+        Rehearsal{"wipe", {"--fault=at=500ms,node=2,wipe=300ms"}},
+        Rehearsal{"cut", {"--fault=at=500ms,node=0,cut=1s"}},
+        Rehearsal{"cut_only_copy", {"--copies=1", "--fault=at=500ms,node=0,cut=1s"}},
+        Rehearsal{"bad_network", {"--fault=at=0s,node=all,loss=5%", "--fault=at=0s,node=all,delay=2ms"}},
+        Rehearsal{"skew", {"--fault=at=0s,node=0,skew=4ms", "--fault=at=1s,node=1,skew=-1s,for=500ms"}},
+        Rehearsal{"late_federate", {"--fault=at=500ms,federates=counter,delay=60ms,for=1s"}}));
+
+}  // namespace
+}  // namespace tw::test
