@@ -38,7 +38,7 @@ struct Happenings {
   std::vector<Release> releases;
 };
 
-class Cluster final : private Surroundings {
+class Cluster : private Surroundings {
  public:
   /// Time starts 100 ms before the origin, with no node running.
   Cluster(Plan plan, abi::Catalog catalog, std::uint64_t seed = 1);

@@ -1,0 +1,1 @@
+tagwarden_tests(recovery tw_sim)

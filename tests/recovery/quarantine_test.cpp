@@ -1,0 +1,69 @@
+#include <gmock/gmock.h>
+
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+using testing::HasSubstr;
+
+void release_adder(Relay& relay) {
+  const Placement adder = relay.find("adder");
+  const auto reply = relay.ask(adder.shard, protocol::Release{adder.federate});
+  EXPECT_TRUE(std::get<protocol::ShardStatus>(reply.value()).quarantined.empty());
+}
+
+TEST(Quarantine, AFederateThatThrowsIsNamedAndLosesNothing) {
+  Relay relay{3, "retention.replay_window = \"200ms\"\n"};
+  outside.adder_throws_at = 50;
+  relay.run_until(2s);
+  relay.kill(relay.home_of("adder"));
+  relay.run_until(3s);
+  relay.start_all();
+  relay.run_until(15s);
+  const protocol::ShardStatus status = relay.status_of("adder");
+  ASSERT_EQ(status.quarantined.size(), 1U);
+  EXPECT_EQ(status.quarantined[0].tag, Tag{490ms});
+  EXPECT_THAT(status.quarantined[0].reason, HasSubstr("unlucky number"));
+  EXPECT_EQ(outside.sums.size(), 49U);
+
+  outside.adder_throws_at = 0;
+  release_adder(relay);
+  relay.run_for(500ms);
+  relay.expect_exact(16s, 1601);
+}
+
+TEST(Quarantine, AFederateThatReplaysDifferentlySendsNothingNew) {
+  Relay relay{1};
+  const NodeId adder = relay.home_of("adder");
+  relay.run_until(595ms);
+  relay.kill(adder);
+  outside.adder_bias = 1;
+  relay.start(adder);
+  relay.run_until(1s);
+  const protocol::ShardStatus status = relay.status_of("adder");
+  ASSERT_EQ(status.quarantined.size(), 1U);
+  EXPECT_THAT(status.quarantined[0].reason, HasSubstr("other bytes to adder.sum"));
+  EXPECT_EQ(outside.sums.size(), 60U);
+
+  outside.adder_bias = 0;
+  release_adder(relay);
+  relay.run_for(100ms);
+  relay.expect_exact(2s, 201);
+}
+
+TEST(Quarantine, ASinkThatThrowsGetsEveryMessageLater) {
+  Relay relay{3, "retention.replay_window = \"200ms\"\n"};
+  relay.run_until(305ms);
+  outside.recorder_throws = true;
+  relay.run_until(3s);
+  relay.kill(relay.home_of("recorder"));
+  relay.run_until(4s);
+  EXPECT_EQ(outside.sums.size(), 31U);
+  EXPECT_THAT(relay.happenings.warnings.at(0).text, HasSubstr("the printer is jammed"));
+  outside.recorder_throws = false;
+  relay.expect_exact(5s, 501);
+}
+
+}  // namespace
+}  // namespace tw::recovery

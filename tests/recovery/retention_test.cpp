@@ -1,0 +1,59 @@
+#include <gmock/gmock.h>
+
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string short_window = "retention.replay_window = \"200ms\"\n";
+
+std::uint64_t stored(Relay& relay, std::string_view federate) {
+  return relay.status_of(federate).stored_bytes;
+}
+
+TEST(Retention, TheLogStaysFlat) {
+  Relay relay{3, short_window};
+  relay.run_until(3s);
+  const std::uint64_t early = stored(relay, "counter");
+  relay.run_until(20s);
+  EXPECT_LT(stored(relay, "counter"), 2 * early);
+  relay.expect_exact(21s, 2101);
+}
+
+TEST(Retention, AStalledReceiverPinsOnlyItsOwnMessages) {
+  Relay relay{1, short_window};
+  relay.run_until(1s);
+  relay.kill(relay.home_of("adder"));
+  relay.run_until(21s);
+  const std::uint64_t whole_stream = 2000 * 500;
+  const std::uint64_t pinned = stored(relay, "counter");
+  EXPECT_LT(pinned, whole_stream / 2);
+
+  relay.kill(relay.home_of("counter"));
+  relay.start_all();
+  relay.run_until(25s);
+  EXPECT_LT(stored(relay, "counter"), pinned / 2);
+  relay.expect_exact(26s, 2601);
+}
+
+TEST(Retention, ASoleCopyWithAnOldDiskStopsOnceAndNamesWhatIsMissing) {
+  Relay relay{1, short_window};
+  const NodeId adder = relay.home_of("adder");
+  relay.run_until(1s);
+  const sim::Volumes old = relay.host(adder).back_up();
+  relay.run_until(5s);
+  relay.kill(adder);
+  relay.host(adder).put_back(old);
+  relay.start(adder);
+  relay.run_until(8s);
+  ASSERT_EQ(relay.happenings.halts.size(), 1U);
+  EXPECT_EQ(relay.happenings.halts[0].node, adder);
+  EXPECT_THAT(relay.happenings.halts[0].text, testing::ContainsRegex("entries [0-9]+ to [0-9]+"));
+  EXPECT_THAT(relay.happenings.halts[0].text, HasSubstr("out of date"));
+  EXPECT_EQ(outside.contradictions, 0U);
+}
+
+}  // namespace
+}  // namespace tw::recovery
