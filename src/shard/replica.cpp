@@ -135,6 +135,7 @@ Duration Replica::poll(Time heard) {
   if (halted_) return forever;
   const Duration now = monotonic();
   if (now >= housekeeping_at_) keep_house(now);
+  if (trim_due_) trim();
   return std::min(wait, std::max(std::min(wake, housekeeping_at_), now) - now);
 }
 
@@ -204,13 +205,18 @@ void Replica::halt(const std::string& reason) {
   observer_.halted(spec_, reason);
 }
 
+void Replica::trim() {
+  const Round* round = rounds_.latest(log_);
+  if (round == nullptr) return;
+  trim_due_ = false;
+  // Starting again from newer snapshots is quicker than replaying up to them.
+  if (replayer_ && replayer_->next() < round->replay_from()) replayer_.reset();
+  trimmer_.trim(*round, clock_.local());
+}
+
 void Replica::keep_house(Duration now) {
   housekeeping_at_ = now + housekeeping_period;
-  if (const Round* round = rounds_.latest(log_)) {
-    // Starting again from newer snapshots is quicker than replaying up to them.
-    if (replayer_ && replayer_->next() < round->replay_from()) replayer_.reset();
-    trimmer_.trim(*round, clock_.local());
-  }
+  trim_due_ = true;
   // With other copies this can end, when an operator vouches for one of them.
   const replication::Status copy = consensus_->status();
   if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {

@@ -45,6 +45,7 @@ class Replica {
   void step_down();
   [[nodiscard]] bool can_hand_over() const;
   void halt(const std::string& reason);
+  void trim();
   void keep_house(Duration now);
   [[nodiscard]] protocol::ShardStatus status() const;
 
@@ -71,6 +72,7 @@ class Replica {
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
   Duration housekeeping_at_ = Duration::min();
+  bool trim_due_ = false;
   bool stalled_ = false;
   bool short_of_room_ = false;
   std::optional<std::string> halted_;
