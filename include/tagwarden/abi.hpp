@@ -6,12 +6,18 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
+
+namespace tw {
+class Publisher;
+struct RawPort;
+}  // namespace tw
 
 namespace tw::abi {
 
@@ -52,7 +58,7 @@ struct ReactionInfo {
 enum class Kind : std::uint8_t {
   federate,  // Deterministic; runs before the commit.
   sink,      // Inputs only; acts on the world after the commit.
-  ingress,   // No code; one output, fed from outside.
+  ingress,   // One output, fed by clients or by a driver.
 };
 
 struct TypeInfo {
@@ -66,6 +72,7 @@ struct TypeInfo {
   std::vector<PortInfo> actions;
   std::vector<TimerInfo> timers;
   std::vector<ReactionInfo> reactions;
+  bool has_fail_safe = false;  // Of a sink.
 };
 
 /// An input that is present or timed out at a tag. One that is not listed is known absent.
@@ -140,17 +147,31 @@ struct Delivery {
   ByteView payload;
 };
 
-/// One federate or sink. Any call may throw.
+struct DriverContext {
+  Publisher* publisher = nullptr;
+  const RawPort* port = nullptr;
+  std::chrono::system_clock::time_point origin;
+  std::stop_token stop;
+};
+
+/// One federate, sink or driver. Any call may throw. Each kind gets only its own calls.
 class Instance {
  public:
   virtual ~Instance() = default;
-  virtual void react(const Turn& turn, Effects& effects) = 0;
-  virtual void on_tardy(const TardyEvent& event, Effects& effects) const = 0;
+
+  // A federate's.
+  virtual void react(const Turn& /*turn*/, Effects& /*effects*/) {}
+  virtual void on_tardy(const TardyEvent& /*event*/, Effects& /*effects*/) const {}
   /// Appends the state to `out`.
-  virtual void save(Bytes& out) const = 0;
-  virtual void load(ByteView state, std::uint32_t state_version) = 0;
-  /// The only call that a sink gets.
-  virtual void deliver(const Delivery& delivery) = 0;
+  virtual void save(Bytes& /*out*/) const {}
+  virtual void load(ByteView /*state*/, std::uint32_t /*state_version*/) {}
+
+  // A sink's. The second may come from another thread, during the first.
+  virtual void deliver(const Delivery& /*delivery*/) {}
+  virtual void fail_safe() {}
+
+  // A driver's. It has a thread to itself.
+  virtual void drive(const DriverContext& /*context*/) {}
 };
 
 /// What an instance is told about itself. Views last until `create` returns.

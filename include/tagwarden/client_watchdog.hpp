@@ -106,6 +106,16 @@ class Watchdog {
     return fresh;
   }
 
+  /// Feeds the watchdog, and calls `act` with whether the command is fresh. If the device lapses while `act`
+  /// runs, the fail-safe fires once more afterwards, so that the command cannot undo it.
+  template <class Act>
+  void supervise(Tag tag, Duration lag, Act act, std::size_t device = 0) {
+    const bool fresh = feed(tag, lag, device);
+    act(fresh);
+    const std::scoped_lock lock(mutex_);
+    if (fresh && timers_[device].due() == forever) fail_safe_(device);
+  }
+
  private:
   static Duration now() {
     timespec time{};

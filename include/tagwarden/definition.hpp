@@ -45,4 +45,20 @@ auto call_hook(Hook hook, const Params& params, const Self& self) {
   }
 }
 
+template <class T>
+using OwnParams = typename T::Params;
+
+/// The Params of a sink or a driver.
+template <class T>
+using ParamsOrNone = mp::mp_eval_or<NoParams, OwnParams, T>;
+
+/// Calls the `open` of a sink or a driver, if it has one.
+template <class T>
+void call_open(T& object, const abi::Identity& identity) {
+  if constexpr (requires { &T::open; }) {
+    call_hook([&](const auto&... given) -> decltype(object.open(given...)) { return object.open(given...); },
+              from_bytes<ParamsOrNone<T>>(identity.params), Self{identity});
+  }
+}
+
 }  // namespace tw::detail

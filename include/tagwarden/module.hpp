@@ -1,7 +1,8 @@
 #pragma once
 
-// All that a module needs: federates, sinks, and the macro that exports them.
+// All that a module needs: federates, sinks, drivers, and the macro that exports them.
 
+#include "tagwarden/driver.hpp"
 #include "tagwarden/federate.hpp"
 #include "tagwarden/sink.hpp"
 
@@ -10,9 +11,10 @@ namespace detail {
 
 template <class T>
 void add_type(abi::Catalog& catalog) {
-  static_assert(std::is_base_of_v<Federate, T> || std::is_base_of_v<Sink, T>,
-                "a module's types derive from tw::Federate or tw::Sink");
-  using Type = std::conditional_t<std::is_base_of_v<Sink, T>, SinkType<T>, FederateType<T>>;
+  static_assert(std::is_base_of_v<Federate, T> || std::is_base_of_v<Sink, T> || IsDriver<T>,
+                "a module's types derive from tw::Federate, tw::Sink or tw::Driver");
+  using Type = std::conditional_t<std::is_base_of_v<Sink, T>, SinkType<T>,
+                                  std::conditional_t<IsDriver<T>, DriverType<T>, FederateType<T>>>;
   const std::string name = name_of<T>();
   if (catalog.find(name) != nullptr) throw DeclarationError("two types are named " + name);
   try {

@@ -17,6 +17,11 @@ namespace tw {
 ///     void declare(tw::Deliveries& deliver);       // A callback for each input.
 ///     struct Params { ... };                       // Optional.
 ///     void open(const Params&, const tw::Self&);   // Optional; before the first delivery.
+///     void fail_safe();                            // Optional; see below.
+///
+/// On a pinned sink with a `command_period`, `fail_safe` runs when an owed command is not there by the sink's
+/// deadline, and when the node exits. It has another thread, so it may run during a callback. It must not
+/// block.
 struct Sink : detail::Owner {};
 
 /// A committed message. After a crash it may come again, with the same id.
@@ -73,12 +78,14 @@ class Deliveries {
 namespace detail {
 
 template <class T>
-using OwnParams = typename T::Params;
+concept HasFailSafe = requires {
+  &T::fail_safe;
+};
 
 template <class T>
 class SinkInstance final : public abi::Instance {
  public:
-  using Params = mp::mp_eval_or<NoParams, OwnParams, T>;
+  using Params = ParamsOrNone<T>;
 
   SinkInstance() : callbacks_(ports().inputs.size()) {
     Deliveries deliveries{sink_, callbacks_};
@@ -94,21 +101,16 @@ class SinkInstance final : public abi::Instance {
 
   void open(const abi::Identity& identity) {
     name_ = identity.name;
-    if constexpr (requires { &T::open; }) {
-      T& sink = sink_;
-      call_hook([&](const auto&... given) -> decltype(sink.open(given...)) { return sink.open(given...); },
-                from_bytes<Params>(identity.params), Self{identity});
-    }
+    call_open(sink_, identity);
   }
 
   void deliver(const abi::Delivery& delivery) override {
     callbacks_[delivery.port](delivery, name_, ports().inputs[delivery.port].name);
   }
 
-  void react(const abi::Turn&, abi::Effects&) override { throw std::logic_error("a sink does not react"); }
-  void on_tardy(const abi::TardyEvent&, abi::Effects&) const override {}
-  void save(Bytes&) const override {}
-  void load(ByteView, std::uint32_t) override {}
+  void fail_safe() override {
+    if constexpr (HasFailSafe<T>) sink_.fail_safe();
+  }
 
   [[nodiscard]] T& sink() { return sink_; }
 
@@ -125,6 +127,7 @@ class SinkType final : public abi::Type {
  public:
   SinkType()
       : info_(describe_type<T, typename SinkInstance<T>::Params>(SinkInstance<T>{}.sink(), abi::Kind::sink)) {
+    info_.has_fail_safe = HasFailSafe<T>;
   }
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }

@@ -56,24 +56,35 @@ bool read_size(Draft& draft, Bank& bank) {
 }
 
 void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
-  static const std::vector<std::string> ingress_keys{"count",  "rows", "pin",
-                                                     "copies", "tags", "progress_every"};
+  static const std::vector<std::string> ingress_keys{"count", "rows",           "pin",    "copies",
+                                                     "tags",  "progress_every", "driver", "params"};
   static const std::vector<std::string> federate_keys{
-      "type",     "count",    "rows", "params", "timers", "maxwait",  "maxwait_range",
-      "complete", "deadline", "cost", "pin",    "copies", "optional", "widths"};
+      "type",     "count", "rows", "params", "timers",   "maxwait", "maxwait_range", "complete",
+      "deadline", "cost",  "pin",  "copies", "optional", "widths",  "command_period"};
   bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
   std::optional<std::uint32_t> type;
-  if (bank.ingress) {
+  if (bank.ingress && !bank.section.has("driver")) {
     type = add_type(
         draft, {.name = "ingress " + bank.name(), .kind = abi::Kind::ingress, .outputs = {{.name = "out"}}});
   } else {
-    type = bank.section.require("type", [&](const Value& name) { return type_numbers(as_text(name)); });
+    type = bank.section.require(bank.ingress ? "driver" : "type", [&](const Value& name) {
+      const std::uint32_t number = type_numbers(as_text(name));
+      if ((draft.federation.types[number].kind == abi::Kind::ingress) == bank.ingress) return number;
+      if (bank.ingress) throw Error("{} is not a driver", as_text(name));
+      throw Error("{} is a driver; name it as the `driver` of an [ingress.{}]", as_text(name), bank.name());
+    });
   }
   if (read_size(draft, bank) && type) {
     bank.type = *type;
   } else {
     bank.rows = {};
   }
+}
+
+Duration as_period(const Value& value) {
+  const Duration period = as_duration(value);
+  if (period == Duration{}) throw Error("it must be longer than zero");
+  return period;
 }
 
 /// Sets one bank's members from the keys of its declaration.
@@ -93,6 +104,7 @@ class Expander {
       if (type_.kind != abi::Kind::sink) throw Error("only a sink has a deadline; {} is not one", type_.name);
       return as_wait(deadline);
     });
+    read_fail_safe();
     read_maxwait();
     read_timers();
     read_ports();
@@ -144,11 +156,27 @@ class Expander {
       return who == "client";
     });
     const auto every = [](FederateDecl& federate) -> Duration& { return federate.ingress.progress_every; };
-    set("progress_every", every, [](const Value& value) {
-      const Duration period = as_duration(value);
-      if (period == Duration{}) throw Error("it must be longer than zero");
-      return period;
+    set("progress_every", every, as_period);
+    const auto floats = [](const FederateDecl& federate) { return federate.pin == none; };
+    if (section_.has("driver") && std::ranges::any_of(members(), floats)) {
+      section_.error("driver", "a driver runs beside its device, so its port needs a pin");
+    }
+  }
+
+  void read_fail_safe() {
+    set("command_period", &FederateDecl::command_period, [&](const Value& period) {
+      if (!type_.has_fail_safe) throw Error("{} is not a sink with a fail_safe()", type_.name);
+      if (type_.inputs.size() != 1 || type_.inputs[0].wide) {
+        throw Error("a sink with a fail-safe has one narrow input, for its commands");
+      }
+      return as_period(period);
     });
+    const auto incomplete = [](const FederateDecl& sink) {
+      return sink.command_period != Duration{} && (sink.pin == none || sink.deadline == forever);
+    };
+    if (std::ranges::any_of(members(), incomplete)) {
+      section_.error("command_period", "a fail-safe needs a pin, to stay beside its device, and a deadline");
+    }
   }
 
   void read_maxwait() {

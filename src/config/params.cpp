@@ -116,7 +116,7 @@ void read_params(Draft& draft, const Section& root) {
   for (const abi::TypeInfo& type : draft.federation.types) fields.push_back(params_of(type));
   ParamReader reader{draft, shared};
   for (const Bank& bank : draft.banks) {
-    if (bank.type != none && !bank.ingress) reader.read(bank, fields[bank.type]);
+    if (bank.type != none) reader.read(bank, fields[bank.type]);
   }
 }
 

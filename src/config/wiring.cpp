@@ -107,10 +107,11 @@ class Wiring {
     const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
     if (sender.ingress && !typed(sender)) output.schema = input.schema;
     if (output.schema == input.schema) return;
-    throw Error("{}.{} {} {}, but {}.{} takes {}{}", sender.name(), output.name,
-                sender.ingress ? "already feeds an input that takes" : "sends", output.schema.name,
-                to.end.bank->name(), input.name, input.schema.name,
-                output.schema.name == input.schema.name ? " with other fields" : "");
+    throw Error(
+        "{}.{} {} {}, but {}.{} takes {}{}", sender.name(), output.name,
+        sender.ingress && !sender.section.has("driver") ? "already feeds an input that takes" : "sends",
+        output.schema.name, to.end.bank->name(), input.name, input.schema.name,
+        output.schema.name == input.schema.name ? " with other fields" : "");
   }
 
   Rows pair_ends(const Section& section, std::span<End, 2> ends) {

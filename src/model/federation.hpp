@@ -39,6 +39,7 @@ struct FederateDecl {
   std::vector<std::uint32_t> output_widths;  // One for each of the type's; 1 unless it is wide.
   IngressSpec ingress;
   Duration deadline = forever;  // Of a sink: later deliveries are marked stale.
+  Duration command_period{};    // Of a pinned sink with a fail-safe: it is owed one command in each.
   Duration cost{};              // What one reaction takes, if the file says.
   NodeId pin = none;
   std::uint32_t copies = 0;  // Zero: the cluster's default.

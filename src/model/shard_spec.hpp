@@ -56,6 +56,7 @@ struct FederateSpec {
   std::uint32_t second_phase_rank = 0;
   IngressSpec ingress;
   Duration deadline = forever;
+  Duration command_period{};
   std::uint32_t budget = none;  // The tightest one that names it, in Plan::budgets.
   bool complete = false;
 };

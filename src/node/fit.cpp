@@ -75,6 +75,7 @@ void compare_types(const Federation& federation, const Plan& plan, Findings& fin
     } else if (compared.insert(federate.type).second) {
       const std::string whose = "the type " + now.name;
       findings.compare(now.kind, before.kind, "kind", whose);
+      findings.compare(now.has_fail_safe, before.has_fail_safe, "fail-safe", whose);
       findings.compare(now.state_version, before.state_version, "state version", whose);
       findings.compare(now.params, before.params, "parameters", whose);
       findings.compare(now.inputs, before.inputs, "inputs", whose);
@@ -94,6 +95,7 @@ void compare_settings(const Federation& federation, const Plan& plan, Findings& 
     findings.compare(now.params, before.params, "params", now.name);
     findings.compare(now.timers, before.timers, "timers", now.name);
     findings.compare(now.deadline, before.deadline, "deadline", now.name);
+    findings.compare(now.command_period, before.command_period, "command period", now.name);
     findings.compare(now.ingress.client_tags, before.ingress.client_tags, "way of tagging", now.name);
     findings.compare(now.pin, shard.pinned ? shard.copies.front().node : none, "pin", now.name);
     if (!now.auto_maxwait) findings.compare(now.maxwait, before.maxwait, "maxwait", now.name);

@@ -14,6 +14,8 @@
 #include "node/bulletin.hpp"
 #include "node/create.hpp"
 #include "node/directory_server.hpp"
+#include "node/drivers.hpp"
+#include "node/fail_safes.hpp"
 #include "node/logging.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
@@ -55,10 +57,12 @@ class Node final : Overseer {
   net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
   Setup setup_;
   const NodeSpec& self_;
+  FailSafes fail_safes_;
   net::Listener listener_;
   std::map<std::uint32_t, WorkerThread> workers_;
   std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
   DirectoryServer directory_;
+  std::optional<Drivers> drivers_;
 
   std::size_t ready_workers_ = 0;
   std::size_t running_workers_ = 0;
@@ -74,6 +78,7 @@ Node::Node(const Options& options)
     : options_(options),
       setup_(options),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
+      fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this)),
       directory_(
           setup_.station, [this] { return setup_.load_plan(); },
@@ -94,12 +99,19 @@ int Node::run() {
   for (auto& [number, worker] : workers_) worker.start();
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
+  drivers_.emplace(setup_.shards, setup_.catalog, setup_.station.node,
+                   fmt::format("{}:{}", self_.host, self_.port));
   await_signal();
   tick();
 
   while (!leaving_ || running_workers_ > 0) loop_.turn(forever);
 
   tell_counters();
+  drivers_->request_stop();
+  if (const std::optional<std::string> port = drivers_->stuck_after(time_to_retire)) {
+    fmt::print(stderr, "tagwarden: {} exits without the driver of {}, which is stuck\n", self_.name, *port);
+    std::_Exit(1);
+  }
   // Our own coordinator may still be telling the other nodes to exit.
   if (coordinator_.valid() && coordinator_.wait_for(1s) == std::future_status::timeout)
     give_up_stop_.request_stop();
@@ -107,7 +119,7 @@ int Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{options_, setup_.station, setup_.catalog, setup_.faults, *this};
+  const Surroundings surroundings{options_, setup_.station, fail_safes_.catalog(), setup_.faults, *this};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
@@ -151,6 +163,7 @@ void Node::await_signal() {
     await_signal();
     if (std::exchange(leaving_, true)) return quit();
     spdlog::info("retiring");
+    drivers_->request_stop();
     for (auto& [number, worker] : workers_) worker.retire();
     after(time_to_retire, [this] { quit(); });
   });

@@ -45,6 +45,7 @@ class Wiring {
                      .second_phase_rank = ranks[topology_.last_phase(id)],
                      .ingress = federate.ingress,
                      .deadline = federate.deadline,
+                     .command_period = federate.command_period,
                      .complete = federate.complete};
     }
     for (std::uint32_t budget = 0; budget < plan_.budgets.size(); ++budget) {

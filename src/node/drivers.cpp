@@ -1,0 +1,77 @@
+#include "node/drivers.hpp"
+
+#include <thread>
+
+#include "node/logging.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A driver that waits for its shard looks this often whether the node is exiting.
+constexpr Duration client_timeout = 250ms;
+constexpr Duration restart_delay = 1s;
+
+}  // namespace
+
+Drivers::Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
+                 std::string address)
+    : address_(std::move(address)) {
+  for (const ShardSpec& shard : shards) {
+    if (!shard.pinned || shard.copies.front().node != self) continue;
+    for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
+      const abi::TypeInfo& info = shard.types[shard.federates[federate].type];
+      const abi::Type* type = info.kind == abi::Kind::ingress ? catalog.find(info.name) : nullptr;
+      if (type == nullptr) continue;
+      running_.push_back({shard.federates[federate].name, std::async(std::launch::async, [=, this, &shard] {
+                            keep_running(shard, federate, *type);
+                          })});
+    }
+  }
+}
+
+std::optional<std::string> Drivers::stuck_after(Duration wait) {
+  const auto deadline = std::chrono::steady_clock::now() + wait;
+  for (const Running& running : running_) {
+    if (running.thread.wait_until(deadline) == std::future_status::timeout) return running.port;
+  }
+  return std::nullopt;
+}
+
+void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
+  ::pthread_setname_np(::pthread_self(), "driver");
+  while (true) {
+    const std::optional<std::string> failure = order::attempt([&] { run_once(shard, federate, type); });
+    if (!failure || stop_.stop_requested()) return;
+    spdlog::warn("the driver of {} failed, and starts again: {}", shard.federates[federate].name, *failure);
+    std::this_thread::sleep_for(restart_delay);
+    if (stop_.stop_requested()) return;
+  }
+}
+
+void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
+  const std::string& name = shard.federates[federate].name;
+  std::unique_ptr<Publisher> publisher;
+  RawPort port;
+  while (port.name.empty()) {
+    if (stop_.stop_requested()) return;
+    try {
+      publisher = client().publisher({.session = "driver of " + name});
+      port = publisher->raw_ports(name).at(0);
+    } catch (const Unavailable& error) {
+      spdlog::debug("the driver of {} waits for its node: {}", name, error.what());
+    }
+  }
+  order::instantiate(shard, federate, type)
+      ->drive({publisher.get(), &port, client().origin(), stop_.get_token()});
+}
+
+Client& Drivers::client() {
+  const std::scoped_lock lock(client_mutex_);
+  if (!client_) client_.emplace(std::vector{address_}, ClientOptions{.timeout = client_timeout});
+  return *client_;
+}
+
+}  // namespace tw::node

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <future>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "model/shard_spec.hpp"
+#include "tagwarden/client.hpp"
+
+namespace tw::node {
+
+/// Runs the drivers of the ingress ports that are pinned to this node, each on a thread of its own.
+/// They are ordinary clients of the node, so they get the same checks, resends and saved replies.
+class Drivers {
+ public:
+  /// `address` is this node's. `shards` and `catalog` outlive the drivers.
+  Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
+          std::string address);
+  ~Drivers() { request_stop(); }
+  Drivers(const Drivers&) = delete;
+  Drivers& operator=(const Drivers&) = delete;
+
+  void request_stop() { stop_.request_stop(); }
+
+  /// The name of a port whose driver has not returned within `wait`. Destroying this would wait for it.
+  std::optional<std::string> stuck_after(Duration wait);
+
+ private:
+  struct Running {
+    std::string port;
+    std::future<void> thread;
+  };
+
+  void keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type);
+  void run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type);
+  Client& client();
+
+  std::string address_;
+  std::stop_source stop_;
+  std::mutex client_mutex_;
+  std::optional<Client> client_;
+  std::vector<Running> running_;
+};
+
+}  // namespace tw::node

@@ -1,0 +1,84 @@
+#include "node/fail_safes.hpp"
+
+#include "base/error.hpp"
+#include "node/logging.hpp"
+#include "node/priority.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::node {
+
+class FailSafes::LentSink final : public abi::Instance {
+ public:
+  LentSink(FailSafes& owner, std::size_t device) : owner_(owner), device_(device) {}
+
+  void deliver(const abi::Delivery& delivery) override {
+    const auto act = [&](bool fresh) {
+      abi::Delivery judged = delivery;
+      judged.stale = !fresh;
+      owner_.watched_[device_].sink->deliver(judged);
+    };
+    owner_.watchdog_->supervise(delivery.tag, delivery.lag, act, device_);
+  }
+
+ private:
+  FailSafes& owner_;
+  std::size_t device_;
+};
+
+class FailSafes::LendingType final : public abi::Type {
+ public:
+  LendingType(FailSafes& owner, std::shared_ptr<const abi::Type> type)
+      : owner_(owner), type_(std::move(type)) {}
+
+  [[nodiscard]] const abi::TypeInfo& info() const override { return type_->info(); }
+
+  [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
+    const auto device = owner_.devices_.find(identity.name);
+    if (device == owner_.devices_.end()) return type_->create(identity);
+    return std::make_unique<LentSink>(owner_, device->second);
+  }
+
+ private:
+  FailSafes& owner_;
+  std::shared_ptr<const abi::Type> type_;
+};
+
+FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime)
+    : catalog_(std::move(catalog)) {
+  std::vector<CommandSchedule> schedules;
+  for (const ShardSpec& shard : shards) {
+    if (!shard.pinned || shard.copies.front().node != self) continue;
+    for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
+      const FederateSpec& spec = shard.federates[federate];
+      if (spec.command_period == Duration{}) continue;
+      const abi::Type& type = *catalog_.find(shard.types[spec.type].name);
+      const auto failure = order::attempt([&] {
+        watched_.push_back({spec.name, order::instantiate(shard, federate, type)});
+      });
+      if (failure) throw Error("{} has a fail-safe, and cannot be opened: {}", spec.name, *failure);
+      devices_[spec.name] = schedules.size();
+      schedules.push_back({spec.command_period, spec.deadline});
+    }
+  }
+  if (watched_.empty()) return;
+
+  for (std::shared_ptr<const abi::Type>& type : catalog_.types) {
+    if (type->info().has_fail_safe) type = std::make_shared<LendingType>(*this, type);
+  }
+  // The watchdog's thread inherits this priority, so that a spinning worker cannot keep it from running.
+  if (realtime) set_priority(Priority::sync);
+  watchdog_.emplace(schedules, [this](std::size_t device) { fire(device); });
+  if (realtime) set_priority(Priority::normal);
+}
+
+FailSafes::~FailSafes() {
+  watchdog_.reset();
+  for (std::size_t device = 0; device < watched_.size(); ++device) fire(device);
+}
+
+void FailSafes::fire(std::size_t device) {
+  const auto failure = order::attempt([&] { watched_[device].sink->fail_safe(); });
+  if (failure) spdlog::error("the fail-safe of {} threw: {}", watched_[device].name, *failure);
+}
+
+}  // namespace tw::node
