@@ -79,7 +79,7 @@ std::vector<std::uint32_t> partition(std::span<const double> weights, std::span<
   std::array<idx_t, METIS_NOPTIONS> options{};
   METIS_SetDefaultOptions(options.data());
   options[METIS_OPTION_SEED] = 1;
-  options[METIS_OPTION_UFACTOR] = 10;  // In thousandths, at each level of bisection.
+  options[METIS_OPTION_UFACTOR] = 30;  // A part may be 3% over its share.
   auto vertices = static_cast<idx_t>(weights.size());
   auto count = static_cast<idx_t>(parts);
   idx_t constraints = 1;
@@ -88,9 +88,9 @@ std::vector<std::uint32_t> partition(std::span<const double> weights, std::span<
 
   static std::mutex random_state;  // METIS has one for the whole process.
   const std::scoped_lock lock{random_state};
-  const int status = METIS_PartGraphRecursive(
-      &vertices, &constraints, graph.starts.data(), graph.neighbours.data(), loads.data(), nullptr,
-      graph.weights.data(), &count, nullptr, nullptr, options.data(), &cut, result.data());
+  const int status = METIS_PartGraphKway(&vertices, &constraints, graph.starts.data(),
+                                         graph.neighbours.data(), loads.data(), nullptr, graph.weights.data(),
+                                         &count, nullptr, nullptr, options.data(), &cut, result.data());
   if (status != METIS_OK)
     throw Error("METIS could not cut {} vertices into {} parts (code {})", vertices, parts, status);
   return {result.begin(), result.end()};
