@@ -1,1 +1,8 @@
 tagwarden_tests(sdk Tagwarden::sdk)
+
+set(refusals "captures nothing" "State by reference" "each Writer in writes" "sees a const State" "writes actions only")
+add_test(NAME sdk.Compiler.RefusesCarelessHandlers
+         COMMAND sh -c [[errors=$("$1" -std=c++20 -fsyntax-only -I"$2" refused_handlers.cxx 2>&1 | grep error:); shift 2
+                         for text; do echo "$errors" | grep "$text" || exit 1; done]]
+                 sh ${CMAKE_CXX_COMPILER} ${PROJECT_SOURCE_DIR}/include ${refusals}
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

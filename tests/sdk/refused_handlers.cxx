@@ -1,0 +1,19 @@
+// Each of these handlers must fail to compile, with the message that CMakeLists.txt expects.
+
+#include "tagwarden/module.hpp"
+
+struct Careless : tw::Federate {
+  struct State {
+    int count = 0;
+  };
+  tw::Input<int> in{this, "in"};
+  tw::Output<int> out{this, "out"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(in).run([this] { (void)out; });
+    react.on(in).run([](State state) { ++state.count; });
+    react.on(in).run([](tw::Writer<int>) {});
+    react.on_tardy(in).run([](State& state) { ++state.count; });
+    react.on_tardy(in).writes(out).run([] {});
+  }
+};
