@@ -17,7 +17,7 @@ using CopyId = std::uint32_t;
 enum class Origin : std::uint8_t {
   created,    // The explicit first start of a new federation.
   restarted,  // Found on disk; it may be old.
-  empty,      // A replacement disk.
+  empty,      // A replacement disk, at every start until its ballot has a term.
   vouched,    // Found on disk, and an operator says that it is current.
 };
 

@@ -22,18 +22,17 @@ inline std::uint64_t next_incarnation(const storage::Ballot& ballot) {
   return std::max(ballot.incarnation, unused_incarnation) + 1;
 }
 
-/// Whether this is truly a first start: `created` is not believed of a disk that has been written to.
-inline bool first_start(Origin origin, const storage::Log& log) {
-  return origin == Origin::created && log.ballot().incarnation == 0 && log.ballot().term == 0 &&
-         log.last() == 0;
+inline bool never_written(const storage::Log& log) {
+  return log.ballot().incarnation == 0 && log.ballot().term == 0 && log.last() == 0;
 }
 
+/// A new disk whose first start ended before any write is still unused. A replacement is told from it by
+/// `Origin::empty` until it has been written to, and by having no incarnation after that.
 inline DiskState disk_state_at_start(Origin origin, const storage::Log& log) {
-  if (first_start(origin, log)) return DiskState::unused;
   const std::uint64_t incarnation = log.ballot().incarnation;
-  if (incarnation == 0) return DiskState::blank;
+  if (incarnation == 0 && (origin == Origin::empty || !never_written(log))) return DiskState::blank;
   if (origin == Origin::vouched) return DiskState::vouched;
-  return incarnation == unused_incarnation ? DiskState::unused : DiskState::used;
+  return incarnation <= unused_incarnation ? DiskState::unused : DiskState::used;
 }
 
 }  // namespace tw::replication

@@ -90,9 +90,14 @@ void Intake::attach_early_ones() {
   }
 }
 
+// Until a restart of the log is durable, the disk may be stuck with what came before it.
+bool Intake::wants_more() const {
+  return local_.has_room() && local_.log().synced() + 1 >= local_.log().first();
+}
+
 std::optional<Position> Intake::resend_after() {
   const storage::Log& log = local_.log();
-  if (received_ >= sent_through_ || !local_.has_room()) return std::nullopt;
+  if (received_ >= sent_through_ || !wants_more()) return std::nullopt;
   // A gap in a running stream may be only a reordering, so it gets a moment to close.
   if (received_ && !local_.due(progress_at_ + local_.settings().heartbeat / 4)) return std::nullopt;
   const Index before = received_ ? *received_ + 1 : agrees_before_;
@@ -109,11 +114,12 @@ void Intake::poll(Standing standing) {
                 .synced = log.settled() ? std::min(received, log.synced()) : last_ack_.synced,
                 .resend_after = resend_after(),
                 .counts = standing.counts,
-                .has_room = local_.has_room(),
+                .has_room = wants_more(),
                 .can_lead = standing.can_lead,
                 .ready = standing.ready};
   const bool new_request = ack.resend_after && (!last_ack_.resend_after || ack.pass > last_ack_.pass);
-  const bool news = ack.synced > last_ack_.synced || ack.counts != last_ack_.counts || new_request;
+  const bool news = ack.synced > last_ack_.synced || ack.counts != last_ack_.counts ||
+                    ack.has_room != last_ack_.has_room || new_request;
   if (!news && !(heard_since_ack_ && local_.due(acked_at_ + local_.settings().heartbeat))) return;
   local_.send(from_, ack);
   last_ack_ = ack;

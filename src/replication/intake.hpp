@@ -40,6 +40,7 @@ class Intake {
   [[nodiscard]] bool holds(Position position) const;
   void keep_for_later(const Append& append, SharedBytes payload);
   void attach_early_ones();
+  [[nodiscard]] bool wants_more() const;
   std::optional<Position> resend_after();
 
   Local& local_;

@@ -12,7 +12,7 @@ PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Durat
     local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
     election_.join();
   } else {
-    recovery_.emplace(local_, disk_, first_start(settings.origin, log));
+    recovery_.emplace(local_, disk_, settings.origin == Origin::created && never_written(log));
   }
 }
 

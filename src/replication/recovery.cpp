@@ -6,7 +6,8 @@ namespace tw::replication {
 
 Recovery::Recovery(Local& local, DiskState disk, bool first_start)
     : local_(local), disk_(disk), first_start_(first_start), hello_{local.new_nonce(), 1} {
-  if (first_start) local.save_incarnation(unused_incarnation, none);
+  if (disk == DiskState::unused && never_written(local.log()))
+    local.save_incarnation(unused_incarnation, none);
 }
 
 bool Recovery::answered(CopyId peer, std::uint64_t round) const {

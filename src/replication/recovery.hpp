@@ -5,9 +5,9 @@
 // particular one, so it must hear from both before it takes part again.
 //
 // Asking each once is not enough. An acknowledgement from before the restart may still complete a commit
-// after one peer has answered, and the leader may lose that entry in a crash before it answers in turn. So
-// the first round only makes both peers void what they were told, and the answers of later rounds say where
-// the log must reach.
+// after one peer has answered, and the leader may lose that entry in a crash before it answers in turn, which
+// leaves a committed entry on one disk. So the first round only makes both peers void what they were told,
+// and the answers of later rounds say where the log must reach.
 
 #include <array>
 

@@ -17,6 +17,11 @@ void Checker::check(CopyId copy, const Consensus& consensus, const MemoryLog& lo
   if (consensus.leading()) check_leader(copy, consensus.term(), log);
 }
 
+bool Checker::covered_by(const MemoryLog::Image& disk) const {
+  if (committed() <= disk.base) return true;
+  return committed() <= disk.last() && disk.at(committed()).term == history_.back().content.term;
+}
+
 void Checker::check_commits(CopyId copy, const Consensus& consensus, const MemoryLog& log) {
   const Index now = consensus.committed();
   const Index before = std::exchange(lives_[copy].committed, now);

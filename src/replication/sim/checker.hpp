@@ -20,6 +20,7 @@ class Checker {
   void on_start(CopyId copy) { lives_[copy] = {.number = ++starts_}; }
   void check(CopyId copy, const Consensus& consensus, const MemoryLog& log);
   [[nodiscard]] Index committed() const { return history_.size(); }
+  [[nodiscard]] bool covered_by(const MemoryLog::Image& disk) const;
 
  private:
   struct Content {

@@ -75,7 +75,10 @@ bool Group::deliver(CopyId to) {
   bool any = false;
   while (!inbox.empty() && inbox.begin()->first < now_) {
     const Packet packet = std::move(inbox.extract(inbox.begin()).mapped());
-    if (members_[to].consensus) members_[to].consensus->receive(packet.from, packet.bytes, now_);
+    Member& member = members_[to];
+    if (!member.consensus) continue;
+    member.consensus->receive(packet.from, packet.bytes, now_);
+    checker_.check(to, *member.consensus, member.log);
     any = true;
   }
   return any;
@@ -140,6 +143,11 @@ bool Group::run_until(const std::function<bool()>& done, Duration limit) {
     if (now_ >= end) return false;
   }
   return true;
+}
+
+int Group::safe_disks() const {
+  return static_cast<int>(std::ranges::count_if(
+      members_, [&](const Member& member) { return checker_.covered_by(member.log.disk()); }));
 }
 
 std::optional<CopyId> Group::leader() const {

@@ -74,6 +74,9 @@ class Group {
   [[nodiscard]] std::optional<CopyId> leader() const;
   [[nodiscard]] Index committed() const { return checker_.committed(); }
 
+  /// How many disks would keep all that is committed through a power loss.
+  [[nodiscard]] int safe_disks() const;
+
   Weather weather;
   std::uint32_t proposals_per_step = 1;
   std::size_t payload_bytes = 16;

@@ -19,14 +19,13 @@ class RandomFaults {
 
   std::uint64_t run() {
     group_.start_all(Origin::created);
-    group_.run(1ms);  // A power loss before the very first sync leaves an empty disk.
     change_weather();
     for (int burst = 0; burst < bursts; ++burst) {
-      group_.run(pick({5ms, 30ms, 80ms, 150ms, 300ms}));
+      run_checked(pick({5ms, 30ms, 80ms, 150ms, 300ms}));
       // Faults come close together, so that they land in the middle of elections and recoveries.
       for (std::uint64_t left = 1 + below(5); left > 0; --left) {
         inject();
-        group_.run(pick({0ms, 1ms, 1ms, 2ms, 3ms, 6ms, 20ms}));
+        run_checked(pick({0ms, 1ms, 1ms, 2ms, 3ms, 6ms, 20ms}));
       }
       if (one_in(2)) end_faults();
     }
@@ -44,6 +43,16 @@ class RandomFaults {
     return choices.begin()[below(choices.size())];
   }
   CopyId any_copy() { return static_cast<CopyId>(below(group_.shape().copies)); }
+
+  void run_checked(Duration time) {
+    for (const Duration end = group_.now() + time; group_.now() < end;) {
+      group_.step();
+      if (group_.safe_disks() >= 2) continue;
+      note_recovery();
+      if (!forgetful_ || group_.safe_disks() == 0)
+        throw Error("entry {} is on too few disks", group_.committed());
+    }
+  }
 
   void change_weather() {
     group_.weather = {.most_delay = pick({0ms, 2ms, 5ms, 20ms}),
@@ -102,8 +111,12 @@ class RandomFaults {
   }
 
   void start(CopyId copy) {
-    const bool vouch = forgetful_ != copy && one_in(6);
-    group_.start(copy, vouch ? Origin::vouched : Origin::restarted);
+    const bool honest = forgetful_ != copy;
+    if (!honest && never_written(group_.member(copy).log)) {
+      group_.start(copy, Origin::empty);
+    } else {
+      group_.start(copy, honest && one_in(6) ? Origin::vouched : Origin::restarted);
+    }
     retired_[copy] = false;
   }
 
