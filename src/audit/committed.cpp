@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "audit/fingerprint.hpp"
 
@@ -26,23 +27,29 @@ void CommittedReader::look(bool at_rest) {
   Term newest = 0;
   for (Holder& holder : holders_) {
     holder.extent = holder.copy->look(at_rest);
-    const std::optional<storage::Entry> last =
-        holder.holds(holder.extent.last) ? holder.copy->read(holder.extent.last) : std::nullopt;
-    if (!last) holder.extent = {};
-    holder.last_term = last ? last->term : 0;
-    newest = std::max(newest, holder.last_term);
+    newest = std::max(newest, holder.extent.last_term);
   }
 
   std::vector<Index> ends;
   for (Holder& holder : holders_) {
-    holder.current = holder.extent.last != 0 && holder.last_term == newest;
+    holder.current = holder.holds(holder.extent.last) && holder.extent.last_term == newest;
     if (holder.current) ends.push_back(holder.extent.last);
   }
   std::ranges::sort(ends, std::greater{});
   const std::size_t needed = at_rest ? 1 : majority_;
   reach_ = ends.size() < needed ? 0 : ends[needed - 1];
-  if (at_rest || reach_ != 0) confirm_last();
   for (Holder& holder : holders_) catch_up(holder);
+  if (!at_rest && reach_ == 0) return;
+  if (std::exchange(newest_, newest) != newest || at_rest) confirm_last();
+  if (at_rest) return;
+  choose_source();
+  reach_ = std::min(reach_, holders_.front().extent.last);
+}
+
+void CommittedReader::choose_source() {
+  const auto end = [](const Holder& holder) { return holder.current ? holder.extent.last : 0; };
+  if (end(holders_.front()) > last_.index || reach_ <= last_.index) return;
+  std::iter_swap(holders_.begin(), std::ranges::max_element(holders_, {}, end));
 }
 
 void CommittedReader::confirm_last() {

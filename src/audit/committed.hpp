@@ -15,12 +15,14 @@
 
 namespace tw::audit {
 
-/// One copy's log, which may be changing.
+/// One copy's log, which may be changing. Reading out of order is slow, so it is done only when a term
+/// changes.
 class Copy {
  public:
   struct Extent {
     Index first = 1;
     Index last = 0;
+    Term last_term = 0;
   };
 
   virtual ~Copy() = default;
@@ -59,21 +61,22 @@ class CommittedReader {
   struct Holder {
     std::unique_ptr<Copy> copy;
     Copy::Extent extent;
-    Term last_term = 0;
     bool current = false;      // Its log ends in the newest term.
     std::deque<Seen> lagging;  // Committed entries that it has yet to be compared on.
 
     [[nodiscard]] bool holds(Index index) const { return extent.first <= index && index <= extent.last; }
   };
 
+  void choose_source();
   void confirm_last();
   void catch_up(Holder& holder);
   void flag(Promise promise, Index entry, std::string text);
 
   ShardId shard_;
-  std::vector<Holder> holders_;
+  std::vector<Holder> holders_;  // Entries are taken from the first that has them.
   std::size_t majority_;
   bool compare_;
+  Term newest_ = 0;
   Index reach_ = 0;
   Seen last_;
   Violations violations_;

@@ -26,7 +26,9 @@ class FakeCopy final : public Copy {
 
   [[nodiscard]] std::string name() const override { return name_; }
   [[nodiscard]] std::optional<std::string> damage() const override { return std::nullopt; }
-  Extent look(bool /*at_rest*/) override { return {disk_.first, disk_.terms.size()}; }
+  Extent look(bool /*at_rest*/) override {
+    return {disk_.first, disk_.terms.size(), disk_.terms.empty() ? 0 : disk_.terms.back()};
+  }
 
   std::optional<storage::Entry> read(Index index) override {
     if (index < disk_.first || index > disk_.terms.size()) return std::nullopt;
