@@ -246,6 +246,33 @@ TEST_F(SimulatedLog, WhatAKilledProcessLeftUnsyncedIsSyncedAtOpening) {
   }
 }
 
+TEST_F(SimulatedLog, ThinningSurvivesAKillAtAnyStepFollowedByAPowerLoss) {
+  for (std::uint64_t trial = 0; trial < 200; ++trial) {
+    LogRig rig;
+    rig.commit_through(20);
+    rig.log->thin_before(20, sample_thinner);
+    rig.disk.stop_after(trial % 10);
+    rig.runner.run_all();
+    rig.disk.stop_after(std::nullopt);
+    rig.reopen();
+    rig.runner.step(Lane::sync);
+    rig.runner.step(Lane::tidy);
+    rig.runner.step(Lane::tidy);
+    rig.lose_power(trial);
+    ASSERT_EQ(rig.fetch(1).value().needed_from, sample_entry(1).needed_from);
+  }
+}
+
+TEST_F(SimulatedLog, ATrimDoesNotCoverEntriesThatReplaceTruncatedOnes) {
+  commit_through(4);
+  log->trim_before(5);
+  log->truncate_after(1);
+  commit_through(2, 2);
+log->append(sample_entry(3, 2, 5000));  // It begins another segment.
+  settle();
+  expect_samples(2, 2, 2);
+}
+
 TEST_F(SimulatedLog, AClonedDiskComesBackAsAnOldOne) {
   commit_through(10);
   SimDisk old = disk.clone();
