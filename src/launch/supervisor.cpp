@@ -264,6 +264,7 @@ void Supervisor::complete_record() {
   const CpuReading last = last_cpu_.value_or(read_cpu());
   record.started = cluster_.start();
   record.stopped = std::max(record.started, outcome_.stop ? outcome_.stop->tag.time : last.at);
+  record.stop_completed = outcome_.stop && outcome_.stop->complete;
   record.releases = cluster_.releases();
   if (first_cpu_ && last.at > first_cpu_->at) {
     record.cores = std::chrono::duration<double>(last.used - first_cpu_->used) / (last.at - first_cpu_->at);

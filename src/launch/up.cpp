@@ -58,7 +58,7 @@ int up(const Options& options) {
   if (!outcome.failures.empty()) throw Error("{}", outcome.failures.front());
   if (options.verify && report.at("verify").at("violations") != 0)
     throw Error("the check of this run failed");
-  return outcome.stop && outcome.stop->complete ? 0 : exit_suspended;
+  return outcome.record.stop_completed ? 0 : exit_suspended;
 }
 
 }  // namespace tw::launch

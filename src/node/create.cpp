@@ -4,8 +4,8 @@
 #include <set>
 
 #include "config/load.hpp"
-#include "node/system_clock.hpp"
 #include "node/setup.hpp"
+#include "node/system_clock.hpp"
 
 namespace tw::node {
 namespace {

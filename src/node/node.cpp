@@ -119,13 +119,14 @@ int Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{options_, setup_.station, fail_safes_.catalog(), setup_.faults, *this};
+  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(),
+                                  setup_.faults, setup_.folder,  *this};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
     WorkerThread& worker = workers_.try_emplace(number, surroundings, number).first->second;
     try {
-      worker.open(spec, setup_.folder);
+      worker.open(spec);
       worker_of_[spec.id] = &worker;
     } catch (const storage::Damaged& damage) {
       on_halted(spec.id, fmt::format("{}. It has no other copy to repair this from", damage.what()));
@@ -259,6 +260,7 @@ void Node::stop_requested() {
 }
 
 void prepare_process(const Options& options) {
+  ::prctl(PR_SET_NAME, "tagwarden");  // Started through /proc/self/exe, it would be listed as "exe".
   std::signal(SIGPIPE, SIG_IGN);
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);

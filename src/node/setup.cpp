@@ -5,8 +5,8 @@
 #include "config/load.hpp"
 #include "net/listener.hpp"
 #include "node/fit.hpp"
-#include "node/system_clock.hpp"
 #include "node/logging.hpp"
+#include "node/system_clock.hpp"
 
 namespace tw::node {
 namespace {

@@ -30,30 +30,47 @@ WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t numbe
 
 WorkerThread::~WorkerThread() { quit(); }
 
-void WorkerThread::open(const ShardSpec& spec, folder::DataFolder& folder) {
-  const bool realtime = spec.realtime && around_.options.realtime;
-  const auto open_log = [&] {
-    return folder.open_log(spec.id, {.wake = [this] { loop_.wake(); }},
-                           [realtime, id = spec.id](storage::Lane lane) {
-                             const bool syncs = lane == storage::Lane::sync;
-                             name_thread(fmt::format("{} {}", syncs ? "sync" : "disk", id));
-                             if (realtime && syncs) set_priority(Priority::sync);
-                           });
-  };
+void WorkerThread::open(const ShardSpec& spec) {
   folder::OpenedLog opened;
   try {
-    opened = open_log();
+    opened = open_log(spec);
   } catch (const storage::Damaged& damage) {
     if (spec.copies.size() == 1) throw;
-    spdlog::warn("shard {}: {}. The log is set aside in {}, and the other copies will refill it", spec.id,
-                 damage.what(), folder.set_log_aside(spec.id).string());
-    opened = open_log();
+    opened = replace_log(spec, damage.what());
   }
   if (around_.options.vouch && opened.origin == replication::Origin::restarted) {
     opened.origin = replication::Origin::vouched;
   }
   copies_[spec.id] = {&spec, std::move(opened)};
-  realtime_ = realtime_ || realtime;
+  realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
+}
+
+folder::OpenedLog WorkerThread::open_log(const ShardSpec& spec) {
+  const auto on_thread_start = [realtime = spec.realtime && around_.options.realtime,
+                                id = spec.id](storage::Lane lane) {
+    const bool syncs = lane == storage::Lane::sync;
+    name_thread(fmt::format("{} {}", syncs ? "sync" : "disk", id));
+    if (realtime && syncs) set_priority(Priority::sync);
+  };
+  return around_.folder.open_log(spec.id, {.wake = [this] { loop_.wake(); }}, on_thread_start);
+}
+
+folder::OpenedLog WorkerThread::replace_log(const ShardSpec& spec, const std::string& damage) {
+  spdlog::warn("shard {}: {}. The log is set aside in {}, and the other copies will refill it", spec.id,
+               damage, around_.folder.set_log_aside(spec.id).string());
+  return open_log(spec);
+}
+
+/// This waits for the disk on the worker's thread, which is a fair price for something so rare.
+void WorkerThread::restart_damaged_copies() {
+  for (const ShardId id : std::exchange(damaged_, {})) {
+    Copy& copy = copies_.at(id);
+    const std::string damage = copy.opened.log->failure().value();
+    copy.opened.log.reset();
+    copy.opened = replace_log(*copy.spec, damage);
+    add(copy);
+    conditions_until_ = Time::min();  // The new copy has to be told of any lags.
+  }
 }
 
 void WorkerThread::start() {
@@ -81,7 +98,7 @@ void WorkerThread::run() {
   std::optional<std::string> failure;
   try {
     if (!around_.options.releases.empty()) releases_.emplace(around_.options.releases);
-    add_copies();
+    for (const auto& [id, copy] : copies_) add(copy);
     around_.overseer.worker_ready();
     loop();
     const std::lock_guard lock{counters_mutex_};
@@ -92,15 +109,13 @@ void WorkerThread::run() {
   around_.overseer.worker_ended(std::move(failure));
 }
 
-void WorkerThread::add_copies() {
+void WorkerThread::add(const Copy& copy) {
   const Options& options = around_.options;
-  for (auto& [id, copy] : copies_) {
-    shard::ReplicaOptions replica{
-        .origin = copy.opened.origin, .seed = fresh_seed(), .resume_at = options.resume_at};
-    if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
-    worker_.add(*copy.spec, *copy.opened.log, replica);
-    connect_ahead(*copy.spec);
-  }
+  shard::ReplicaOptions replica{
+      .origin = copy.opened.origin, .seed = fresh_seed(), .resume_at = options.resume_at};
+  if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
+  worker_.add(*copy.spec, *copy.opened.log, replica);
+  connect_ahead(*copy.spec);
 }
 
 /// Only the pairs that talk when all is well. The rest connect when leadership moves.
@@ -126,6 +141,7 @@ void WorkerThread::loop() {
   while (true) {
     loop_.receive();
     if (quitting_) return;
+    restart_damaged_copies();
     rehearse_faults();
     const Duration rest = worker_.poll();
     const Duration polled = clock_.monotonic();
@@ -223,7 +239,11 @@ void WorkerThread::warn(const ShardSpec& shard, const std::string& text) {
 }
 
 void WorkerThread::halted(const ShardSpec& shard, const std::string& reason) {
-  around_.overseer.shard_halted(shard.id, reason);
+  if (shard.copies.size() == 1 || !copies_.at(shard.id).opened.log->damaged()) {
+    return around_.overseer.shard_halted(shard.id, reason);
+  }
+  damaged_.insert(shard.id);
+  loop_.wake();
 }
 
 }  // namespace tw::node

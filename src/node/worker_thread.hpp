@@ -7,8 +7,8 @@
 #include "folder/data_folder.hpp"
 #include "net/transport.hpp"
 #include "node/fault_shim.hpp"
-#include "node/system_clock.hpp"
 #include "node/node.hpp"
+#include "node/system_clock.hpp"
 #include "report/releases.hpp"
 #include "shard/worker.hpp"
 
@@ -32,6 +32,7 @@ struct Surroundings {
   const net::Station& station;
   const abi::Catalog& catalog;
   const std::vector<Fault>& faults;
+  folder::DataFolder& folder;
   Overseer& overseer;
 };
 
@@ -42,7 +43,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   ~WorkerThread() override;
 
   /// Before `start`. Throws Error, and storage::Damaged if no other copy can refill a damaged log.
-  void open(const ShardSpec& spec, folder::DataFolder& folder);
+  void open(const ShardSpec& spec);
   net::Transport& transport() { return transport_; }
   void start();
 
@@ -60,8 +61,12 @@ class WorkerThread final : net::Receiver, shard::Observer {
     folder::OpenedLog opened;
   };
 
+  folder::OpenedLog open_log(const ShardSpec& spec);
+  folder::OpenedLog replace_log(const ShardSpec& spec, const std::string& damage);
+  void restart_damaged_copies();
+
   void run();
-  void add_copies();
+  void add(const Copy& copy);
   void connect_ahead(const ShardSpec& spec);
   void loop();
   Duration rehearse_faults();
@@ -88,6 +93,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   FaultShim shim_;
   SystemClock clock_;
   std::map<ShardId, Copy> copies_;
+  std::set<ShardId> damaged_;
   std::optional<report::ReleaseWriter> releases_;
   shard::Worker worker_;
 
