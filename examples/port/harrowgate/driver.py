@@ -14,7 +14,7 @@ from typing import Any
 from .files import write_federation
 from .home import Home, Refusal, Settings
 from .layout import Layout, lay_out
-from .processes import TAGWARDEN, Clients, run_cluster
+from .processes import BUILD, EXIT_SUSPENDED, TAGWARDEN, Clients, run_cluster
 from .statements import check_statements
 
 
@@ -52,16 +52,20 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     return options
 
 
-def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any]) -> list[str]:
+def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any],
+                 suspended: bool) -> list[str]:
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
-                               functools.partial(clients.gate_events_by, report["started_ns"]))
+                               functools.partial(clients.gate_events_by, report["started_ns"]), suspended)
+    if verdict.problems and home.was_suspended.exists():
+        print("port: an earlier run was suspended. A shard that missed its stop has since caught up through "
+              "a gap that the others left out, so the seed no longer fixes the totals.", file=sys.stderr)
     report["ledger"] = dataclasses.asdict(verdict)
     report["verify"]["violations"] += len(verdict.problems)
     if not verdict.problems:
         print(f"ledger: {verdict.checked:,} statements equal the totals worked out from the seed "
               f"({verdict.moves:,} moves, {verdict.gate_events:,} gate events, {verdict.cents:,} cents)")
         if verdict.awaited:
-            print(f"ledger: {verdict.awaited} more came with the stop, for the next run to read and check")
+            print(f"ledger: {verdict.awaited} more are left for the next run to read and check")
     return [f"ledger: {problem}" for problem in verdict.problems]
 
 
@@ -84,7 +88,9 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     if not report and not clients:
         report_file.unlink(missing_ok=True)
     if report and clients and options.verify:
-        failures += check_ledger(home, layout, clients, report)
+        failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED)
+    if code == EXIT_SUSPENDED:
+        home.was_suspended.touch()
     for failure in failures[:10]:
         print(f"port: {failure}", file=sys.stderr)
     return (1 if failures or code < 0 else code), report
@@ -100,7 +106,7 @@ def run(arguments: list[str]) -> tuple[int, dict[str, Any]]:
             copy = stack.enter_context(options.report.open("w")) if options.report else None
             # The build folder is on a real disk, which the system's temporary folder may not be.
             data = options.data or Path(stack.enter_context(
-                tempfile.TemporaryDirectory(prefix="port-data-", dir=TAGWARDEN.parents[1])))
+                tempfile.TemporaryDirectory(prefix="port-data-", dir=BUILD)))
             code, report = run_port(options, Home(data))
             if copy and report:
                 print(json.dumps(report, indent=2), file=copy)

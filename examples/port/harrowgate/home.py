@@ -32,6 +32,7 @@ class Home:
         self.data = data
         self.folder = data / "port"
         self.statements = self.folder / "statements.jsonl"
+        self.was_suspended = self.folder / "was-suspended"  # It exists if any run has been.
         self._settings = self.folder / "settings.json"
         self._reports = self.folder / "reports"
         self._reports.mkdir(parents=True, exist_ok=True)

@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import dataclasses
 import json
+import os
 import signal
 import subprocess
 import threading
@@ -15,7 +16,9 @@ from .books import SECOND_NS, gate_event
 from .home import Home
 from .layout import Layout
 
-TAGWARDEN = Path(__file__).resolve().parents[3] / "build" / "bin" / "tagwarden"
+BUILD = Path(os.environ.get("TAGWARDEN_BUILD") or Path(__file__).resolve().parents[3] / "build")
+TAGWARDEN = BUILD / "bin" / "tagwarden"
+EXIT_SUSPENDED = 2
 GATE_PERIOD_NS = SECOND_NS // 10
 
 

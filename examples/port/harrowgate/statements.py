@@ -15,14 +15,14 @@ class Verdict:
     moves: int = 0
     gate_events: int = 0
     cents: int = 0
-    awaited: int = 0  # Issued as the run stopped. The subscriber gets them when the next run starts.
+    awaited: int = 0  # Due, but left for the subscriber to get when the next run starts.
     problems: list[str] = field(default_factory=list)
 
 
 def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
-                     gate_events_by: Callable[[int], range]) -> Verdict:
+                     gate_events_by: Callable[[int], range], suspended: bool = False) -> Verdict:
     """`lines` are all that `tagwarden tail` ever printed. The node stamps gate events, so only a range is
-    known for how many came by a given time."""
+    known for how many came by a given time. A run that was suspended may still owe statements."""
     verdict = Verdict()
     books = Books(layout, spans)
     due = statement_times(spans)
@@ -50,7 +50,7 @@ def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
         verdict.problems += (f"{label}: {fault}" for fault in differences(statement, books, verdict.checked))
 
     missing = due[verdict.checked:]
-    if missing and missing[0] < spans[-1].stopped_ns - SECOND_NS:
+    if missing and not suspended and missing[0] < spans[-1].stopped_ns - SECOND_NS:
         verdict.problems.append(f"{len(missing)} statements never came, from {missing[0] / SECOND_NS:g} s on")
     verdict.awaited = len(missing)
     verdict.moves, verdict.gate_events, verdict.cents = books.moves, books.gate_events, sum(books.balances)

@@ -1,0 +1,42 @@
+"""Runs a small port on real processes."""
+
+import json
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+RUN = Path(__file__).resolve().parent.parent / "run"
+
+
+class DriverTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.data = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def run_port(self, *arguments: str) -> tuple[int, str, dict[str, Any]]:
+        report = self.data / "report.json"
+        done = subprocess.run([RUN, "--data", self.data, "--report", report, "--verify", *arguments],
+                              capture_output=True, text=True, check=False)
+        return done.returncode, done.stderr, json.loads(report.read_text() or "{}")
+
+    def test_the_ledger_is_checked_across_a_kill_and_a_rerun(self) -> None:
+        code, errors, _ = self.run_port("--scale", "0.004", "--nodes", "3", "--unaligned", "--for", "2500ms",
+                                        "--fault", "at=1s,node=1,kill=500ms")
+        self.assertEqual(code, 0, errors)
+
+        code, errors, report = self.run_port("--for", "2s")
+        self.assertEqual(code, 0, errors)
+        self.assertGreaterEqual(report["ledger"]["checked"], 3)
+        self.assertGreater(report["ledger"]["moves"], 0)
+
+        code, errors, _ = self.run_port("--seed", "2")
+        self.assertEqual(code, 1)
+        self.assertIn("holds a port with seed 1, not 2", errors)
+
+        statements = self.data / "port" / "statements.jsonl"
+        statements.write_text(statements.read_text().replace('"balances":[', '"balances":[1,', 1))
+        code, errors, report = self.run_port("--for", "1s")
+        self.assertEqual(code, 1)
+        self.assertIn("ledger: statement 1 at 1 s", errors)
+        self.assertGreater(report["verify"]["violations"], 0)
