@@ -29,6 +29,7 @@ struct Lane {
   std::unique_ptr<LeaderLink> link;                          // For the hub's thread alone.
   std::optional<Cursor> received;                            // Where a new connection resumes.
   std::optional<Instant> lost_at = steady_now();
+  std::optional<Instant> held_back_at;  // When reading last resumed, unless it has caught up since.
   bool begun = false;
   bool ended = false;
   bool paused = false;
@@ -155,6 +156,7 @@ class ShardSubscription final : public Subscription {
 
   void resume(Lane& lane) {
     if (!std::exchange(lane.paused, false)) return;
+    lane.held_back_at = steady_now();
     boost::asio::post(hub_->io(), [&lane] {
       if (lane.link->leader() != nullptr) lane.link->leader()->pause(false);
     });
@@ -241,6 +243,7 @@ class ShardSubscription final : public Subscription {
 
   void on_messages(Lane& lane, protocol::Messages& batch) {
     if (lane.ended) return;
+    if (batch.messages.empty()) lane.held_back_at.reset();
     for (protocol::Message& message : batch.messages) {
       const auto source = lane.sources.find(message.channel);
       if (source == lane.sources.end())
@@ -289,7 +292,8 @@ class ShardSubscription final : public Subscription {
     });
     exit_alarm_->set(exit_grace);
     for (Lane& lane : lanes_) {
-      behind_ = behind_ || lane.paused;
+      // A stop does not wait for a subscriber that is not reading.
+      behind_ = behind_ || lane.paused || lane.held_back_at > steady_now() - 1s;
       if (lane.lost_at) end(lane);
     }
   }

@@ -1,0 +1,230 @@
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "clients/fixture.hpp"
+#include "net/frame.hpp"
+#include "protocol/client_messages.hpp"
+#include "protocol/handshake.hpp"
+
+namespace tw::test {
+namespace {
+
+using Library = BooksTest;
+using testing::ElementsAre;
+
+const SubscriptionOptions balances{.ports = {"ledger.balance"}};
+
+void charge(Publisher& publisher, std::int64_t first, std::int64_t last) {
+  const auto gate = publisher.port<Charge>("gate");
+  for (std::int64_t amount = first; amount <= last; ++amount) publisher.publish(gate, {amount});
+  publisher.flush();
+}
+
+TEST_F(Library, ARestartedPublisherGoesOnOrReplays) {
+  launch(1);
+  Client client = connect();
+  const auto subscription = client.subscribe<Balance>(balances);
+  charge(*client.publisher({.session = "till"}), 1, 10);
+
+  const auto second = client.publisher({.session = "till"});
+  EXPECT_EQ(second->saved_earlier(second->port<Charge>("gate")), 10);
+  charge(*second, 11, 20);
+
+  std::size_t passed_over = 0;
+  const auto third = client.publisher({.session = "till", .replays = true, .on_saved = [&](Receipt receipt) {
+                                         passed_over += receipt.earlier;
+                                       }});
+  charge(*third, 1, 30);
+  EXPECT_EQ(passed_over, 20);
+  EXPECT_EQ(third->saved(), 30);
+  expect_throw<ClientError>([&] { charge(*second, 99, 99); }, "another client has opened");
+
+  third->close_session();
+  charge(*client.publisher({.session = "till", .replays = true}), 31, 31);
+  expect_balances(*subscription, 1, 31);
+}
+
+TEST_F(Library, CursorsAndDurableNamesResumeExactly) {
+  launch(1);
+  Client client = connect();
+  const auto first = client.subscribe<Balance>(balances);
+  charge(*client.publisher(), 1, 100);
+  expect_balances(*first, 1, 37);
+  const auto resumed = client.subscribe<Balance>({.ports = {"ledger.balance"}, .cursor = first->cursor()});
+  EXPECT_EQ(resumed->next()->id(), first->next()->id());
+  expect_balances(*resumed, 39, 100);
+  expect_throw<ClientError>([&] { client.subscribe_raw({.ports = {"gate"}, .cursor = first->cursor()}); },
+                            "other ports");
+
+  auto durable = client.subscribe<Balance>({.durable = "books"});
+  expect_balances(*durable, 1, 40);
+  durable->acknowledge();
+  expect_balances(*durable, 41, 50);
+  durable->flush();
+  durable.reset();
+  kill_node(0);
+  run_node(0);
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 41, 100);
+}
+
+TEST_F(Library, AMessageBehindProgressIsRefused) {
+  launch(1);
+  Client client = connect();
+  const auto subscription = client.subscribe<Balance>({.ports = {"metered"}});
+  const auto strict = client.publisher();
+  const auto meter = strict->port<Charge>("meter");
+  strict->publish(meter, {1}, Tag{1ms});
+  strict->advance(meter, Tag{5ms});
+  strict->publish(meter, {99}, Tag{4ms});
+  expect_throw<MessageRefused>([&] { strict->flush(); }, "behind the progress");
+  EXPECT_EQ(strict->saved(), 2);
+  EXPECT_THROW(strict->publish(meter, {99}, Tag{6ms}), MessageRefused);
+
+  std::vector<std::uint64_t> refused;
+  const auto lenient =
+      client.publisher({.on_refused = [&](const MessageRefused& error) { refused.push_back(error.number); }});
+  const auto port = lenient->port<Charge>("meter");
+  lenient->publish(port, {99}, Tag{2ms});
+  lenient->publish(port, {2}, Tag{5ms});
+  lenient->publish(port, {99}, Tag{5ms});
+  lenient->publish(port, {3}, Tag{5ms, 1});
+  lenient->end_stream(port);
+  lenient->publish(port, {99}, Tag{7ms});
+  lenient->flush();
+  EXPECT_THAT(refused, ElementsAre(1, 3, 6));
+  expect_balances(*subscription, 1, 3);
+}
+
+TEST_F(Library, WrongTypesNamesAndPayloadsAreRefused) {
+  launch(1);
+  Client client = connect();
+  const auto publisher = client.publisher();
+  expect_throw<ClientError>([&] { publisher->port<Balance>("gate"); }, "differ at the field \"note\"");
+  expect_throw<ClientError>([&] { client.subscribe<Charge>(balances); }, "does not have the shape");
+  expect_throw<ClientError>([&] { publisher->raw_ports("gaet"); }, "did you mean \"gate\"");
+  expect_throw<ClientError>([&] { publisher->raw_ports("ledger"); }, "not an ingress port");
+
+  const auto gate = publisher->port<Charge>("gate");
+  expect_throw<ClientError>([&] { publisher->publish(gate, {1}, Tag{1s}); }, "the node stamps");
+  expect_throw<ClientError>(
+      [&] {
+        publisher->publish(gate, {1, std::string(max_payload_bytes, 'x')});
+      },
+      "over the limit");
+  publisher->publish(gate, {1, std::string(max_payload_bytes - 13, 'x')});
+  publisher->send(gate, {.payload = to_bytes(std::uint16_t{7})});
+  expect_throw<MessageRefused>([&] { publisher->flush(); }, "takes a Charge");
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 1);
+}
+
+TEST_F(Library, AFullWindowPushesBackUntilTheNodeReturns) {
+  launch(1);
+  Client client = connect(1s);
+  const auto publisher = client.publisher({.window_bytes = 1000});
+  const auto gate = publisher->port<Charge>("gate");
+  kill_node(0);
+  std::int64_t taken = 0;
+  while (publisher->try_send(gate, {.payload = to_bytes(Charge{taken + 1})})) ++taken;
+  EXPECT_LT(taken, 100);
+  expect_throw<Unavailable>([&] { publisher->publish(gate, {99}); }, "node0: Connection refused");
+
+  run_all();
+  await("the backlog", [&] { return publisher->saved() == static_cast<std::uint64_t>(taken); });
+  Client patient = connect();
+  charge(*patient.publisher(), taken + 1, taken + 1);
+  expect_balances(*patient.subscribe<Balance>({.durable = "books"}), 1, taken + 1);
+}
+
+TEST_F(Library, ASlowSubscriberMissesNothing) {
+  launch(1);
+  Client client = connect();
+  const auto subscription = client.subscribe<Balance>({.ports = {"ledger"}, .window_bytes = 1000});
+  charge(*client.publisher(), 1, 50'000);
+  expect_balances(*subscription, 1, 50'000);
+}
+
+TEST_F(Library, OnePublisherAndOneSubscriptionSpanShards) {
+  launch(3, R"(
+    [ingress.gate]
+    count = 30
+    pin = { step = 1 }
+    [federate.ledger]
+    type = "Ledger"
+    count = 30
+    [[connect]]
+    from = "gate"
+    to = "ledger"
+  )");
+  Client client = connect();
+  auto subscription = client.subscribe<Charge>({.ports = {"gate"}});
+  const auto publisher = client.publisher();
+  const auto gates = publisher->ports<Charge>("gate");
+  for (std::int64_t amount = 1; amount <= 100; ++amount) {
+    for (const Port<Charge>& gate : gates) publisher->publish(gate, {amount});
+  }
+  std::vector<std::int64_t> last(30);
+  for (int count = 1; count <= 3000; ++count) {
+    const Received message = subscription->next(long_enough).value();
+    ASSERT_EQ(message.as<Charge>().amount, ++last[message.source->index]);
+    if (count % 700 == 0)
+      subscription = client.subscribe<Charge>({.ports = {"gate"}, .cursor = subscription->cursor()});
+  }
+}
+
+/// A client that speaks to a node without the library's checks.
+class RawCaller {
+ public:
+  RawCaller(boost::asio::io_context& io, std::uint16_t port, const protocol::Hello& hello) : socket_(io) {
+    socket_.connect({boost::asio::ip::address_v4::loopback(), port});
+    expect_answer(hello, "");
+  }
+
+  template <class Message>
+  void expect_answer(const Message& message, const std::string& text) {
+    Bytes frame;
+    net::append_frame(frame, message);
+    boost::asio::write(socket_, boost::asio::buffer(frame.data(), frame.size()));
+    std::uint32_t size = 0;
+    boost::asio::read(socket_, boost::asio::buffer(&size, sizeof size));
+    std::string answer(size, ' ');
+    boost::asio::read(socket_, boost::asio::buffer(answer));
+    EXPECT_THAT(answer, HasSubstr(text));
+  }
+
+  void expect_hang_up_after_huge_frame() {
+    const auto size = std::numeric_limits<std::uint32_t>::max();
+    boost::asio::write(socket_, boost::asio::buffer(&size, sizeof size));
+    std::string rest;
+    boost::system::error_code closed;
+    boost::asio::read(socket_, boost::asio::dynamic_buffer(rest), closed);
+    EXPECT_EQ(closed, boost::asio::error::eof);
+  }
+
+ private:
+  boost::asio::ip::tcp::socket socket_;
+};
+
+TEST_F(Library, BadFramesLeaveTheNodeRunning) {
+  using protocol::Request;
+  launch(1);
+  RawCaller directory(io_, ports_[0].number(), {.purpose = protocol::DirectoryPurpose{}});
+  directory.expect_answer(std::string{"not a question"}, "malformed");
+  directory.expect_hang_up_after_huge_frame();
+
+  RawCaller shard(io_, ports_[0].number(), {.purpose = protocol::ShardPurpose{0}});
+  const Request stray = protocol::Publish{1, {{.federate = 9999, .payload = Bytes{}}}};
+  shard.expect_answer(std::string{"not a request"}, "malformed");
+  shard.expect_answer(stray, "no session");
+  shard.expect_answer(Request{protocol::OpenSession{"raw"}}, "");
+  shard.expect_answer(stray, "no such port");
+  shard.expect_answer(Request{protocol::Subscribe{.channels = {9999}}}, "no such output");
+  shard.expect_answer(Request{protocol::Release{9999}}, "not quarantined");
+  shard.expect_hang_up_after_huge_frame();
+
+  Client client = connect();
+  charge(*client.publisher(), 1, 3);
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 3);
+}
+
+}  // namespace
+}  // namespace tw::test

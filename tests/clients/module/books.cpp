@@ -1,0 +1,85 @@
+#include "books.hpp"
+
+#include <cstdio>
+#include <filesystem>
+#include <tagwarden/module.hpp>
+
+using namespace std::chrono_literals;
+
+namespace {
+
+void say(const std::string& line) {
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+}  // namespace
+
+struct Ledger : tw::Federate {
+  struct State {
+    std::int64_t total = 0;
+  };
+
+  tw::Input<Charge> charge{this, "charge"};
+  tw::Output<Balance> balance{this, "balance"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(charge).writes(balance).run([](State& state, tw::Event<Charge> got, tw::Writer<Balance> out) {
+      // The file stands for a bug that an operator fixes before a release.
+      if (got->note == "poison" && std::filesystem::exists("bug")) throw std::runtime_error("poisoned");
+      state.total += got->amount;
+      out.set({got->amount, state.total});
+    });
+  }
+};
+
+/// Has a tick to hold while its input is silent.
+struct Clerk : tw::Federate {
+  struct State {
+    std::int64_t ticks = 0;
+  };
+
+  tw::Input<Charge> charge{this, "charge"};
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Output<std::int64_t> ticks{this, "ticks"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(charge).run([](tw::Event<Charge>) {});
+    react.on(tick).writes(ticks).run(
+        [](State& state, tw::Writer<std::int64_t> out) { out.set(++state.ticks); });
+  }
+};
+
+/// Charges 1, 2, 3... and goes on from where earlier runs got to.
+struct Till : tw::Driver<Charge> {
+  struct Params {
+    std::int64_t last = 0;
+    std::int64_t jams_at = 0;
+  };
+  Params params;
+
+  void open(const Params& given) { params = given; }
+
+  void run(tw::Feed<Charge>& feed) const {
+    const auto first = static_cast<std::int64_t>(feed.saved_earlier()) + 1;
+    for (std::int64_t amount = first; amount <= params.last && feed.sleep(1ms); ++amount) {
+      if (amount == params.jams_at && amount != first) {
+        feed.flush();
+        throw std::runtime_error("the till is jammed");
+      }
+      feed.publish({amount});
+    }
+  }
+};
+
+struct Valve : tw::Sink {
+  tw::Input<std::int64_t> command{this, "command"};
+
+  void declare(tw::Deliveries& deliver) {
+    deliver.on(command, [](const tw::Delivery<std::int64_t>& got) { say(got.stale ? "stale" : "fresh"); });
+  }
+
+  void fail_safe() { say("fail-safe"); }
+};
+
+TAGWARDEN_MODULE(Ledger, Clerk, Till, Valve)

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+struct Charge {
+  std::int64_t amount = 0;
+  std::optional<std::string> note;
+};
+
+struct Balance {
+  std::int64_t amount = 0;
+  std::int64_t total = 0;
+};
