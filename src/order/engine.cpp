@@ -24,7 +24,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       agenda_(state.members.size()),
       wakes_(state.members.size()),
       frontiers_(state, agenda_),
-      waits_(state, recorder_, agenda_, wakes_),
+      waits_(state, recorder_, agenda_, wakes_, frontiers_),
       dispatch_(state, recorder_, agenda_, frontiers_),
       stepper_(state) {
   for (const auto& [federate, failure] : state.broken) {

@@ -38,6 +38,7 @@ class Frontiers {
   void hear(ShardId from, const LoopReport& report);
   /// Moves the loops' bounds, and puts their members on the agenda.
   void solve_loops();
+  [[nodiscard]] const Loop& loop(std::uint32_t position) const { return loops_[position]; }
 
   [[nodiscard]] bool has_news() const { return !moved_.empty() || unreported_loops_.any(); }
   News take_news();

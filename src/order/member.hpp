@@ -26,6 +26,12 @@ struct Input {
   Channel channel = 0;
   std::uint32_t loop = none;  // Of the sender's port.
   Duration absent_after = forever;
+
+  /// The last range may still lie ahead, if the tick that it was for has been dropped. So it is extended.
+  void time_out(Tag from, Tag until) {
+    if (from != timed_out_until) timed_out_from = from;
+    timed_out_until = until;
+  }
 };
 
 struct Timer {

@@ -98,9 +98,7 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
 
 void Replay::operator()(const history::Timeout& timeout) {
   if (Member* member = awake(timeout.federate)) {
-    Input& input = item(member->inputs, timeout.input);
-    input.timed_out_from = timeout.from;
-    input.timed_out_until = timeout.until;
+    item(member->inputs, timeout.input).time_out(timeout.from, timeout.until);
   }
 }
 

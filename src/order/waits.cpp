@@ -4,13 +4,16 @@
 
 namespace tw::order {
 
-Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes)
+Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes,
+             const Frontiers& frontiers)
     : state_(state),
       recorder_(recorder),
       agenda_(agenda),
       wakes_(wakes),
+      frontiers_(frontiers),
       deadlines_(state.members.size()),
-      seen_in_(state.members.size()) {}
+      seen_in_(state.members.size()),
+      loop_seen_in_(state.spec.loops.size()) {}
 
 Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
   const Duration wait = std::min(member.maxwait, input.absent_after);
@@ -53,26 +56,35 @@ void Waits::expire(Time heard) {
 }
 
 bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {
-  seen_in_[federate] = ++searches_;
+  // In a cycle the federate is its own sender, so it does not count as seen yet.
+  ++searches_;
   unexplored_.assign(1, federate);
   while (!unexplored_.empty()) {
     const Member& member = state_.members[unexplored_.back()];
     unexplored_.pop_back();
     for (const Input& input : member.inputs) {
       if (input.known > event) continue;
-      const std::uint32_t sender = state_.channels[input.channel].writer;
-      if (sender == none || std::exchange(seen_in_[sender], searches_) == searches_) continue;
-      const Member& upstream = state_.members[sender];
-      if (upstream.type->kind == abi::Kind::ingress) {
-        // A stamped port announces its silence now and then, but can do so at any time.
-        const bool stamped = !state_.spec.federates[sender].ingress.client_tags;
-        if (stamped && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
+      if (is_runnable(state_.channels[input.channel].writer, event)) return true;
+      if (input.loop == none || std::exchange(loop_seen_in_[input.loop], searches_) == searches_) continue;
+      // Any member of a loop can hold its bound back, and with it all the loop's frontiers.
+      for (const Loop::Port& port : frontiers_.loop(input.loop).ports()) {
+        if (is_runnable(port.federate, event)) return true;
       }
-      if (agenda_[sender] || wakes_.alarm(sender) <= recorder_.now()) return true;
-      unexplored_.push_back(sender);
     }
   }
   return false;
+}
+
+bool Waits::is_runnable(std::uint32_t sender, Tag event) {
+  if (sender == none || std::exchange(seen_in_[sender], searches_) == searches_) return false;
+  const Member& upstream = state_.members[sender];
+  if (upstream.type->kind == abi::Kind::ingress) {
+    // A stamped port announces its silence now and then, but can do so at any time.
+    const bool stamped = !state_.spec.federates[sender].ingress.client_tags;
+    if (stamped && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
+  }
+  unexplored_.push_back(sender);
+  return agenda_[sender] || wakes_.alarm(sender) <= recorder_.now();
 }
 
 void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
@@ -84,8 +96,8 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
     const Tag needed = member.needed(input, event);
     if (input.known >= needed || deadline(member, input, event) > heard) continue;
     recorder_.note(history::Timeout{federate, position, event, input.known, needed});
-    input.timed_out_from = input.known;
-    input.timed_out_until = input.known = needed;
+    input.time_out(input.known, needed);
+    input.known = needed;
   }
 }
 

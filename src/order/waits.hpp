@@ -10,7 +10,7 @@ namespace tw::order {
 /// over.
 class Waits {
  public:
-  Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes);
+  Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes, const Frontiers& frontiers);
 
   /// Returns true if every input is known far enough for `event`. Otherwise it watches the federate's
   /// deadline.
@@ -39,12 +39,15 @@ class Waits {
 
   [[nodiscard]] Time deadline(const Member& member, const Input& input, Tag event) const;
   bool awaits_runnable_sender(std::uint32_t federate, Tag event);
+  /// Looks at each sender once in a search, and leaves its own senders to be explored.
+  bool is_runnable(std::uint32_t sender, Tag event);
   void time_out(std::uint32_t federate, Tag event, Time heard);
 
   State& state_;
   Recorder& recorder_;
   Agenda& agenda_;
   const Calendar& wakes_;
+  const Frontiers& frontiers_;
   Calendar deadlines_;
   std::vector<Expired> expired_;
 
@@ -56,6 +59,7 @@ class Waits {
 
   // The search for a runnable sender.
   std::vector<std::uint64_t> seen_in_;
+  std::vector<std::uint64_t> loop_seen_in_;
   std::uint64_t searches_ = 0;
   std::vector<std::uint32_t> unexplored_;
 };
