@@ -44,13 +44,17 @@ struct Totals {
   }
 };
 
+struct Seeds {
+  std::uint64_t first = setting("TAGWARDEN_FIRST_SEED", 0);
+  std::uint64_t count = setting("TAGWARDEN_SEEDS", 1000);
+};
+
 /// Judges one run for each seed. Federations grow with the seed's last digit.
-Totals explore(Shape shape, std::uint32_t nodes, const Weather& weather, bool may_time_out = true) {
-  const std::uint64_t first = setting("TAGWARDEN_FIRST_SEED", 0);
-  const std::uint64_t end = first + setting("TAGWARDEN_SEEDS", 300);
+Totals explore(Shape shape, std::uint32_t nodes, const Weather& weather, bool may_time_out = true,
+               Seeds seeds = {}) {
   Totals totals;
   int failures = 0;
-  for (std::uint64_t seed = first; seed < end && failures < 3; ++seed) {
+  for (std::uint64_t seed = seeds.first; seed < seeds.first + seeds.count && failures < 3; ++seed) {
     shape.most_federates = 2 + seed % 10;
     auto [federation, catalog] = random_federation::generate(seed, shape);
     random_federation::pin_at_random(federation, nodes, seed);
@@ -95,6 +99,10 @@ TEST(Maxwait, OneShardWithLateClients) { EXPECT_GT(explore({}, 1, {.stalls = tru
 TEST(Maxwait, SeveralShards) { EXPECT_GT(explore({}, 3, {.stalls = true, .skew = true}).stamps, 0); }
 
 TEST(Maxwait, PausesAndRestarts) { EXPECT_GT(explore({}, 2, storm).stamps, 0); }
+
+TEST(Maxwait, TimeoutIsRememberedWhenItsTickIsDropped) {
+  EXPECT_GT(explore({}, 2, storm, true, {.first = 2259, .count = 1}).timeouts, 0);
+}
 
 }  // namespace
 }  // namespace tw::sequential

@@ -13,8 +13,9 @@ namespace {
 Bytes essence_of(const order::State& state, std::uint32_t federate) {
   history::Snapshot snapshot = order::take_snapshot(state, federate);
   for (history::InputSnapshot& input : snapshot.inputs) {
-    if (input.timed_out_until <= (snapshot.open_tag ? snapshot.open_tag->tag : snapshot.floor))
-      input.timed_out_from = input.timed_out_until = {};
+    const Tag oldest = snapshot.open_tag ? snapshot.open_tag->tag : snapshot.floor;
+    input.timed_out_from = std::max(input.timed_out_from, oldest);
+    input.timed_out_until = std::max(input.timed_out_until, oldest);
   }
   return to_bytes(snapshot);
 }

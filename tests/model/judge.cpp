@@ -66,8 +66,10 @@ struct Hearing {
       const Duration wait = std::min(timeout.maxwait, sources[timeout.input].wire.absent_after);
       demand(timeout.moment.time >= later_by(timeout.event.time, wait), timeout.event, "it timed out early");
       demand(timeout.until <= timeout.event.next(), timeout.event, "it closed an input past the tag it held");
-      demand(std::ranges::binary_search(seen.turns, timeout.event, {}, &Turn::tag), timeout.event,
-             "it timed out with no event");
+      // A tick that it held is dropped if an earlier event then ends its stream.
+      demand(timeout.event > expected.last_tick ||
+                 std::ranges::binary_search(seen.turns, timeout.event, {}, &Turn::tag),
+             timeout.event, "it timed out with no event");
     }
   }
 

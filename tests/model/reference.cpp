@@ -13,7 +13,6 @@ struct Actor {
   std::vector<Source> sources;
   std::multimap<Tag, Turn::Action> actions;
   Duration maxwait{};
-  Tag last_tick = Tag::never();
   Expected expected;
 };
 
@@ -111,7 +110,7 @@ class Reference {
     }
     if (second) return turn;
     for (std::size_t timer = 0; timer < actor.declared->timers.size(); ++timer) {
-      if (tag <= actor.last_tick && ticks_at(actor.declared->timers[timer], tag))
+      if (tag <= actor.expected.last_tick && ticks_at(actor.declared->timers[timer], tag))
         turn.fired.timers |= abi::bit(timer);
     }
     for (auto [action, end] = actor.actions.equal_range(tag); action != end; ++action) {
@@ -144,7 +143,7 @@ class Reference {
       }
     }
     actor.maxwait = effects.maxwait.value_or(actor.maxwait);
-    if (effects.end_stream) actor.last_tick = turn.tag;
+    if (effects.end_stream) actor.expected.last_tick = turn.tag;
     actor.expected.turns.push_back(std::move(turn));
     take_stamps(actor);
   }

@@ -20,6 +20,7 @@ std::vector<Source> sources_of(const Federation& federation, FederateId id);
 struct Expected {
   std::vector<Turn> turns;
   std::map<InputAt, Bytes> sent_to_it;  // On time or not.
+  Tag last_tick = Tag::never();         // Where it ended its stream.
 };
 
 /// Runs every tag through `last`. The arguments and the result are by FederateId.
