@@ -268,7 +268,7 @@ TEST_F(SimulatedLog, ATrimDoesNotCoverEntriesThatReplaceTruncatedOnes) {
   log->trim_before(5);
   log->truncate_after(1);
   commit_through(2, 2);
-log->append(sample_entry(3, 2, 5000));  // It begins another segment.
+  log->append(sample_entry(3, 2, 5000));  // It begins another segment.
   settle();
   expect_samples(2, 2, 2);
 }

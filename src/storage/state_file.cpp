@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t slot_count = 3;
 constexpr std::size_t mark_slot = 2;
-constexpr std::size_t min_slot_bytes = 128;
+constexpr std::size_t min_slot_bytes = 256;
 
 }  // namespace
 

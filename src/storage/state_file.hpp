@@ -11,6 +11,7 @@ namespace tw::storage {
 struct Tail {
   SegmentNumber segment = 0;
   Index last = 0;
+  Term term = 0;
   std::uint64_t bytes = 0;  // As in Summary.
   friend bool operator==(const Tail&, const Tail&) = default;
 };
