@@ -43,8 +43,9 @@ class Finder {
     if (synced_.last < state_.first) return {};
     SegmentReader reader = open_either(synced_.segment);
     const SegmentHeader header = header_of(reader, synced_.last);
-    add(reader, header,
-        header.own.value_or(Summary{reader.file(), header.first, synced_.last, synced_.bytes}), synced_.last);
+    const Summary marked{
+        reader.file(), header.first, synced_.last, synced_.bytes, {{synced_.last, synced_.term}}};
+    add(reader, header, header.own.value_or(marked), synced_.last);
     return with_earlier(std::max(since, state_.first));
   }
 

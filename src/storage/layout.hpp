@@ -15,7 +15,7 @@ using Segments = std::deque<Segment>;  // Oldest first. None is empty.
 Segments recover_segments(Disk& disk, const StateFile& state);
 
 /// The entries from `since` on that are known to have been synced. Nothing is scanned, so this suits a log
-/// that is being written; the newest segment may lack its runs and seek points.
+/// that is being written; of the newest segment, only the last entry's term may be known.
 Segments synced_segments(Disk& disk, const StateFile& state, Index since);
 
 }  // namespace tw::storage

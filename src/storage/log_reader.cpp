@@ -7,7 +7,7 @@
 namespace tw::storage {
 namespace {
 
-constexpr std::uint64_t chunk_blocks = 1024;
+constexpr std::uint64_t chunk_blocks = 512;
 
 /// A running node drops and thins files at any moment, so what looks like damage is believed only if it is
 /// still there after this many fresh looks.
@@ -64,7 +64,6 @@ class LogReader::Body {
       throw Error("the log at {} ends with entry {}, before {}", disk_.describe(""), view_.last(), index);
     }
     position_ = index;
-    reader_.reset();
   }
 
   std::optional<Entry> next() {
@@ -91,8 +90,9 @@ class LogReader::Body {
   Entry read_from(const Segment& segment) {
     if (!reader_ || reader_->file() != segment.file) {
       reader_.emplace(disk_, view_.state.log_id, segment.file, chunk_blocks * disk_.block_bytes());
-      reader_->go_to(Place::of(segment, position_));
     }
+    const Place place = Place::of(segment, position_);
+    if (reader_->position() < place.from.index || reader_->position() > position_) reader_->go_to(place);
     reader_->set_limit(segment.bytes);
     Entry entry = reader_->read(position_).to_entry();
     ++position_;
@@ -162,6 +162,10 @@ LogReader::~LogReader() = default;
 Index LogReader::first() const { return body_->view().state.first; }
 Index LogReader::last() const { return body_->view().last(); }
 Term LogReader::term_before() const { return body_->view().state.term_before; }
+Term LogReader::last_term() const {
+  const Segments& segments = body_->view().segments;
+  return segments.empty() ? term_before() : segments.back().runs.back().term;
+}
 const Ballot& LogReader::ballot() const { return body_->view().state.ballot; }
 Index LogReader::position() const { return body_->position(); }
 void LogReader::seek(Index index) { body_->seek(index); }

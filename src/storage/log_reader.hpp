@@ -36,6 +36,8 @@ class LogReader {
   [[nodiscard]] Index last() const;
   /// The term of entry first - 1.
   [[nodiscard]] Term term_before() const;
+  /// The term of entry `last`, without reading it.
+  [[nodiscard]] Term last_term() const;
   [[nodiscard]] const Ballot& ballot() const;
 
   /// The entry that `next` returns next.

@@ -37,10 +37,11 @@ TEST_F(Reading, SeeksToAnyEntry) {
   reopen();
   commit_through(1000);
   LogReader reader{disk};
-  for (const Index index : {999, 1, 256, 257, 258, 700, 1001}) {
+  for (const Index index : {999, 1, 256, 258, 257, 600, 500, 700}) {
     reader.seek(index);
-    expect_rest(reader, 1000);
+    EXPECT_TRUE(same(reader.next().value(), sample_entry(index))) << index;
   }
+  expect_rest(reader, 1000);
   EXPECT_THAT([&] { reader.seek(1002); }, ThrowsMessage<Error>(HasSubstr("ends with entry 1000")));
 }
 
@@ -73,7 +74,9 @@ TEST_F(Reading, SaysWhenEntriesThatItReadWereTakenBack) {
     EXPECT_EQ(reader.position(), kept + 1);
   }
   commit_through(120, 2);
+  EXPECT_EQ(reader.last_term(), 1);
   reader.refresh();
+  EXPECT_EQ(reader.last_term(), 2);
   expect_rest(reader, 120, 2);
 }
 

@@ -165,9 +165,9 @@ void LogWriter::trim() {
 }
 
 Tail LogWriter::tail() const {
-  if (catalog_.segments().empty()) return {.last = state_.first - 1};
+  if (catalog_.segments().empty()) return {.last = state_.first - 1, .term = state_.term_before};
   const Segment& newest = catalog_.segments().back();
-  return {newest.file.number, newest.last, newest.bytes};
+  return {newest.file.number, newest.last, newest.runs.back().term, newest.bytes};
 }
 
 void LogWriter::save_state() {

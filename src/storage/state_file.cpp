@@ -61,8 +61,8 @@ void StateFile::mark(const Tail& tail) { write_hint(mark_slot, seal(to_bytes(tai
 void StateFile::write_hint(std::size_t slot, ByteView sealed) {
   try {
     file_->write(slot * slot_bytes_, sealed);
-  } catch (
-      const DiskFull&) {  // NOLINT(bugprone-empty-catch): copy-on-write file systems. An old hint is safe.
+  } catch (const DiskFull&) {
+    return;  // Only on a file system that copies on write. An old hint is safe.
   }
 }
 
