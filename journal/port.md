@@ -20,3 +20,6 @@ balance. Their tags are the node's, so how many belong in a statement is only bo
 does not slow a machine; the wiring has no path from a drive back to a sensor anyway.
 
 The first run of the checker against real federates agreed, as did runs at scale 0.05 with a node killed, wiped and cut off, with all nodes killed, and resumed after Ctrl-C and after SIGKILL of every process.
+
+**The demo's scale.** It was first chosen from cores and memory alone. On 12 cores of a heavily shared machine that gave 0.69, at which 15% of decisions were on time, since three
+copies share one disk; at 0.2 it was 98.7%, faults included. So it is capped at 0.2.

@@ -27,6 +27,9 @@ Measured by calling 3,000 instances in turn 1,000 times through the module inter
 
 At the port's rates that is under 0.08 cores for the reactions and their dispatch together.
 
+Forcing flat payloads to be decoded inline, so that a handler might copy only the fields it uses, showed no gain above the noise (Guard 37-38 ns before and
+33-47 after; Fusion 54-66 and 79-103), so it was taken out again.
+
 ## Field names
 
 JSON and params need field names, and Boost.PFR 1.81 has none. A macro that lists the fields can fall out of step with its struct.
