@@ -1,5 +1,6 @@
 #include "audit/stored_history.hpp"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -14,6 +15,10 @@ constexpr auto follow_every = std::chrono::milliseconds{100};
 constexpr int lowest_priority = 19;
 // Shards that share a thread take turns, so that neither end of a link runs far ahead.
 constexpr int entries_a_turn = 256;
+
+// Each segment is read through a fresh aligned buffer, and glibc's heap cannot reuse the holes that those
+// leave.
+constexpr int mapped_from_bytes = 256 << 10;
 
 class StoredCopy final : public Copy {
  public:
@@ -85,6 +90,7 @@ class StoredCopy final : public Copy {
 }  // namespace
 
 StoredHistory::StoredHistory(const std::vector<std::filesystem::path>& paths, bool compare_copies) {
+  ::mallopt(M_MMAP_THRESHOLD, mapped_from_bytes);
   const std::vector<folder::FolderView> folders = folder::find_folders(paths);
   plan_ = folders.front().load_plan();
   std::vector<std::vector<std::unique_ptr<Copy>>> copies(plan_.shards.size());

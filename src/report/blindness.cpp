@@ -18,17 +18,27 @@ std::vector<std::size_t> number_loops(const audit::Graph& graph) {
   return loops;
 }
 
-void add_shifted(Spans& to, const Spans& from, Duration delay) {
-  auto hint = to.end();
-  for (const auto& span : from) {
-    hint = to.add(hint,
-                  {later_by(Time{span.lower()}, delay).count(), later_by(Time{span.upper()}, delay).count()});
+SharedSpans shifted(const SharedSpans& spans, Duration delay) {
+  if (delay == Duration{} || spans->empty()) return spans;
+  auto later = std::make_shared<Spans>();
+  for (const auto& span : *spans)
+    later->add({later_by(Time{span.lower()}, delay).count(), later_by(Time{span.upper()}, delay).count()});
+  return later;
+}
+
+void absorb(SharedSpans& into, const SharedSpans& more) {
+  if (into == more || boost::icl::contains(*into, *more)) return;
+  if (boost::icl::contains(*more, *into)) {
+    into = more;
+    return;
   }
+  if (into.use_count() > 1) into = std::make_shared<Spans>(*into);
+  *into += *more;
 }
 
 }  // namespace
 
-std::vector<Spans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out) {
+std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out) {
   const std::vector<std::size_t> loops = number_loops(graph);
   std::vector<FederateId> order(graph.size());
   std::iota(order.begin(), order.end(), 0);
@@ -40,24 +50,26 @@ std::vector<Spans> spread_timeouts(const audit::Graph& graph, std::vector<Spans>
   };
 
   // One sweep along the connections that close no loop, one step along those that do, and the sweep again.
-  std::vector<Spans>& blind = timed_out;
+  std::vector<SharedSpans> blind(graph.size());
+  for (const FederateId id : order) blind[id] = std::make_shared<Spans>(std::move(timed_out[id]));
   const auto sweep = [&] {
     for (const FederateId id : order) {
       for (const audit::Source& source : graph.sources(id)) {
-        if (!closes_loop(id, source)) add_shifted(blind[id], blind[source.sender], source.delay.after);
+        if (!closes_loop(id, source)) absorb(blind[id], shifted(blind[source.sender], source.delay.after));
       }
     }
   };
   sweep();
-  std::vector<Spans> fed_back(graph.size());
+  std::vector<std::pair<FederateId, SharedSpans>> fed_back;
   for (const FederateId id : order) {
     for (const audit::Source& source : graph.sources(id)) {
-      if (closes_loop(id, source)) add_shifted(fed_back[id], blind[source.sender], source.delay.after);
+      if (closes_loop(id, source))
+        fed_back.emplace_back(id, shifted(blind[source.sender], source.delay.after));
     }
   }
-  for (const FederateId id : order) blind[id] += fed_back[id];
+  for (const auto& [id, spans] : fed_back) absorb(blind[id], spans);
   sweep();
-  return timed_out;
+  return blind;
 }
 
 }  // namespace tw::report

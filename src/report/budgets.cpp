@@ -112,13 +112,13 @@ nlohmann::ordered_json budget_figures(const Plan& plan, const audit::Graph& grap
     for (const auto& [id, spans] : tally.timed_out) timed_out[id] = spans;
   }
   const Lags lags{plan, graph, ended, run.releases, measured};
-  const std::vector<Spans> blind = spread_timeouts(graph, std::move(timed_out));
+  const std::vector<SharedSpans> blind = spread_timeouts(graph, std::move(timed_out));
   const Bystanders bystanders{graph, tallies, run.faults};
 
   auto json = nlohmann::ordered_json::object();
   for (const Budget& budget : plan.budgets) {
     Figures figures{budget.within, measured.last};
-    for (const FederateId id : budget.federates) figures.add(lags.of(id), blind[id], bystanders.spans(id));
+    for (const FederateId id : budget.federates) figures.add(lags.of(id), *blind[id], bystanders.spans(id));
     json[budget.name] = figures.to_json();
   }
   return json;

@@ -117,7 +117,7 @@ TEST_F(Report, FollowsATimeoutRoundALoopOnce) {
   plan.shards[1].federates[fusion].inputs.push_back({.channel = fused, .delay = {200ms}});
   std::vector<Spans> timed_out(3);
   timed_out[0] += Spans::interval_type{0, 1};
-  const Spans blind = spread_timeouts(audit::Graph{plan}, timed_out)[2];
+  const Spans blind = *spread_timeouts(audit::Graph{plan}, timed_out)[2];
   EXPECT_EQ(boost::icl::length(blind), 2U);
   EXPECT_TRUE(boost::icl::contains(blind, Time{200ms}.count()));
 }
