@@ -1,2 +1,2 @@
-tagwarden_library(replication USES tw_storage TESTS_USE tw_replication_sim)
+tagwarden_library(replication USES tw_storage TESTS_USE tw_replication_sim tw_storage_sim)
 add_subdirectory(sim)

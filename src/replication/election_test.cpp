@@ -96,6 +96,34 @@ TEST_F(Elections, ALeaderThatCannotHearStepsDownAndIsReplaced) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(Elections, AVoteIsGivenOnlyOnceItIsOnDisk) {
+  found();
+  group.member(2).disk_stuck = true;
+  kill(0);
+  group.run(1s);
+  EXPECT_EQ(group.leader(), std::nullopt);
+  group.member(2).disk_stuck = false;
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Elections, EntriesOfAnEarlierTermCommitOnlyWithOneOfTheLeadersOwn) {
+  found();
+  group.cut(0, 2);
+  group.cut(1, 0);
+  group.run(20ms);
+  kill(0);
+  const Index committed = group.committed();
+  group.filter = [](CopyId, CopyId, const Message& message) {
+    const auto* append = std::get_if<Append>(&message);
+    return append == nullptr || !append->entry || append->entry->term == 1;
+  };
+  group.run(200ms);
+  ASSERT_GT(std::min(log(1).synced(), log(2).synced()), committed);
+  EXPECT_EQ(group.committed(), committed);
+  group.filter = {};
+  EXPECT_TRUE(commits());
+}
+
 TEST_F(Elections, DisksSlowerThanTheTimeoutStillElect) {
   found();
   group.member(1).sync_time = 170ms;

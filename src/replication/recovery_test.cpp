@@ -38,6 +38,22 @@ TEST_F(Restarts, AnOldDiskWaitsForTheCopyThatKnowsBetter) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(Restarts, ACopyTakesNoPartUntilItHasSyncedTheBestLog) {
+  found();
+  group.filter = [](CopyId, CopyId to, const Message& message) {
+    return to != 1 || !std::holds_alternative<Append>(message);
+  };
+  group.restart(1, Origin::empty, {});
+  group.run(200ms);
+  EXPECT_THAT(detail(1), HasSubstr("catching up: 0 of"));
+  group.member(1).disk_stuck = true;
+  group.filter = {};
+  group.run(200ms);
+  EXPECT_EQ(role(1), Role::recovering);
+  group.member(1).disk_stuck = false;
+  EXPECT_TRUE(becomes_healthy());
+}
+
 TEST_F(Restarts, AllThreeComeBackWithOneOldDisk) {
   const MemoryLog::Image old = commit_without_copy_two();
   group.restart(0);
@@ -128,7 +144,11 @@ TEST_F(Restarts, AnAcknowledgementFromBeforeTheRestartIsVoid) {
 
 TEST_F(Restarts, ACommitBetweenTheTwoAnswersIsNotMissed) {
   found();
+  group.proposals_per_step = 0;
+  group.run(3ms);
+
   // Copy 1 acknowledges entries that only it has synced, loses its disk, and hears from copy 2.
+  group.proposals_per_step = 1;
   group.member(0).disk_stuck = true;
   group.cut(0, 2);
   group.run(10ms);
