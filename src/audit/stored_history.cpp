@@ -33,22 +33,10 @@ class StoredCopy final : public Copy {
     attempt([&] {
       if (reader_ && !at_rest) return reader_->refresh();
       reader_.reset();
-      probe_ = {};
       reader_.emplace(path_);
     });
     if (!reader_ || reader_->last() < reader_->first()) return {};
-    const Index first = reader_->first();
-    const Index last = reader_->last();
-    // Terms ascend and never pass the ballot's, so one entry of that term settles all that follow it.
-    const Term ballot = reader_->ballot().term;
-    const bool settled =
-        ballot == probe_.ballot && (probe_.term == ballot ? last >= probe_.index : last == probe_.index);
-    if (!settled) {
-      const std::optional<storage::Entry> entry = read(last);
-      if (!entry) return {};
-      probe_ = {last, entry->term, ballot};
-    }
-    return {first, last, probe_.term};
+    return {reader_->first(), reader_->last(), reader_->last_term()};
   }
 
   std::optional<storage::Entry> read(Index index) override {
@@ -79,11 +67,6 @@ class StoredCopy final : public Copy {
   std::filesystem::path path_;
   std::optional<storage::LogReader> reader_;
   bool at_rest_ = false;
-  struct {
-    Index index = 0;
-    Term term = 0;
-    std::optional<Term> ballot;
-  } probe_;  // The log's last entry, when that was last read.
   std::optional<std::string> damage_;
 };
 

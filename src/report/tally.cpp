@@ -31,6 +31,10 @@ void TallyReader::feed(const storage::Entry& entry) {
           [&](const history::EndOfStream& end) {
             tally_.ended[wiring_.federate(end.federate).id] = last_step_;
           },
+          [&](const history::Snapshot& snapshot) {
+            if (snapshot.ended)
+              tally_.ended.try_emplace(wiring_.federate(snapshot.federate).id, snapshot.floor.time);
+          },
           [&](const history::Resume& resume) { tally_.leaders.emplace_back(sealed, resume.node); },
       });
 }

@@ -4,7 +4,10 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <numeric>
+#include <semaphore>
 
+#include "audit/stored_history.hpp"
 #include "cli/command.hpp"
 #include "folder/data_folder.hpp"
 #include "module/load.hpp"
@@ -191,6 +194,34 @@ TEST_F(Stored, ATrimmedHistoryIsCheckedFromItsSnapshots) {
   EXPECT_THAT(out_, HasSubstr("0 of 8 federates differ (0 rerun from the start, 8 from a snapshot)"));
   EXPECT_EQ(command("verify", "--digest 1s"), 1);
   EXPECT_THAT(out_, HasSubstr("a digest needs the whole history"));
+}
+
+TEST_F(Stored, AFollowerGetsEachEntryOnceThroughATrimAndAWipe) {
+  run(3, 500ms);
+  const ShardId shard = mixer_.shard;
+  const std::vector<storage::Entry> all = logs_[shard];
+  constexpr Index early = 20;
+  logs_[shard].resize(early);
+  store(shard);
+
+  std::vector<Index> seen;
+  std::binary_semaphore caught_up{0};
+  const auto consume = [&](ShardId from, const storage::Entry& entry) {
+    if (from != shard) return;
+    seen.push_back(entry.index);
+    if (entry.index == early) caught_up.release();
+  };
+  audit::StoredHistory history{{data_->path()}, true};
+  history.follow(consume);
+  caught_up.acquire();
+  std::filesystem::remove_all(log_of(shard, 0));
+  for (const std::size_t copy : {1, 2})
+    storage::write_log(log_of(shard, copy), std::span{all}.subspan(early), all[early - 1].term);
+
+  EXPECT_EQ(history.finish(consume).count, 0U);
+  std::vector<Index> expected(all.size());
+  std::iota(expected.begin(), expected.end(), 1);
+  EXPECT_EQ(seen, expected);
 }
 
 TEST_F(Stored, ADamagedCopyFailsTheCheck) {
