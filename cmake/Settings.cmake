@@ -16,5 +16,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=
 
 if(TAGWARDEN_SANITIZE)
   add_compile_options(-O1 -fsanitize=${TAGWARDEN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # Asio uses fences, about which GCC warns in every file.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${TAGWARDEN_SANITIZE})
 endif()
