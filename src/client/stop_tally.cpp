@@ -32,9 +32,11 @@ protocol::Request StopTally::ask(ShardId shard) {
 }
 
 void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
+  // A proposal that did not stick may only have been overwritten by another coordinator's. Then it is repeated.
+  const bool passed = status.furthest > *tag_ || status.now >= tag_->time;
   if (status.stop > tag_) {
     raise(*status.stop);
-  } else if (shards_[shard].proposed == tag_ && status.stop != tag_) {
+  } else if (shards_[shard].proposed == tag_ && status.stop != tag_ && passed) {
     raise(std::max(ahead_of(status), tag_->next()));
     lead_ = std::max(lead_, std::min(lead_ * 2, longest_lead));
   }

@@ -67,6 +67,13 @@ TEST(StopTally, ProposesALaterTagIfOneIsPassed) {
   EXPECT_EQ(tally.tag(), Tag{2100ms});
 }
 
+TEST(StopTally, RepeatsAProposalThatAnotherCoordinatorOverwrote) {
+  StopTally tally(1, Tag{5s}, 100ms);
+  tally.connected(0, {.now = 1s});
+  poll(tally, 0, {.now = 1s, .stop = Tag{4s}});
+  EXPECT_EQ(std::get<protocol::StopAt>(tally.ask(0)).tag, Tag{5s});
+}
+
 TEST(StopTally, JoinsAStopThatIsUnderWayButNotADistantOne) {
   StopTally joins(1, std::nullopt, 100ms);
   joins.connected(0, drained_at(Tag{5s}, 1));
