@@ -1,0 +1,57 @@
+# Clients
+
+All figures are single runs on 12 cores of a shared virtual machine whose load average was about 60.
+
+## Noticing a lost leader
+
+A killed leader closes its sockets; a paused one does not, and a gateway should have commands again within 100 ms. The usual cure is to hang up after
+a timeout. That timeout has to be long, because each false alarm reopens the session and resends the whole window to a leader that is already busy.
+I did not build that version. The link keeps its connection, and after a silence asks the other copies whether one serves in a later term. A false alarm
+costs two connections and a few status requests.
+
+With `client_bench` at 50,000 messages/s on three nodes, and one node paused for a second:
+
+| Patience | p99 round trip | Worst |
+|---|---|---|
+| 50 ms (chosen) | 12 ms | 58 ms |
+| 250 ms | 212 ms | 298 ms |
+
+At 50 ms the client adds little to the 45 ms election timeout. A kill costs 24 ms at worst. The price is a ping about every 30 ms on an idle connection.
+
+## What a session's name means after a restart
+
+A restarted program either sends new messages or sends the old ones again, and the shard cannot tell which. Guessing "again" silently drops new data;
+guessing "new" doubles old data. So it is an option, and the library's default is "new", whose failure can at least be seen. `tagwarden publish` always replays,
+since rerunning a command is the usual case, and it says how many lines it passed over.
+
+This works only if the count that opens a session includes whatever the previous connection still had in flight. The shard answers after a commit for that reason.
+
+Numbers are counted per shard, because no log spans shards. With ports on several shards the saved messages are not a prefix of the program's sequence, so only replay
+is exact there. A refused message is replaced by an empty item, not removed, so that a replay numbers everything after it the same way.
+
+Two live publishers under one name are only partly caught. The older is refused at its next publish, or when it reconnects and finds more saved than it ever sent. If it was
+disconnected with messages in flight while the newer saved fewer than those, it takes the newer's for its own. Closing that hole needs a holder's token in the session record.
+
+## Stopping
+
+The tally is a pure class, so that two coordinators and 3,000 shards can be interleaved at random in a unit test. That test passed while the real thing was slow:
+two stops on 30 nodes took 2.4 s. The shard lets an earlier tag replace a later one (so that Ctrl-C does not wait for a planned stop), and answers after the commit.
+A coordinator whose proposal was overwritten in between took that for "already passed", doubled its lead, and the two outbid each other. The test's shards answer at once, so it
+never saw this. Now a proposal is repeated unless the shard's clock or work is really past it: 0.15 s on 30 nodes, and 1.7 s on 1,000.
+
+A second coordinator would see the nodes vanish and report "suspended" after a clean stop. So a node tells every directory connection the outcome before it exits.
+`tail` ends on the same word. A stop does not wait for a subscriber that is not reading, so one that was held back in the last second reports that it was behind. That can be a false alarm.
+
+## Drivers
+
+A driver could have had a queue straight into its shard's worker. As a client of its own node it gets the same checks, windows and resends with no second path to keep right.
+It pays a loopback crossing, and its node loads the whole plan to answer the lookup. I have not measured the direct queue.
+
+## The fail-safe
+
+The owed command is due at the last fresh command's *tag* plus period plus deadline, moved onto the boot clock. Counting from its arrival would let a command that is 39 ms late
+buy 39 ms more. A negative lag counts as zero, so a wall clock that steps back buys nothing either.
+
+A shard makes a sink at its first delivery and drops it with leadership, which is exactly when the fail-safe is needed. So the node owns watched sinks, and lends them to the shard.
+The fail-safe takes no lock that a delivery holds, since a stuck delivery must not block it. That leaves a race: a command judged fresh, a pause, the fail-safe, and then the command
+releases the brake with the timer already spent. `supervise` closes it by firing again after the delivery.
