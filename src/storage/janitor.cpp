@@ -6,10 +6,20 @@ namespace tw::storage {
 namespace {
 
 constexpr std::uint64_t thin_chunk_blocks = 512;
+constexpr std::uint64_t zero_piece_bytes = std::uint64_t{1} << 20U;
+
+/// Each piece is synced, so that a commit's own sync never has much of it to flush.
+void fill_with_zeros(File& file, std::uint64_t bytes) {
+  const BlockBuffer zeros(std::min(bytes, zero_piece_bytes), 0);
+  for (std::uint64_t at = 0; at < bytes; at += zeros.size()) {
+    file.write(at, ByteView{zeros}.first(std::min<std::uint64_t>(zeros.size(), bytes - at)));
+    file.sync();
+  }
+}
 
 }  // namespace
 
-Spare Janitor::prepare(SegmentNumber number, std::uint64_t bytes) {
+Spare Janitor::prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite) {
   const std::string name = SegmentFile{number}.name();
   std::unique_ptr<File> file;
   for (; !file && !retired_.empty(); retired_.pop_back()) {
@@ -23,10 +33,10 @@ Spare Janitor::prepare(SegmentNumber number, std::uint64_t bytes) {
     }
   }
   if (!file) {
-    // Filling it with zeros would double what the disk writes, and hold up syncs (journal/log.md).
     file = disk_.open(name, Access::create, Caching::direct);
     try {
       file->reserve(bytes);
+      if (prewrite) fill_with_zeros(*file, round_down(bytes, disk_.block_bytes()));
     } catch (const DiskFull&) {
       disk_.remove(name);
       throw;

@@ -20,8 +20,9 @@ class Janitor {
  public:
   Janitor(Disk& disk, std::uint64_t log_id) : disk_(disk), log_id_(log_id) {}
 
-  /// Recycles a retired file of about that size, or reserves a new one. Throws DiskFull.
-  Spare prepare(SegmentNumber number, std::uint64_t bytes);
+  /// Recycles a retired file of about that size, or makes a new one: reserved, and with `prewrite` filled
+  /// with zeros too. Throws DiskFull.
+  Spare prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite);
 
   /// Takes a file that is no longer part of the log, and keeps at most `keep` such files for recycling.
   void retire(SegmentFile file, std::size_t keep);

@@ -14,6 +14,10 @@ constexpr std::uint64_t segments_in_a_log = 4;
 /// Trims come in bursts, so several retired files are kept to last until the next.
 constexpr std::size_t max_retired_files = 16;
 
+/// Prewriting saves work at each commit, but doubles the bytes written (journal/log.md).
+constexpr std::uint64_t prewrite_below_group_blocks = 4;
+constexpr std::uint64_t averaged_groups = 16;
+
 }  // namespace
 
 LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& options)
@@ -205,6 +209,7 @@ void LogWriter::write_group() {
   state_file_.mark(tail());
   entries_.erase(entries_.begin(), entries_.begin() + std::ssize(group));
   entries_done_ += count;
+  usual_group_bytes_ = (usual_group_bytes_ * (averaged_groups - 1) + bytes) / averaged_groups;
   progress_.disk_full = false;
   group_limit_ = std::min(2 * group_limit_, options_.max_segment_bytes);
 }
@@ -247,12 +252,17 @@ std::uint64_t LogWriter::wanted_segment_bytes() const {
                     options_.max_segment_bytes);
 }
 
+bool LogWriter::prewriting_pays() const {
+  return usual_group_bytes_ > 0 && usual_group_bytes_ < prewrite_below_group_blocks * disk_.block_bytes();
+}
+
 void LogWriter::ask_for_spare() {
   if (spare_ || spare_asked_ || progress_.disk_full) return;
   spare_asked_ = true;
-  background_.post(Lane::tidy, [this, number = next_number_++, bytes = wanted_segment_bytes()] {
+  background_.post(Lane::tidy, [this, number = next_number_++, bytes = wanted_segment_bytes(),
+                                prewrite = prewriting_pays()] {
     try {
-      const auto spare = std::make_shared<Spare>(janitor_.prepare(number, bytes));
+      const auto spare = std::make_shared<Spare>(janitor_.prepare(number, bytes, prewrite));
       background_.post(Lane::sync, [this, spare] {
         spare_asked_ = false;
         if (spare->number > last_begun_) {

@@ -69,6 +69,7 @@ class LogWriter {
   void on_disk_full();
 
   [[nodiscard]] std::uint64_t wanted_segment_bytes() const;
+  [[nodiscard]] bool prewriting_pays() const;
   void ask_for_spare();
   void thin_next();
   void retire(SegmentFile file);
@@ -100,7 +101,8 @@ class LogWriter {
   std::uint64_t segment_capacity_ = 0;
   SegmentNumber last_begun_ = 0;
   SegmentNumber next_number_ = 0;
-  std::uint64_t group_limit_;  // In bytes. A disk that was full may have room for only a little.
+  std::uint64_t group_limit_;            // In bytes. A disk that was full may have room for only a little.
+  std::uint64_t usual_group_bytes_ = 0;  // A moving average; zero before the first.
   bool waiting_for_room_ = false;
 
   Janitor janitor_;
