@@ -14,6 +14,10 @@ void add_up(CLI::App& app) {
       .add_option("--copies", options->copies,
                   "Copies of each shard, as far as there are nodes [3, or as before]")
       ->check(CLI::Range(1, 3));
+  command
+      .add_option("--threads", options->threads,
+                  "Threads of each node for shards with deadlines [1, or as before]")
+      ->check(CLI::Range(1, 16));
   add_duration_option(command, "--for", options->run_for, "Stop after this long [at Ctrl-C]");
   command
       .add_option("--fault", options->faults,

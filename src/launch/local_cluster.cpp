@@ -84,6 +84,7 @@ Cluster LocalCluster::shaped(Cluster cluster) const {
     cluster.nodes = config::local_cluster(*options_.nodes).nodes;
   }
   cluster.copies = options_.copies.value_or(cluster.copies);
+  for (NodeSpec& node : cluster.nodes) node.threads = options_.threads.value_or(node.threads);
   return cluster;
 }
 

@@ -51,7 +51,7 @@ int up(const Options& options) {
   const nlohmann::ordered_json report = watcher.finish(outcome.record);
   std::filesystem::remove_all(cluster.releases());
   fmt::print("{}", report::summary(report));
-  if (report_file.is_open() && !(report_file << report.dump(2) << std::endl)) {
+  if (report_file.is_open() && !(report_file << report.dump(2) << '\n' << std::flush)) {
     throw Error("cannot write the report to {}", options.report.string());
   }
 

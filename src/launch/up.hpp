@@ -13,8 +13,9 @@ namespace tw::launch {
 struct Options {
   std::filesystem::path federation;
   std::filesystem::path data;
-  std::optional<std::uint32_t> nodes;  // These two default to what the data folder was created with.
+  std::optional<std::uint32_t> nodes;  // These three default to what the data folder was created with.
   std::optional<std::uint32_t> copies;
+  std::optional<std::uint32_t> threads;
   std::optional<Duration> run_for;
   Duration stop_timeout = std::chrono::seconds{20};
   std::vector<std::string> faults;
