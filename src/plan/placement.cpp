@@ -89,9 +89,21 @@ bool lighten_crowds(const Units& units, std::span<const NodeId> node_of, std::ui
   return !factors.empty();
 }
 
-/// Gives each idle node the most loosely tied unit of the busiest node that has one to spare.
-void employ_idle_nodes(const Units& units, std::span<const double> attachment, std::uint32_t nodes,
-                       std::vector<NodeId>& node_of) {
+/// For each unit, the weight of its ties to others on its node.
+std::vector<double> local_attachment(const Units& units, std::span<const NodeId> node_of) {
+  std::vector<double> attachment(units.all.size());
+  for (const Tie& tie : units.ties) {
+    if (node_of[tie.a] != node_of[tie.b]) continue;
+    attachment[tie.a] += tie.weight;
+    attachment[tie.b] += tie.weight;
+  }
+  return attachment;
+}
+
+/// Gives each idle node a unit of the busiest node that has one to spare: the one that is least tied to its
+/// neighbours there, so that few paths get another hop.
+void employ_idle_nodes(const Units& units, std::uint32_t nodes, std::vector<NodeId>& node_of) {
+  const std::vector<double> attachment = local_attachment(units, node_of);
   const Lists residents = Lists::positions(nodes, node_of);
   std::vector<std::vector<UnitId>> spare(nodes);
   std::priority_queue<std::pair<double, NodeId>> busiest;
@@ -161,13 +173,8 @@ std::vector<WorkerAddress> place(const Federation& federation, const Units& unit
   std::vector<NodeId> node_of = cut(units, weights, nodes);
   if (lighten_crowds(units, node_of, nodes, weights)) node_of = cut(units, weights, nodes);
 
-  std::vector<double> attachment(units.all.size());
-  for (const Tie& tie : units.ties) {
-    attachment[tie.a] += tie.weight;
-    attachment[tie.b] += tie.weight;
-  }
-  separate(federation, units, attachment, nodes, node_of, findings);
-  employ_idle_nodes(units, attachment, nodes, node_of);
+  separate(federation, units, local_attachment(units, node_of), nodes, node_of, findings);
+  employ_idle_nodes(units, nodes, node_of);
   return assign_workers(units, node_of, cluster);
 }
 
