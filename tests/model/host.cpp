@@ -147,7 +147,7 @@ std::unique_ptr<order::State> Host::replay(bool from_snapshots) {
   return state;
 }
 
-void Host::restart(bool from_snapshots) {
+void Host::restart(bool from_snapshots, Time now) {
   std::unique_ptr<order::State> replayed = replay(from_snapshots);
   for (std::uint32_t federate = 0; federate < spec_.federates.size(); ++federate) {
     const FederateSpec& spec = spec_.federates[federate];
@@ -158,7 +158,7 @@ void Host::restart(bool from_snapshots) {
     if (essence_of(*replayed, federate) != essence_of(*state_, federate))
       throw Error("{} is not the same after a replay", spec.name);
   }
-  back_since_ = engine_->now();
+  back_since_ = now;
   engine_.reset();
   state_ = std::move(replayed);
   engine_.emplace(*state_, batch_, back_since_);

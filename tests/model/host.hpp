@@ -30,7 +30,8 @@ class Host {
   /// Logs the next piece of a round of snapshots.
   void snapshot_a_little();
   /// Replaces the state by a replay, from the last whole round of snapshots or from the start.
-  void restart(bool from_snapshots);
+  /// The new clock may be behind the old one.
+  void restart(bool from_snapshots, Time now);
   void back_from_pause(Duration pause);
 
  private:

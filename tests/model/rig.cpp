@@ -46,7 +46,7 @@ class Rig {
         last_(last),
         dice_(seed) {
     for (const ShardSpec& spec : plan.shards) {
-      const Duration skew = weather.skew ? dice_.pick({-2ms, 0ms, 1ms, 2ms}) : 0ms;
+      const Duration skew = draw_skew();
       Host& host = *sites_.emplace_back(std::make_unique<Host>(spec, catalog_, spy_, now_ + skew), skew).host;
       host.engine().stop_at(last);
       host.commit();
@@ -63,7 +63,7 @@ class Rig {
       finish_instant();
       advance_clock();
     }
-    for (Site& site : sites_) site.host->restart(true);
+    for (Site& site : sites_) site.host->restart(true, now_ + site.skew);
     return std::move(trace_);
   }
 
@@ -74,6 +74,8 @@ class Rig {
     wire.items.push_back(
         {wire.items.empty() ? due : std::max(due, wire.items.back().due), std::move(deliver)});
   }
+
+  Duration draw_skew() { return weather_.skew ? dice_.pick({-2ms, 0ms, 1ms, 2ms}) : 0ms; }
 
   Duration latency() {
     if (weather_.stalls && now_ <= last_.time && dice_.one_in(25)) return dice_.pick({8ms, 30ms});
@@ -118,7 +120,8 @@ class Rig {
 
   void restart(ShardId id) {
     Host& host = *sites_[id].host;
-    host.restart(!dice_.one_in(4));
+    sites_[id].skew = draw_skew();
+    host.restart(!dice_.one_in(4), now_ + sites_[id].skew);
     sites_[id].has_work = true;
     for (const InboundLinkSpec& link : host.spec().inbound) {
       Host& sender = *sites_[link.from].host;
