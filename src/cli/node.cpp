@@ -18,6 +18,8 @@ void add_node(CLI::App& app) {
   add_duration_option(command, "--stop-at", options->stop_at, "Stop at this tag; give every node the same");
   add_duration_option(command, "--resume-at", options->resume_at,
                       "After a stop, timers tick again from this tag; give every node the same");
+  add_duration_option(command, "--stopped-at", options->stopped_at,
+                      "With --resume-at, after a suspended stop: its tag, for the shards that missed it");
   add_no_realtime_flag(command, options->realtime);
   command.add_flag("--quiet", options->quiet, "Log only warnings and errors");
 

@@ -152,7 +152,8 @@ struct ScheduledAction {
   Bytes payload;
 };
 
-/// An input with something to remember.
+/// An input has one of these for each range of tags that timed out and is still ahead. The last has its
+/// queue.
 struct InputSnapshot {
   std::uint32_t input = 0;
   Tag timed_out_from;

@@ -48,6 +48,7 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
     plan_ = config::prepare(options.federation, shaped(config::local_cluster(1))).plan;
   } else {
     load_existing(folder::find_folders({options.data}));
+    std::ifstream{suspension_file()} >> suspended_at_;
   }
   reserve_ports();
 
@@ -131,6 +132,7 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
                                      "--name=" + plan_.cluster.nodes[node].name,
                                      "--data=" + options_.data.string(), "--releases=" + releases().string()};
   if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
+  if (!suspended_at_.empty()) arguments.push_back("--stopped-at=" + suspended_at_);
   if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
   if (!options_.realtime) arguments.emplace_back("--no-realtime");
   if (!options_.verbose) arguments.emplace_back("--quiet");
@@ -139,6 +141,11 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
       arguments.push_back("--fault=" + options_.faults[i]);
   }
   return arguments;
+}
+
+void LocalCluster::remember_suspension(std::optional<Time> tag) const {
+  if (tag) return write_file(suspension_file(), to_text(*tag));
+  fs::remove(suspension_file());
 }
 
 void LocalCluster::wipe(NodeId node) const {

@@ -29,10 +29,13 @@ class LocalCluster {
 
   /// The arguments of the `tagwarden node` that runs this node.
   [[nodiscard]] std::vector<std::string> arguments(NodeId node) const;
+  /// Keeps the tag of a suspended stop, so that the next run gives the shards that missed it the same gap.
+  void remember_suspension(std::optional<Time> tag) const;
   /// Gives a dead node an empty disk. Any thread may call it.
   void wipe(NodeId node) const;
 
  private:
+  [[nodiscard]] std::filesystem::path suspension_file() const { return options_.data / "suspended-at"; }
   void lock();
   [[nodiscard]] Cluster shaped(Cluster cluster) const;
   void load_existing(const std::vector<folder::FolderView>& folders);
@@ -47,6 +50,7 @@ class LocalCluster {
   folder::Identity identity_;
   bool is_new_ = true;
   Time start_{};
+  std::string suspended_at_;
   std::vector<node::Fault> faults_;
 };
 

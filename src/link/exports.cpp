@@ -97,6 +97,10 @@ Duration Exports::poll(storage::Log& log, order::Frontiers& frontiers, Duration 
   return wake;
 }
 
+bool Exports::has_absent_receiver(Duration now) const {
+  return std::ranges::any_of(links_, [now](const Outbound& link) { return link.is_abandoned(now); });
+}
+
 bool Exports::delivered(Index index) const {
   return std::ranges::all_of(links_, [index](const Outbound& link) { return link.delivered(index); });
 }

@@ -26,6 +26,7 @@ class Exports {
   Duration poll(storage::Log& log, order::Frontiers& frontiers, Duration now);
 
   [[nodiscard]] bool delivered(Index index) const;
+  [[nodiscard]] bool has_absent_receiver(Duration now) const;
 
  private:
   struct Route {

@@ -116,6 +116,8 @@ Duration Inbound::poll(Index committed, Duration now) {
   for (; !pending_.empty() && pending_.front().index <= committed; pending_.pop_front()) {
     committed_ = pending_.front().ack;
   }
+  Ack ack = committed_;
+  if (held_) ack.bytes = acknowledged_.session == session_ ? acknowledged_.bytes : 0;
   if (sender_ && now >= heard_at_ + silence_limit) start_over(now);
   if (!sender_) {
     if (now >= subscribe_at_) {
@@ -128,12 +130,12 @@ Duration Inbound::poll(Index committed, Duration now) {
   }
   if (committed_.session != session_) return heard_at_ + silence_limit;
   const auto due = [&] {
-    if (acknowledged_.session != session_ || committed_.bytes - acknowledged_.bytes >= ack_bytes) return now;
-    return acknowledged_at_ + (committed_.bytes != acknowledged_.bytes ? ack_delay : keepalive);
+    if (acknowledged_.session != session_ || ack.bytes - acknowledged_.bytes >= ack_bytes) return now;
+    return acknowledged_at_ + (ack.bytes != acknowledged_.bytes ? ack_delay : keepalive);
   };
   if (now >= due()) {
-    wire_.send(*sender_, spec_.from, committed_);
-    acknowledged_ = committed_;
+    wire_.send(*sender_, spec_.from, ack);
+    acknowledged_ = ack;
     acknowledged_at_ = now;
   }
   return std::min(due(), heard_at_ + silence_limit);

@@ -23,6 +23,9 @@ class Inbound {
   /// Frames to or from that worker may have been lost.
   void reconnected(WorkerAddress peer, Duration now);
 
+  /// Stops opening the sender's window, so that its backlog stays with it.
+  void hold_back(bool held) { held_ = held; }
+
   /// All that it has accepted so far is in the log up to `index`.
   void sealed(Index index);
   /// Subscribes and acknowledges. Returns when to call it again.
@@ -51,6 +54,7 @@ class Inbound {
   Index through_ = 0;
   std::uint64_t bytes_ = 0;
   bool unsealed_ = false;
+  bool held_ = false;
   std::deque<Pending> pending_;
   Ack committed_;
   Ack acknowledged_;

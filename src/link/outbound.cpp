@@ -62,10 +62,11 @@ void Outbound::receive(WorkerAddress from, const Subscribe& subscribe, Duration 
   speak_at_ = now;
 }
 
-void Outbound::receive(const Ack& ack) {
+void Outbound::receive(const Ack& ack, Duration now) {
   if (ack.session != session_ || ack.receipt.clear > furthest_sent_ || ack.bytes > bytes_sent_) return;
   receipt_ = {std::max(receipt_.position, ack.receipt.position), std::max(receipt_.clear, ack.receipt.clear)};
   bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
+  heard_at_ = now;
 }
 
 std::optional<Index> Outbound::wanted(Index released) const {

@@ -15,7 +15,7 @@ class Outbound {
   Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& receipt, Wire& wire);
 
   void receive(WorkerAddress from, const Subscribe& subscribe, Duration now);
-  void receive(const Ack& ack);
+  void receive(const Ack& ack, Duration now);
 
   /// The entry that it is ready to send, if it has a receiver with room.
   [[nodiscard]] std::optional<Index> wanted(Index released) const;
@@ -39,6 +39,10 @@ class Outbound {
 
   /// The receiver has committed every message up to that entry.
   [[nodiscard]] bool delivered(Index index) const { return receipt_.clear >= std::min(index, last_message_); }
+  /// It has messages for a receiver that does not answer.
+  [[nodiscard]] bool is_abandoned(Duration now) const {
+    return receipt_.clear < last_message_ && heard_at_ < now - silence_limit;
+  }
   [[nodiscard]] const OutboundLinkSpec& spec() const { return spec_; }
 
  private:
@@ -62,6 +66,7 @@ class Outbound {
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t bytes_acknowledged_ = 0;
   Duration speak_at_ = Duration::min();
+  Duration heard_at_ = Duration::min();
   Duration hello_retry_;
 
   history::Writer messages_;

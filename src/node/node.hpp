@@ -21,6 +21,7 @@ struct Options {
   bool quiet = false;
   std::optional<Time> stop_at;
   std::optional<Time> resume_at;
+  std::optional<Time> stopped_at;
   std::vector<std::string> faults;  // Their times count from `resume_at`, or else from the origin.
   std::filesystem::path releases;   // Where to record release times, if anywhere.
   std::optional<int> status_fd;     // See bulletin.hpp. The node dies with the process that started it.

@@ -5,6 +5,7 @@
 #include "base/text.hpp"
 #include "node/logging.hpp"
 #include "node/priority.hpp"
+#include "storage/file_shelf.hpp"
 
 namespace tw::node {
 namespace {
@@ -26,7 +27,8 @@ WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t numbe
       transport_(loop_, around_.station, number, *this),
       shim_(transport_, self_.node, fresh_seed()),
       clock_(around_.station.origin),
-      worker_(self_, around_.catalog, clock_, shim_, *this) {}
+      shelf_(storage::open_shelf(around_.folder.path())),
+      worker_(self_, around_.catalog, *shelf_, clock_, shim_, *this) {}
 
 WorkerThread::~WorkerThread() { quit(); }
 
@@ -111,8 +113,10 @@ void WorkerThread::run() {
 
 void WorkerThread::add(const Copy& copy) {
   const Options& options = around_.options;
-  shard::ReplicaOptions replica{
-      .origin = copy.opened.origin, .seed = fresh_seed(), .resume_at = options.resume_at};
+  shard::ReplicaOptions replica{.origin = copy.opened.origin,
+                                .seed = fresh_seed(),
+                                .resume_at = options.resume_at,
+                                .stopped_at = options.stopped_at};
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   worker_.add(*copy.spec, *copy.opened.log, replica);
   connect_ahead(*copy.spec);

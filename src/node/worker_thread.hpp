@@ -95,6 +95,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   std::map<ShardId, Copy> copies_;
   std::set<ShardId> damaged_;
   std::optional<report::ReleaseWriter> releases_;
+  std::unique_ptr<Shelf> shelf_;
   shard::Worker worker_;
 
   bool realtime_ = false;

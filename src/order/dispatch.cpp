@@ -27,7 +27,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
                deliver_tardy(reader.federate, input, message)) {
       continue;
     }
-    input.queue.push(message);
+    input.queue.push(message, state_.shelf);
   }
 }
 
@@ -41,7 +41,7 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, const M
     quarantine(federate, message.tag, "its tardy handler failed: " + *failure);
     return false;
   }
-  const auto position = static_cast<std::uint32_t>(&input - member.inputs.data());
+  const auto position = member.position_of(input);
   recorder_.timed().note(history::Tardy{federate, position, event.intended, event.delivered});
   if (member.type->kind == abi::Kind::sink) {
     recorder_.timed().effect(federate, position, true, message.tag, message.payload);
@@ -62,14 +62,10 @@ void Dispatch::deliver_postponed(std::uint32_t federate) {
     if (input.queue.next_tag() >= member.closed_until(input)) continue;
     // Messages that came before the timeout are on time, however far the input was closed after them.
     const Tag first_open = input.reply && member.open ? member.open_tag.tag : member.floor;
-    std::vector<history::QueuedMessage> late;
-    input.queue.for_each([&](const Message& message) {
-      const bool timed_out = message.tag >= input.timed_out_from && message.tag < input.timed_out_until;
-      if (timed_out || message.tag < first_open) late.push_back({message.tag, copy_of(message.payload)});
-    });
-    for (const history::QueuedMessage& message : late) {
-      if (!deliver_tardy(federate, input, {message.tag, recorder_.now(), message.payload})) return;
-      input.queue.remove(message.tag);
+    for (const auto& [tag, payload] : input.queue.before(member.closed_until(input))) {
+      if (tag >= first_open && !member.timed_out(input, tag)) continue;
+      if (!deliver_tardy(federate, input, {tag, recorder_.now(), payload})) return;
+      input.queue.remove(tag);
     }
   }
 }

@@ -121,8 +121,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
     for (const Input* input : stepper_.present()) {
-      const auto position = static_cast<std::uint32_t>(input - member.inputs.data());
-      batch.effect(federate, position, false, tag, input->queue.front().payload);
+      batch.effect(federate, member.position_of(*input), false, tag, input->queue.front().payload);
     }
   }
   ++activity_;
@@ -244,9 +243,10 @@ void Engine::set_lag(std::uint32_t federate, Duration lag) {
   agenda_[federate] = true;
 }
 
-bool Engine::has_events_through(Tag tag) const {
-  return std::any_of(state_.members.begin(), state_.members.end(),
-                     [&](const Member& member) { return member.next_event() <= tag; });
+Tag Engine::oldest_event() const {
+  Tag oldest = Tag::never();
+  for (const Member& member : state_.members) oldest = std::min(oldest, member.next_event());
+  return oldest;
 }
 
 std::vector<Blocked> Engine::blocked(std::size_t most) const {

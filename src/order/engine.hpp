@@ -57,8 +57,8 @@ class Engine {
   /// Goes on after a stop. Timers tick again from `time`.
   void resume(Time time);
   [[nodiscard]] Tag furthest() const { return furthest_; }
-  /// Whether an event up to `tag` is still to be run.
-  [[nodiscard]] bool has_events_through(Tag tag) const;
+  /// The earliest tag that any federate has yet to run.
+  [[nodiscard]] Tag oldest_event() const;
   /// Up to `most` of the waits, the oldest first.
   [[nodiscard]] std::vector<Blocked> blocked(std::size_t most) const;
   /// Steps, arrivals and promises so far, leaving out those beyond a stop.

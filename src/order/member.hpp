@@ -2,6 +2,7 @@
 
 // One federate as a shard holds it.
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,7 +19,6 @@ namespace tw::order {
 struct Input {
   Tag known;  // Nothing more can be processed before this tag: the sender has promised so, or it timed out.
   MessageQueue queue;
-  Tag timed_out_from;
   Tag timed_out_until;
   std::uint32_t slot = 0;
   std::uint16_t port = 0;
@@ -26,12 +26,12 @@ struct Input {
   Channel channel = 0;
   std::uint32_t loop = none;  // Of the sender's port.
   Duration absent_after = forever;
+};
 
-  /// The last range may still lie ahead, if the tick that it was for has been dropped. So it is extended.
-  void time_out(Tag from, Tag until) {
-    if (from != timed_out_until) timed_out_from = from;
-    timed_out_until = until;
-  }
+struct TimedOut {
+  std::uint32_t input = 0;
+  Tag from;
+  Tag until;
 };
 
 struct Timer {
@@ -82,6 +82,9 @@ struct Member {
   bool ended = false;
   bool open = false;  // It is between the two phases of `open_tag`.
   std::multimap<Tag, Action> actions;
+  /// Timeouts whose tags it has not passed yet. An input may have several: the tick that one was for can be
+  /// dropped.
+  std::vector<TimedOut> timeouts;
   history::OpenTag open_tag;
   Time opened{};  // When the first event of the open tag arrived.
 
@@ -102,6 +105,23 @@ struct Member {
   /// It is past the tags before this one, as far as that output goes.
   [[nodiscard]] Tag first_writable(std::size_t output) const {
     return open && type->outputs[output].second_phase ? open_tag.tag : floor;
+  }
+
+  void time_out(const TimedOut& range) {
+    inputs[range.input].timed_out_until = range.until;
+    timeouts.insert(std::ranges::upper_bound(timeouts, range.input, std::less{}, &TimedOut::input), range);
+  }
+
+  [[nodiscard]] std::uint32_t position_of(const Input& input) const {
+    return static_cast<std::uint32_t>(&input - inputs.data());
+  }
+
+  [[nodiscard]] bool timed_out(const Input& input, Tag tag) const {
+    if (tag >= input.timed_out_until) [[likely]]
+      return false;
+    const auto own = std::ranges::equal_range(timeouts, position_of(input), std::less{}, &TimedOut::input);
+    return std::ranges::any_of(
+        own, [tag](const TimedOut& range) { return range.from <= tag && tag < range.until; });
   }
 
   /// A message before this tag is tardy.

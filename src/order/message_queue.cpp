@@ -1,31 +1,125 @@
 #include "order/message_queue.hpp"
 
+#include <algorithm>
+#include <deque>
+
 namespace tw::order {
 
-bool MessageQueue::remove(Tag tag) {
-  for (std::size_t offset = front_; offset < bytes_.size();) {
-    const Message message = at(offset);
-    const std::size_t size = sizeof(Header) + message.payload.size();
-    if (message.tag == tag) {
-      // Close the hole from the front, where late messages are.
-      std::memmove(bytes_.data() + front_ + size, &bytes_[front_], offset - front_);
-      front_ += size;
-      settle();
-      return true;
+/// What comes after the head: portions on the shelf, then the tail.
+struct MessageQueue::Backlog {
+  struct Portion {
+    Shelf::Ticket ticket = 0;
+    Tag first;  // No message in it is earlier, and none before it is as late.
+  };
+
+  explicit Backlog(Shelf& where) : shelf(where) {}
+  Backlog(const Backlog&) = delete;
+  ~Backlog() {
+    for (const Portion& portion : portions) shelf.drop(portion.ticket);
+  }
+
+  Portion shelve(Bytes packed, Tag first) {
+    shelved_bytes += packed.size();
+    return {shelf.put(std::move(packed)), first};
+  }
+
+  Bytes take(const Portion& portion) {
+    Bytes packed = shelf.read(portion.ticket);
+    shelf.drop(portion.ticket);
+    shelved_bytes -= packed.size();
+    return packed;
+  }
+
+  Shelf& shelf;
+  std::deque<Portion> portions;
+  std::size_t shelved_bytes = 0;
+  Bytes tail;
+};
+
+MessageQueue::MessageQueue() = default;
+MessageQueue::MessageQueue(MessageQueue&&) noexcept = default;
+MessageQueue::~MessageQueue() = default;
+
+std::size_t MessageQueue::size_in_bytes() const {
+  return head_.size() - front_ + (backlog_ ? backlog_->shelved_bytes + backlog_->tail.size() : 0);
+}
+
+void MessageQueue::push_behind(const Message& message, Shelf& shelf) {
+  if (!backlog_) {
+    if (head_.size() - front_ < shelf.portion_bytes()) return pack(head_, message);
+    backlog_ = std::make_unique<Backlog>(shelf);
+  }
+  Bytes& tail = backlog_->tail;
+  if (tail.size() >= shelf.portion_bytes()) {
+    const Tag first = unpack(tail, 0).tag;
+    backlog_->portions.push_back(backlog_->shelve(std::exchange(tail, {}), first));
+  }
+  pack(tail, message);
+}
+
+void MessageQueue::move_on() {
+  while (front_ == head_.size() && backlog_) {
+    front_ = 0;
+    if (backlog_->portions.empty()) {
+      head_ = std::move(backlog_->tail);
+      backlog_.reset();
+      continue;
     }
-    offset += size;
+    head_ = backlog_->take(backlog_->portions.front());
+    backlog_->portions.pop_front();
+    if (!backlog_->portions.empty()) backlog_->shelf.prefetch(backlog_->portions.front().ticket);
+  }
+  if (front_ >= head_.size() - front_) {
+    head_.erase(head_.begin(), head_.begin() + static_cast<std::ptrdiff_t>(std::exchange(front_, 0)));
+  }
+  next_tag_ = empty() ? Tag::never() : front().tag;
+}
+
+bool MessageQueue::erase(Bytes& packed, std::size_t offset, Tag tag) {
+  while (offset < packed.size()) {
+    const Message message = unpack(packed, offset);
+    const auto start = packed.begin() + static_cast<std::ptrdiff_t>(offset);
+    offset += packed_size(message);
+    if (message.tag != tag) continue;
+    packed.erase(start, packed.begin() + static_cast<std::ptrdiff_t>(offset));
+    return true;
   }
   return false;
 }
 
-void MessageQueue::compact() {
-  const std::size_t waiting = size_in_bytes();
-  if (front_ >= waiting) {
-    std::memmove(bytes_.data(), &bytes_[front_], waiting);
-    bytes_.resize(waiting);
-    front_ = 0;
+bool MessageQueue::remove(Tag tag) {
+  if (!empty() && tag == next_tag_) {
+    pop();
+    return true;
   }
-  next_tag_ = front().tag;
+  if (erase(head_, front_, tag)) return true;
+  if (!backlog_) return false;
+  if (erase(backlog_->tail, 0, tag)) return true;
+  auto portion = std::ranges::upper_bound(backlog_->portions, tag, std::less{}, &Backlog::Portion::first);
+  if (portion == backlog_->portions.begin()) return false;
+  --portion;
+  Bytes packed = backlog_->take(*portion);
+  const bool found = erase(packed, 0, tag);
+  *portion = backlog_->shelve(std::move(packed), portion->first);
+  return found;
+}
+
+std::vector<std::pair<Tag, Bytes>> MessageQueue::before(Tag until) const {
+  std::vector<std::pair<Tag, Bytes>> found;
+  const auto collect = [&](const Bytes& packed, std::size_t offset) {
+    while (offset < packed.size()) {
+      const Message message = unpack(packed, offset);
+      if (message.tag < until) found.emplace_back(message.tag, copy_of(message.payload));
+      offset += packed_size(message);
+    }
+  };
+  collect(head_, front_);
+  if (!backlog_) return found;
+  for (const Backlog::Portion& portion : backlog_->portions) {
+    if (portion.first < until) collect(backlog_->shelf.read(portion.ticket), 0);
+  }
+  collect(backlog_->tail, 0);
+  return found;
 }
 
 }  // namespace tw::order

@@ -1,6 +1,9 @@
 #pragma once
 
-#include "tagwarden/bytes.hpp"
+#include <memory>
+#include <vector>
+
+#include "base/shelf.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::order {
@@ -11,40 +14,36 @@ struct Message {
   ByteView payload;  // Lasts until the queue changes.
 };
 
-/// The messages that wait at one input, in tag order, packed into one buffer that is reused.
+/// The messages that wait at one input, in tag order, packed into one buffer that is reused. Of a long backlog only
+/// the two ends stay in memory.
 class MessageQueue {
  public:
-  [[nodiscard]] bool empty() const { return bytes_.empty(); }
-  [[nodiscard]] std::size_t size_in_bytes() const { return bytes_.size() - front_; }
+  MessageQueue();
+  MessageQueue(MessageQueue&&) noexcept;
+  ~MessageQueue();
+
+  [[nodiscard]] bool empty() const { return head_.empty(); }
+  [[nodiscard]] std::size_t size_in_bytes() const;
   /// Tag::never() if it is empty.
   [[nodiscard]] Tag next_tag() const { return next_tag_; }
-  [[nodiscard]] Message front() const { return at(front_); }
+  [[nodiscard]] Message front() const { return unpack(head_, front_); }
 
-  void push(const Message& message) {
-    if (empty()) next_tag_ = message.tag;
-    const Header header{message.tag.time, message.arrived, message.tag.microstep,
-                        static_cast<std::uint32_t>(message.payload.size())};
-    std::uint8_t* place = grow(bytes_, sizeof header + header.size);
-    std::memcpy(place, &header, sizeof header);
-    if (header.size > 0) std::memcpy(place + sizeof header, message.payload.data(), header.size);
+  void push(const Message& message, Shelf& shelf) {
+    if (!empty()) return push_behind(message, shelf);
+    next_tag_ = message.tag;
+    pack(head_, message);
   }
 
   void pop() {
-    front_ += sizeof(Header) + front().payload.size();
+    front_ += packed_size(front());
     settle();
   }
 
   /// Returns false if no message has that tag.
   bool remove(Tag tag);
 
-  template <class Visitor>
-  void for_each(Visitor&& visit) const {
-    for (std::size_t offset = front_; offset < bytes_.size();) {
-      const Message message = at(offset);
-      offset += sizeof(Header) + message.payload.size();
-      visit(message);
-    }
-  }
+  /// Copies of the messages before `until`.
+  [[nodiscard]] std::vector<std::pair<Tag, Bytes>> before(Tag until) const;
 
  private:
   struct Header {
@@ -53,31 +52,44 @@ class MessageQueue {
     std::uint32_t microstep;
     std::uint32_t size;
   };
+  struct Backlog;
 
   /// A buffer larger than this is given back when a burst is over.
   static constexpr std::size_t kept_capacity = 16 * std::size_t{1024};
 
-  [[nodiscard]] Message at(std::size_t offset) const {
-    Header header{};
-    std::memcpy(static_cast<void*>(&header), &bytes_[offset], sizeof header);
-    return {{header.time, header.microstep},
-            header.arrived,
-            {bytes_.data() + offset + sizeof header, header.size}};
+  static std::size_t packed_size(const Message& message) { return sizeof(Header) + message.payload.size(); }
+
+  static void pack(Bytes& out, const Message& message) {
+    const Header header{message.tag.time, message.arrived, message.tag.microstep,
+                        static_cast<std::uint32_t>(message.payload.size())};
+    std::uint8_t* place = grow(out, packed_size(message));
+    std::memcpy(place, &header, sizeof header);
+    if (header.size > 0) std::memcpy(place + sizeof header, message.payload.data(), header.size);
   }
+
+  static Message unpack(const Bytes& packed, std::size_t offset) {
+    Header header{};
+    std::memcpy(static_cast<void*>(&header), &packed[offset], sizeof header);
+    return {{header.time, header.microstep}, header.arrived, {packed.data() + offset + sizeof header, header.size}};
+  }
+
+  static bool erase(Bytes& packed, std::size_t offset, Tag tag);
 
   void settle() {
-    if (front_ < bytes_.size()) return compact();
+    if (front_ < head_.size() || backlog_) return move_on();
     front_ = 0;
     next_tag_ = Tag::never();
-    bytes_.clear();
-    if (bytes_.capacity() > kept_capacity) bytes_ = Bytes{};
+    head_.clear();
+    if (head_.capacity() > kept_capacity) head_ = Bytes{};
   }
 
-  void compact();
+  void push_behind(const Message& message, Shelf& shelf);
+  void move_on();
 
   Tag next_tag_ = Tag::never();
   std::size_t front_ = 0;
-  Bytes bytes_;
+  Bytes head_;
+  std::unique_ptr<Backlog> backlog_;
 };
 
 }  // namespace tw::order

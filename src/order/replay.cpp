@@ -91,14 +91,14 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   for (const Reader& reader : state.readers) {
     if (state_.members[reader.federate].health == Health::dormant) continue;
     const Tag due = reader.delay.apply(tag);
-    reader.input->queue.push({due, now_, payload});
+    reader.input->queue.push({due, now_, payload}, state_.shelf);
     reader.input->known = std::max(reader.input->known, due.next());
   }
 }
 
 void Replay::operator()(const history::Timeout& timeout) {
   if (Member* member = awake(timeout.federate)) {
-    item(member->inputs, timeout.input).time_out(timeout.from, timeout.until);
+    member->time_out({member->position_of(item(member->inputs, timeout.input)), timeout.from, timeout.until});
   }
 }
 

@@ -19,15 +19,16 @@ history::Snapshot take_snapshot(const State& state, std::uint32_t federate) {
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   for (const auto& [tag, action] : member.actions)
     snapshot.actions.push_back({tag, action.action, action.payload});
-  const Tag oldest_tag = member.open ? member.open_tag.tag : member.floor;
+  auto range = member.timeouts.begin();
   for (std::uint32_t position = 0; position < member.inputs.size(); ++position) {
-    const Input& input = member.inputs[position];
-    if (input.queue.empty() && input.timed_out_until <= oldest_tag) continue;
-    auto& saved = snapshot.inputs.emplace_back(
-        history::InputSnapshot{position, input.timed_out_from, input.timed_out_until});
-    input.queue.for_each([&](const Message& message) {
-      saved.queue.push_back({message.tag, copy_of(message.payload)});
-    });
+    const std::size_t earlier = snapshot.inputs.size();
+    for (; range != member.timeouts.end() && range->input == position; ++range) {
+      snapshot.inputs.push_back({position, range->from, range->until});
+    }
+    for (auto& [tag, payload] : member.inputs[position].queue.before(Tag::never())) {
+      if (snapshot.inputs.size() == earlier) snapshot.inputs.push_back({position});
+      snapshot.inputs.back().queue.push_back({tag, std::move(payload)});
+    }
   }
   if (member.instance) {
     snapshot.state_version = member.type->code->info().state_version;
@@ -56,10 +57,10 @@ void restore(State& state, const history::Snapshot& snapshot) {
   for (const history::InputSnapshot& saved : snapshot.inputs) {
     if (saved.input >= member.inputs.size()) throw Error("a snapshot names an input that does not exist");
     Input& input = member.inputs[saved.input];
-    input.timed_out_from = saved.timed_out_from;
-    input.timed_out_until = saved.timed_out_until;
+    if (saved.timed_out_from < saved.timed_out_until)
+      member.time_out({saved.input, saved.timed_out_from, saved.timed_out_until});
     for (const history::QueuedMessage& message : saved.queue) {
-      input.queue.push({message.tag, {}, message.payload});
+      input.queue.push({message.tag, {}, message.payload}, state.shelf);
       input.known = std::max(input.known, message.tag.next());
     }
   }

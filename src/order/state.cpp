@@ -42,8 +42,8 @@ void check_types(const ShardSpec& spec, const abi::Catalog& catalog) {
   for (const abi::TypeInfo& info : spec.types) describe(info, catalog);
 }
 
-State::State(const ShardSpec& shard, const abi::Catalog& catalog)
-    : spec(shard), channels(shard.all_channels()) {
+State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog_shelf)
+    : spec(shard), shelf(backlog_shelf), channels(shard.all_channels()) {
   types_.reserve(spec.types.size());
   for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
 

@@ -32,7 +32,7 @@ void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
 class State {
  public:
   /// The state before the first entry. Throws Error if the catalog's types do not fit the spec.
-  State(const ShardSpec& spec, const abi::Catalog& catalog);
+  State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf);
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -46,6 +46,7 @@ class State {
   void release(std::uint32_t federate);
 
   const ShardSpec& spec;
+  Shelf& shelf;  // For long backlogs. It outlives the state.
   std::vector<Member> members;
   std::vector<ChannelState> channels;
   Time ceiling{};

@@ -21,7 +21,7 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
       inputs_.push_back({input.port, false, input.slot, input.queue.front().payload});
       present_.push_back(&input);
       fired.inputs |= abi::bit(input.port);
-    } else if (tag < input.timed_out_until && tag >= input.timed_out_from) {
+    } else if (member.timed_out(input, tag)) {
       inputs_.push_back({input.port, true, input.slot, {}});
     }
   }
@@ -101,6 +101,9 @@ void Stepper::finish(Time now) {
     if (!write.action) continue;
     const Tag due = write.delay == Duration{} ? tag.next() : tag.after(write.delay);
     member.actions.emplace(due, Action{write.port, now, copy_of(effects_.payload(write))});
+  }
+  if (!member.timeouts.empty() && !member.open) {
+    std::erase_if(member.timeouts, [&](const TimedOut& range) { return range.until <= member.floor; });
   }
   if (effects_.maxwait) member.maxwait = *effects_.maxwait;
   if (ends_stream) state_.end_stream(member);

@@ -96,7 +96,7 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
     const Tag needed = member.needed(input, event);
     if (input.known >= needed || deadline(member, input, event) > heard) continue;
     recorder_.note(history::Timeout{federate, position, event, input.known, needed});
-    input.time_out(input.known, needed);
+    member.time_out({position, input.known, needed});
     input.known = needed;
   }
 }

@@ -27,7 +27,7 @@ void ShardReplay::feed(const storage::Entry& entry) {
   if (!replayer_ || entry.index != replayer_->next()) {
     retire_replayer();
     first_ = entry.index;
-    replayer_.emplace(spec_, catalog_, chosen_, first_);
+    replayer_.emplace(spec_, catalog_, *shelf_, chosen_, first_);
   }
   replayer_->feed(entry);
   // A Release later in the log clears a federate's mark, so note it now.

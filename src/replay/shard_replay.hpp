@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "shard/replayer.hpp"
+#include "storage/file_shelf.hpp"
 
 namespace tw::replay {
 
@@ -47,6 +48,7 @@ class ShardReplay {
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
   std::vector<bool> chosen_;  // By position in the shard.
+  std::unique_ptr<Shelf> shelf_ = storage::open_shelf(std::filesystem::temp_directory_path());
   std::optional<shard::Replayer> replayer_;
   Index first_ = 0;
   Outcome outcome_;

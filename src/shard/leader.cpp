@@ -16,6 +16,8 @@ constexpr std::size_t batch_bytes = std::size_t{1} << 20U;
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
 constexpr std::size_t waits_in_status = 8;
 
+Duration until(Duration at, Duration from) { return at == forever ? forever : std::max(at, from) - from; }
+
 /// Opens the first batch before the engine, which may write as it starts.
 history::Writer& first_batch(CommitGate& gate, const Seat& seat, Time now) {
   gate.batch().clock(now);
@@ -41,11 +43,22 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       planned_stop_(seat.options.stop_at),
       lost_(seat.clock.lost()),
       last_active_(epoch_) {
-  // A stop from before this process started is over. A later one is still going on.
-  const std::optional<Tag>& stop = parts_.state.stop;
-  if (stop && stop->time < seat.started && stop != planned_stop_)
-    engine_.resume(seat.options.resume_at.value_or(engine_.now()));
+  end_earlier_stop();
   seal();
+}
+
+void Leader::end_earlier_stop() {
+  const ReplicaOptions& options = seat_.options;
+  const order::State& state = parts_.state;
+  if (options.stopped_at && options.resume_at && !state.stop &&
+      engine_.furthest().time < *options.resume_at &&
+      (state.gaps.empty() || state.gaps.back().resumed < *options.resume_at)) {
+    engine_.stop_at(std::max(Tag{*options.stopped_at}, engine_.furthest()));
+  }
+  // A stop from before this process started is over. A later one is still going on.
+  if (state.stop && state.stop->time < seat_.started && state.stop != planned_stop_) {
+    engine_.resume(options.resume_at.value_or(engine_.now()));
+  }
 }
 
 Time Leader::read_clock() {
@@ -63,24 +76,37 @@ Time Leader::read_clock() {
   return now;
 }
 
-bool Leader::may_run() const {
+bool Leader::may_log() const {
   return !winding_down_ && !wants_replay_ && seat_.consensus.accepts_proposals() &&
          gate_.uncommitted_bytes() < max_uncommitted_bytes;
 }
 
+void Leader::apply_quota() {
+  const bool full = seat_.log.stored_bytes() >= seat_.spec.retention.quota_bytes;
+  // Shards with deadlines always go on. So does one whose receivers are only busy, or two could wait for each
+  // other.
+  const Index lately = std::exchange(released_at_last_check_, gate_.released());
+  const auto behind = [lately](history::Cursor cursor) { return cursor.index <= lately; };
+  const bool abandoned = links_.exports().has_absent_receiver(monotonic()) ||
+                         behind({parts_.tables.sinks_done + 1}) ||
+                         std::ranges::any_of(parts_.tables.subscribers, behind);
+  held_by_quota_ = full && !seat_.spec.realtime && abandoned;
+  links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
+}
+
 void Leader::work(Time heard) {
   const Time start = read_clock();
-  if (may_run()) {
+  if (may_log() && !held_by_quota_) {
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
     const std::size_t full = gate_.batch().size() + batch_bytes;
     for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
       if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
     }
-    snapshot_at_ = snapshotter_.poll(reached_stop(), monotonic());
   } else if (!held_since_) {
     held_since_ = start;
   }
+  snapshot_at_ = may_log() ? snapshotter_.poll(reached_stop(), monotonic()) : forever;
   seal();
 }
 
@@ -108,16 +134,15 @@ Duration Leader::release() {
   if (serving() && !failure_) wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now)});
   if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news()))
     return {};
-  if (!may_run()) return wake == forever ? forever : std::max(wake, now) - now;
+  if (!may_log()) return until(wake, now);
+  if (held_by_quota_) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
 
   Time next = engine_.next_wake();
   if (planned_stop_) next = std::min(next, planned_stop_->time);
   if (parts_.state.stop && parts_.state.stop->time >= engine_.now())
     next = std::min(next, parts_.state.stop->time + 1ns);
-  const auto until = [](Duration at, Duration from) {
-    return at == forever ? forever : std::max(at, from) - from;
-  };
+
   return std::min(until(std::min(wake, snapshot_at_), now), until(next, seat_.clock.local()));
 }
 
@@ -173,7 +198,7 @@ void Leader::on_client_closed(ClientId client) {
 
 bool Leader::reached_stop() const {
   const std::optional<Tag>& stop = parts_.state.stop;
-  return stop && engine_.now() > stop->time && !engine_.has_events_through(*stop);
+  return stop && engine_.now() > stop->time && engine_.oldest_event() > *stop;
 }
 
 void Leader::describe(protocol::ShardStatus& status) const {

@@ -49,6 +49,10 @@ class Leader {
   /// Lets out what is committed. Returns how long it can wait.
   Duration release();
 
+  /// Call a few times a second. At the quota it slows what feeds the shard, back to the ingress ports that
+  /// refuse.
+  void apply_quota();
+
   /// Starts no more work, so that the process can leave.
   void wind_down() { winding_down_ = true; }
   [[nodiscard]] bool settled() const { return gate_.released() == gate_.sealed(); }
@@ -60,7 +64,8 @@ class Leader {
  private:
   Duration monotonic() { return seat_.clock.source().monotonic(); }
   Time read_clock();
-  [[nodiscard]] bool may_run() const;
+  void end_earlier_stop();
+  [[nodiscard]] bool may_log() const;
   [[nodiscard]] std::optional<std::string> no_room() const;
   [[nodiscard]] bool reached_stop() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
@@ -85,6 +90,8 @@ class Leader {
   Duration snapshot_at_ = forever;
   std::uint64_t sealed_activity_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
+  Index released_at_last_check_ = 0;
+  bool held_by_quota_ = false;
   bool winding_down_ = false;
   bool wants_replay_ = false;
   std::optional<std::string> failure_;

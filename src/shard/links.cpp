@@ -39,7 +39,7 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
                         [&](const link::Subscribe& subscribe) {
                           outbound_to(envelope.from).receive(from, subscribe, now);
                         },
-                        [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack); }},
+                        [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack, now); }},
              from_bytes<link::Control>(message));
 }
 
@@ -49,6 +49,17 @@ void Links::reconnected(WorkerAddress peer, Duration now) {
 
 void Links::sealed(Index index) {
   for (auto& [shard, link] : inbound_) link.sealed(index);
+}
+
+void Links::hold_back_beyond(Tag tag) {
+  for (const InboundLinkSpec& link : parts_.spec.inbound) {
+    const auto channels = std::span{parts_.state.channels}.subspan(link.first_channel, link.imports.size());
+    const auto is_past = [tag](const order::ChannelState& channel) {
+      return std::ranges::all_of(channel.readers,
+                                 [tag](const order::Reader& reader) { return reader.input->known > tag; });
+    };
+    inbound_from(link.from).hold_back(std::ranges::all_of(channels, is_past));
+  }
 }
 
 Duration Links::poll(Duration now) {

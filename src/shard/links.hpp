@@ -20,6 +20,8 @@ class Links final : private link::Wire {
   void receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now);
   void reconnected(WorkerAddress peer, Duration now);
   void sealed(Index index);
+  /// Slows every sender that is already known past that tag, and so cannot be what the shard waits for.
+  void hold_back_beyond(Tag tag);
   /// Returns when to call it again.
   Duration poll(Duration now);
 

@@ -7,8 +7,8 @@
 
 namespace tw::shard {
 
-Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const Round& round)
-    : state_(spec, catalog),
+Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round)
+    : state_(spec, catalog, shelf),
       tables_(spec),
       replay_(state_),
       round_(round.index),
@@ -24,9 +24,9 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const Rou
   for (const history::Gap& gap : round.checkpoint.gaps) state_.add_gap(gap);
 }
 
-Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
-                   Index first)
-    : state_(spec, catalog), tables_(spec), replay_(state_), knows_gaps_(first == 1), next_(first) {
+Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf,
+                   const std::vector<bool>& chosen, Index first)
+    : state_(spec, catalog, shelf), tables_(spec), replay_(state_), knows_gaps_(first == 1), next_(first) {
   for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
     wake_from_.push_back(chosen[federate] ? 0 : std::numeric_limits<Index>::max());
     if (first > 1 || !chosen[federate]) state_.members[federate].health = order::Health::dormant;

@@ -13,12 +13,13 @@ namespace tw::shard {
 class Replayer {
  public:
   /// For recovery: it wants the entries from `round.replay_from()`.
-  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const Round& round);
+  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round);
 
   /// For checking: it runs the `chosen` federates over a log that starts at entry `first`, each from its
   /// initial state if that is entry 1, or else from its first snapshot after a checkpoint. Give it no thin
   /// entries.
-  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen, Index first);
+  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const std::vector<bool>& chosen,
+           Index first);
 
   [[nodiscard]] Index next() const { return next_; }
   /// False for an entry that was thinned after this replay began, and so may lack records that it needs.

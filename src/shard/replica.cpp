@@ -29,12 +29,13 @@ replication::Settings settings_for(const ShardSpec& spec, replication::CopyId se
 }  // namespace
 
 Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
-                 const abi::Catalog& catalog, storage::Log& log, HostClock& clock, Network& network,
-                 Observer& observer)
+                 const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock,
+                 Network& network, Observer& observer)
     : spec_(spec),
       self_(self),
       options_(options),
       catalog_(catalog),
+      shelf_(shelf),
       log_(log),
       clock_(clock),
       network_(network),
@@ -145,7 +146,7 @@ bool Replica::replay_through(Index last) {
     if (!replayer_) {
       const Round* round = rounds_.latest(log_);
       if (round == nullptr || round->replay_from() < log_.first()) return false;
-      replayer_ = std::make_unique<Replayer>(spec_, catalog_, *round);
+      replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round);
     }
     for (std::size_t bytes = 0; replayer_->next() <= last;) {
       if (bytes >= replay_bytes_per_poll) return true;
@@ -223,6 +224,7 @@ void Replica::keep_house(Duration now) {
     if (spec_.copies.size() == 1) return halt(copy.detail);
     observer_.warn(spec_, copy.detail);
   }
+  if (serving_) leader_->apply_quota();
   const bool at_quota = log_.stored_bytes() >= spec_.retention.quota_bytes;
   if (!std::exchange(short_of_room_, at_quota || log_.disk_full()) && short_of_room_) {
     observer_.warn(spec_, at_quota

@@ -13,7 +13,7 @@ namespace tw::shard {
 class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
-          const abi::Catalog& catalog, storage::Log& log, HostClock& clock, Network& network,
+          const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock, Network& network,
           Observer& observer);
 
   /// Throws DecodeError.
@@ -53,6 +53,7 @@ class Replica {
   WorkerAddress self_;
   ReplicaOptions options_;
   const abi::Catalog& catalog_;
+  Shelf& shelf_;
   storage::Log& log_;
   HostClock& clock_;
   Network& network_;

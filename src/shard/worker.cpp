@@ -4,15 +4,15 @@
 
 namespace tw::shard {
 
-Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Clock& clock, Network& network,
+Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock, Network& network,
                Observer& observer)
-    : self_(self), catalog_(catalog), clock_(clock), network_(network), observer_(observer) {}
+    : self_(self), catalog_(catalog), shelf_(shelf), clock_(clock), network_(network), observer_(observer) {}
 
 Worker::~Worker() = default;
 
 void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
   replicas_[spec.id] =
-      std::make_unique<Replica>(spec, self_, options, catalog_, log, clock_, network_, observer_);
+      std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_, network_, observer_);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {

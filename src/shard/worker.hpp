@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/clock.hpp"
+#include "base/shelf.hpp"
 #include "replication/consensus.hpp"
 #include "shard/environment.hpp"
 #include "shard/host_clock.hpp"
@@ -21,6 +22,8 @@ struct ReplicaOptions {
   std::optional<Tag> stop_at;
   /// After a stop, timers tick again from here. By default, from the moment the shard resumes.
   std::optional<Time> resume_at;
+  /// With `resume_at`: the stop that the others made. A shard that was out of reach then takes the same gap.
+  std::optional<Time> stopped_at;
   /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
   Duration snapshot_interval = std::chrono::seconds{1};
 };
@@ -32,7 +35,8 @@ struct ReplicaOptions {
 /// long as `poll` allows or until a frame comes or a log wakes it.
 class Worker {
  public:
-  Worker(WorkerAddress self, const abi::Catalog& catalog, Clock& clock, Network& network, Observer& observer);
+  Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock, Network& network,
+         Observer& observer);
   ~Worker();
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
@@ -66,6 +70,7 @@ class Worker {
  private:
   WorkerAddress self_;
   const abi::Catalog& catalog_;
+  Shelf& shelf_;
   HostClock clock_;
   Time heard_ = Time::min();
   unsigned busy_polls_ = 0;

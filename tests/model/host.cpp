@@ -9,15 +9,8 @@
 namespace tw::sequential {
 namespace {
 
-/// A snapshot, less the timeouts of tags that are over: a replay need not remember those.
 Bytes essence_of(const order::State& state, std::uint32_t federate) {
-  history::Snapshot snapshot = order::take_snapshot(state, federate);
-  for (history::InputSnapshot& input : snapshot.inputs) {
-    const Tag oldest = snapshot.open_tag ? snapshot.open_tag->tag : snapshot.floor;
-    input.timed_out_from = std::max(input.timed_out_from, oldest);
-    input.timed_out_until = std::max(input.timed_out_until, oldest);
-  }
-  return to_bytes(snapshot);
+  return to_bytes(order::take_snapshot(state, federate));
 }
 
 }  // namespace
@@ -26,7 +19,7 @@ Host::Host(const ShardSpec& spec, const abi::Catalog& catalog, Spy& spy, Time no
     : spec_(spec),
       catalog_(catalog),
       spy_(spy),
-      state_(std::make_unique<order::State>(spec, catalog)),
+      state_(std::make_unique<order::State>(spec, catalog, shelf_)),
       announced_(spec.own_channels()),
       back_since_(now) {
   for (const FederateSpec& federate : spec.federates) maxwaits_.push_back(federate.maxwait.initial);
@@ -130,7 +123,7 @@ void Host::snapshot_a_little() {
 }
 
 std::unique_ptr<order::State> Host::replay(bool from_snapshots) {
-  auto state = std::make_unique<order::State>(spec_, catalog_);
+  auto state = std::make_unique<order::State>(spec_, catalog_, shelf_);
   const std::size_t first = from_snapshots ? last_whole_round_.value_or(0) : 0;
   if (from_snapshots && last_whole_round_) {
     for (order::Member& member : state->members) member.health = order::Health::dormant;

@@ -4,6 +4,7 @@
 
 #include "model/spy.hpp"
 #include "order/engine.hpp"
+#include "storage/sim/sim_shelf.hpp"
 
 namespace tw::sequential {
 
@@ -46,6 +47,7 @@ class Host {
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
   Spy& spy_;
+  storage::SimShelf shelf_;
   std::unique_ptr<order::State> state_;
   history::Writer batch_;
   std::optional<order::Engine> engine_;

@@ -38,6 +38,18 @@ TEST(Retention, AStalledReceiverPinsOnlyItsOwnMessages) {
   relay.expect_exact(26s, 2601);
 }
 
+TEST(Retention, ABacklogAtAnInputWaitsOnTheShelf) {
+  Relay relay{1};
+  const storage::SimShelf& shelf = relay.host(relay.home_of("adder")).shelf;
+  outside.adder_throws_at = 5;
+  relay.run_until(5s);
+  EXPECT_GT(shelf.portions(), 50U);
+  outside.adder_throws_at = 0;
+  relay.ask(relay.find("adder").shard, protocol::Release{relay.find("adder").federate});
+  relay.expect_exact(6s, 601);
+  EXPECT_EQ(shelf.portions(), 0U);
+}
+
 TEST(Retention, ASoleCopyWithAnOldDiskStopsOnceAndNamesWhatIsMissing) {
   Relay relay{1, short_window};
   const NodeId adder = relay.home_of("adder");

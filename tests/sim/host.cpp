@@ -18,7 +18,7 @@ class Host::Thread final : public Clock, public shard::Network {
   Thread(Host& host, std::uint32_t number)
       : host_(host),
         self_{host.id_, number},
-        worker(self_, host.catalog_, *this, *this, host.around_.observer(host.id_)) {}
+        worker(self_, host.catalog_, host.shelf, *this, *this, host.around_.observer(host.id_)) {}
 
   Time local() override { return host_.timeline_.now() + host_.clock_offset; }
   Duration monotonic() override { return host_.timeline_.now() + 1h; }

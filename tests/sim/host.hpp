@@ -8,6 +8,7 @@
 #include "sim/fabric.hpp"
 #include "storage/sim/sim_disk.hpp"
 #include "storage/sim/sim_runner.hpp"
+#include "storage/sim/sim_shelf.hpp"
 
 namespace tw::sim {
 
@@ -57,6 +58,7 @@ class Host {
   void post_to_all(const std::function<void(shard::Worker&)>& input);
   [[nodiscard]] shard::Counters counters() const;
 
+  storage::SimShelf shelf;
   Duration clock_offset{};
   Duration fastest_sync = std::chrono::microseconds{150};
   Duration slowest_sync = std::chrono::microseconds{500};
