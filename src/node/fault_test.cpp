@@ -118,11 +118,11 @@ TEST_F(Shim, LossDropsItsShare) {
 
 TEST(PriorityGovernor, DemotesAWorkerThatNeverSleepsUntilItHasTimeToSpare) {
   PriorityGovernor governor;
-  EXPECT_TRUE(governor.account(45ms, 5ms));
-  EXPECT_TRUE(governor.account(20ms, 0ms));
-  EXPECT_FALSE(governor.account(30ms, 0ms));
-  EXPECT_FALSE(governor.account(45ms, 5ms));
-  EXPECT_TRUE(governor.account(30ms, 20ms));
+  EXPECT_TRUE(governor.account(185ms, 15ms));
+  EXPECT_TRUE(governor.account(100ms, 0ms));
+  EXPECT_FALSE(governor.account(100ms, 0ms));
+  EXPECT_FALSE(governor.account(185ms, 15ms));
+  EXPECT_TRUE(governor.account(170ms, 30ms));
 }
 
 }  // namespace

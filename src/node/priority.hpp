@@ -22,14 +22,14 @@ class PriorityGovernor {
     sleeping_ += sleeping;
     const Duration total = working_ + sleeping_;
     if (total >= window) {
-      realtime_ = sleeping_ > total / (realtime_ ? 20 : 5);
+      realtime_ = sleeping_ > total / (realtime_ ? 20 : 10);
       working_ = sleeping_ = {};
     }
     return realtime_;
   }
 
  private:
-  static constexpr Duration window = std::chrono::milliseconds{50};
+  static constexpr Duration window = std::chrono::milliseconds{200};
 
   Duration working_{};
   Duration sleeping_{};

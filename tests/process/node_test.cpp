@@ -62,14 +62,28 @@ class Nodes : public ProcessTest {
     await("more sums", [&] { return sums_printed() > before + 30; });
   }
 
-  /// Spoils the start of every large file of the node's logs.
-  void damage(NodeId node) {
-    const folder::FolderView view{folder_ / fmt::format("all/node{}", node)};
-    for (const ShardId shard : view.shard_ids()) {
-      for (const auto& file : fs::directory_iterator{view.log_path(shard)}) {
-        if (file.file_size() < 65'536) continue;
-        std::fstream{file.path(), std::ios::in | std::ios::out | std::ios::binary} << std::string(8192, 'x');
-      }
+  [[nodiscard]] folder::FolderView view(NodeId node) const {
+    return folder::FolderView{folder_ / fmt::format("all/node{}", node)};
+  }
+
+  /// Oldest first.
+  [[nodiscard]] std::set<fs::path> segments(NodeId node, ShardId shard) const {
+    std::set<fs::path> files;
+    for (const auto& file : fs::directory_iterator{view(node).log_path(shard)}) {
+      if (file.path().extension() == ".segment") files.insert(file);
+    }
+    return files;
+  }
+
+  static void spoil(const fs::path& file, std::streamoff offset) {
+    std::fstream{file, std::ios::in | std::ios::out | std::ios::binary}.seekp(offset)
+        << std::string(8192, 'x');
+  }
+
+  void damage(NodeId node) const {
+    const folder::FolderView folder = view(node);
+    for (const ShardId shard : folder.shard_ids()) {
+      for (const fs::path& file : segments(node, shard)) spoil(file, 0);
     }
   }
 
@@ -131,6 +145,28 @@ TEST_F(Nodes, ADamagedLogIsSetAsideAndRefilled) {
   repaired.await_text("leads shard");
   EXPECT_THAT(repaired.err(), HasSubstr("set aside"));
   await_progress();
+}
+
+TEST_F(Nodes, DamageThatOnlyALaterReadFindsIsRepairedToo) {
+  write_federation("timers.tick.period = \"1ms\"");
+  create(3);
+  const auto nodes = run_three();
+  const Plan plan = view(0).load_plan();
+  const ShardId shard = plan.placements[0].shard;
+  const NodeId leader = plan.shards[shard].copies[0].node;
+  await("an old segment", [&] { return segments(leader, shard).size() >= 4; });
+  nodes[leader]->signal(SIGTERM);
+  ASSERT_EQ(nodes[leader]->exit_code(), 0);
+  spoil(*segments(leader, shard).begin(), 16'384);
+
+  Program& repaired = run(leader);
+  repaired.await_text(fmt::format("leads shard {}", shard));
+  Program& reader = start({"tail", "counter.count", "--cluster=cluster.toml", "--from-start", "--count=500"});
+  repaired.await_text("set aside");
+  EXPECT_EQ(reader.exit_code(), 0);
+  await_progress();
+  repaired.signal(SIGTERM);
+  EXPECT_EQ(repaired.exit_code(), 0);
 }
 
 TEST_F(Nodes, ADamagedOnlyCopyHaltsTheNode) {

@@ -1,0 +1,51 @@
+# Threads, sleep and priority
+
+Figures are from a shared 32-core virtual machine with a load average of 30 to 60, so they compare options and claim nothing.
+
+## One loop for each worker
+A worker reads, polls, writes and sleeps on one thread. Separate network threads would add two wake-ups to each hop, and
+would make "all that has arrived" a matter of another thread's progress. Calls are accepted on the main thread, and the
+socket moves to its worker after the Hello. The directory has a thread of its own, because its first answer loads the plan.
+
+A round reads each socket dry, up to 8 MiB. That is more than the kernel buffers, so a node that wakes from a pause has
+seen everything before it times anything out, and a flood still cannot keep it from its work.
+
+## Sleeping
+How late a sleep of 300 µs ends, over 3,000 of them on busy cores:
+
+| | p50 | p99.9 |
+|---|---|---|
+| Asio's `run_one_for` | 798 µs | 886 µs |
+| A `steady_timer`, which is a timerfd | 35 µs | 625 µs |
+| The same under `SCHED_FIFO` | 31 µs | 76 µs |
+
+`run_one_for` passes whole milliseconds to epoll, so the loop uses the timer. Moving a timer completes its old wait at
+once, which looks like an arrival; the loop takes that completion first, or it would spin.
+
+## Real-time priority without starving the host
+A few `SCHED_FIFO` workers that never sleep would take a small machine from everything else. So a worker that slept under
+5% of the last 200 ms drops to normal priority, and returns above 10%.
+
+The first setting was 50 ms and 20%. On the port, whose workers were 85% busy, it kept them demoted a third of the time,
+and one burst was enough. The present setting forgives a burst. It does not help a worker that is saturated: at 96% busy
+they were demoted 84% of the time. A federate that spins never returns to the loop, and only the kernel's own limit holds it.
+
+## Where the port's time goes
+Scale 1 on four nodes and twelve cores, 8 s each, one run a row:
+
+| Copies | Logs on | Threads a node | `avoid` on time | p50 | Cores |
+|---|---|---|---|---|---|
+| 1 | disk | 1 | 100% | 5.8 ms | 2.4 |
+| 3 | disk | 1 | 61% | 35 ms | 4.9 |
+| 3 | memory | 1 | 99.9% | 14 ms | 4.8 |
+| 3 | memory | 2 | 100% | 5.6 ms | 6.9 |
+
+The first guess was that workers blocked, on the mapped file of release times or on a lock. Sampling their state every
+2 ms never found one waiting anywhere but in epoll. They are simply full: with three copies each also replays two other
+shards, and a profile has ordering and replay on top, with sockets far down. The one disk is the other limit. It takes
+550 MB/s of writes, and the report's reading of the logs adds about as much. `up --threads` trades cores for latency; its
+default stays 1, so that the plan does not depend on the machine.
+
+## Measuring from outside
+`wait4` reports a peak of memory that starts at the parent's own, so `up` reads `VmHWM` instead. CPU time is read from the
+nodes' clocks at the run's start and stop: over their whole lives, loading would inflate it and waiting would dilute it.
