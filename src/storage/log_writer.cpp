@@ -11,7 +11,8 @@ namespace {
 /// A segment is about this share of the log, which bounds what trimming has to leave behind.
 constexpr std::uint64_t segments_in_a_log = 4;
 
-/// Trims come in bursts, so several retired files are kept to last until the next.
+/// Trims come in bursts, so several retired files are kept to last until the next. Deleting one
+/// can stall the whole disk, where the file system discards freed blocks.
 constexpr std::size_t max_retired_files = 16;
 
 /// Prewriting saves work at each commit, but doubles the bytes written (journal/log.md).
@@ -305,9 +306,8 @@ void LogWriter::thin_next() {
 }
 
 void LogWriter::retire(SegmentFile file) {
-  const std::uint64_t in_proportion = catalog_.stored_bytes() / wanted_segment_bytes() / segments_in_a_log;
-  const std::size_t keep =
-      progress_.disk_full ? 0 : std::min<std::size_t>(in_proportion + 1, max_retired_files);
+  const std::size_t like_the_log = catalog_.stored_bytes() / wanted_segment_bytes() + 1;
+  const std::size_t keep = progress_.disk_full ? 0 : std::min(like_the_log, max_retired_files);
   background_.post(Lane::tidy, [this, file, keep] { janitor_.retire(file, keep); });
 }
 

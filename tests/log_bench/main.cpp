@@ -25,6 +25,7 @@ struct Load {
   std::uint64_t commits_per_second = 1000;
   std::size_t entry_bytes = 120'000;
   std::uint64_t seconds = 10;
+  std::uint64_t warm_up_seconds = 0;
   Index keep_entries = 0;
   bool thin = false;
   bool read_behind = false;
@@ -75,7 +76,11 @@ class Writer {
       const std::lock_guard lock{mutex_};
       if (log_->failure() || log_->disk_full())
         throw Error("{}", log_->failure().value_or("the disk is full"));
-      if (log_->synced() == log_->last()) return latencies_ms_;
+      if (log_->synced() == log_->last()) {
+        return {latencies_ms_.begin() +
+                    static_cast<std::ptrdiff_t>(load_.warm_up_seconds * load_.commits_per_second),
+                latencies_ms_.end()};
+      }
     }
   }
 
@@ -106,7 +111,7 @@ void measure_commits(const std::filesystem::path& root, const Load& load) {
   const auto start = Clock::now();
   const double cpu_before = cpu_seconds();
   const std::uint64_t rate = load.commits_per_second * load.logs;
-  for (std::uint64_t commit = 0; commit < rate * load.seconds; ++commit) {
+  for (std::uint64_t commit = 0; commit < rate * (load.warm_up_seconds + load.seconds); ++commit) {
     std::this_thread::sleep_until(start + std::chrono::nanoseconds{commit * 1'000'000'000 / rate});
     writers[commit % load.logs].append(payload);
     if (load.read_behind && commit > rate) writers[commit % load.logs].read_behind();
@@ -117,7 +122,7 @@ void measure_commits(const std::filesystem::path& root, const Load& load) {
   std::ranges::sort(all);
   fmt::print(
       "{:.0f} MB/s on {:.3f} cores; append to synced: p50 {:.2f}, p99 {:.2f}, p99.9 {:.2f}, max {:.1f} ms\n",
-      static_cast<double>(all.size() * load.entry_bytes) / elapsed / 1e6,
+      static_cast<double>(rate * (load.warm_up_seconds + load.seconds) * load.entry_bytes) / elapsed / 1e6,
       (cpu_seconds() - cpu_before) / elapsed, all[all.size() / 2], all[all.size() * 99 / 100],
       all[all.size() * 999 / 1000], all.back());
 }
@@ -147,6 +152,7 @@ int main(int argc, char** argv) {
   app.add_option("--bytes", load.entry_bytes, "In each entry")
       ->check(CLI::Range(std::size_t{0}, tw::storage::max_entry_bytes));
   app.add_option("--seconds", load.seconds)->check(CLI::PositiveNumber);
+  app.add_option("--warm-up", load.warm_up_seconds, "Seconds more, left out of the latencies");
   app.add_option("--keep", load.keep_entries, "Once a second, trim all but this many entries");
   app.add_flag("--thin", load.thin, "Thin instead of trimming");
   app.add_flag("--read-behind", load.read_behind, "Keep reading old entries meanwhile");
