@@ -19,7 +19,7 @@ std::vector<history::Cursor> parse_cursor(std::string_view text, std::uint64_t f
                                           std::size_t shards) {
   const char* const end = text.data() + text.size();
   std::uint64_t owner = 0;
-  const char* next = std::from_chars(text.data(), end, owner, 16).ptr;
+  const char* next = std::from_chars(text.data(), text.data() + text.size(), owner, 16).ptr;
   std::vector<history::Cursor> places;
   while (next != end) {
     history::Cursor& place = places.emplace_back();

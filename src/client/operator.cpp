@@ -38,6 +38,7 @@ Operator::~Operator() = default;
 Survey Operator::survey() {
   const Topology topology = hub_->run([&] { return hub_->topology(); });
   std::vector<Errand> errands;
+  errands.reserve(topology.nodes.size() + topology.shards.size());
   // An empty lookup shows that a node is there, and has a short answer.
   const protocol::Question anyone_there = protocol::FindPorts{};
   for (NodeId node = 0; node < topology.nodes.size(); ++node) {

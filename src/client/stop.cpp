@@ -151,6 +151,7 @@ void tell_nodes_to_exit(Hub& hub, const StopResult& result) {
   const protocol::Question exit = protocol::Exit{{result.tag, result.complete}};
   const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
   std::vector<Errand> errands;
+  errands.reserve(nodes);
   for (NodeId node = 0; node < nodes; ++node)
     errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
   canvass(hub, errands, exit_wait + poll_interval(nodes));

@@ -32,7 +32,8 @@ protocol::Request StopTally::ask(ShardId shard) {
 }
 
 void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
-  // A proposal that did not stick may only have been overwritten by another coordinator's. Then it is repeated.
+  // A proposal that did not stick may only have been overwritten by another coordinator's. Then it is
+  // repeated.
   const bool passed = status.furthest > *tag_ || status.now >= tag_->time;
   if (status.stop > tag_) {
     raise(*status.stop);

@@ -135,6 +135,39 @@ TEST_F(Library, AFullWindowPushesBackUntilTheNodeReturns) {
   expect_balances(*patient.subscribe<Balance>({.durable = "books"}), 1, taken + 1);
 }
 
+TEST_F(Library, AFullQuotaIsATemporaryRefusal) {
+  launch(1, std::string{two_ledgers} + R"(
+    [subscriber.charges]
+    from = "gate"
+    [retention]
+    quota = "64MiB"
+    replay_window = "0s"
+  )");
+  Client client = connect(1s);
+  const auto publisher = client.publisher();
+  const auto gate = publisher->port<Charge>("gate");
+  std::int64_t sent = 0;
+  await("the quota", [&] {
+    try {
+      publisher->publish(gate, {sent + 1, std::string(1'000'000, 'x')});
+      ++sent;
+    } catch (const Unavailable& error) {
+      return std::string_view{error.what()}.find("quota") != std::string_view::npos;
+    }
+    return false;
+  });
+
+  Client patient = connect();
+  const auto charges = patient.subscribe<Charge>({.durable = "charges"});
+  const auto books = patient.subscribe<Balance>({.durable = "books"});
+  for (std::int64_t amount = 1; amount <= sent; ++amount) {
+    ASSERT_EQ(charges->next(long_enough).value().as<Charge>().amount, amount);
+    expect_balances(*books, amount, amount);
+    charges->acknowledge();
+    books->acknowledge();
+  }
+}
+
 TEST_F(Library, ASlowSubscriberMissesNothing) {
   launch(1);
   Client client = connect();

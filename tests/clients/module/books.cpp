@@ -24,12 +24,13 @@ struct Ledger : tw::Federate {
   tw::Output<Balance> balance{this, "balance"};
 
   void declare(tw::Reactions<State>& react) const {
-    react.on(charge).writes(balance).run([](State& state, tw::Event<Charge> got, tw::Writer<Balance> out) {
-      // The file stands for a bug that an operator fixes before a release.
-      if (got->note == "poison" && std::filesystem::exists("bug")) throw std::runtime_error("poisoned");
-      state.total += got->amount;
-      out.set({got->amount, state.total});
-    });
+    react.on(charge).writes(balance).run(
+        [](State& state, const tw::Event<Charge>& got, tw::Writer<Balance> out) {
+          // The file stands for a bug that an operator fixes before a release.
+          if (got->note == "poison" && std::filesystem::exists("bug")) throw std::runtime_error("poisoned");
+          state.total += got->amount;
+          out.set({got->amount, state.total});
+        });
   }
 };
 
@@ -44,7 +45,7 @@ struct Clerk : tw::Federate {
   tw::Output<std::int64_t> ticks{this, "ticks"};
 
   void declare(tw::Reactions<State>& react) const {
-    react.on(charge).run([](tw::Event<Charge>) {});
+    react.on(charge).run([](const tw::Event<Charge>&) {});
     react.on(tick).writes(ticks).run(
         [](State& state, tw::Writer<std::int64_t> out) { out.set(++state.ticks); });
   }
