@@ -106,6 +106,9 @@ TEST_F(Commands, TailEndsWhenTheFederationStops) {
 
 TEST_F(Commands, TwoStopsAtOnceAgree) {
   launch(3);
+  // Only a tag that some federate has worked past is refused.
+  ASSERT_EQ(publish(two_charges, {"gate"}).exit_code(), 0);
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 2);
   const auto stop = [&](std::optional<Tag> at) {
     return client::stop_federation(addresses_, {.at = at, .timeout = long_enough, .exit_nodes = false});
   };

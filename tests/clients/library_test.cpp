@@ -140,7 +140,7 @@ TEST_F(Library, AFullQuotaIsATemporaryRefusal) {
     [subscriber.charges]
     from = "gate"
     [retention]
-    quota = "64MiB"
+    quota = "16MiB"
     replay_window = "0s"
   )");
   Client client = connect(1s);
