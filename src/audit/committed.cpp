@@ -11,8 +11,8 @@
 namespace tw::audit {
 namespace {
 
-// A copy that falls further behind than this will come back from a snapshot, without the older entries.
-constexpr std::size_t longest_lag = 1U << 20U;
+// For each copy; at a thousand entries a second this is far more than the default replay window.
+constexpr std::size_t most_uncompared = 1U << 20U;
 
 }  // namespace
 
@@ -24,6 +24,7 @@ CommittedReader::CommittedReader(ShardId shard, std::vector<std::unique_ptr<Copy
 }
 
 void CommittedReader::look(bool at_rest) {
+  at_rest_ = at_rest;
   Term newest = 0;
   for (Holder& holder : holders_) {
     holder.extent = holder.copy->look(at_rest);
@@ -38,7 +39,7 @@ void CommittedReader::look(bool at_rest) {
   std::ranges::sort(ends, std::greater{});
   const std::size_t needed = at_rest ? 1 : majority_;
   reach_ = ends.size() < needed ? 0 : ends[needed - 1];
-  for (Holder& holder : holders_) catch_up(holder);
+  for (Holder& holder : holders_) compare(holder);
   if (!at_rest && reach_ == 0) return;
   if (std::exchange(newest_, newest) != newest || at_rest) confirm_last();
   if (at_rest) return;
@@ -95,18 +96,19 @@ std::optional<storage::Entry> CommittedReader::next() {
   last_ = {index, best->term, compare_ ? fingerprint(*best->payload) : 0};
   for (Holder& holder : holders_) {
     if (!compare_ || best->thin || &holder == source) continue;
-    holder.lagging.push_back(last_);
-    if (holder.lagging.size() > longest_lag) holder.lagging.pop_front();
-    catch_up(holder);
+    holder.uncompared.push_back(last_);
+    if (holder.uncompared.size() > most_uncompared) holder.uncompared.pop_front();
+    compare(holder);
   }
   return best;
 }
 
-void CommittedReader::catch_up(Holder& holder) {
-  for (; !holder.lagging.empty() && holder.lagging.front().index <= holder.extent.last;
-       holder.lagging.pop_front()) {
-    const Seen& seen = holder.lagging.front();
+void CommittedReader::compare(Holder& holder) {
+  for (; !holder.uncompared.empty() && holder.uncompared.front().index <= holder.extent.last;
+       holder.uncompared.pop_front()) {
+    const Seen& seen = holder.uncompared.front();
     if (!holder.holds(seen.index)) continue;
+    if (!at_rest_) return;
     const std::optional<storage::Entry> entry = holder.copy->read(seen.index);
     if (!entry || entry->thin) continue;
     // A stale copy may hold a tail that was never committed. A current one may not.

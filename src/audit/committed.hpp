@@ -37,8 +37,9 @@ class Copy {
 
 class CommittedReader {
  public:
-  /// `planned` counts the shard's copies, including any that are not at hand. With `compare`, every copy is
-  /// read, and checked against the others (P5).
+  /// `planned` counts the shard's copies, including any that are not at hand. With `compare`, the copies are
+  /// checked against each other (P5). That waits until they are at rest, since reading all three would take
+  /// disk time from the commits of a running federation.
   CommittedReader(ShardId shard, std::vector<std::unique_ptr<Copy>> copies, std::size_t planned,
                   bool compare);
 
@@ -62,20 +63,21 @@ class CommittedReader {
     std::unique_ptr<Copy> copy;
     Copy::Extent extent;
     bool current = false;      // Its log ends in the newest term.
-    std::deque<Seen> lagging;  // Committed entries that it has yet to be compared on.
+    std::deque<Seen> uncompared;  // Entries that were read from another copy.
 
     [[nodiscard]] bool holds(Index index) const { return extent.first <= index && index <= extent.last; }
   };
 
   void choose_source();
   void confirm_last();
-  void catch_up(Holder& holder);
+  void compare(Holder& holder);
   void flag(Promise promise, Index entry, std::string text);
 
   ShardId shard_;
   std::vector<Holder> holders_;  // Entries are taken from the first that has them.
   std::size_t majority_;
   bool compare_;
+  bool at_rest_ = false;
   Term newest_ = 0;
   Index reach_ = 0;
   Seen last_;

@@ -117,6 +117,7 @@ TEST_F(Committed, ComparesACopyThatCatchesUpLater) {
   read();
   c = {.terms = {1, 1}, .altered = 1};
   read();
+  read(true);
   EXPECT_EQ(violations(), "the copy on c differs from another");
 }
 

@@ -37,6 +37,7 @@ Verifier::Verifier(const Plan& plan) : plan_(plan) {
     std::ranges::transform(shard.outbound, outbound.begin(),
                            [&](auto& out) { return link(shard.id, out.to); });
     std::vector<bool> never_times_out;
+    never_times_out.reserve(shard.federates.size());
     for (const FederateSpec& federate : shard.federates) never_times_out.push_back(marked[federate.id]);
     shards_.push_back(std::make_unique<ShardCheck>(shard, inbound, outbound, std::move(never_times_out)));
   }

@@ -185,7 +185,7 @@ TEST_F(Stored, ReplayNamesTheFirstTagAtWhichChangedCodeDiffers) {
 TEST_F(Stored, ATrimmedHistoryIsCheckedFromItsSnapshots) {
   run(3, 12s, late_source);
   for (ShardId shard = 0; shard < logs_.size(); ++shard) {
-    logs_[shard].erase(logs_[shard].begin(), logs_[shard].begin() + 20 + 10 * shard);
+    logs_[shard].erase(logs_[shard].begin(), logs_[shard].begin() + 20 + 10 * std::ptrdiff_t{shard});
     store(shard);
   }
   EXPECT_EQ(command("verify", "--stopped"), 0) << out_;
