@@ -62,7 +62,7 @@ class CommittedReader {
   struct Holder {
     std::unique_ptr<Copy> copy;
     Copy::Extent extent;
-    bool current = false;      // Its log ends in the newest term.
+    bool current = false;         // Its log ends in the newest term.
     std::deque<Seen> uncompared;  // Entries that were read from another copy.
 
     [[nodiscard]] bool holds(Index index) const { return extent.first <= index && index <= extent.last; }

@@ -18,7 +18,7 @@ constexpr int entries_a_turn = 256;
 
 // Each segment is read through a fresh aligned buffer, and glibc's heap cannot reuse the holes that those
 // leave.
-constexpr int mapped_from_bytes = 256 << 10;
+constexpr int mapped_from_bytes = 128 << 10;
 
 class StoredCopy final : public Copy {
  public:

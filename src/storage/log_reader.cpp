@@ -7,7 +7,8 @@
 namespace tw::storage {
 namespace {
 
-constexpr std::uint64_t chunk_blocks = 512;
+/// Small, so that the commits of a running node never queue behind a long read.
+constexpr std::uint64_t chunk_blocks = 64;
 
 /// A running node drops and thins files at any moment, so what looks like damage is believed only if it is
 /// still there after this many fresh looks.

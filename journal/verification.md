@@ -1,0 +1,55 @@
+# Verification and the run report
+
+## The problem
+
+`up --verify` must cover every message of a run of any length. The port makes 2 million a second, and 25 s of it left 14 GB
+on disk over three copies, so keeping the whole log and checking it afterwards stops working after a few minutes. The
+report has the same need without `--verify`: "informed" and the counts of timeouts come from logs that are trimmed after 60 s.
+
+## Decisions
+
+**Follow the logs during the run.** One reader serves both the verifier and the report. Raising the retention was rejected
+for the disk it needs; counting inside the nodes, because the runtime would then vouch for itself. A follower can lose
+the race with trimming: with a 1 s replay window, on a machine with a load average of 60, it did on every shard. It then
+starts again at the next snapshots, and the run fails as not covered. That run raised no false violation.
+
+**Work out the commit from outside.** No log says what is committed. "On a majority of copies" is not enough, since a
+newer term can still replace an older entry that a majority holds. Logs that end in the newest term are prefixes of one
+another, so the follower reads as far as a majority of those reach. At rest it takes the best log whole, because a wipe can
+leave a committed entry on one disk. The price is that the uncommitted tail of a crashed run is checked as if it were committed.
+
+**Match links by sums.** Keeping each sent message until its arrival is read costs memory in proportion to how far one
+shard's reader runs ahead of another's, or to a stalled receiver's backlog. A count and a sum of fingerprints cost 24 bytes
+for each entry. Order is checked separately, per channel, so the sum need not see it. A mismatch names entries, not a message.
+
+**One heap of waiting messages for each federate**, not a queue for each input. A step then costs what it consumes, and
+not the federate's fan-in, which is 584 at the ledger.
+
+**A timeout goes round a loop once.** In the port a zone feeds a yard chain that feeds the zone 200 ms later. Followed
+without limit, one timeout would make every later tick on that grid uninformed.
+
+**Release samples go through a shared mapping**, as distances between federates under a common tag and time. They survive
+SIGKILL and need no system call. Lags are rounded up, so rounding never makes a late decision timely.
+
+## What went wrong
+
+The follower was first taken to be free, on the guess that fresh log entries sit in the page cache. They do not: the log
+uses direct I/O. All figures are for the port at scale 1 on 4 nodes, on a machine busy with other work, so they are noisy.
+
+| Follower | Disk reads, whole machine | Median brake lag |
+|---|---|---|
+| Seeking to each copy's last entry at every look, to learn its term | 700 to 1,000 MB/s | not measured |
+| No seeks, all three copies compared as they grow | 390 and 430 MB/s | 49 and 53 ms |
+| One copy, read 2 MiB at a time; the others compared at rest | 200 and 215 MB/s | 39 and 55 ms |
+| The same, 256 KiB at a time (chosen) | 210 and 270 MB/s | 32 and 26 ms |
+| Suspended, for comparison | 20 to 340 MB/s | 17, 20, 29 and 34 ms |
+
+So checking still costs some lag where the disk is the limit. Idle I/O priority was not tried: under constant writes it
+could starve the follower until the log is trimmed.
+
+The follower's resident memory grew without bound, to 1.7 GB in 24 s, though a heap profile at scale 0.3 showed a peak of only
+68 MB against 231 MB resident. The likely cause is that glibc cannot reuse the holes left by large aligned buffers. A fixed
+threshold for mapping big blocks took 414 MB to 86 MB at scale 0.3, and the full run to 114 MB.
+
+A first model of tardiness had every verdict follow its message. A quarantined federate gets its verdicts when it is
+released, so such messages now wait, marked, and may not be consumed.
