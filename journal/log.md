@@ -80,7 +80,7 @@ The shipped code runs on a simulated disk against a plain model, with random app
 recovery. 16,000 seeds of eight crashes each passed, as did 240 seeds with a power loss after every single disk operation.
 `TAGWARDEN_SEED_FACTOR=40` runs that many. Another test spoils every byte of a small log in turn.
 
-The model passed at its first run, which proves little, so 16 bugs were planted one at a time: seven skipped syncs, an unseeded checksum, a
+The model passed at its first run, which proves little, so 16 bugs were planted one at a time: eight skipped syncs, an unseeded checksum, a
 truncation that kept its segment open, stale fetches, and others. Fourteen were caught. The other two (no directory sync at opening, and a trim that
 outlived a truncation) now have tests of their own. Reading the code found one more that the model could not see: a following reader missed a second
 truncation if no segment had begun since the first.
