@@ -14,6 +14,11 @@ constexpr Duration housekeeping_period = 250ms;
 /// A follower this few entries behind can take over at once.
 constexpr Index ready_within = 64;
 
+/// After a false alarm, in case another follows.
+constexpr Duration stay_ready_for = 200ms;
+
+Duration heartbeat_of(const ShardSpec& spec) { return spec.realtime ? 10ms : 50ms; }
+
 /// Bulk shards may run long reactions on the thread that sends their heartbeats.
 replication::Settings settings_for(const ShardSpec& spec, replication::CopyId self,
                                    const ReplicaOptions& options) {
@@ -21,7 +26,7 @@ replication::Settings settings_for(const ShardSpec& spec, replication::CopyId se
           .copies = static_cast<std::uint32_t>(spec.copies.size()),
           .pinned = spec.pinned,
           .origin = options.origin,
-          .heartbeat = spec.realtime ? 10ms : 50ms,
+          .heartbeat = heartbeat_of(spec),
           .election_timeout = spec.realtime ? 45ms : 500ms,
           .seed = options.seed};
 }
@@ -41,7 +46,8 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       network_(network),
       observer_(observer),
       started_(clock.local()),
-      trimmer_(spec, log) {
+      trimmer_(spec, log),
+      heard_leader_at_(monotonic()) {
   order::check_types(spec, catalog);
   invariant(copy_at(self) != none, "a worker was given a shard that has no copy on it");
   consensus_ = replication::make_consensus(
@@ -73,7 +79,9 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   }
   const replication::CopyId copy = copy_at(from);
   if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
-  consensus_->receive(copy, message, monotonic());
+  const Duration now = monotonic();
+  consensus_->receive(copy, message, now);
+  if (consensus_->leader() == copy) heard_leader_at_ = now;
   if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_)) step_down();
 }
 
@@ -82,7 +90,10 @@ void Replica::on_peer_connected(WorkerAddress peer) {
 }
 
 void Replica::on_peer_lost(WorkerAddress peer) {
-  if (!halted_ && peer != self_ && copy_at(peer) != none) consensus_->suspect(copy_at(peer), monotonic());
+  const replication::CopyId copy = copy_at(peer);
+  if (halted_ || peer == self_ || copy == none) return;
+  if (consensus_->leader() == copy) stand_by_until_ = monotonic() + stay_ready_for;
+  consensus_->suspect(copy, monotonic());
 }
 
 void Replica::on_client_frame(ClientId client, ByteView frame) {
@@ -137,6 +148,7 @@ Duration Replica::poll(Time heard) {
   const Duration now = monotonic();
   if (now >= housekeeping_at_) keep_house(now);
   if (trim_due_) trim();
+  if (!leader_ && suspects_leader_at() > now) wake = std::min(wake, suspects_leader_at());
   return std::min(wait, std::max(std::min(wake, housekeeping_at_), now) - now);
 }
 
@@ -166,10 +178,20 @@ bool Replica::replay_through(Index last) {
   return false;
 }
 
+Duration Replica::suspects_leader_at() const { return heard_leader_at_ + 2 * heartbeat_of(spec_); }
+
 bool Replica::stand_by() {
   if (halted_ || leader_ || consensus_->leading()) return false;
   // A takeover that was cut short has replayed entries that may never be committed.
   if (std::exchange(replayed_ahead_, false)) replayer_.reset();
+  const Duration now = monotonic();
+  if (now >= suspects_leader_at() && !spec_.pinned) stand_by_until_ = now + stay_ready_for;
+  // The planned leader gets the shard back as soon as it is ready, so it always replays.
+  if (self_ != spec_.copies.front() && now >= stand_by_until_) {
+    replayer_.reset();
+    consensus_->set_ready_to_lead(true);
+    return false;
+  }
   const bool more = replay_through(consensus_->committed());
   consensus_->set_ready_to_lead(replayer_ && replayer_->next() + ready_within > consensus_->committed());
   return more;

@@ -9,7 +9,8 @@
 
 namespace tw::shard {
 
-/// One copy of one shard. As a follower it replays the committed log, so that it is ready to lead.
+/// One copy of one shard. A follower only stores the log, until it may have to lead: then it replays from the
+/// last snapshots, while the election is still to come.
 class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
@@ -42,6 +43,7 @@ class Replica {
   bool replay_through(Index last);
   /// Returns whether it should be called again at once.
   bool take_over();
+  [[nodiscard]] Duration suspects_leader_at() const;
   void step_down();
   [[nodiscard]] bool can_hand_over() const;
   void halt(const std::string& reason);
@@ -66,6 +68,8 @@ class Replica {
   Trimmer trimmer_;
   std::unique_ptr<Replayer> replayer_;
   std::unique_ptr<Leader> leader_;
+  Duration heard_leader_at_;
+  Duration stand_by_until_ = Duration::min();
   Term leader_term_ = 0;
   bool replayed_ahead_ = false;  // The replayer may be past the committed entries.
   bool serving_ = false;

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t max_snapshot_backlog = 256 * std::size_t{1024};
 constexpr std::size_t max_state_bytes = std::size_t{64} << 20U;
 constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
+/// About what a follower can replay while it waits out an election.
+constexpr std::size_t quick_replay_bytes = std::size_t{4} << 20U;
 /// However little happens, so that the log can be trimmed.
 constexpr Duration longest_interval = 10s;
 /// Snapshots ride in the batches that other work causes, unless there is none for this long.
@@ -24,8 +26,10 @@ constexpr Duration patience = 20ms;
 Duration Snapshotter::next_round_at(bool hurry) const {
   if (hurry && !covers_everything()) return Duration::min();
   // Large states are saved less often, so that snapshots stay a bounded share of the log.
-  return started_at_ +
-         (logged_since_ >= 3 * round_bytes_ && !covers_everything() ? interval_ : longest_interval);
+  if (logged_since_ < 3 * round_bytes_ || covers_everything()) return started_at_ + longest_interval;
+  const ShardSpec& spec = parts_.spec;
+  const bool fails_over_quickly = spec.realtime && !spec.pinned && spec.copies.size() > 1;
+  return started_at_ + (fails_over_quickly && logged_since_ >= quick_replay_bytes ? 0ns : interval_);
 }
 
 Duration Snapshotter::poll(bool hurry, Duration now) {
@@ -35,9 +39,9 @@ Duration Snapshotter::poll(bool hurry, Duration now) {
     begin(now);
   }
   const auto all = static_cast<std::uint32_t>(parts_.state.members.size());
-  const Duration spread = interval_ / 2;
+
   const auto due_at = [&](std::uint32_t federate) {
-    return hurry ? started_at_ : started_at_ + spread * federate / all;
+    return hurry ? started_at_ : started_at_ + spread_ * federate / all;
   };
   history::Writer& batch = parts_.gate.batch();
   if (batch.empty() && !hurry && now < due_at(written_) + patience) return due_at(written_) + patience;
@@ -53,6 +57,7 @@ Duration Snapshotter::poll(bool hurry, Duration now) {
 
 void Snapshotter::begin(Duration now) {
   stage_ = Stage::writing;
+  spread_ = std::min(interval_, now - started_at_) / 2;
   started_at_ = now;
   activity_at_start_ = parts_.engine.activity();
   written_ = 0;

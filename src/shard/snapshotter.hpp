@@ -31,6 +31,7 @@ class Snapshotter {
   Round round_;
   std::uint32_t written_ = 0;
   Duration started_at_;
+  Duration spread_{};
   std::size_t round_bytes_ = 0;
   std::size_t logged_since_ = 0;
   std::uint64_t activity_at_start_ = 0;
