@@ -29,8 +29,8 @@ This works only if the count that opens a session includes whatever the previous
 Numbers are counted per shard, because no log spans shards. With ports on several shards the saved messages are not a prefix of the program's sequence, so only replay
 is exact there. A refused message is replaced by an empty item, not removed, so that a replay numbers everything after it the same way.
 
-Two live publishers under one name are only partly caught. The older is refused at its next publish, or when it reconnects and finds more saved than it ever sent. If it was
-disconnected with messages in flight while the newer saved fewer than those, it takes the newer's for its own. Closing that hole needs a holder's token in the session record.
+At first two live publishers under one name were only partly caught. If the older was disconnected with messages in flight while the newer saved fewer than those, it took
+the newer's for its own. So the session's record names its holder, and a publisher that comes back is refused if another has held the session since.
 
 ## Stopping
 

@@ -19,10 +19,12 @@ constexpr Duration after_temporary_refusal = 100ms;
 constexpr Duration farewell = 1s;
 constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
 
-std::string unique_session_name() {
+std::uint64_t random_number() {
   std::random_device random;
-  return fmt::format("~{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+  return std::uniform_int_distribution<std::uint64_t>{}(random);
 }
+
+std::string unique_session_name() { return fmt::format("~{:016x}{:016x}", random_number(), random_number()); }
 
 void check(const RawPort& port, const Outgoing& message) {
   const auto refuse = [&](const std::string& cause) { throw ClientError(port.name + ": " + cause); };
@@ -249,7 +251,8 @@ class SessionPublisher final : public Publisher {
         hub_->link_to(shard, {.connected =
                                   [this, &lane](const protocol::ShardStatus&) {
                                     if (!lane.broken && !lane.closed)
-                                      lane.link->send(protocol::OpenSession{session_});
+                                      lane.link->send(protocol::OpenSession{
+                                          session_, holder_, lane.outbox.saved_earlier().has_value()});
                                   },
                               .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
                               .lost = [&lane] { lane.open = false; }});
@@ -342,6 +345,7 @@ class SessionPublisher final : public Publisher {
   std::shared_ptr<Hub> hub_;
   const PublisherOptions options_;
   const std::string session_;
+  const std::uint64_t holder_ = random_number();
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::vector<Receipt> receipts_;
   std::uint64_t last_skipped_ = 0;

@@ -123,10 +123,12 @@ struct LinkPosition {
   Index index = 0;
 };
 
-/// A client's messages are saved through this number. Zero forgets the session.
+/// A client's messages are saved through this number.
 struct Session {
   std::string name;
   std::uint64_t saved = 0;
+  std::uint64_t holder = 0;  // The publisher that opened it last.
+  bool closed = false;       // It is forgotten.
 };
 
 /// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.

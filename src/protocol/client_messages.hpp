@@ -17,6 +17,8 @@ using history::Cursor;
 /// Starts or resumes publishing under a name. An older connection with that name is refused from then on.
 struct OpenSession {
   std::string name;
+  std::uint64_t holder = 0;  // Random for each publisher.
+  bool resuming = false;     // It has held the session before. It is refused if another has held it since.
 };
 
 struct PublishItem {

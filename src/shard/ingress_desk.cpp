@@ -10,12 +10,11 @@ namespace {
 /// About 146 years, which leaves room for any delay.
 constexpr Time latest_time = forever / 2;
 
-}  // namespace
-
-std::uint64_t IngressDesk::saved_in(const std::string& session) const {
-  const auto found = parts_.tables.sessions.find(session);
-  return found == parts_.tables.sessions.end() ? 0 : found->second;
+std::string taken_over(const std::string& session) {
+  return fmt::format("another client has opened session \"{}\"", session);
 }
+
+}  // namespace
 
 void IngressDesk::record(const history::Session& session) {
   parts_.engine.note(session);
@@ -29,8 +28,12 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   if (request.name.empty() || request.name.size() > max_name_bytes) {
     return refuse(fmt::format("a session's name has 1 to {} bytes", max_name_bytes));
   }
-  const std::uint64_t saved = saved_in(request.name);
-  if (saved == 0 && parts_.tables.sessions.size() >= max_sessions) {
+  const auto& sessions = parts_.tables.sessions;
+  const auto known = sessions.find(request.name);
+  if (request.resuming && known != sessions.end() && known->second.holder != request.holder)
+    return refuse(taken_over(request.name));
+  const std::uint64_t saved = known == sessions.end() ? 0 : known->second.saved;
+  if (known == sessions.end() && sessions.size() >= max_sessions) {
     return refuse(
         fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
   }
@@ -38,7 +41,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   connections_[client] = {request.name};
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
-  record({request.name, saved});
+  record({request.name, saved, request.holder});
   parts_.reply_after_commit(client, protocol::SessionOpened{saved});
 }
 
@@ -55,9 +58,7 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
     return &connection;
   }
   connection.refused = true;
-  parts_.reply_after_commit(
-      client, protocol::Refused{
-                  .reason = fmt::format("another client has opened session \"{}\"", connection.session)});
+  parts_.reply_after_commit(client, protocol::Refused{.reason = taken_over(connection.session)});
   return nullptr;
 }
 
@@ -95,8 +96,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request,
                           const std::optional<std::string>& no_room) {
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  const std::uint64_t saved_before = saved_in(connection->session);
-  protocol::Saved saved{saved_before};
+  const history::Session before = parts_.tables.sessions.at(connection->session);
+  protocol::Saved saved{before.saved};
   std::optional<protocol::Refused> refusal;
   for (std::size_t i = 0; i < request.items.size() && !refusal; ++i) {
     const protocol::PublishItem& item = request.items[i];
@@ -118,7 +119,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request,
       saved.through = number;
     }
   }
-  if (saved.through != saved_before) record({connection->session, saved.through});
+  if (saved.through != before.saved) record({before.name, saved.through, before.holder});
   if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
   if (!refusal) return;
   connection->refused = true;
@@ -128,7 +129,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request,
 void IngressDesk::close(ClientId client) {
   const Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  record({connection->session, 0});
+  record({.name = connection->session, .closed = true});
   forget(client);
   parts_.reply_after_commit(client, protocol::SessionClosed{});
 }

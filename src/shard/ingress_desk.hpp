@@ -29,7 +29,7 @@ class IngressDesk {
 
   /// Null, with a refusal sent, if the client holds no session.
   Connection* connection_of(ClientId client);
-  [[nodiscard]] std::uint64_t saved_in(const std::string& session) const;
+
   [[nodiscard]] std::optional<std::string> fault_in(const protocol::PublishItem& item) const;
   void record(const history::Session& session);
 

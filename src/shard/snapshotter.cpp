@@ -25,6 +25,10 @@ constexpr Duration patience = 20ms;
 
 Duration Snapshotter::next_round_at(bool hurry) const {
   if (hurry && !covers_everything()) return Duration::min();
+  // Only a new round can let go of what has been acknowledged since the last.
+  const bool short_of_room =
+      parts_.log.stored_bytes() >= parts_.spec.retention.quota_bytes || parts_.log.disk_full();
+  if (short_of_room && round_bytes_ <= bytes_per_poll) return started_at_ + interval_;
   // Large states are saved less often, so that snapshots stay a bounded share of the log.
   if (logged_since_ < 3 * round_bytes_ || covers_everything()) return started_at_ + longest_interval;
   const ShardSpec& spec = parts_.spec;

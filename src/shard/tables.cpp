@@ -13,7 +13,7 @@ Tables::Tables(const ShardSpec& spec)
 void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.inbound = inbound;
   checkpoint.outbound = outbound;
-  for (const auto& [name, saved] : sessions) checkpoint.sessions.push_back({name, saved});
+  for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
   checkpoint.subscribers = subscribers;
   checkpoint.sinks_done = sinks_done;
 }
@@ -32,10 +32,10 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
 }
 
 void Tables::apply(const history::Session& session) {
-  if (session.saved == 0) {
+  if (session.closed) {
     sessions.erase(session.name);
   } else {
-    sessions[session.name] = session.saved;
+    sessions[session.name] = session;
   }
 }
 

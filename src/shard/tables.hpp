@@ -20,7 +20,7 @@ struct Tables {
 
   std::vector<Index> inbound;
   std::vector<history::Receipt> outbound;
-  std::map<std::string, std::uint64_t> sessions;
+  std::map<std::string, history::Session> sessions;
   std::vector<history::Cursor> subscribers;
   Index sinks_done = 0;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
