@@ -39,6 +39,9 @@ Logging::Logging(const std::string& node_name, bool quiet) {
   spdlog::set_default_logger(logger);
 }
 
-Logging::~Logging() { spdlog::shutdown(); }
+Logging::~Logging() {
+  const auto logger = spdlog::default_logger();  // Freed only once the logging thread has been joined.
+  spdlog::shutdown();
+}
 
 }  // namespace tw::node
