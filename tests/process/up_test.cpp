@@ -64,6 +64,7 @@ TEST_F(Up, NodesDieWithItAndTheNextRunLosesNothing) {
   const std::vector<pid_t> nodes = children(run);
   ASSERT_EQ(nodes.size(), 3);
   run.signal(SIGKILL);
+  run.exit_code();
   for (const pid_t node : nodes) {
     await("a node's end", [&] { return read_text(fmt::format("/proc/{}/cmdline", node)).empty(); });
   }
