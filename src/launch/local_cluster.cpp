@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/text.hpp"
 #include "config/load.hpp"
@@ -29,6 +30,20 @@ Duration time_to_get_ready(Duration loading, std::size_t nodes) {
   const auto count = static_cast<std::int64_t>(nodes);
   const std::int64_t turns = (count - 1) / CPU_COUNT(&usable) + 1;
   return 300ms + 30ms * count + loading * (1 + turns);
+}
+
+/// The nodes of a run that has just been killed hold their folders until their last writes end.
+void await_free(const fs::path& path) {
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  while (true) {
+    try {
+      const folder::DataFolder held{path};
+      return;
+    } catch (const Error&) {
+      if (std::chrono::steady_clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
 }
 
 void write_file(const fs::path& path, const std::string& text) {
@@ -98,7 +113,7 @@ void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders)
       throw Error("{} is missing. `tagwarden init --replace {} --name {}` makes an empty one to be refilled",
                   folder_of(node).string(), node::to_ticket(identity_), plan_.cluster.nodes[node].name);
     }
-    const folder::DataFolder not_in_use{folder_of(node)};
+    await_free(folder_of(node));
   }
 }
 
