@@ -32,6 +32,7 @@ struct InputSpec {
   std::uint32_t slot = 0;  // Among the port's connections.
   Delay delay;
   Duration absent_after = forever;
+  Rhythm rhythm;
 };
 
 struct OutputSpec {

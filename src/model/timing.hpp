@@ -27,6 +27,20 @@ struct TimerSpec {
   bool skips = false;  // After an outage it leaves out the missed ticks instead of catching up.
 };
 
+/// The only tags at which a connection can deliver, when one periodic timer is all that drives its sender.
+struct Rhythm {
+  Tag first;
+  Duration period{};  // Zero: it can deliver at any tag.
+
+  /// The first such tag at or after `tag`.
+  [[nodiscard]] constexpr Tag next_from(Tag tag) const {
+    if (period == Duration{}) return tag;
+    if (tag <= first) return first;
+    const Tag beat{tag.time - (tag.time - first.time) % period, first.microstep};
+    return beat >= tag ? beat : beat.after(period);
+  }
+};
+
 struct IngressSpec {
   bool client_tags = false;                                // Otherwise the node stamps each message.
   Duration progress_every = std::chrono::milliseconds{1};  // How often a stamped port announces its silence.

@@ -256,7 +256,7 @@ std::vector<Blocked> Engine::blocked(std::size_t most) const {
     const Tag event = member.next_event();
     if (event.time > now() || member.quarantined || is_past_stop(event)) continue;
     for (const Input& input : member.inputs) {
-      if (input.known >= member.needed(input, event)) continue;
+      if (input.settled_before(member.needed(input, event))) continue;
       const ChannelState& source = state_.channels[input.channel];
       all.push_back({federate, event, input.channel, source.frontier > Tag{} || source.messages > 0});
     }

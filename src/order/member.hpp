@@ -26,6 +26,14 @@ struct Input {
   Channel channel = 0;
   std::uint32_t loop = none;  // Of the sender's port.
   Duration absent_after = forever;
+  const Rhythm* rhythm = nullptr;
+
+  /// Whether it can bring nothing more before `tag`. A sender that is on time says so itself. One that has
+  /// timed out cannot, but has nothing between its ticks. That does not raise `known`, which also bounds what
+  /// a tardy handler may yet cause.
+  [[nodiscard]] bool settled_before(Tag tag) const {
+    return known >= tag || (timed_out_until > Tag{} && rhythm->next_from(known) >= tag);
+  }
 };
 
 struct TimedOut {

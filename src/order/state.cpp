@@ -79,7 +79,8 @@ void State::add_member(const FederateSpec& federate) {
                        .port = input.port,
                        .reply = (member.type->reply_inputs & abi::bit(input.port)) != 0,
                        .channel = input.channel,
-                       .absent_after = input.absent_after});
+                       .absent_after = input.absent_after,
+                       .rhythm = &input.rhythm});
   }
   member.inputs = added_since(inputs_, first_input);
 

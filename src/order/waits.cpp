@@ -27,7 +27,7 @@ bool Waits::satisfied(std::uint32_t federate, Tag event) {
   bool known = true;
   Time earliest = forever;
   for (const Input& input : member.inputs) {
-    if (input.known >= member.needed(input, event)) continue;
+    if (input.settled_before(member.needed(input, event))) continue;
     known = false;
     earliest = std::min(earliest, deadline(member, input, event));
   }
@@ -94,7 +94,7 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
   for (std::uint32_t position = 0; position < member.inputs.size(); ++position) {
     Input& input = member.inputs[position];
     const Tag needed = member.needed(input, event);
-    if (input.known >= needed || deadline(member, input, event) > heard) continue;
+    if (input.settled_before(needed) || deadline(member, input, event) > heard) continue;
     recorder_.note(history::Timeout{federate, position, event, input.known, needed});
     member.time_out({position, input.known, needed});
     input.known = needed;

@@ -78,7 +78,8 @@ class Wiring {
                                       .port = wire.input,
                                       .slot = slots[wire.input]++,
                                       .delay = wire.delay,
-                                      .absent_after = wire.absent_after});
+                                      .absent_after = wire.absent_after,
+                                      .rhythm = rhythm_of(wire)});
       }
     }
   }
@@ -133,6 +134,15 @@ class Wiring {
     const TimerSpec timer =
         timers == 0 ? TimerSpec{} : sender.timers[static_cast<std::size_t>(std::countr_zero(timers))];
     return {sender.bank, wire.output, timer.period, timer.offset};
+  }
+
+  [[nodiscard]] Rhythm rhythm_of(const Connection& wire) const {
+    const OutputTriggers& triggers = topology_.triggers(wire.from)[wire.output];
+    if (triggers.inputs() != 0 || triggers.actions() != 0 || !std::has_single_bit(triggers.timers()))
+      return {};
+    const TimerSpec& timer =
+        topology_.federate(wire.from).timers[static_cast<std::size_t>(std::countr_zero(triggers.timers()))];
+    return {wire.delay.apply({timer.offset}), timer.period};
   }
 
   [[nodiscard]] std::string output_name(const Connection& wire) const {
