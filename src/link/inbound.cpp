@@ -112,7 +112,7 @@ void Inbound::sealed(Index index) {
   pending_.back().ack = {session_, {position_, through_}, bytes_};
 }
 
-Duration Inbound::poll(Index committed, Duration now) {
+Duration Inbound::poll(Index committed, bool stopping, Duration now) {
   for (; !pending_.empty() && pending_.front().index <= committed; pending_.pop_front()) {
     committed_ = pending_.front().ack;
   }
@@ -131,7 +131,8 @@ Duration Inbound::poll(Index committed, Duration now) {
   if (committed_.session != session_) return heard_at_ + silence_limit;
   const auto due = [&] {
     if (acknowledged_.session != session_ || ack.bytes - acknowledged_.bytes >= ack_bytes) return now;
-    return acknowledged_at_ + (ack.bytes != acknowledged_.bytes ? ack_delay : keepalive);
+    if (ack.bytes == acknowledged_.bytes) return acknowledged_at_ + keepalive;
+    return stopping ? now : acknowledged_at_ + ack_delay;
   };
   if (now >= due()) {
     wire_.send(*sender_, spec_.from, ack);

@@ -28,8 +28,9 @@ class Inbound {
 
   /// All that it has accepted so far is in the log up to `index`.
   void sealed(Index index);
-  /// Subscribes and acknowledges. Returns when to call it again.
-  Duration poll(Index committed, Duration now);
+  /// Subscribes and acknowledges. Returns when to call it again. A stop waits for acknowledgements, so with
+  /// `stopping` they are not saved up.
+  Duration poll(Index committed, bool stopping, Duration now);
 
  private:
   struct Pending {

@@ -64,7 +64,10 @@ void Links::hold_back_beyond(Tag tag) {
 
 Duration Links::poll(Duration now) {
   Duration wake = exports_.poll(parts_.log, parts_.engine.frontiers(), now);
-  for (auto& [shard, link] : inbound_) wake = std::min(wake, link.poll(parts_.gate.released(), now));
+  const bool stopping = parts_.state.stop && parts_.engine.now() > parts_.state.stop->time;
+  for (auto& [shard, link] : inbound_) {
+    wake = std::min(wake, link.poll(parts_.gate.released(), stopping, now));
+  }
   return wake;
 }
 
