@@ -50,12 +50,13 @@ class BooksTest : public ProcessTest {
  protected:
   void create(std::uint32_t nodes, std::string_view federation = two_ledgers) {
     Cluster cluster = config::local_cluster(nodes);
+    cluster.copies = copies_;
     for (NodeSpec& node : cluster.nodes) {
       node.port = ports_.emplace_back(io_).number();
       addresses_.push_back(fmt::format("{}:{}", node.host, node.port));
     }
     write("cluster.toml", config::cluster_file_text(cluster));
-    write("books.toml", fmt::format("module = \"{}\"\n{}", BOOKS_MODULE, federation));
+    write("books.toml", fmt::format("module = \"{}\"\n{}", module_, federation));
     Program& init = start({"init", "books.toml", "--cluster=cluster.toml", "--start-in=0s"});
     if (init.exit_code() != 0) throw std::runtime_error(init.err());
     nodes_.resize(nodes);
@@ -113,6 +114,8 @@ class BooksTest : public ProcessTest {
     }
   }
 
+  std::string module_ = BOOKS_MODULE;
+  std::uint32_t copies_ = 3;
   boost::asio::io_context io_;
   std::vector<launch::ReservedPort> ports_;
   std::vector<std::string> addresses_;
