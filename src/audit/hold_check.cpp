@@ -11,7 +11,7 @@ HoldCheck::HoldCheck(Scene& scene) : scene_(scene) {
 }
 
 void HoldCheck::restore(const history::Snapshot& snapshot) {
-  federates_[snapshot.federate] = {snapshot.maxwait, scene_.clock, scene_.clock};
+  federates_[snapshot.federate] = {snapshot.maxwait, scene_.clock, scene_.clock, scene_.clock};
 }
 
 void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
@@ -25,8 +25,10 @@ void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
   if (overrun && overrun->federate == step.federate && overrun->tag == step.tag) return;
   if (scene_.wiring.kind(step.federate) == abi::Kind::ingress) return;
 
-  // An event that itself came late is held from its arrival.
-  const Time due = std::max(limit, later_by(waits.first_event, history::clock_grain));
+  // An event that itself came late is held from its arrival, and one that a lower maxwait made late from
+  // then.
+  const Time due =
+      std::max(limit, later_by(std::max(waits.first_event, waits.hurried), history::clock_grain));
   if (scene_.clock <= later_by(due, history::hold_tolerance)) return;
   scene_.flag(Promise::hold, "{} held {} for {} past its maxwait, and recorded no overrun",
               scene_.name(step.federate), to_text(step.tag), to_text(scene_.clock - due));
@@ -52,7 +54,9 @@ void HoldCheck::on(const history::MaxwaitChange& change) {
     scene_.flag(Promise::hold, "{} changed its maxwait to {}, outside {} to {}", scene_.name(change.federate),
                 to_text(change.maxwait), to_text(range.least), to_text(range.most));
   }
-  federates_[change.federate].maxwait = std::max(change.maxwait, Duration{});
+  Waits& waits = federates_[change.federate];
+  if (change.maxwait < waits.maxwait) waits.hurried = scene_.clock;
+  waits.maxwait = std::max(change.maxwait, Duration{});
 }
 
 }  // namespace tw::audit

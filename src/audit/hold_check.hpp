@@ -25,6 +25,7 @@ class HoldCheck {
     Duration maxwait{};
     Time last_active = Time::min();  // Whatever action is due was scheduled by then.
     Time first_event = Time::min();  // When its last tag first had an event.
+    Time hurried = Time::min();      // When it last lowered its maxwait.
   };
 
   Scene& scene_;

@@ -53,8 +53,8 @@ struct Stamp {
 
 enum class OverrunCause : std::uint8_t { recovering, frozen, capped, busy };
 
-/// The step that follows was held for more than the tolerance past t+W, or past its arrival if that was
-/// later.
+/// The step that follows was held for more than the tolerance past t+W, or past its arrival or the
+/// lowering of W if that was later.
 struct Overrun {
   std::uint32_t federate = 0;
   Tag tag;

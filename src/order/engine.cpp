@@ -133,7 +133,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
 }
 
 void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended) {
-  const Member& member = state_.members[federate];
+  Member& member = state_.members[federate];
   const abi::Effects& effects = stepper_.effects();
   for (const abi::Effects::Write& write : effects.writes) {
     if (write.action) continue;
@@ -141,6 +141,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
     recorder_.timed().emit(channel, tag, effects.payload(write));
     dispatch_.route(channel, tag, effects.payload(write));
   }
+  if (member.maxwait < old_maxwait) member.hurried = recorder_.logged_time();
   if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
   if (member.ended != had_ended) note(history::EndOfStream{federate});
   if (effects.request_stop) note(history::StopRequest{federate});

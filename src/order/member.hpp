@@ -94,7 +94,8 @@ struct Member {
   /// dropped.
   std::vector<TimedOut> timeouts;
   history::OpenTag open_tag;
-  Time opened{};  // When the first event of the open tag arrived.
+  Time hurried = Time::min();  // When it last lowered its maxwait, under this leader.
+  Time opened{};               // When the first event of the open tag arrived.
 
   /// The tag that it will run next, as far as it knows.
   [[nodiscard]] Tag next_event() const {

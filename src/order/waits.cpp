@@ -118,7 +118,7 @@ void Waits::caught_up() {
 
 void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
   const Member& member = state_.members[federate];
-  const Time due = std::max(later_by(tag.time, member.maxwait), first_arrival);
+  const Time due = std::max({later_by(tag.time, member.maxwait), first_arrival, member.hurried});
   const Duration held = recorder_.now() - due;
   if (held <= history::hold_tolerance) return;
   history::OverrunCause cause = tag.time <= excused_until_ ? cause_ : history::OverrunCause::busy;
