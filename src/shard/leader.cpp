@@ -147,7 +147,7 @@ Duration Leader::release() {
 }
 
 void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
-  if (!serving() || failure_) return;
+  if (!serving() || failure_ || wants_replay_) return;
   read_clock();
   links_.receive(from, envelope, message, monotonic());
 }
@@ -164,6 +164,9 @@ std::optional<std::string> Leader::no_room() const {
 }
 
 void Leader::on_request(ClientId client, const protocol::Request& request, std::function<void()> answer) {
+  // This engine still holds a released federate back, so it must judge nothing more. The client is told to
+  // ask again when the next leader takes over.
+  if (wants_replay_) return;
   read_clock();
   std::visit(
       Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open); },
