@@ -12,7 +12,7 @@ namespace tw::shard {
 class HostClock {
  public:
   explicit HostClock(Clock& clock)
-      : clock_(clock), read_(clock.local()), mark_(read_), busy_at_mark_(clock.busy()) {}
+      : clock_(clock), started_(clock.local()), read_(started_), mark_(read_), busy_at_mark_(clock.busy()) {}
 
   Time local() {
     const Time now = clock_.local();
@@ -30,6 +30,7 @@ class HostClock {
 
   /// All the time that has been lost so far.
   [[nodiscard]] Duration lost() const { return lost_; }
+  [[nodiscard]] Time started() const { return started_; }
   Clock& source() { return clock_; }
 
  private:
@@ -45,6 +46,7 @@ class HostClock {
   }
 
   Clock& clock_;
+  Time started_;
   Time read_;
   Time mark_;
   Duration busy_at_mark_;

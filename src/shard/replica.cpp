@@ -45,7 +45,6 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       clock_(clock),
       network_(network),
       observer_(observer),
-      started_(clock.local()),
       trimmer_(spec, log),
       heard_leader_at_(monotonic()) {
   order::check_types(spec, catalog);
@@ -147,7 +146,7 @@ Duration Replica::poll(Time heard) {
   if (halted_) return forever;
   const Duration now = monotonic();
   if (now >= housekeeping_at_) keep_house(now);
-  if (trim_due_) trim();
+  if (trim_as_of_) trim();
   if (!leader_ && suspects_leader_at() > now) wake = std::min(wake, suspects_leader_at());
   return std::min(wait, std::max(std::min(wake, housekeeping_at_), now) - now);
 }
@@ -205,8 +204,8 @@ bool Replica::take_over() {
   if (halted_ || !replayer_ || replayer_->next() <= log_.last()) return false;
   const Round* round = rounds_.latest(log_);
   if (round == nullptr) return false;
-  const Seat seat{spec_,       self_.node, options_, started_,  log_,
-                  *consensus_, clock_,     network_, observer_, counters_};
+  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,
+                  *consensus_, clock_,     network_, observer_,        counters_};
   leader_ = std::make_unique<Leader>(seat, std::move(replayer_), *round);
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
@@ -229,9 +228,9 @@ void Replica::halt(const std::string& reason) {
 }
 
 void Replica::trim() {
-  const Round* round = rounds_.latest(log_);
+  const Round* round = lasting_rounds_.as_of(log_, *trim_as_of_);
   if (round == nullptr) return;
-  trim_due_ = false;
+  trim_as_of_.reset();
   // Starting again from newer snapshots is quicker than replaying up to them.
   if (replayer_ && replayer_->next() < round->replay_from()) replayer_.reset();
   trimmer_.trim(*round, clock_.local());
@@ -239,7 +238,8 @@ void Replica::trim() {
 
 void Replica::keep_house(Duration now) {
   housekeeping_at_ = now + housekeeping_period;
-  trim_due_ = true;
+  // A later entry can still be lost, and the one before it may need an older round.
+  trim_as_of_ = std::min(consensus_->committed(), log_.synced());
   // With other copies this can end, when an operator vouches for one of them.
   const replication::Status copy = consensus_->status();
   if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {

@@ -60,11 +60,11 @@ class Replica {
   HostClock& clock_;
   Network& network_;
   Observer& observer_;
-  Time started_;
   Counters counters_;
   Bytes frame_;
   std::unique_ptr<replication::Consensus> consensus_;
   RoundFinder rounds_;
+  RoundFinder lasting_rounds_;
   Trimmer trimmer_;
   std::unique_ptr<Replayer> replayer_;
   std::unique_ptr<Leader> leader_;
@@ -77,7 +77,7 @@ class Replica {
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
   Duration housekeeping_at_ = Duration::min();
-  bool trim_due_ = false;
+  std::optional<Index> trim_as_of_;
   bool stalled_ = false;
   bool short_of_room_ = false;
   std::optional<std::string> halted_;

@@ -32,8 +32,7 @@ Index Round::needed_from() const {
   return from;
 }
 
-const Round* RoundFinder::latest(storage::Log& log) {
-  const Index last = log.last();
+const Round* RoundFinder::as_of(storage::Log& log, Index last) {
   if (last < log.first()) return last == 0 ? &(found_ = {}) : nullptr;
   if (last != looked_at_ || log.term_at(last) != looked_at_term_) {
     const std::optional<storage::Entry> entry = log.read(last);

@@ -19,11 +19,12 @@ struct Round {
   [[nodiscard]] Index needed_from() const;
 };
 
-/// The round that the log's last entry points to. Returns nothing while the entries are being fetched, or if
+/// The round that an entry points to. Returns nothing while the entries are being fetched, or if
 /// this copy is still catching up and does not have them.
 class RoundFinder {
  public:
-  const Round* latest(storage::Log& log);
+  const Round* as_of(storage::Log& log, Index last);
+  const Round* latest(storage::Log& log) { return as_of(log, log.last()); }
 
  private:
   Round found_;
