@@ -42,6 +42,7 @@ class Cluster::Witness final : public shard::Observer {
   }
   void halted(const ShardSpec& shard, const std::string& reason) override {
     cluster_.happenings.halts.push_back({cluster_.now(), node_, shard.id, reason});
+    cluster_.host(node_).repair_if_damaged(shard.id);
   }
 
  private:
@@ -116,6 +117,11 @@ void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress
   }
 }
 
+void Cluster::reconnect(NodeId node) {
+  tell_peers(node, &shard::Worker::on_peer_lost);
+  tell_peers(node, &shard::Worker::on_peer_connected);
+}
+
 void Cluster::isolate(NodeId node) {
   for (NodeId peer = 0; peer < hosts_.size(); ++peer) {
     fabric.cut(node, peer);
@@ -140,6 +146,7 @@ std::optional<NodeId> Cluster::leader_of(ShardId shard) const {
 }
 
 void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
+  if (wiretap) wiretap(frame);
   fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
     host(to.node).post(to.worker,
                        [from, frame](shard::Worker& worker) { worker.on_peer_frame(from, *frame); });
@@ -189,13 +196,17 @@ void Cluster::send(shard::ClientId to, Bytes frame) {
 
 std::optional<protocol::Reply> Cluster::ask(ShardId shard, const protocol::Request& question) {
   const std::optional<NodeId> leader = leader_of(shard);
-  if (!leader) return std::nullopt;
+  return leader ? ask(shard, *leader, question, 1s) : std::nullopt;
+}
+
+std::optional<protocol::Reply> Cluster::ask(ShardId shard, NodeId node, const protocol::Request& question,
+                                            Duration patience) {
   const auto answer = std::make_shared<std::optional<protocol::Reply>>();
-  const shard::ClientId client = connect(shard, *leader, [answer](const auto& reply) {
+  const shard::ClientId client = connect(shard, node, [answer](const auto& reply) {
     if (!*answer) *answer = reply;
   });
   request(client, question);
-  for (const Time limit = now() + 1s; !*answer && now() < limit;) run_for(client_delay);
+  for (const Time limit = now() + patience; !*answer && now() < limit;) run_for(client_delay);
   disconnect(client);
   return *answer;
 }

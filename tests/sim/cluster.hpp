@@ -60,6 +60,8 @@ class Cluster : private Surroundings {
   void kill(NodeId node);
   /// Peers hear nothing.
   void lose_power(NodeId node);
+  /// Peers see its connections close and open again.
+  void reconnect(NodeId node);
   void isolate(NodeId node);
   void heal();
   void set_lag(std::string_view federate, Duration lag);
@@ -73,6 +75,9 @@ class Cluster : private Surroundings {
   /// Sends one request to the shard's leader, and runs until it answers or a second has passed.
   std::optional<protocol::Reply> ask(ShardId shard, const protocol::Request& request);
 
+  /// The same for the copy on that node.
+  std::optional<protocol::Reply> ask(ShardId shard, NodeId node, const protocol::Request& request,
+                                     Duration patience);
   /// Stops every shard at `tag`, and runs until all have drained. Returns false if they do not within
   /// `patience`.
   bool stop_at(Tag tag, Duration patience = std::chrono::seconds{5});
@@ -95,6 +100,7 @@ class Cluster : private Surroundings {
   Fabric fabric{timeline};
   shard::ReplicaOptions options;  // For the nodes that start from now on.
   Happenings happenings;
+  std::function<void(ByteView frame)> wiretap;  // Sees each frame that a worker sends to another.
 
  private:
   class Witness;

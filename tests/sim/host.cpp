@@ -68,23 +68,67 @@ Host::~Host() = default;
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
   process_ = std::make_unique<Process>();
-  for (auto& [shard, volume] : volumes_) {
-    const ShardSpec& spec = plan_.shards[shard];
-    const std::uint32_t worker = std::ranges::find(spec.copies, id_, &WorkerAddress::node)->worker;
-    Thread& thread = process_->threads.try_emplace(worker, *this, worker).first->second;
-    Copy& copy = process_->copies[shard];
-    storage::LogOptions log = log_options;
-    log.wake = [this, &thread] { wake(thread, timeline_.now()); };
+  options_ = options;
+  try {
+    for (const auto& [shard, volume] : volumes_) open(shard);
+  } catch (const Error&) {
+    kill();
+    throw;
+  }
+}
+
+void Host::open(ShardId shard) {
+  const ShardSpec& spec = plan_.shards[shard];
+  const std::uint32_t worker = std::ranges::find(spec.copies, id_, &WorkerAddress::node)->worker;
+  Thread& thread = process_->threads.try_emplace(worker, *this, worker).first->second;
+  Copy& copy = process_->copies[shard];
+  Volume& volume = volumes_.at(shard);
+  storage::LogOptions log = log_options;
+  log.wake = [this, &thread] { wake(thread, timeline_.now()); };
+  try {
     copy.log = storage::open_log(volume.disk, copy.runner, log);
-    shard::ReplicaOptions replica = options;
-    replica.origin = std::exchange(volume.origin, replication::Origin::restarted);
-    replica.seed = timeline_.number();
-    thread.worker.add(spec, *copy.log, replica);
-    wake(thread, timeline_.now());
+  } catch (const storage::Damaged&) {
+    if (spec.copies.size() == 1) throw;
+    set_aside(shard);
+    copy.log = storage::open_log(volume.disk, copy.runner, log);
+  }
+  if (probe != nullptr) copy.log = probed(std::move(copy.log), *probe, id_, shard);
+
+  shard::ReplicaOptions replica = options_;
+  replica.origin = copy.log->ballot().term > 0 ? replication::Origin::restarted : volume.origin;
+  if (volume.origin == replication::Origin::vouched) replica.origin = volume.origin;
+  if (volume.origin != replication::Origin::empty) volume.origin = replication::Origin::restarted;
+  replica.seed = timeline_.number();
+  thread.worker.add(spec, *copy.log, replica);
+  wake(thread, timeline_.now());
+}
+
+void Host::set_aside(ShardId shard) {
+  wipe(shard);
+  ++volumes_.at(shard).repairs;
+}
+
+void Host::repair_if_damaged(ShardId shard) {
+  if (plan_.shards[shard].copies.size() == 1 || !log(shard)->damaged()) return;
+  schedule(timeline_.now(), [this, shard] {
+    process_->copies.at(shard).log.reset();
+    set_aside(shard);
+    open(shard);
+  });
+}
+
+void Host::interrupt_jobs() {
+  if (!process_) return;
+  for (auto& [shard, copy] : process_->copies) {
+    storage::SimDisk& disk = volumes_.at(shard).disk;
+    disk.stop_after(timeline_.below(6));
+    copy.runner.run_all();
+    disk.stop_after(std::nullopt);
   }
 }
 
 void Host::kill() {
+  interrupt_jobs();
   ++life_;
   paused_ = false;
   held_.clear();
@@ -92,13 +136,6 @@ void Host::kill() {
 }
 
 void Host::lose_power() {
-  // Let some of the jobs in progress get part of the way.
-  if (process_) {
-    for (auto& [shard, copy] : process_->copies) {
-      volumes_.at(shard).disk.stop_after(timeline_.below(4));
-      copy.runner.run_all();
-    }
-  }
   kill();
   for (auto& [shard, volume] : volumes_) volume.disk.lose_power(timeline_.number());
 }
@@ -109,10 +146,14 @@ void Host::resume() {
 }
 
 void Host::wipe() {
-  for (auto& [shard, volume] : volumes_) {
-    volume = {.origin = replication::Origin::empty};
-    storage::create_log(volume.disk, timeline_.number());
-  }
+  for (const auto& [shard, volume] : volumes_) wipe(shard);
+}
+
+void Host::wipe(ShardId shard) {
+  Volume& volume = volumes_.at(shard);
+  volume.disk = storage::SimDisk{};
+  volume.origin = replication::Origin::empty;
+  storage::create_log(volume.disk, timeline_.number());
 }
 
 Volumes Host::back_up() const {
@@ -148,6 +189,18 @@ shard::Counters Host::counters() const {
   return total;
 }
 
+bool Host::retired() const {
+  return !process_ || std::ranges::all_of(process_->threads,
+                                          [](const auto& thread) { return thread.second.worker.retired(); });
+}
+
+Time Host::all_awake_by() const {
+  Time time = timeline_.now();
+  if (!process_) return time;
+  for (const auto& [worker, thread] : process_->threads) time = std::max(time, thread.next_turn);
+  return time;
+}
+
 void Host::schedule(Time time, std::function<void()> event) {
   timeline_.at(time, [this, life = life_, event = std::move(event)] {
     if (life != life_) return;
@@ -175,7 +228,9 @@ void Host::drive_disk(Copy& copy) {
   for (std::size_t position = 0; position < storage::lane_count; ++position) {
     const auto lane = static_cast<storage::Lane>(position);
     if (!copy.runner.has_job(lane) || std::exchange(copy.busy.at(position), true)) continue;
-    schedule(timeline_.now() + timeline_.between(fastest_sync, slowest_sync), [this, &copy, lane, position] {
+    const Duration takes =
+        timeline_.between(fastest_sync, slowest_sync) / (lane == storage::Lane::read ? 4 : 1);
+    schedule(timeline_.now() + takes, [this, &copy, lane, position] {
       copy.busy.at(position) = false;
       copy.runner.step(lane);
       drive_disk(copy);

@@ -6,6 +6,7 @@
 #include "model/plan.hpp"
 #include "shard/worker.hpp"
 #include "sim/fabric.hpp"
+#include "sim/probe.hpp"
 #include "storage/sim/sim_disk.hpp"
 #include "storage/sim/sim_runner.hpp"
 #include "storage/sim/sim_shelf.hpp"
@@ -25,6 +26,7 @@ class Surroundings {
 struct Volume {
   storage::SimDisk disk;
   replication::Origin origin = replication::Origin::created;
+  std::uint64_t repairs = 0;  // How often its log was found damaged and set aside.
 };
 using Volumes = std::map<ShardId, Volume>;
 
@@ -37,6 +39,7 @@ class Host {
   [[nodiscard]] bool running() const { return process_ != nullptr; }
   [[nodiscard]] bool paused() const { return paused_; }
 
+  /// Throws Error if a log cannot be opened, and is then not running.
   void start(const shard::ReplicaOptions& options);
   /// SIGKILL: what was written but not synced stays in the page cache.
   void kill();
@@ -44,8 +47,9 @@ class Host {
   void pause() { paused_ = true; }
   void resume();
 
-  // These three are for a host that is not running.
+  // These are for a host that is not running.
   void wipe();
+  void wipe(ShardId shard);
   [[nodiscard]] Volumes back_up() const;
   void put_back(const Volumes& backup);
 
@@ -57,8 +61,13 @@ class Host {
   void post(std::uint32_t worker, std::function<void(shard::Worker&)> input);
   void post_to_all(const std::function<void(shard::Worker&)>& input);
   [[nodiscard]] shard::Counters counters() const;
+  [[nodiscard]] bool retired() const;
+  [[nodiscard]] Time all_awake_by() const;
+  /// As a node does, it replaces a damaged log with an empty one if other copies can refill it.
+  void repair_if_damaged(ShardId shard);
 
   storage::SimShelf shelf;
+  LogProbe* probe = nullptr;
   Duration clock_offset{};
   Duration fastest_sync = std::chrono::microseconds{150};
   Duration slowest_sync = std::chrono::microseconds{500};
@@ -71,6 +80,10 @@ class Host {
 
   /// Runs `event` at that time, unless the process has ended; while it is paused, once it resumes.
   void schedule(Time time, std::function<void()> event);
+  void open(ShardId shard);
+  void set_aside(ShardId shard);
+  /// Lets some of the disk jobs in progress get part of the way.
+  void interrupt_jobs();
   void wake(Thread& thread, Time time);
   void take_turn(Thread& thread);
   void drive_disk(Copy& copy);
@@ -81,6 +94,7 @@ class Host {
   Timeline& timeline_;
   Surroundings& around_;
   Volumes volumes_;
+  shard::ReplicaOptions options_;
   std::unique_ptr<Process> process_;
   std::uint64_t life_ = 0;
   bool paused_ = false;

@@ -1,0 +1,17 @@
+tagwarden_library(simulation USES tw_sim tw_random_federation tw_plan tw_client)
+
+add_executable(tagwarden-sim main.cpp)
+target_link_libraries(tagwarden-sim PRIVATE tw_simulation CLI11::CLI11)
+
+# About half a minute on any machine.
+cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
+if(cores GREATER 12)
+  set(cores 12)
+endif()
+if(TAGWARDEN_SANITIZE)
+  math(EXPR seeds "${cores} * 20")
+else()
+  math(EXPR seeds "${cores} * 250")
+endif()
+add_test(NAME simulation.seeds COMMAND tagwarden-sim --seeds 1..${seeds} --jobs ${cores})
+set_tests_properties(simulation.seeds PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <set>
+
+#include "sim/timeline.hpp"
+#include "simulation/scenario.hpp"
+
+namespace tw::simulation {
+
+/// What the federates' code meets outside the runtime.
+struct Devices {
+  struct Delivery {
+    FederateId sink = 0;
+    std::uint16_t port = 0;
+    std::uint32_t slot = 0;
+    Tag tag;
+    bool tardy = false;
+    std::uint64_t content = 0;
+    friend bool operator<(const Delivery& a, const Delivery& b) {
+      return std::tie(a.sink, a.port, a.slot, a.tag, a.tardy, a.content) <
+             std::tie(b.sink, b.port, b.slot, b.tag, b.tardy, b.content);
+    }
+  };
+
+  const sim::Timeline* timeline = nullptr;
+  std::map<Delivery, Time> deliveries;  // When each first came.
+  std::uint64_t repeated_deliveries = 0;
+  std::map<FederateId, Tag> furthest;
+  Time advanced_at{};            // When a federate last ran a tag for the first time.
+  std::set<FederateId> failing;  // Their code throws for now.
+  std::set<FederateId> have_thrown;
+};
+
+std::uint64_t fingerprint(ByteView payload);
+
+/// The scenario's types, joined to `devices`, which outlives them.
+abi::Catalog attach(const Scenario& scenario, Devices& devices);
+
+}  // namespace tw::simulation

@@ -1,0 +1,78 @@
+#include "simulation/disk_faults.hpp"
+
+#include "simulation/operator.hpp"
+
+namespace tw::simulation {
+
+void DiskFaults::review() {
+  for (const ShardSpec& shard : world_.shards()) {
+    Suspect& suspect = suspects_[shard.id];
+    for (const WorkerAddress copy : shard.copies) {
+      const bool doubted = suspect.node == copy.node && !suspect.damaged;
+      if (!doubted && joined_.contains({copy.node, shard.id})) continue;
+      const auto status = status_of(world_, shard.id, copy.node);
+      if (!status || status->role == "recovering" || status->role == "halted") continue;
+      joined_.emplace(copy.node, shard.id);
+      if (doubted) suspect = {};
+    }
+  }
+}
+
+bool DiskFaults::suspect(NodeId node, ShardId shard) {
+  const std::vector<WorkerAddress>& copies = world_.shards()[shard].copies;
+  const auto joined = [&](WorkerAddress copy) { return joined_.contains({copy.node, shard}); };
+  NodeId& suspected = suspects_[shard].node;
+  if (copies.size() == 1 || (suspected != none && suspected != node) || !std::ranges::all_of(copies, joined))
+    return false;
+  suspected = node;
+  return true;
+}
+
+void DiskFaults::back_up(NodeId node) { backups_[node].push_back(world_.cluster.host(node).back_up()); }
+
+void DiskFaults::wipe(NodeId node) {
+  sim::Host& host = world_.cluster.host(node);
+  for (const auto& [shard, volume] : host.volumes()) {
+    if (!suspect(node, shard)) continue;
+    world_.say("  its disk for shard {} is empty", shard);
+    world_.count("disks: empty");
+    host.wipe(shard);
+  }
+}
+
+void DiskFaults::put_back(NodeId node) {
+  if (backups_[node].empty()) return;
+  for (const auto& [shard, old] : backups_[node][world_.dice.below(backups_[node].size())]) {
+    if (!suspect(node, shard)) continue;
+    world_.say("  its disk for shard {} is old", shard);
+    world_.count("disks: old");
+    sim::Volume& volume = world_.cluster.host(node).volumes().at(shard);
+    volume.disk = old.disk.clone();
+    volume.disk.lose_power(world_.dice.bits());
+    volume.origin = old.origin == replication::Origin::empty ? old.origin : replication::Origin::restarted;
+  }
+}
+
+void DiskFaults::vouch(NodeId node) {
+  for (auto& [shard, volume] : world_.cluster.host(node).volumes()) {
+    if (suspects_[shard].node == node || !joined_.contains({node, shard})) continue;
+    world_.say("  its disk for shard {} is vouched for", shard);
+    world_.count("disks: vouched for");
+    volume.origin = replication::Origin::vouched;
+  }
+}
+
+void DiskFaults::damage(NodeId node, ShardId shard) {
+  sim::Volume& volume = world_.cluster.host(node).volumes().at(shard);
+  const std::vector<std::string> names = volume.disk.list();
+  const std::string& name = names[world_.dice.below(names.size())];
+  const std::uint64_t size = volume.disk.open(name, storage::Access::read, storage::Caching::cached)->size();
+  if (size == 0 || volume.origin == replication::Origin::vouched || !suspect(node, shard)) return;
+  suspects_[shard].damaged = true;
+  const std::uint64_t offset = world_.dice.below(size);
+  world_.say("  byte {} of {} in shard {} decays", offset, name, shard);
+  world_.count("disks: damaged");
+  volume.disk.corrupt(name, offset);
+}
+
+}  // namespace tw::simulation

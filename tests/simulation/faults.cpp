@@ -1,0 +1,237 @@
+#include "simulation/faults.hpp"
+
+#include "simulation/operator.hpp"
+
+namespace tw::simulation {
+
+using namespace std::chrono_literals;
+
+std::vector<Faults::Kind> Faults::all_kinds() {
+  return {
+      {"kill", [](Faults& f, NodeId node) { f.kill(node); }},
+      {"kill and restart", [](Faults& f, NodeId node) { f.kill(node), f.start(node); }},
+      {"power loss", [](Faults& f, NodeId node) { f.lose_power(node); }},
+      {"power loss and restart", [](Faults& f, NodeId node) { f.lose_power(node), f.start(node); }},
+      {"power loss everywhere",
+       [](Faults& f, NodeId /*node*/) {
+         for (NodeId node = 0; node < f.world_.nodes(); ++node) f.lose_power(node);
+         for (NodeId node = 0; node < f.world_.nodes(); ++node) {
+           if (!f.world_.dice.one_in(4)) f.start(node);
+         }
+       }},
+      {"empty disk", [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.wipe(node), f.start(node); }},
+      {"old disk",
+       [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.put_back(node), f.start(node); }},
+      {"vouch", [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.vouch(node), f.start(node); }},
+      {"orderly exit", [](Faults& f, NodeId node) { f.leave(node); }},
+      {"pause", [](Faults& f, NodeId node) { f.host(node).pause(); }},
+      {"short pause",
+       [](Faults& f, NodeId node) {
+         f.host(node).pause();
+         f.world_.cluster.run_for(f.world_.cluster.timeline.between(1ms, 40ms));
+         f.resume(node);
+       }},
+      {"one-way cut", [](Faults& f, NodeId node) { f.world_.cluster.fabric.cut(node, f.any_node()); }},
+      {"deafness",
+       [](Faults& f, NodeId node) {
+         for (NodeId peer = 0; peer < f.world_.nodes(); ++peer) f.world_.cluster.fabric.cut(peer, node);
+       }},
+      {"isolation", [](Faults& f, NodeId node) { f.world_.cluster.isolate(node); }},
+      {"reconnection", [](Faults& f, NodeId node) { f.world_.cluster.reconnect(node); }},
+      {"foul network",
+       [](Faults& f, NodeId /*node*/) { f.world_.cluster.fabric.weather = f.foul_weather(); }},
+      {"foul link",
+       [](Faults& f, NodeId node) {
+         const NodeId peer = f.any_node();
+         f.world_.cluster.fabric.set_weather(node, peer, f.foul_weather());
+       }},
+      {"slow disk",
+       [](Faults& f, NodeId node) {
+         f.host(node).slowest_sync = f.world_.dice.pick({5ms, 30ms, 200ms});
+       }},
+      {"full disk",
+       [](Faults& f, NodeId node) {
+         Time& from = f.alibis_[node].may_hand_over_from;
+         from = std::min(from, f.world_.now());
+         f.on_disks(node, [&](ShardId, storage::SimDisk& disk) {
+           disk.set_capacity(
+               f.world_.dice.pick<std::uint64_t>({0, disk.used_bytes(), disk.used_bytes() + 500}));
+         });
+       }},
+      {"failing sync",
+       [](Faults& f, NodeId node) {
+         f.on_disks(node, [&](ShardId shard, storage::SimDisk& disk) {
+           f.failing_syncs_.emplace(node, shard);
+           disk.fail_syncs(true);
+         });
+       }},
+      {"damaged record",
+       [](Faults& f, NodeId node) {
+         f.on_disks(node, [&](ShardId shard, storage::SimDisk&) { f.disks_.damage(node, shard); });
+       }},
+      {"clock step",
+       [](Faults& f, NodeId node) {
+         f.set_clock(node, f.world_.dice.pick({-200ms, -30ms, -4ms, 4ms, 30ms, 200ms}));
+       }},
+      {"failing code",
+       [](Faults& f, NodeId /*node*/) {
+         f.world_.devices.failing.insert(f.world_.dice.below(f.world_.cluster.plan().placements.size()));
+       }},
+  };
+}
+
+Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes()) {
+  const std::size_t rarity = world.dice.pick({1U, 2U, 4U});
+  while (kinds_.empty()) {
+    std::ranges::copy_if(all_kinds(), std::back_inserter(kinds_),
+                         [&](Kind) { return world.dice.one_in(rarity); });
+  }
+  const Duration skew = world.dice.pick({0us, 2500us});
+  for (NodeId node = 0; node < world.nodes(); ++node) {
+    host(node).clock_offset = skews_.emplace_back(world.cluster.timeline.between(-skew, skew));
+    host(node).log_options = world.scenario.log_options;
+  }
+  world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
+  mend_network();
+  world.cluster.start_all();
+}
+
+void Faults::inject() {
+  first_fault_ = std::min(first_fault_, world_.now());
+  disks_.review();
+  NodeId node = any_node();
+  if (world_.dice.one_in(2))
+    node = world_.cluster.leader_of(world_.dice.below(world_.shards().size())).value_or(node);
+  if (world_.dice.one_in(4)) disks_.back_up(any_node());
+  if (world_.dice.one_in(5)) return world_.dice.one_in(3) ? mend_network() : mend(node);
+  const Kind& kind = kinds_[world_.dice.below(kinds_.size())];
+  world_.say("{}: node {}", kind.name, node);
+  world_.count(std::string{"faults: "} + kind.name);
+  kind.apply(*this, node);
+}
+
+void Faults::on_disks(NodeId node, const std::function<void(ShardId, storage::SimDisk&)>& harm) {
+  const bool all = world_.dice.one_in(2);
+  for (auto& [shard, volume] : host(node).volumes()) {
+    if (all || world_.dice.one_in(2)) harm(shard, volume.disk);
+  }
+}
+
+void Faults::check_halts() {
+  const std::vector<sim::Happenings::Entry>& halts = world_.cluster.happenings.halts;
+  for (; halts_checked_ < halts.size(); ++halts_checked_) {
+    const auto& [time, node, shard, reason] = halts[halts_checked_];
+    world_.say("at {}, shard {} halted on node {}: {}", to_text(time), shard, node, reason);
+    const auto mentions = [&text = reason](std::string_view word) {
+      return text.find(word) != std::string::npos;
+    };
+    if (failing_syncs_.contains({node, shard}) && mentions("cannot sync")) {
+      world_.count("halts: for a failed sync");
+    } else if (disks_.was_damaged(node, shard) && mentions("damaged")) {
+      world_.count("halts: for damage");
+    } else {
+      world_.outcome.fail("halt", "at {}, shard {} halted on node {}: {}", to_text(time), shard, node,
+                          reason);
+    }
+  }
+}
+
+void Faults::start(NodeId node) {
+  if (host(node).running()) return;
+  try {
+    world_.cluster.start(node);
+  } catch (const Error& error) {
+    world_.say("node {} cannot start: {}", node, error.what());
+    const bool explained =
+        std::ranges::any_of(failing_syncs_, [node](auto disk) { return disk.first == node; });
+    if (!explained) world_.outcome.fail("halt", "node {} cannot start: {}", node, error.what());
+  }
+}
+
+void Faults::kill(NodeId node) {
+  if (host(node).running()) world_.cluster.kill(node);
+}
+
+void Faults::lose_power(NodeId node) {
+  check_halts();
+  world_.cluster.lose_power(node);
+  std::erase_if(failing_syncs_, [node](auto disk) { return disk.first == node; });
+}
+
+void Faults::leave(NodeId node) {
+  Time& from = alibis_[node].may_hand_over_from;
+  from = std::min(from, world_.now());
+  host(node).post_to_all([](shard::Worker& worker) { worker.retire(); });
+  const Time limit = world_.now() + 200ms;
+  do {
+    world_.cluster.run_for(500us);
+  } while (!host(node).retired() && world_.now() < limit);
+  kill(node);
+}
+
+void Faults::resume(NodeId node) {
+  if (!host(node).paused()) return;
+  alibis_[node].freezes.push_back({world_.now(), world_.local_time(node)});
+  host(node).resume();
+}
+
+void Faults::set_clock(NodeId node, Duration offset) {
+  if (std::exchange(host(node).clock_offset, offset) >= offset) return;
+  // A thread that is asleep learns of it only when it wakes.
+  alibis_[node].freezes.push_back({world_.now(), host(node).all_awake_by() + offset});
+}
+
+sim::Weather Faults::foul_weather() {
+  random_federation::Dice& dice = world_.dice;
+  return {.delay = dice.pick({100us, 1000us, 8000us}),
+          .jitter = dice.pick({0ms, 2ms, 20ms}),
+          .loss = dice.pick({0.0, 0.02, 0.3}),
+          .duplication = dice.pick({0.0, 0.1}),
+          .reordering = dice.pick({0.0, 0.02, 0.2})};
+}
+
+void Faults::mend_network() {
+  world_.say("the network heals");
+  world_.cluster.heal();
+  world_.cluster.fabric.clear_local_weather();
+  world_.cluster.fabric.weather = world_.scenario.fair_weather;
+}
+
+void Faults::mend(NodeId node) {
+  world_.say("mend node {}", node);
+  // After a failed sync the page cache cannot be trusted, so the machine is rebooted.
+  if (std::ranges::any_of(failing_syncs_, [node](auto disk) { return disk.first == node; })) lose_power(node);
+  for (auto& [shard, volume] : host(node).volumes()) volume.disk.set_capacity(storage::SimDisk::unlimited);
+  host(node).slowest_sync = 500us;
+  set_clock(node, skews_[node]);
+  resume(node);
+  start(node);
+}
+
+void Faults::mend_all() {
+  mend_network();
+  world_.devices.failing.clear();
+  for (NodeId node = 0; node < world_.nodes(); ++node) mend(node);
+}
+
+void Faults::stop_and_restart() {
+  first_fault_ = std::min(first_fault_, world_.now());
+  const Time limit = world_.now() + 300ms;
+  const bool disturbed = world_.dice.one_in(2);
+  const Stop made = stop(world_, [&] {
+    if (disturbed && world_.dice.one_in(5)) inject();
+    world_.cluster.run_for(10ms);
+    return world_.now() < limit;
+  });
+  world_.count(made.complete ? "stops: complete" : "stops: suspended");
+  for (NodeId node = 0; node < world_.nodes(); ++node) world_.dice.one_in(2) ? kill(node) : lose_power(node);
+  // Longer than any clock is wrong by.
+  world_.cluster.run_until(std::max(world_.now(), made.tag.value_or(Tag{}).time) + 250ms);
+  const bool agreed = made.tag && world_.dice.one_in(2);
+  shard::ReplicaOptions& options = world_.cluster.options;
+  options.stopped_at = agreed ? std::optional{made.tag->time} : std::nullopt;
+  options.resume_at = agreed ? std::optional{world_.now() + 50ms} : std::nullopt;
+  mend_all();
+}
+
+}  // namespace tw::simulation

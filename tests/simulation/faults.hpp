@@ -1,0 +1,65 @@
+#pragma once
+
+#include "simulation/disk_faults.hpp"
+
+namespace tw::simulation {
+
+/// What was done to one host that may excuse an overrun there.
+struct Alibis {
+  struct Freeze {
+    Time time{};        // When it ended.
+    Time local_time{};  // The host's clock then.
+  };
+  std::vector<Freeze> freezes;
+  Time may_hand_over_from = forever;  // It was told to leave, or its disk filled.
+};
+
+/// Breaks things at random, and mends them. Each seed uses its own selection of faults, so that some runs are
+/// rich in ones that others would mask.
+class Faults {
+ public:
+  explicit Faults(World& world);
+
+  /// One fault or one repair. Time may pass.
+  void inject();
+  void mend_all();
+  /// Stops the federation, or tries to while faults go on, and starts it again later.
+  void stop_and_restart();
+  /// Fails the run if a copy has halted with no fault to explain it.
+  void check_halts();
+
+  [[nodiscard]] const std::vector<Alibis>& alibis() const { return alibis_; }
+  [[nodiscard]] Time first_fault() const { return first_fault_; }
+
+ private:
+  struct Kind {
+    const char* name;
+    void (*apply)(Faults&, NodeId);
+  };
+  static std::vector<Kind> all_kinds();
+
+  sim::Host& host(NodeId node) { return world_.cluster.host(node); }
+  NodeId any_node() { return world_.dice.below(world_.nodes()); }
+  /// Calls `harm` for one of the node's disks, or for all.
+  void on_disks(NodeId node, const std::function<void(ShardId, storage::SimDisk&)>& harm);
+  void start(NodeId node);
+  void kill(NodeId node);
+  void lose_power(NodeId node);
+  void leave(NodeId node);
+  void resume(NodeId node);
+  void set_clock(NodeId node, Duration offset);
+  sim::Weather foul_weather();
+  void mend_network();
+  void mend(NodeId node);
+
+  World& world_;
+  DiskFaults disks_;
+  std::vector<Kind> kinds_;
+  std::vector<Alibis> alibis_;
+  std::vector<Duration> skews_;
+  std::set<std::pair<NodeId, ShardId>> failing_syncs_;
+  std::size_t halts_checked_ = 0;
+  Time first_fault_ = forever;
+};
+
+}  // namespace tw::simulation

@@ -1,0 +1,114 @@
+#include "simulation/history_checks.hpp"
+
+#include "audit/listing.hpp"
+#include "audit/verifier.hpp"
+#include "base/overloaded.hpp"
+#include "shard/replayer.hpp"
+
+namespace tw::simulation {
+namespace {
+
+void verify(World& world, const std::vector<History>& histories, bool stopped) {
+  audit::Verifier verifier{world.cluster.plan()};
+  for (const ShardSpec& shard : world.shards()) {
+    for (const Written& written : histories[shard.id].entries) verifier.feed(shard.id, written.entry);
+  }
+  const audit::Findings findings = verifier.finish(stopped);
+  for (const audit::Violation& violation : findings.violations.first) {
+    world.outcome.fail(fmt::format("P{} verifier", static_cast<int>(violation.promise)),
+                       "shard {}, entry {}: {}", violation.shard, violation.entry, violation.text);
+  }
+  world.count("checked: deliveries, by the verifier", findings.messages_checked());
+}
+
+/// No snapshot is loaded, so this shows that every recovery went on from the right state.
+void replay(World& world, const ShardSpec& shard, const History& history) {
+  Devices unused{.timeline = &world.cluster.timeline};
+  const abi::Catalog catalog = attach(world.scenario, unused);
+  storage::SimShelf shelf;
+  shard::Replayer replayer{shard, catalog, shelf, std::vector(shard.federates.size(), true), 1};
+  try {
+    for (const Written& written : history.entries) replayer.feed(written.entry);
+  } catch (const Error& error) {
+    world.outcome.fail("P1 replay", "shard {}, entry {}: {}", shard.id, replayer.next(), error.what());
+  }
+  for (const auto& [federate, how] : replayer.state().broken)
+    world.outcome.fail("P1 replay", "{} at {}: {}", shard.federates[federate].name, to_text(how.tag),
+                       how.reason);
+  world.count("checked: steps replayed", replayer.replay().steps_rerun());
+}
+
+void check_sinks(World& world, const std::vector<History>& histories, bool stopped) {
+  std::map<Devices::Delivery, Time> unexplained = world.devices.deliveries;
+  for (const ShardSpec& shard : world.shards()) {
+    for (const Written& written : histories[shard.id].entries) {
+      history::scan_batch(*written.entry.payload, [&](const history::Effect& effect) {
+        const FederateSpec& sink = shard.federates[effect.federate];
+        const InputSpec& input = sink.inputs[effect.input];
+        const auto given = unexplained.extract(
+            {sink.id, input.port, input.slot, effect.tag, effect.tardy, fingerprint(effect.payload)});
+        if (!given && stopped)
+          world.outcome.fail("P2 sinks", "{} never got its message for {}", sink.name, to_text(effect.tag));
+        if (given && given.mapped() < written.safe_at)
+          world.outcome.fail("release", "{} got its message for {} before a majority had it", sink.name,
+                             to_text(effect.tag));
+      });
+    }
+  }
+  for (const auto& [delivery, time] : unexplained) {
+    world.outcome.fail("P5 sinks", "at {}, f{} got a message for {} that the history lacks", to_text(time),
+                       delivery.sink, to_text(delivery.tag));
+  }
+  world.count("checked: messages to sinks", world.devices.deliveries.size());
+  world.count("reached: messages given to a sink again", world.devices.repeated_deliveries);
+}
+
+void check_notes(World& world, const ShardSpec& shard, const History& history) {
+  std::uint64_t timeouts = 0;
+  std::uint64_t tardies = 0;
+  const Overloaded visit{
+      [&](const history::Quarantine& note) {
+        const FederateSpec& federate = shard.federates[note.federate];
+        world.count("reached: quarantines");
+        if (!world.devices.have_thrown.contains(federate.id) || !note.reason.ends_with("an injected failure"))
+          world.outcome.fail("quarantine", "{} at {}: {}", federate.name, to_text(note.tag), note.reason);
+      },
+      [&](const history::Timeout&) { ++timeouts; },
+      [&](const history::Tardy&) { ++tardies; },
+      [&](const history::Skip&) { world.count("reached: timers that skipped"); },
+      [&](const history::Gap&) { world.count("reached: gaps after a stop"); },
+      [&](const history::Resume& resume) {
+        world.count(resume.node == shard.copies[0].node ? "reached: takeovers by the planned node"
+                                                        : "reached: takeovers by another node");
+      },
+      [&](const history::RoundDone& round) {
+        world.count("reached: rounds of snapshots");
+        world.count("reached: stragglers", round.stragglers.size());
+      }};
+  for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
+  world.count("reached: timeouts", timeouts);
+  world.count("reached: tardy messages", tardies);
+}
+
+}  // namespace
+
+void check_histories(World& world, const std::vector<History>& histories, bool stopped) {
+  verify(world, histories, stopped);
+  check_sinks(world, histories, stopped);
+  for (const ShardSpec& shard : world.shards()) {
+    replay(world, shard, histories[shard.id]);
+    check_notes(world, shard, histories[shard.id]);
+  }
+}
+
+void print_histories(const World& world, const std::vector<History>& histories) {
+  const audit::Graph graph{world.cluster.plan()};
+  const audit::Listing::Filter all{{audit::record_kinds().begin(), audit::record_kinds().end()},
+                                   std::vector(graph.size(), true)};
+  for (const ShardSpec& shard : world.shards()) {
+    audit::Listing listing{graph, shard, all, [](const auto& record) { fmt::print("{}\n", record.dump()); }};
+    for (const Written& written : histories[shard.id].entries) listing.feed(written.entry);
+  }
+}
+
+}  // namespace tw::simulation

@@ -1,0 +1,92 @@
+#include "simulation/hold_check.hpp"
+
+#include "audit/listing.hpp"
+
+namespace tw::simulation {
+namespace {
+
+using history::OverrunCause;
+
+class HoldCheck {
+ public:
+  HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
+      : world_(world), faults_(faults), shard_(shard) {
+    for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
+  }
+
+  void feed(const Written& written) {
+    written_ = &written;
+    history::scan_batch(*written.entry.payload, *this);
+  }
+
+  void operator()(const history::ClockReading& reading) { clock_ = reading.now; }
+  void operator()(const history::MaxwaitChange& change) { maxwaits_[change.federate] = change.maxwait; }
+
+  void operator()(const history::Resume& /*resume*/) {
+    recovered_ = clock_;
+    if (written_->time > Time{} && written_->time < faults_.first_fault())
+      world_.outcome.fail("takeover", "shard {} changed leader at {} with no fault", shard_.id,
+                          to_text(written_->time));
+  }
+
+  /// A stop that is moved after it was reached lets work go on, as a takeover does.
+  void operator()(const history::StopAt& stop) {
+    if (stop_ < clock_) recovered_ = clock_;
+    stop_ = stop.tag.time;
+  }
+  void operator()(const history::Gap& /*gap*/) { stop_ = forever; }
+
+  void operator()(const history::Step& step) {
+    if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
+    fail(step.federate, step.tag,
+         fmt::format("when its clock really read {}", to_text(written_->local_time)));
+  }
+
+  void operator()(const history::Overrun& overrun) {
+    const std::string_view cause = audit::to_text(overrun.cause);
+    world_.count(fmt::format("overruns: {}", cause));
+    const Alibis& alibis = faults_.alibis()[written_->author];
+    Time thawed = Time::min();
+    for (const Alibis::Freeze& freeze : alibis.freezes) {
+      if (freeze.time <= written_->time) thawed = std::max(thawed, freeze.local_time);
+    }
+    const bool may_hand_over =
+        written_->author != shard_.copies[0].node || alibis.may_hand_over_from <= written_->time;
+    if (overrun.cause == OverrunCause::capped && may_hand_over) return;
+
+    const Time cause_ended = overrun.cause == OverrunCause::recovering ? recovered_
+                             : overrun.cause == OverrunCause::frozen   ? thawed
+                                                                       : Time::min();
+    const Time excused_until = later_by(std::max(recovered_, thawed), maxwaits_[overrun.federate]);
+    if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
+        clock_ <= later_by(excused_until, history::hold_tolerance))
+      return;
+    fail(overrun.federate, overrun.tag,
+         fmt::format("{} late, and nothing explains \"{}\"", to_text(overrun.held), cause));
+  }
+
+ private:
+  void fail(std::uint32_t federate, Tag tag, const std::string& what) {
+    world_.outcome.fail("P3 true time", "{} ran {} at {} on node {} (shard {}, entry {}), {}",
+                        shard_.federates[federate].name, to_text(tag), to_text(clock_), written_->author,
+                        shard_.id, written_->entry.index, what);
+  }
+
+  World& world_;
+  const Faults& faults_;
+  const ShardSpec& shard_;
+  std::vector<Duration> maxwaits_;
+  const Written* written_ = nullptr;
+  Time clock_{};
+  Time recovered_{};
+  Time stop_ = forever;
+};
+
+}  // namespace
+
+void check_holds(World& world, const Faults& faults, const ShardSpec& shard, const History& history) {
+  HoldCheck check{world, faults, shard};
+  for (const Written& written : history.entries) check.feed(written);
+}
+
+}  // namespace tw::simulation

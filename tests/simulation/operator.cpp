@@ -1,0 +1,81 @@
+#include "simulation/operator.hpp"
+
+#include "client/stop_tally.hpp"
+
+namespace tw::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::optional<protocol::ShardStatus> as_status(const std::optional<protocol::Reply>& reply) {
+  const auto* status = reply ? std::get_if<protocol::ShardStatus>(&*reply) : nullptr;
+  return status == nullptr ? std::nullopt : std::optional{*status};
+}
+
+std::optional<protocol::ShardStatus> ask_leader(World& world, ShardId shard,
+                                                const protocol::Request& request) {
+  const std::optional<NodeId> leader = world.cluster.leader_of(shard);
+  auto status = as_status(leader ? world.cluster.ask(shard, *leader, request, 30ms) : std::nullopt);
+  return status && status->serving ? status : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<protocol::ShardStatus> status_of(World& world, ShardId shard, NodeId node) {
+  return as_status(world.cluster.ask(shard, node, protocol::GetStatus{}, 300us));
+}
+
+bool tend(World& world) {
+  bool healthy = true;
+  for (const ShardSpec& shard : world.shards()) {
+    const auto status = ask_leader(world, shard.id, protocol::GetStatus{});
+    healthy &= status && status->current_copies == shard.copies.size() && !status->stop;
+    if (!status || status->quarantined.empty()) continue;
+    healthy = false;
+    world.say("release {}", shard.federates[status->quarantined[0].federate].name);
+    ask_leader(world, shard.id, protocol::Release{status->quarantined[0].federate});
+  }
+  return healthy;
+}
+
+Stop stop(World& world, const std::function<bool()>& meanwhile) {
+  client::StopTally tally{world.shards().size(), std::nullopt, 30ms};
+  std::vector<bool> connected(world.shards().size());
+  do {
+    for (ShardId shard = 0; shard < connected.size() && !tally.complete(); ++shard) {
+      const auto status =
+          ask_leader(world, shard, connected[shard] ? tally.ask(shard) : protocol::GetStatus{});
+      if (status && connected[shard]) tally.answered(shard, *status);
+      if (status && !connected[shard]) tally.connected(shard, *status);
+      connected[shard] = status.has_value();
+    }
+  } while (!tally.complete() && meanwhile());
+  world.say("the stop at {} is {}", to_text(tally.tag().value_or(Tag::never())),
+            tally.complete() ? "complete" : "given up");
+  return {tally.tag(), tally.complete()};
+}
+
+std::string survey(World& world) {
+  std::string text;
+  for (const ShardSpec& shard : world.shards()) {
+    for (const WorkerAddress copy : shard.copies) {
+      text += fmt::format("\n    shard {} on node {}: ", shard.id, copy.node);
+      const auto status = status_of(world, shard.id, copy.node);
+      if (!status) continue;
+      const storage::Log& log = *world.cluster.host(copy.node).log(shard.id);
+      text +=
+          fmt::format("{} in term {}, entries {}..{}, {} committed, {} bytes. {}", status->role, status->term,
+                      log.first(), log.last(), status->committed, status->stored_bytes, status->detail);
+      if (!status->serving) continue;
+      text += fmt::format(" Serving at {}, {} copies current, stop {}{}.", to_text(status->furthest),
+                          status->current_copies, to_text(status->stop.value_or(Tag::never())),
+                          status->drained ? ", drained" : "");
+      for (const protocol::Wait& wait : status->waits) text += " " + client::describe(wait) + ".";
+      for (const history::Quarantine& note : status->quarantined)
+        text += " In quarantine: " + note.reason + ".";
+    }
+  }
+  return text;
+}
+
+}  // namespace tw::simulation

@@ -1,0 +1,28 @@
+#pragma once
+
+// What an operator does, through the client protocol. Each call lets time pass.
+
+#include <functional>
+
+#include "simulation/world.hpp"
+
+namespace tw::simulation {
+
+std::optional<protocol::ShardStatus> status_of(World& world, ShardId shard, NodeId node);
+
+/// Releases every quarantined federate that it can reach. Returns whether each shard has a serving leader,
+/// all its copies, and nothing stopped or in quarantine.
+bool tend(World& world);
+
+struct Stop {
+  std::optional<Tag> tag;
+  bool complete = false;
+};
+
+/// Runs the shipped stop logic, with `meanwhile` between its polls, for as long as that returns true.
+Stop stop(World& world, const std::function<bool()>& meanwhile);
+
+/// Every copy's state, for a failure's message.
+std::string survey(World& world);
+
+}  // namespace tw::simulation

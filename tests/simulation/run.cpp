@@ -1,0 +1,143 @@
+#include "simulation/run.hpp"
+
+#include "simulation/client.hpp"
+#include "simulation/history_checks.hpp"
+#include "simulation/hold_check.hpp"
+#include "simulation/operator.hpp"
+#include "simulation/wiretap.hpp"
+
+namespace tw::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For each stage of getting back to health, in simulated time.
+constexpr Duration patience = 30s;
+
+class Run {
+ public:
+  Run(std::uint64_t seed, Detail detail) : detail_(detail), world_(seed, detail.story) {
+    if (detail.story) fmt::print("{}", describe(world_.scenario));
+  }
+
+  Outcome run() {
+    make_trouble();
+    const bool stopped = recover();
+    faults_.check_halts();
+    check(stopped);
+    world_.count("simulated milliseconds", (world_.now() + 100ms) / 1ms);
+    return std::move(world_.outcome);
+  }
+
+ private:
+  void pass(Duration duration) {
+    world_.cluster.run_for(duration);
+    const std::vector<sim::Happenings::Entry>& takeovers = world_.cluster.happenings.takeovers;
+    for (; told_ < takeovers.size(); ++told_) {
+      const sim::Happenings::Entry& takeover = takeovers[told_];
+      world_.say("(since {}, node {} serves shard {})", to_text(takeover.time), takeover.node,
+                 takeover.shard);
+    }
+    for (NodeId node = 0; node < world_.nodes(); ++node)
+      most_shelved_ = std::max(most_shelved_, world_.cluster.host(node).shelf.portions());
+  }
+
+  void make_trouble() {
+    random_federation::Dice& dice = world_.dice;
+    // A busy federation gets fewer bursts, so that seeds cost about the same. A few go on for longer.
+    const std::uint64_t scale = dice.one_in(16) ? 4 : 1;
+    pass(dice.pick({0ms, 3ms, 120ms, 120ms, 120ms, 200ms}));
+    for (std::uint64_t burst = 0; burst < 8 * scale && chronicle_.entries_written() < 800 * scale; ++burst) {
+      if (dice.one_in(16)) faults_.stop_and_restart();
+      // Faults come close together, so that they land in the middle of elections and recoveries.
+      for (std::uint32_t left = 1 + dice.below(5); left > 0; --left) {
+        faults_.inject();
+        pass(dice.pick({0us, 200us, 500us, 1000us, 3000us, 10000us, 50000us}));
+      }
+      pass(dice.pick({0ms, 10ms, 60ms, 60ms, 150ms, 300ms, 700ms}));
+      if (!dice.one_in(4)) faults_.mend_all();
+      if (dice.one_in(2)) tend(world_);
+      pass(dice.pick({1ms, 5ms, 30ms, 80ms, 150ms, 300ms}));
+    }
+  }
+
+  bool await(const char* goal, const std::function<bool()>& reached) {
+    for (const Time limit = world_.now() + patience; !reached(); pass(20ms)) {
+      if (world_.now() > limit) return give_up(goal);
+    }
+    return true;
+  }
+
+  bool give_up(const char* goal) {
+    world_.outcome.fail("liveness", "{} within {} of the last fault:{}", goal, to_text(patience),
+                        survey(world_));
+    return false;
+  }
+
+  /// Returns whether the federation got well and then stopped.
+  bool recover() {
+    world_.say("the faults end");
+    world_.troubled = false;
+    faults_.mend_all();
+    std::vector<Index> committed(world_.shards().size());
+    const auto clients_satisfied = [&] {
+      return std::ranges::all_of(
+          clients_, [&](const auto& client) { return client->satisfied(committed[client->shard()]); });
+    };
+    if (!await("not every shard was healthy", [&] { return tend(world_); }) ||
+        !await("not every client was served", [&] { return tend(world_), clients_satisfied(); }))
+      return false;
+
+    const Time start = world_.now();
+    const Stop made = stop(world_, [&] {
+      // A copy whose replay met the failing code quarantines the federate whenever it comes to lead.
+      if (!world_.devices.have_thrown.empty()) tend(world_);
+      pass(10ms);
+      // A busy loop across shards can be slower than real time, and is given longer while it gets on.
+      return world_.now() <
+             std::min(std::max(start, world_.devices.advanced_at) + patience, start + 50 * patience);
+    });
+    if (!made.complete) return give_up("the federation did not stop");
+    for (const ShardSpec& shard : world_.shards()) committed[shard.id] = chronicle_.last_safe(shard.id);
+    return await("not every subscriber had everything", clients_satisfied);
+  }
+
+  void check(bool stopped) {
+    const std::vector<History> histories = chronicle_.histories();
+    if (detail_.history) print_histories(world_, histories);
+    check_histories(world_, histories, stopped);
+    wiretap_.check(histories);
+    for (const auto& client : clients_) client->check(histories[client->shard()]);
+    for (const ShardSpec& shard : world_.shards()) {
+      check_holds(world_, faults_, shard, histories[shard.id]);
+      for (const WorkerAddress copy : shard.copies) {
+        sim::Host& host = world_.cluster.host(copy.node);
+        world_.count("disks: found damaged and refilled", host.volumes().at(shard.id).repairs);
+        if (const storage::Log* log = host.log(shard.id))
+          world_.count("log: entries trimmed", log->first() - 1);
+      }
+    }
+    world_.count("reached: seeds with a backlog on the shelf", most_shelved_ > 0 ? 1 : 0);
+  }
+
+  Detail detail_;
+  World world_;
+  Chronicle chronicle_{world_};
+  Wiretap wiretap_{world_};
+  Faults faults_{world_};
+  std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);
+  std::size_t told_ = 0;
+  std::size_t most_shelved_ = 0;
+};
+
+}  // namespace
+
+Outcome run_seed(std::uint64_t seed, Detail detail) {
+  try {
+    return Run{seed, detail}.run();
+  } catch (const std::exception& error) {
+    return {.failures = {{"exception", error.what()}}};
+  }
+}
+
+}  // namespace tw::simulation

@@ -1,0 +1,83 @@
+#include "simulation/scenario.hpp"
+
+#include <fmt/format.h>
+
+#include "base/text.hpp"
+#include "plan/planner.hpp"
+#include "random_federation/dice.hpp"
+#include "random_federation/generator.hpp"
+#include "storage/sim/sim_runner.hpp"
+
+namespace tw::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using random_federation::Dice;
+
+void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
+  const int slowdown = dice.pick({1, 2, 4, 4});
+  const bool pins = dice.one_in(3);
+  const bool own_copies = dice.one_in(5);
+  const bool deadlines = dice.one_in(2);
+  for (FederateId id = 0; id < federation.federates.size(); ++id) {
+    FederateDecl& federate = federation.federates[id];
+    abi::TypeInfo& type = federation.types[federate.type];
+    for (TimerSpec& timer : federate.timers) timer = {timer.offset, timer.period * slowdown, dice.one_in(8)};
+    federate.ingress.progress_every *= 2 * slowdown;
+    if (pins && dice.one_in(2)) federate.pin = dice.below(nodes);
+    if (own_copies && dice.one_in(2)) federate.copies = 1 + dice.below(3);
+    if (deadlines) federate.deadline = 1s;
+    if (type.kind == abi::Kind::ingress)
+      type.outputs[0].schema = {.name = "std::string", .nodes = {{.kind = Schema::Kind::string}}};
+    if (!type.outputs.empty() && dice.one_in(5))
+      federation.subscribers.push_back({.name = fmt::format("reader{}", id), .from = id});
+  }
+  federation.retention.replay_window = dice.pick<Duration>({0ms, 0ms, 50ms, 300ms, 60s});
+}
+
+}  // namespace
+
+Scenario make_scenario(std::uint64_t seed) {
+  Dice dice{seed * 0x9E3779B97F4A7C15};
+  auto [federation, catalog] = random_federation::generate(
+      seed, {.most_federates = dice.pick({3U, 5U, 8U}), .timeouts = !dice.one_in(4)});
+  const std::uint32_t nodes = dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
+  add_settings(federation, nodes, dice);
+  random_federation::part_at_random(federation, seed);
+  const bool bulky = dice.one_in(8);
+  if (!bulky && dice.one_in(8)) federation.retention.quota_bytes = 48 * std::uint64_t{1024};
+
+  const Cluster cluster{.nodes = std::vector<NodeSpec>(nodes), .copies = dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
+  plan::Outcome planned = plan::make_plan(federation, cluster);
+  if (!planned.plan) {
+    federation.apart.clear();  // Pins can contradict them.
+    planned = plan::make_plan(federation, cluster);
+  }
+  return {.federation = std::move(federation),
+          .catalog = std::move(catalog),
+          .plan = std::move(planned.plan).value(),
+          .snapshot_interval = dice.pick({10ms, 50ms, 200ms}),
+          .log_options = dice.one_in(4)
+                             ? storage::LogOptions{.min_segment_bytes = 4096, .max_segment_bytes = 16384}
+                             : storage::small_log_options(),
+          .fair_weather = {.delay = dice.pick({100us, 100us, 1000us}), .jitter = dice.pick({50us, 500us})},
+          .bulky = bulky};
+}
+
+std::string describe(const Scenario& scenario) {
+  const Retention& retention = scenario.federation.retention;
+  std::string text = random_federation::describe(scenario.federation);
+  text += fmt::format("replay window {}, quota {}, snapshots every {}\n", to_text(retention.replay_window),
+                      retention.quota_bytes, to_text(scenario.snapshot_interval));
+  for (const ShardSpec& shard : scenario.plan.shards) {
+    text += fmt::format("shard {} ({}{}) on nodes", shard.id, shard.realtime ? "realtime" : "bulk",
+                        shard.pinned ? ", pinned" : "");
+    for (const WorkerAddress copy : shard.copies) text += fmt::format(" {}", copy.node);
+    text += ':';
+    for (const FederateSpec& federate : shard.federates) text += ' ' + federate.name;
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace tw::simulation

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "model/plan.hpp"
+#include "sim/fabric.hpp"
+#include "storage/open_log.hpp"
+
+namespace tw::simulation {
+
+/// All that a seed decides before the run starts.
+struct Scenario {
+  Federation federation;
+  abi::Catalog catalog;
+  Plan plan;
+  Duration snapshot_interval{};
+  storage::LogOptions log_options;
+  sim::Weather fair_weather;
+  bool bulky = false;  // Clients send messages so large that a short backlog makes a straggler.
+};
+
+Scenario make_scenario(std::uint64_t seed);
+
+/// The federation, its shards and their copies.
+std::string describe(const Scenario& scenario);
+
+}  // namespace tw::simulation

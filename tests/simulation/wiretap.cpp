@@ -1,0 +1,89 @@
+#include "simulation/wiretap.hpp"
+
+#include "link/messages.hpp"
+#include "shard/envelope.hpp"
+
+namespace tw::simulation {
+
+Wiretap::Wiretap(World& world) : world_(world) {
+  world.cluster.wiretap = [this](ByteView frame) { hear(frame); };
+}
+
+void Wiretap::hear(ByteView frame) {
+  const auto [kind, to, from] = shard::Envelope::unpack(frame);
+  if (kind == shard::Envelope::Kind::consensus) return;
+  if (kind == shard::Envelope::Kind::link_control) {
+    const auto control = from_bytes<link::Control>(frame);
+    if (const auto* ack = std::get_if<link::Ack>(&control))
+      receipts_.push_back({world_.now(), from, to, ack->receipt.position});
+    return;
+  }
+  const auto& channels =
+      std::ranges::find(world_.shards()[from].outbound, to, &OutboundLinkSpec::to)->channels;
+  const link::Parcel parcel = link::unpack_parcel(frame);
+  Claim claim{.time = world_.now(), .shard = from, .through = parcel.through};
+  const auto add = [&](std::uint32_t position, Tag tag, std::optional<std::uint64_t> content) {
+    claim.channel = channels.at(position);
+    claim.tag = tag;
+    claim.content = content;
+    claims_.push_back(claim);
+  };
+  history::scan_records(frame, [&](const history::Arrive& message) {
+    add(message.channel, message.tag, fingerprint(message.payload));
+  });
+  for (const link::FrontierRun& run : parcel.frontiers) {
+    for (std::uint32_t i = 0; i < run.count; ++i) add(run.first + i, run.frontier, std::nullopt);
+  }
+}
+
+void Wiretap::check(const Claim& claim, const History& history) {
+  const auto fail = [&](const char* checker, std::string_view what) {
+    world_.outcome.fail(checker, "at {}, shard {} sent {} {} on {} (through entry {}), {}",
+                        to_text(claim.time), claim.shard, claim.content ? "a message for" : "the frontier",
+                        to_text(claim.tag), world_.shards()[claim.shard].channel_name(claim.channel),
+                        claim.through, what);
+  };
+  if (history.safe_at(claim.through) > claim.time)
+    fail("release", "before that entry was on a majority of disks");
+  const std::vector<Sent>& sent = history.channels[claim.channel];
+  if (claim.content) {
+    const auto found = std::ranges::lower_bound(sent, claim.tag, std::less{}, &Sent::tag);
+    if (found == sent.end() || found->tag != claim.tag || found->content != claim.content ||
+        found->entry > claim.through)
+      fail("P5 wire", "which its history does not have");
+  } else {
+    const auto next = std::ranges::upper_bound(sent, claim.through, {}, &Sent::entry);
+    if (next != sent.end() && next->tag < claim.tag)
+      fail("P5 frontiers", fmt::format("and entry {} has a message for {}", next->entry, to_text(next->tag)));
+  }
+}
+
+void Wiretap::check_receipts(const ShardSpec& shard, const History& history) {
+  std::map<ShardId, std::map<Index, Time>> saved_at;
+  for (const Written& written : history.entries) {
+    history::scan_batch(*written.entry.payload, [&](const history::LinkPosition& position) {
+      saved_at[shard.inbound.at(position.link).from].emplace(position.index, written.safe_at);
+    });
+  }
+  for (const Receipt& receipt : receipts_) {
+    if (receipt.shard != shard.id || receipt.position == 0) continue;
+    const std::map<Index, Time>& positions = saved_at[receipt.sender];
+    const auto saved = positions.lower_bound(receipt.position);
+    if (saved != positions.end() && saved->second <= receipt.time) continue;
+    world_.outcome.fail("release",
+                        "at {}, shard {} acknowledged entry {} of shard {}, which it had not saved",
+                        to_text(receipt.time), shard.id, receipt.position, receipt.sender);
+  }
+}
+
+void Wiretap::check(const std::vector<History>& histories) {
+  for (const Claim& claim : claims_) check(claim, histories[claim.shard]);
+  for (const ShardSpec& shard : world_.shards()) check_receipts(shard, histories[shard.id]);
+  const auto messages =
+      std::ranges::count_if(claims_, [](const Claim& claim) { return claim.content.has_value(); });
+  world_.count("checked: messages on the wire", messages);
+  world_.count("checked: frontiers on the wire", claims_.size() - messages);
+  world_.count("checked: acknowledgements on the wire", receipts_.size());
+}
+
+}  // namespace tw::simulation

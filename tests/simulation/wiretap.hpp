@@ -1,0 +1,38 @@
+#pragma once
+
+#include "simulation/chronicle.hpp"
+
+namespace tw::simulation {
+
+/// Records all that shards tell each other, to hold it against their final histories.
+class Wiretap {
+ public:
+  explicit Wiretap(World& world);
+  void check(const std::vector<History>& histories);
+
+ private:
+  struct Claim {
+    Time time{};
+    ShardId shard = 0;
+    Channel channel = 0;
+    Tag tag;
+    Index through = 0;
+    std::optional<std::uint64_t> content;  // Without it, `tag` is a frontier.
+  };
+  struct Receipt {
+    Time time{};
+    ShardId shard = 0;
+    ShardId sender = 0;
+    Index position = 0;
+  };
+
+  void hear(ByteView frame);
+  void check(const Claim& claim, const History& history);
+  void check_receipts(const ShardSpec& shard, const History& history);
+
+  World& world_;
+  std::vector<Claim> claims_;
+  std::vector<Receipt> receipts_;
+};
+
+}  // namespace tw::simulation

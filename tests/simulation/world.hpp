@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/text.hpp"
+#include "random_federation/dice.hpp"
+#include "sim/cluster.hpp"
+#include "simulation/devices.hpp"
+#include "simulation/outcome.hpp"
+
+namespace tw::simulation {
+
+/// One seed's cluster, and what the faults, clients and checkers around it share.
+struct World {
+  World(std::uint64_t seed, bool narrated)
+      : verbose(narrated),
+        dice(~seed * 0xC2B2AE3D27D4EB4F),
+        scenario(make_scenario(seed)),
+        cluster(scenario.plan, attach(scenario, devices), seed) {
+    devices.timeline = &cluster.timeline;
+  }
+
+  [[nodiscard]] const std::vector<ShardSpec>& shards() const { return cluster.plan().shards; }
+  [[nodiscard]] NodeId nodes() const { return static_cast<NodeId>(cluster.plan().cluster.nodes.size()); }
+  [[nodiscard]] Time now() const { return cluster.now(); }
+  Time local_time(NodeId node) { return now() + cluster.host(node).clock_offset; }
+  void count(const std::string& what, std::uint64_t more = 1) { outcome.counts[what] += more; }
+
+  template <class... Arguments>
+  void say(fmt::format_string<Arguments...> text, Arguments&&... arguments) const {
+    if (!verbose) return;
+    fmt::print("{:12.3f} ms  {}\n", std::chrono::duration<double, std::milli>{now()}.count(),
+               fmt::format(text, std::forward<Arguments>(arguments)...));
+    std::fflush(stdout);
+  }
+
+  bool verbose;
+  random_federation::Dice dice;
+  Scenario scenario;
+  Devices devices;
+  sim::Cluster cluster;
+  Outcome outcome;
+  bool troubled = true;  // Until the faults end, clients misbehave too.
+};
+
+}  // namespace tw::simulation
