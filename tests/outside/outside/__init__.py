@@ -1,0 +1,1 @@
+"""Checks Tagwarden's promises from the outside. See README.md."""

@@ -1,0 +1,48 @@
+"""Judges a record. It runs no part of Tagwarden and reads none of its files."""
+
+from .check_edges import check_cursor_subscriber, check_ingress, check_sink, durable_stream
+from .check_federates import check_connection, check_steps, check_ticks
+from .record import Record
+from .verdict import Verdict
+
+
+def check_progress(record: Record, verdict: Verdict) -> None:
+    for event in record.events("stuck"):
+        verdict.fail("progress", event["what"])
+    for event in record.events("node failed"):
+        verdict.fail("progress", f"{event['node']} exited with {event['code']}")
+    for event in record.events("exit"):
+        if not event["output"].endswith(".cursor"):
+            verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")
+    if not record.events("settled"):
+        verdict.fail("progress", "the recording did not come to its end")
+    elif [event.get("result") for event in record.events("stop")][-1:] != ["stopped"]:
+        verdict.fail("progress", "the last stop did not complete")
+    for event in record.events("fault"):
+        verdict.checked[f"faults: {event['kind']}"] += 1
+
+
+def check(record: Record, skew: int) -> Verdict:
+    """`skew` is the most that any two of the clocks differed by."""
+    verdict, wiring = Verdict(), record.wiring
+    check_progress(record, verdict)
+    # Everything through the horizon is owed. What came after it must still be right.
+    horizon = max((event["horizon_ns"] for event in record.events("settled")), default=-1)
+    stops = [event["tag"]["time_ns"] for event in record.events("stop") if event.get("tag")]
+
+    streams = {name: durable_stream(record, name, verdict) for name in wiring.streams}
+    for port in wiring.client_tags:
+        check_ingress(record, port, streams[port], horizon >= 0, skew, verdict)
+    for name, federate in wiring.federates.items():
+        echoes = streams[name]
+        if not echoes or echoes[-1].tag[0] <= horizon:
+            verdict.fail("no gap", f"{name} ends before the horizon")
+        check_steps(name, federate, echoes, verdict)
+        check_ticks(name, federate.period, echoes, stops, verdict)
+        for slot, connection in enumerate(federate.inputs):
+            check_connection(name, slot, connection, streams[connection.sender], echoes, horizon, verdict)
+    for name in record.cursor_subscribers():
+        check_cursor_subscriber(record, name, streams, skew, verdict)
+    for name in wiring.sinks:
+        check_sink(record, name, streams, horizon, skew, verdict)
+    return verdict

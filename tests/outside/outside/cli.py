@@ -1,0 +1,113 @@
+"""The steps, each a command: `local` does them all on one machine."""
+
+import argparse
+import shutil
+import signal
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .check import check
+from .clients import Target
+from .faults import Faults, network_faults
+from .nodes import Nodes
+from .record import Record, note
+from .recorder import Load, Recorder, Stuck
+from .wiring import MS
+
+HERE = Path(__file__).resolve().parent.parent
+FEDERATION = HERE / "federation.toml"
+SECONDS_A_ROUND = 25  # Roughly. It only spreads the network's faults.
+
+
+def run_local(program: Path, work: Path, count: int, rounds: int, load: Load) -> Path:
+    """Runs nodes, faults and clients in `work`, and returns the record's folder."""
+    folder = work / "record"
+    nodes = Nodes(program, FEDERATION, work / "data", folder, count)
+    nodes.network_faults = network_faults(load.seed, count, max(load.seconds, rounds * SECONDS_A_ROUND))
+    note(folder, "network", faults=nodes.network_faults)
+
+    def deal() -> None:
+        try:
+            Faults(nodes, load.seed, load.patience_s).run(rounds)
+        except (Stuck, subprocess.TimeoutExpired) as stuck:
+            note(folder, "stuck", what=str(stuck), status=nodes.target.ask("status"))
+
+    try:
+        for name in nodes.names:
+            nodes.start(name)
+        recorder = Recorder(nodes.target, FEDERATION, folder, load)
+        with ThreadPoolExecutor(1) as pool:
+            dealing = pool.submit(deal)
+            recorder.run(more_faults=lambda: not dealing.done())
+            dealing.result()
+        nodes.end(list(nodes.running), None, load.patience_s)
+    except subprocess.TimeoutExpired:
+        note(folder, "stuck", what="a node did not exit after the stop")
+    finally:
+        nodes.close()
+    return folder
+
+
+def judge(folder: Path, skew_ms: int) -> int:
+    verdict = check(Record.open(folder), skew_ms * MS)
+    print(verdict)
+    return 1 if verdict.broken else 0
+
+
+def load_of(options: argparse.Namespace) -> Load:
+    return Load(options.seconds, options.rate, options.seed, options.client_life, options.patience)
+
+
+def local(options: argparse.Namespace) -> int:
+    work = Path(tempfile.mkdtemp(prefix=f"outside-{options.seed}-", dir=options.work)).resolve()
+    print(f"Seed {options.seed}, in {work}, which is kept if the check fails.", flush=True)
+    folder = run_local(options.program.resolve(), work, options.nodes, options.rounds, load_of(options))
+    code = judge(folder, options.skew_ms)
+    if code == 0 and not options.keep:
+        shutil.rmtree(work)
+    return code
+
+
+def record(options: argparse.Namespace) -> int:
+    target = Target(options.program, options.cluster)
+    recorder = Recorder(target, FEDERATION, options.folder, load_of(options))
+    signal.signal(signal.SIGUSR1, lambda *_: recorder.end_load())
+    recorder.run()
+    return 0
+
+
+def parser() -> argparse.ArgumentParser:
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--program", type=Path, default=HERE.parent.parent / "build/bin/tagwarden")
+    load.add_argument("--seed", type=int, default=1)
+    load.add_argument("--seconds", type=float, default=5, help="the least time for which the load lasts")
+    load.add_argument("--rate", type=float, default=300, help="messages a second at each of three ports")
+    load.add_argument("--client-life", type=float, default=8, help="mean seconds until a client is killed")
+    load.add_argument("--patience", type=float, default=120, help="seconds after which a wait is a failure")
+    clocks = argparse.ArgumentParser(add_help=False)
+    clocks.add_argument("--skew-ms", type=int, default=5, help="the most that two clocks differ by")
+
+    top = argparse.ArgumentParser(description=__doc__)
+    steps = top.add_subparsers(required=True)
+    step = steps.add_parser("local", parents=[load, clocks], help="run nodes and faults, record and check")
+    step.add_argument("--nodes", type=int, default=5, choices=range(3, 17), metavar="3..16")
+    step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
+    step.add_argument("--work", type=Path, help="where to make the run's folder")
+    step.add_argument("--keep", action="store_true", help="keep that folder even if the check passes")
+    step.set_defaults(step=local)
+    step = steps.add_parser("record", parents=[load], help="load a new, running federation, then stop it")
+    step.add_argument("folder", type=Path, help="where to write the record")
+    step.add_argument("--cluster", type=Path, required=True, help="the cluster file, for its addresses")
+    step.set_defaults(step=record)
+    step = steps.add_parser("check", parents=[clocks], help="check a record, with the sinks' files put in it")
+    step.add_argument("folder", type=Path)
+    step.set_defaults(step=lambda options: judge(options.folder, options.skew_ms))
+    return top
+
+
+def main(arguments: list[str]) -> int:
+    options = parser().parse_args(arguments)
+    code: int = options.step(options)
+    return code

@@ -1,0 +1,184 @@
+"""Publishers and subscribers: `tagwarden publish` and `tail`, killed and started again as a user would."""
+
+import json
+import random
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO
+
+from .record import Json, last_line, note
+from .wiring import MS, SECOND
+
+
+@dataclass(frozen=True)
+class Target:
+    """A running federation."""
+
+    program: Path
+    cluster: Path
+
+    def command(self, *words: str) -> list[str]:
+        return [str(self.program), *words, "--cluster", str(self.cluster)]
+
+    def ask(self, *words: str) -> Json:
+        """What a command prints with --json, or nothing if it failed."""
+        done = subprocess.run(self.command(*words, "--json"), capture_output=True, text=True)
+        answer: Json = json.loads(done.stdout or "{}")
+        return answer
+
+
+@dataclass(frozen=True)
+class Setting:
+    target: Target
+    folder: Path
+    origin_ns: int
+    seed: int
+    mean_life_s: float  # Of a client process.
+
+    def now(self) -> int:
+        return time.time_ns() - self.origin_ns
+
+
+class Client:
+    """One process after another, each printing to a file of its own."""
+
+    def __init__(self, setting: Setting, name: str, kind: str) -> None:
+        self.setting, self.name, self.kind = setting, name, kind
+        self.dice = random.Random(f"{setting.seed} {name} {kind}")
+        self.outputs: list[Path] = []
+        self.process: subprocess.Popen[bytes] | None = None
+        self.change_at = 0.0
+
+    def arguments(self) -> list[str]:
+        raise NotImplementedError
+
+    def started(self, stdin: IO[bytes]) -> None:
+        stdin.close()
+
+    def exited(self, code: int, said: str) -> None:
+        note(self.setting.folder, "exit", output=self.outputs[-1].name, code=code, said=said,
+             now_ns=self.setting.now())
+
+    def tend(self, faults: bool) -> None:
+        """Restarts it when it has exited, and with `faults` kills it now and then."""
+        due = time.monotonic() >= self.change_at
+        if self.process is None:
+            if due or not faults:
+                self.start()
+        elif (code := self.process.poll()) is not None:
+            self.process, self.change_at = None, 0.0
+            self.exited(code, self.outputs[-1].with_suffix(f".{self.kind}-log").read_text()[-500:])
+        elif due and faults:
+            self.kill()
+            note(self.setting.folder, "fault", kind="client killed", output=self.outputs[-1].name)
+            # Sometimes for longer than the replay window.
+            self.change_at = time.monotonic() + self.dice.choice([0, 0, 0.1, 0.5, 1, 5])
+
+    def start(self) -> None:
+        command = self.setting.target.command(*self.arguments())
+        output = self.setting.folder / f"{self.name}.{len(self.outputs):05}.{self.kind}"
+        self.outputs.append(output)
+        note(self.setting.folder, "start", output=output.name, command=command[1:])
+        with output.open("wb") as out, output.with_suffix(f".{self.kind}-log").open("wb") as log:
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=out, stderr=log, bufsize=0)
+        assert self.process.stdin
+        self.started(self.process.stdin)
+        self.change_at = time.monotonic() + self.setting.mean_life_s * self.dice.uniform(0.05, 1.95)
+
+    def kill(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+
+    def last(self, first_run: int = 0) -> Json | None:
+        return next(filter(None, map(last_line, reversed(self.outputs[first_run:]))), None)
+
+
+class Publisher(Client):
+    """Each run is given all the lines from the first, and the session passes over the saved ones."""
+
+    def __init__(self, setting: Setting, port: str, client_tags: bool, rate: float) -> None:
+        super().__init__(setting, port, "receipts")
+        self.client_tags, self.rate = client_tags, rate
+        self.values = random.Random(f"{setting.seed} {port} values")
+        self.lines: list[bytes] = []
+        self.messages = 0
+        self.began = setting.now()
+        self.frontier = (0, 0)
+
+    def arguments(self) -> list[str]:
+        return ["publish", "--session", self.name]
+
+    def started(self, stdin: IO[bytes]) -> None:
+        threading.Thread(target=self.feed, args=(stdin, len(self.outputs)), daemon=True).start()
+
+    def feed(self, stdin: IO[bytes], run: int) -> None:
+        given = 0
+        try:
+            with open(stdin.fileno(), "wb", closefd=False) as pipe:
+                while run == len(self.outputs):
+                    fresh = self.lines[given:]
+                    given += len(fresh)
+                    pipe.writelines(fresh)
+                    pipe.flush()
+                    time.sleep(0.002)
+        except BrokenPipeError:
+            pass  # The next run starts from the first line.
+        finally:
+            stdin.close()
+
+    def add(self, lines: list[Json]) -> None:
+        texts = [json.dumps({"port": self.name, **line}) + "\n" for line in lines]
+        with (self.setting.folder / f"{self.name}.sent").open("a") as file:
+            file.writelines(f"{self.setting.now()} {text}" for text in texts)
+        self.lines.extend(text.encode() for text in texts)
+
+    def next_tag(self) -> Json:
+        """Whole milliseconds, so that tags often meet the timers' and source order matters."""
+        self.frontier = max((self.setting.now() // MS * MS, 0), (self.frontier[0], self.frontier[1] + 1))
+        return {"time_ns": self.frontier[0], "microstep": self.frontier[1]}
+
+    def produce(self) -> None:
+        lines: list[Json] = []
+        while self.messages < (self.setting.now() - self.began) * self.rate / SECOND:
+            self.messages += 1
+            lines.append({"value": {"n": self.messages, "hash": self.values.getrandbits(64)}})
+            if self.client_tags:
+                lines[-1]["tag"] = self.next_tag()
+        if self.client_tags and not lines:
+            lines.append({"progress": self.next_tag()})
+        if lines:
+            self.add(lines)
+
+    def finish(self) -> None:
+        if self.client_tags:
+            self.add([{"end": True}])
+
+
+class DurableSubscriber(Client):
+    def __init__(self, setting: Setting, name: str) -> None:
+        super().__init__(setting, name, "durable")
+
+    def arguments(self) -> list[str]:
+        return ["tail", "--durable", self.name, "--follow"]
+
+
+class CursorSubscriber(Client):
+    def __init__(self, setting: Setting, name: str, ports: list[str]) -> None:
+        super().__init__(setting, name, "cursor")
+        self.ports = ports
+        self.unbroken_from = 0
+
+    def arguments(self) -> list[str]:
+        last = self.last(self.unbroken_from)
+        start = ["--cursor", last["cursor"]] if last else ["--from-start"]
+        return ["tail", *self.ports, "--follow", *start]
+
+    def exited(self, code: int, said: str) -> None:
+        """Its cursor was refused. The checker judges whether it was old enough for that."""
+        super().exited(code, said)
+        self.unbroken_from = len(self.outputs)

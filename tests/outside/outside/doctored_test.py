@@ -1,0 +1,239 @@
+"""The checker can fail: a real record passes, and each lie told in a copy of it is caught."""
+
+import json
+import os
+import shutil
+import signal
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from threading import Thread
+from typing import Callable
+
+from .check import check
+from .cli import FEDERATION
+from .nodes import Nodes
+from .record import Json, Record, note, whole_lines
+from .recorder import Load, Recorder
+from .wiring import MS
+
+PROGRAM = Path(os.environ["TAGWARDEN_PROGRAM"])
+Lines = list[Json]
+
+
+def make_record(work: Path) -> None:
+    """Clients restart, and a pinned sender is paused so that there are timeouts and tardy messages."""
+    nodes = Nodes(PROGRAM, FEDERATION, work / "data", work / "record", 3)
+
+    def pause() -> None:
+        time.sleep(0.5)
+        nodes.send(["host0"], signal.SIGSTOP)
+        while not any('"timed_out":[0' in run.read_text() for run in nodes.record.glob("lookout.*.durable")):
+            time.sleep(0.1)
+        time.sleep(0.5)
+        nodes.send(["host0"], signal.SIGCONT)
+
+    try:
+        for name in nodes.names:
+            nodes.start(name)
+        recorder = Recorder(nodes.target, FEDERATION, nodes.record, Load(3, 50, 1, 3, 120))
+        pauser = Thread(target=pause, daemon=True)
+        pauser.start()
+        recorder.run(more_faults=pauser.is_alive)
+    finally:
+        nodes.close()
+
+
+def first(lines: Lines, wanted: Callable[[Json], object]) -> Json:
+    value: Json = next(line["value"] for line in lines if wanted(line["value"]))
+    return value
+
+
+class DoctoredRecords(unittest.TestCase):
+    work: Path
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.work = Path(tempfile.mkdtemp(prefix="outside-doctored-"))
+        cls.addClassCleanup(shutil.rmtree, cls.work)
+        make_record(cls.work)
+
+    def setUp(self) -> None:
+        folder = self.work / "copy"
+        shutil.copytree(self.work / "record", folder)
+        self.addCleanup(shutil.rmtree, folder)
+        self.record = Record.open(folder)
+
+    def assert_caught(self, promise: str, words: str) -> None:
+        verdict = check(self.record, 5 * MS)
+        self.assertTrue(any(example.startswith(promise) and words in example for example in verdict.examples),
+                        verdict)
+
+    def read(self, name: str, kind: str = "durable") -> Lines:
+        lines = (json.loads(line) for path in self.record.runs(name, kind) for line in whole_lines(path))
+        return list({line["id"]: line for line in lines}.values())
+
+    def write(self, name: str, lines: Lines, kind: str = "durable", run: str = "00000") -> None:
+        (self.record.folder / f"{name}.{run}.{kind}").write_text("".join(json.dumps(x) + "\n" for x in lines))
+
+    def doctor(self, name: str, lie: Callable[[Lines], object], kind: str = "durable") -> None:
+        """Puts all that a subscriber read into one run, and changes it."""
+        lines = self.read(name, kind)
+        lie(lines)
+        for path in self.record.runs(name, kind):
+            path.unlink()
+        self.write(name, lines, kind)
+
+    def doctor_sink(self, name: str, number: int, lie: Callable[[list[str]], list[str]]) -> None:
+        for path in self.record.folder.rglob(f"{name}.*.sink"):
+            rows = [line.split() for line in whole_lines(path)]
+            rows = [lie(row) if int(row[3]) == number else row for row in rows]
+            path.write_text("".join(" ".join(row) + "\n" for row in rows if row))
+
+    def test_the_true_record_passes(self) -> None:
+        verdict = check(self.record, 5 * MS)
+        self.assertFalse(verdict.broken, verdict)
+        self.assertGreater(verdict.checked["deliveries to federates, tardy"], 0)
+
+    def test_inputs_out_of_source_order(self) -> None:
+        self.doctor("ledger", lambda lines: first(lines, lambda v: v["present"][1:])["present"].reverse())
+        self.assert_caught("order", "got its inputs in the order")
+
+    def test_tags_out_of_order(self) -> None:
+        self.doctor("first", lambda lines: lines.insert(9, lines.pop(10)))
+        self.assert_caught("order", "after")
+
+    def test_state_that_forgot_the_past(self) -> None:
+        self.doctor("diary", lambda lines: lines[9]["value"]["sent"].update(hash=7))
+        self.assert_caught("state", "diary")
+
+    def test_a_lost_tick(self) -> None:
+        self.doctor("pulse", lambda lines: lines[9]["value"].update(ticked=False))
+        self.assert_caught("ticks", "pulse")
+
+    def test_a_gap_for_a_durable_subscriber(self) -> None:
+        self.doctor("ledger", lambda lines: lines.pop(9))
+        self.assert_caught("no gap", "in place of 10")
+
+    def test_a_stream_cut_short(self) -> None:
+        self.doctor("diary", lambda lines: lines.__delitem__(slice(9, None)))
+        self.assert_caught("no gap", "before the horizon")
+
+    def test_a_saved_message_lost(self) -> None:
+        self.doctor("gate", lambda lines: lines.pop())
+        self.assert_caught("saved is kept", "gate has")
+
+    def test_a_saved_message_forgotten_by_the_session(self) -> None:
+        self.write("gate", [{"line": 1, "saved": True, "earlier": False}], "receipts", run="99999")
+        self.assert_caught("saved is kept", "taken as new")
+
+    def test_a_resend_taken_as_new(self) -> None:
+        self.doctor("hatch", lambda lines: lines[9].update(value=lines[8]["value"]))
+        self.assert_caught("ingress", "hatch was sent")
+
+    def test_a_clients_tag_changed(self) -> None:
+        self.doctor("meter", lambda lines: lines[-1]["tag"].update(microstep=99))
+        self.assert_caught("ingress", "meter was sent")
+
+    def test_a_stamp_before_the_send(self) -> None:
+        path = self.record.folder / "gate.sent"
+        path.write_text("1000" + path.read_text())
+        self.assert_caught("never early", "gate stamped")
+
+    def test_a_message_that_never_reaches_a_federate(self) -> None:
+        self.doctor("ledger", lambda lines: first(lines, lambda v: v["present"])["present"].pop())
+        self.assert_caught("exactly once", "neither processed nor tardy")
+
+    def test_a_message_changed_on_its_way(self) -> None:
+        self.doctor("second", lambda lines: first(
+            lines, lambda v: v["present"])["present"][0]["token"].update(n=0))
+        self.assert_caught("same content", "and came as")
+
+    def test_a_message_that_nobody_sent(self) -> None:
+        forged = {"slot": 0, "token": {"n": 1, "hash": 1}}
+        self.doctor("ledger", lambda lines: first(
+            lines, lambda v: all(seen["slot"] for seen in v["present"]))["present"].insert(0, forged))
+        self.assert_caught("same content", "never sent")
+
+    def test_a_tardy_message_lost(self) -> None:
+        self.doctor("lookout", lambda lines: first(lines, lambda v: v["late"])["late"].pop())
+        self.assert_caught("exactly once", "neither processed nor tardy")
+
+    def test_a_message_tardy_twice(self) -> None:
+        def repeat(lines: Lines) -> None:
+            late = first(lines, lambda v: v["late"])["late"]
+            late.append(late[0])
+
+        self.doctor("lookout", repeat)
+        self.assert_caught("exactly once", "tardy twice")
+
+    def test_a_processed_message_flagged_tardy(self) -> None:
+        def flag(lines: Lines) -> None:
+            line = next(line for line in lines if line["value"]["present"])
+            lines[-1]["value"]["late"].append(
+                {"seen": line["value"]["present"][0], "intended": line["tag"], "delivered": lines[-1]["tag"]})
+
+        self.doctor("diary", flag)
+        self.assert_caught("not tardy", "processed in order, and tardy")
+
+    def test_a_silent_sender_taken_for_absent(self) -> None:
+        self.doctor("lookout", lambda lines: [line["value"].update(timed_out=[]) for line in lines])
+        self.assert_caught("absence", "pulse -> lookout")
+
+    def test_a_timeout_at_a_complete_federate(self) -> None:
+        self.doctor("ledger", lambda lines: lines[9]["value"].update(timed_out=[1]))
+        self.assert_caught("complete", "ledger")
+
+    def test_a_timeout_before_the_maxwait(self) -> None:
+        number = first(self.read("lookout"), lambda v: v["timed_out"])["sent"]["n"]
+        self.doctor_sink("valve", number, lambda row: [*row[:6], str(10 * MS), "0", "0"])
+        self.assert_caught("never early", "valve")
+
+    def test_other_content_after_a_restart(self) -> None:
+        line = self.read("ledger")[9]
+        line["value"]["sent"]["hash"] ^= 1
+        self.write("ledger", [line], run="99999")
+        self.assert_caught("same content", "an earlier run")
+
+    def test_subscribers_that_disagree(self) -> None:
+        self.doctor("clerk", lambda lines: lines[9]["value"]["sent"].update(hash=7), "cursor")
+        self.assert_caught("same content", "clerk")
+
+    def test_a_cursor_that_skips(self) -> None:
+        self.doctor("clerk", lambda lines: lines.pop(9), "cursor")
+        self.assert_caught("cursor", "in place of")
+
+    def test_a_cursor_that_repeats(self) -> None:
+        self.doctor("clerk", lambda lines: lines.insert(9, lines[9]), "cursor")
+        self.assert_caught("cursor", "in place of")
+
+    def test_a_fresh_cursor_refused(self) -> None:
+        self.doctor("clerk", lambda _: None, "cursor")
+        note(self.record.folder, "exit", output="clerk.00000.cursor", code=1, said="past the replay window",
+             now_ns=self.read("clerk", "cursor")[-1]["tag"]["time_ns"])
+        self.assert_caught("cursor", "within the replay window")
+
+    def test_an_id_that_changes(self) -> None:
+        self.doctor("gate", lambda lines: lines[9].update(id="gate@1+0"))
+        self.assert_caught("stable id", "gate@1+0")
+
+    def test_a_sink_that_misses_a_message(self) -> None:
+        self.doctor_sink("printer", 9, lambda _: [])
+        self.assert_caught("sink", "never given")
+
+    def test_a_sink_given_messages_out_of_order(self) -> None:
+        self.doctor_sink("printer", 9, lambda row: [*row[:5], "1", *row[6:]])
+        self.assert_caught("sink", "before the message before it")
+
+    def test_a_sink_given_what_was_never_committed(self) -> None:
+        self.doctor_sink("printer", 9, lambda row: [*row[:4], "7", *row[5:]])
+        self.assert_caught("same content", "did not send")
+
+    def test_a_stale_command_given_as_fresh(self) -> None:
+        self.doctor_sink("valve", 9, lambda row: [*row[:6], str(200 * MS), "0", "0"])
+        self.assert_caught("stale", "valve")
+
+    def test_a_federation_that_never_recovers(self) -> None:
+        note(self.record.folder, "stuck", what="waited for the ledger")
+        self.assert_caught("progress", "the ledger")

@@ -1,0 +1,119 @@
+"""Seeded faults on one machine, all within what the design promises to survive."""
+
+import random
+import signal
+import time
+from typing import Callable
+
+from .nodes import Nodes
+from .record import note
+from .recorder import Stuck, stop, wait_for
+
+
+def network_faults(seed: int, count: int, seconds: float) -> list[str]:
+    """A node takes these from its command line only, so they are drawn first. They overlap the others."""
+    dice = random.Random(f"{seed} network")
+    faults = [f"at=0s,node={node},skew={dice.randint(-2000, 2000)}us" for node in range(count)]
+    at_ms = dice.randint(500, 3000)
+    while at_ms < seconds * 1000:
+        length = f"{dice.choice([50, 300, 1000, 3000])}ms"
+        kind = dice.choice(["cut", "cut", "loss=10%,for", "delay=30ms,for"])
+        faults.append(f"at={at_ms}ms,node={dice.randrange(count)},{kind}={length}")
+        at_ms += dice.randint(1000, 9000)
+    return faults
+
+
+class Faults:
+    """Deals from a shuffled deck, so that every kind comes once before any comes twice."""
+
+    def __init__(self, nodes: Nodes, seed: int, patience_s: float) -> None:
+        self.nodes, self.patience_s = nodes, patience_s
+        self.dice = random.Random(f"{seed} faults")
+        self.deck: list[Callable[[str], None]] = [
+            self.kill, self.kill_two, self.kill_all, self.kill_while_recovering, self.terminate, self.pause,
+            self.pause_all, self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
+            self.stop_and_start]
+
+    def run(self, rounds: int) -> None:
+        for _ in range(rounds):
+            for fault in self.dice.sample(self.deck, len(self.deck)):
+                time.sleep(self.dice.uniform(0.1, 1))
+                victim = self.dice.choice(self.nodes.names)
+                note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
+                fault(victim)
+
+    def linger(self) -> None:
+        """The longest is past the replay window."""
+        time.sleep(self.dice.choice([0, 0.02, 0.1, 0.3, 1, 3]))
+
+    def await_health(self) -> None:
+        wait_for("every copy to be current", self.patience_s, self.nodes.healthy)
+
+    def bounce(self, names: list[str], meanwhile: Callable[[], None] = lambda: None,
+               how: signal.Signals | None = signal.SIGKILL) -> None:
+        self.nodes.end(names, how, self.patience_s)
+        meanwhile()
+        self.linger()
+        for name in self.dice.sample(names, len(names)):
+            self.nodes.start(name)
+            time.sleep(self.dice.choice([0, 0, 0.1]))
+
+    def freeze(self, names: list[str]) -> None:
+        self.nodes.send(names, signal.SIGSTOP)
+        self.linger()
+        self.nodes.send(names, signal.SIGCONT)
+
+    def lose_disk(self, names: list[str], lose: Callable[[], None]) -> None:
+        """Only one disk's loss at a time is survived, so the one before must have been made good."""
+        self.await_health()
+        self.bounce(names, lose)
+
+    def age_backup(self, victim: str) -> None:
+        self.await_health()
+        self.bounce([victim], lambda: self.nodes.back_up(victim))
+        self.linger()
+
+    def kill(self, victim: str) -> None:
+        self.bounce([victim])
+
+    def kill_two(self, victim: str) -> None:
+        self.bounce([victim, self.dice.choice([name for name in self.nodes.names if name != victim])])
+
+    def kill_all(self, _: str) -> None:
+        self.bounce(self.nodes.names)
+
+    def kill_while_recovering(self, victim: str) -> None:
+        self.bounce([victim])
+        for name in (victim, self.dice.choice(self.nodes.names)):
+            time.sleep(self.dice.uniform(0, 0.2))
+            self.bounce([name])
+
+    def terminate(self, victim: str) -> None:
+        self.await_health()  # A process that has only just started has no handler yet.
+        self.bounce([victim], how=signal.SIGTERM)
+
+    def pause(self, victim: str) -> None:
+        self.freeze([victim])
+
+    def pause_all(self, _: str) -> None:
+        self.freeze(self.nodes.names)
+
+    def wipe(self, victim: str) -> None:
+        self.lose_disk([victim], lambda: self.nodes.replace(victim))
+
+    def old_disk(self, victim: str) -> None:
+        self.age_backup(victim)
+        self.lose_disk([victim], lambda: self.nodes.restore(victim))
+
+    def kill_all_and_wipe(self, victim: str) -> None:
+        self.lose_disk(self.nodes.names, lambda: self.nodes.replace(victim))
+
+    def kill_all_and_old_disk(self, victim: str) -> None:
+        self.age_backup(victim)
+        self.lose_disk(self.nodes.names, lambda: self.nodes.restore(victim))
+
+    def stop_and_start(self, _: str) -> None:
+        self.await_health()
+        if not stop(self.nodes.target, self.nodes.record, self.patience_s):
+            raise Stuck("a stop with every node up did not complete")
+        self.bounce(self.nodes.names, how=None)
