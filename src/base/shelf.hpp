@@ -6,8 +6,8 @@
 
 namespace tw {
 
-/// Holds bytes outside memory for as long as the process lives. Nothing on it needs to survive a crash: the log has
-/// it all. Any thread may call it.
+/// Holds bytes outside memory for as long as the process lives. Nothing on it needs to survive a crash: the
+/// log has it all. Any thread may call it.
 class Shelf {
  public:
   using Ticket = std::uint64_t;

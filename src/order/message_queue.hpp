@@ -14,8 +14,8 @@ struct Message {
   ByteView payload;  // Lasts until the queue changes.
 };
 
-/// The messages that wait at one input, in tag order, packed into one buffer that is reused. Of a long backlog only
-/// the two ends stay in memory.
+/// The messages that wait at one input, in tag order, packed into one buffer that is reused. Of a long
+/// backlog only the two ends stay in memory.
 class MessageQueue {
  public:
   MessageQueue();
@@ -70,7 +70,9 @@ class MessageQueue {
   static Message unpack(const Bytes& packed, std::size_t offset) {
     Header header{};
     std::memcpy(static_cast<void*>(&header), &packed[offset], sizeof header);
-    return {{header.time, header.microstep}, header.arrived, {packed.data() + offset + sizeof header, header.size}};
+    return {{header.time, header.microstep},
+            header.arrived,
+            {packed.data() + offset + sizeof header, header.size}};
   }
 
   static bool erase(Bytes& packed, std::size_t offset, Tag tag);

@@ -20,7 +20,8 @@ constexpr std::uint64_t page_bytes = 4096;
 Descriptor open_nameless(const std::filesystem::path& directory) {
   std::string name = directory / "backlog-XXXXXX";
   Descriptor file{::mkostemp(name.data(), O_CLOEXEC)};
-  if (!file) throw Error("cannot make a file in {}: {}", directory.string(), std::generic_category().message(errno));
+  if (!file)
+    throw Error("cannot make a file in {}: {}", directory.string(), std::generic_category().message(errno));
   ::unlink(name.c_str());
   return file;
 }
@@ -57,8 +58,10 @@ class FileShelf final : public Shelf {
     if (portion.unwritten) return *portion.unwritten;
     Bytes bytes(portion.size);
     const ssize_t count = ::pread(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(ticket));
-    if (count != static_cast<ssize_t>(bytes.size()) || XXH3_64bits(bytes.data(), bytes.size()) != portion.checksum) {
-      throw Error("the disk did not give back a backlog as it was written; a restart recovers it from the log");
+    if (count != static_cast<ssize_t>(bytes.size()) ||
+        XXH3_64bits(bytes.data(), bytes.size()) != portion.checksum) {
+      throw Error(
+          "the disk did not give back a backlog as it was written; a restart recovers it from the log");
     }
     return bytes;
   }
@@ -91,7 +94,8 @@ class FileShelf final : public Shelf {
     const std::uint64_t checksum = XXH3_64bits(bytes->data(), bytes->size());
     const std::lock_guard lock{mutex_};
     const auto found = portions_.find(ticket);
-    if (found != portions_.end() && found->second.unwritten == bytes) found->second = {nullptr, bytes->size(), checksum};
+    if (found != portions_.end() && found->second.unwritten == bytes)
+      found->second = {nullptr, bytes->size(), checksum};
   }
 
   Descriptor file_;
@@ -103,6 +107,8 @@ class FileShelf final : public Shelf {
 
 }  // namespace
 
-std::unique_ptr<Shelf> open_shelf(const std::filesystem::path& directory) { return std::make_unique<FileShelf>(directory); }
+std::unique_ptr<Shelf> open_shelf(const std::filesystem::path& directory) {
+  return std::make_unique<FileShelf>(directory);
+}
 
 }  // namespace tw::storage
