@@ -61,6 +61,11 @@ void Leader::end_earlier_stop() {
   }
 }
 
+void Leader::stop_at(Tag tag) {
+  // An idle shard would otherwise look drained before the stop itself is committed.
+  if (parts_.state.stop != tag && engine_.stop_at(tag)) last_active_ = gate_.open_index();
+}
+
 Time Leader::read_clock() {
   const Time now = seat_.clock.local();
   engine_.set_time(now);
@@ -70,7 +75,7 @@ Time Leader::read_clock() {
   }
   // Logged only once it is reached, so that a run that is killed earlier leaves no stop behind.
   if (planned_stop_ && now >= planned_stop_->time) [[unlikely]] {
-    if (!parts_.state.stop) engine_.stop_at(*planned_stop_);
+    if (!parts_.state.stop) stop_at(*planned_stop_);
     planned_stop_.reset();
   }
   return now;
@@ -176,7 +181,7 @@ void Leader::on_request(ClientId client, const protocol::Request& request, std::
                  [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
                  [&](const protocol::GetStatus&) { answer(); },
                  [&](const protocol::StopAt& stop) {
-                   engine_.stop_at(stop.tag);
+                   stop_at(stop.tag);
                    gate_.after_commit(std::move(answer));
                  },
                  [&](const protocol::Release& release) {

@@ -65,6 +65,7 @@ class Leader {
   Duration monotonic() { return seat_.clock.source().monotonic(); }
   Time read_clock();
   void end_earlier_stop();
+  void stop_at(Tag tag);
   [[nodiscard]] bool may_log() const;
   [[nodiscard]] std::optional<std::string> no_room() const;
   [[nodiscard]] bool reached_stop() const;
