@@ -80,7 +80,8 @@ std::vector<Faults::Kind> Faults::all_kinds() {
   };
 }
 
-Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes()) {
+Faults::Faults(World& world)
+    : world_(world), disks_(world), alibis_(world.nodes()), latest_readings_(world.nodes(), Time::min()) {
   const std::size_t rarity = world.dice.pick({1U, 2U, 4U});
   while (kinds_.empty()) {
     std::ranges::copy_if(all_kinds(), std::back_inserter(kinds_),
@@ -171,14 +172,16 @@ void Faults::leave(NodeId node) {
 
 void Faults::resume(NodeId node) {
   if (!host(node).paused()) return;
-  alibis_[node].freezes.push_back({world_.now(), world_.local_time(node)});
+  alibis_[node].freezes.push_back({world_.now(), std::max(latest_readings_[node], world_.local_time(node))});
   host(node).resume();
 }
 
 void Faults::set_clock(NodeId node, Duration offset) {
+  Time& latest = latest_readings_[node];
+  latest = std::max(latest, world_.local_time(node));
   if (std::exchange(host(node).clock_offset, offset) >= offset) return;
   // A thread that is asleep learns of it only when it wakes.
-  alibis_[node].freezes.push_back({world_.now(), host(node).all_awake_by() + offset});
+  alibis_[node].freezes.push_back({world_.now(), std::max(latest, host(node).all_awake_by() + offset)});
 }
 
 sim::Weather Faults::foul_weather() {

@@ -56,6 +56,7 @@ class Faults {
   DiskFaults disks_;
   std::vector<Kind> kinds_;
   std::vector<Alibis> alibis_;
+  std::vector<Time> latest_readings_;  // After a step back, a shard's time stands still at this.
   std::vector<Duration> skews_;
   std::set<std::pair<NodeId, ShardId>> failing_syncs_;
   std::size_t halts_checked_ = 0;

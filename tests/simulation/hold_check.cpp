@@ -7,6 +7,9 @@ namespace {
 
 using history::OverrunCause;
 
+/// One that fails is given up after an election timeout.
+constexpr Duration longest_handover = std::chrono::milliseconds{45};
+
 class HoldCheck {
  public:
   HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
@@ -52,14 +55,16 @@ class HoldCheck {
     }
     const bool may_hand_over =
         written_->author != shard_.copies[0].node || alibis.may_hand_over_from <= written_->time;
-    if (overrun.cause == OverrunCause::capped && may_hand_over) return;
-
-    const Time cause_ended = overrun.cause == OverrunCause::recovering ? recovered_
-                             : overrun.cause == OverrunCause::frozen   ? thawed
-                                                                       : Time::min();
-    const Time excused_until = later_by(std::max(recovered_, thawed), maxwaits_[overrun.federate]);
+    const Time cause_ended = overrun.cause == OverrunCause::recovering                ? recovered_
+                             : overrun.cause == OverrunCause::frozen                  ? thawed
+                             : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
+                                                                                      : Time::min();
+    // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
+    Time limit =
+        std::max(clock_ - overrun.held, later_by(std::max(recovered_, thawed), maxwaits_[overrun.federate]));
+    if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
-        clock_ <= later_by(excused_until, history::hold_tolerance))
+        clock_ <= later_by(limit, history::hold_tolerance))
       return;
     fail(overrun.federate, overrun.tag,
          fmt::format("{} late, and nothing explains \"{}\"", to_text(overrun.held), cause));

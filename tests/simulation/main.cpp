@@ -26,6 +26,7 @@ struct Options {
   std::uint64_t last = 0;
   unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
   std::uint64_t most_failures = 10;
+  rlim_t cpu_seconds = 300;
   Detail detail;
 };
 
@@ -34,14 +35,14 @@ struct Job {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> outcome{std::tmpfile(), std::fclose};
 };
 
-pid_t launch(const Job& job, Detail detail) {
+pid_t launch(const Job& job, const Options& options) {
   std::fflush(stdout);
   const pid_t child = job.outcome ? ::fork() : -1;
   if (child < 0) throw Error("cannot start a process: {}", std::strerror(errno));
   if (child > 0) return child;
-  constexpr rlimit cpu_seconds{300, 300};
+  const rlimit cpu_seconds{options.cpu_seconds, options.cpu_seconds + 1};
   ::setrlimit(RLIMIT_CPU, &cpu_seconds);
-  fmt::print(job.outcome.get(), "{}", nlohmann::json(run_seed(job.seed, detail)).dump());
+  fmt::print(job.outcome.get(), "{}", nlohmann::json(run_seed(job.seed, options.detail)).dump());
   std::exit(0);
 }
 
@@ -62,7 +63,7 @@ int explore(const Options& options) {
   while (more() || !jobs.empty()) {
     if (more() && jobs.size() < options.jobs) {
       Job job{options.first + started++};
-      const pid_t child = launch(job, options.detail);
+      const pid_t child = launch(job, options);
       jobs.emplace(child, std::move(job));
       continue;
     }
@@ -99,6 +100,9 @@ int run(int count, char** arguments) {
   app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::Range(1, 512));
   app.add_option("--most-failures", options.most_failures, "Start no more after this many")
       ->check(CLI::PositiveNumber);
+  app.add_option("--cpu-seconds", options.cpu_seconds, "A seed that needs more fails")
+      ->check(CLI::Range(1, 86400))
+      ->capture_default_str();
   app.add_flag("--verbose", options.detail.story, "Print the federation, each fault and each takeover");
   app.add_flag("--history", options.detail.history, "Print the committed records");
   CLI11_PARSE(app, count, arguments);

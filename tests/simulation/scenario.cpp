@@ -32,7 +32,7 @@ void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
     if (!type.outputs.empty() && dice.one_in(5))
       federation.subscribers.push_back({.name = fmt::format("reader{}", id), .from = id});
   }
-  federation.retention.replay_window = dice.pick<Duration>({0ms, 0ms, 50ms, 300ms, 60s});
+  federation.retention.replay_window = dice.pick<Duration>({0ms, 0ms, 50ms, 300ms, 4s});
 }
 
 }  // namespace
