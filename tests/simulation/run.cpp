@@ -38,8 +38,15 @@ class Run {
       world_.say("(since {}, node {} serves shard {})", to_text(takeover.time), takeover.node,
                  takeover.shard);
     }
+    if (world_.verbose && world_.now() / 1s != (world_.now() - duration) / 1s) tell_progress();
     for (NodeId node = 0; node < world_.nodes(); ++node)
       most_shelved_ = std::max(most_shelved_, world_.cluster.host(node).shelf.portions());
+  }
+
+  void tell_progress() {
+    std::string text;
+    for (const auto& [id, tag] : world_.devices.furthest) text += fmt::format(", f{} at {}", id, to_text(tag));
+    world_.say("({} entries written{})", chronicle_.entries_written(), text);
   }
 
   void make_trouble() {
