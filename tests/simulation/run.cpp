@@ -45,7 +45,8 @@ class Run {
 
   void tell_progress() {
     std::string text;
-    for (const auto& [id, tag] : world_.devices.furthest) text += fmt::format(", f{} at {}", id, to_text(tag));
+    for (const auto& [id, tag] : world_.devices.furthest)
+      text += fmt::format(", f{} at {}", id, to_text(tag));
     world_.say("({} entries written{})", chronicle_.entries_written(), text);
   }
 

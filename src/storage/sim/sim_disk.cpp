@@ -128,11 +128,11 @@ std::unique_ptr<File> SimDisk::open(const std::string& name, Access access, Cach
 void SimDisk::rename(const std::string& from, const std::string& to) {
   const auto found = names_.find(from);
   if (found == names_.end()) throw Error("cannot rename {}: there is no such file", from);
-  change_name({to, found->second});
+  change_name({to, found->second, from});
 }
 
 void SimDisk::remove(const std::string& name) {
-  if (const auto found = names_.find(name); found != names_.end()) change_name({"", found->second});
+  if (const auto found = names_.find(name); found != names_.end()) change_name({"", found->second, name});
 }
 
 void SimDisk::sync_names() {
@@ -142,7 +142,12 @@ void SimDisk::sync_names() {
 }
 
 void SimDisk::apply(const NameChange& change, Names& names) {
-  std::erase_if(names, [&](const auto& named) { return named.second == change.content; });
+  const auto old = names.find(change.old_name);
+  if (old != names.end() && old->second == change.content) {
+    names.erase(old);
+  } else if (!change.old_name.empty()) {  // A power loss dropped an earlier change.
+    std::erase_if(names, [&](const auto& named) { return named.second == change.content; });
+  }
   if (!change.name.empty()) names[change.name] = change.content;
 }
 
@@ -190,8 +195,8 @@ SimDisk SimDisk::clone() const {
   };
   for (const auto& [name, content] : names_) copy.names_[name] = twin_of(content);
   for (const auto& [name, content] : synced_names_) copy.synced_names_[name] = twin_of(content);
-  for (const auto& [name, content] : unsynced_names_)
-    copy.unsynced_names_.push_back({name, twin_of(content)});
+  for (const auto& [name, content, old_name] : unsynced_names_)
+    copy.unsynced_names_.push_back({name, twin_of(content), old_name});
   return copy;
 }
 

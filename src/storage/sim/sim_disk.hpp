@@ -57,6 +57,7 @@ class SimDisk final : public Disk {
   struct NameChange {
     std::string name;
     std::shared_ptr<Content> content;
+    std::string old_name;  // Empty for a new file.
   };
 
   static void apply(const NameChange& change, Names& names);
