@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/overloaded.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -63,6 +64,24 @@ TEST(Quarantine, ASinkThatThrowsGetsEveryMessageLater) {
   EXPECT_THAT(relay.happenings.warnings.at(0).text, HasSubstr("the printer is jammed"));
   outside.recorder_throws = false;
   relay.expect_exact(5s, 501);
+}
+
+TEST(Quarantine, NothingArrivesBetweenAReleaseAndTheLeaderThatActsOnIt) {
+  Relay relay{1};
+  outside.adder_throws_at = 5;
+  relay.run_until(200ms);
+  outside.adder_throws_at = 0;
+  sim::Host& host = relay.host(relay.home_of("adder"));
+  host.fastest_sync = host.slowest_sync = 25ms;
+  release_adder(relay);
+  relay.expect_exact(1s, 101);
+
+  bool released = false;
+  for (const storage::Entry& entry : relay.history(relay.find("adder").shard)) {
+    history::scan_batch(*entry.payload, Overloaded{[&](const history::Release&) { released = true; },
+                                                   [&](const history::Resume&) { released = false; },
+                                                   [&](const history::Arrive&) { EXPECT_FALSE(released); }});
+  }
 }
 
 }  // namespace

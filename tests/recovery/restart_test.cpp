@@ -103,5 +103,34 @@ TEST(Stop, ATagThatWasPassedIsNotAccepted) {
   relay.expect_exact(1s, 101);
 }
 
+TEST(Stop, AnIdleShardIsNotDrainedUntilTheStopIsCommitted) {
+  Relay relay{1};
+  ASSERT_TRUE(relay.stop_at({500ms}));
+  const NodeId node = relay.home_of("adder");
+  relay.host(node).fastest_sync = relay.host(node).slowest_sync = 100ms;
+  ASSERT_FALSE(relay.ask(relay.find("adder").shard, node, protocol::StopAt{{505ms}}, 1ms).has_value());
+  EXPECT_EQ(relay.status_of("adder").stop, Tag{505ms});
+  EXPECT_FALSE(relay.status_of("adder").drained);
+  relay.run_for(1s);
+  EXPECT_TRUE(relay.status_of("adder").drained);
+}
+
+TEST(Stop, ACopyThatIsRefilledAfterDamageDoesNotEndIt) {
+  Relay relay{3};
+  ASSERT_TRUE(relay.stop_at({1s}));
+  const NodeId home = relay.home_of("counter");
+  const ShardId shard = relay.find("counter").shard;
+  sim::Volume& volume = relay.host(home).volumes().at(shard);
+  for (const std::string& name : volume.disk.list()) {
+    if (name.ends_with(".segment")) volume.disk.corrupt(name, 300);
+  }
+  const shard::ClientId reader = relay.connect(shard, home, [](const auto&) {});
+  relay.request(reader, protocol::Subscribe{.channels = {0}, .start = protocol::Start::earliest});
+  relay.run_for(3s);
+  ASSERT_EQ(volume.repairs, 1U);
+  ASSERT_EQ(relay.leader_of(shard), home);
+  EXPECT_EQ(relay.status_of("counter").stop, Tag{1s});
+}
+
 }  // namespace
 }  // namespace tw::recovery

@@ -67,5 +67,32 @@ TEST(Retention, ASoleCopyWithAnOldDiskStopsOnceAndNamesWhatIsMissing) {
   EXPECT_EQ(outside.contradictions, 0U);
 }
 
+TEST(Retention, NothingIsTrimmedOnTheWordOfAnEntryThatIsStuckOnAFullDisk) {
+  Relay relay{1, "retention.replay_window = \"0s\"\n"};
+  const NodeId node = relay.home_of("counter");
+  const ShardId shard = relay.find("counter").shard;
+  sim::Host& host = relay.host(node);
+  relay.kill(node);
+  host.log_options.min_segment_bytes = host.log_options.max_segment_bytes =
+      64;  // Every entry needs new room.
+  relay.start(node);
+  const auto round_of = [&](Index index) {
+    ByteView batch = *host.log(shard)->read(index).value().payload;
+    return history::take_header(batch).round;
+  };
+  for (int crashes = 0; crashes < 5; ++crashes) {
+    relay.run_for(500ms);
+    while (round_of(host.log(shard)->last()) == round_of(host.log(shard)->synced())) relay.run_for(20us);
+    host.volumes().at(shard).disk.set_capacity(0);
+    relay.run_for(600ms);
+    relay.lose_power(node);
+    host.volumes().at(shard).disk.set_capacity(storage::SimDisk::unlimited);
+    relay.start(node);
+    relay.run_for(100ms);
+    ASSERT_TRUE(relay.happenings.halts.empty()) << relay.happenings.halts[0].text;
+  }
+  relay.expect_exact(10s, 1001);
+}
+
 }  // namespace
 }  // namespace tw::recovery
