@@ -60,7 +60,7 @@ void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
                                                      "tags",  "progress_every", "driver", "params"};
   static const std::vector<std::string> federate_keys{
       "type",     "count", "rows", "params", "timers",   "maxwait", "maxwait_range", "complete",
-      "deadline", "cost",  "pin",  "copies", "optional", "widths",  "command_period"};
+      "deadline", "cost",  "pin",  "copies", "optional", "widths",  "command_period", "time_limit"};
   bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
   std::optional<std::uint32_t> type;
   if (bank.ingress && !bank.section.has("driver")) {
@@ -100,6 +100,11 @@ class Expander {
     if (bank_.ingress) return read_ingress();
     set("complete", &FederateDecl::complete, as_bool);
     set("cost", &FederateDecl::cost, as_duration);
+    set("time_limit", &FederateDecl::time_limit, [](const Value& value) {
+      const Duration limit = as_wait(value);
+      if (limit < std::chrono::milliseconds{100}) throw Error("a time limit is at least 100ms");
+      return limit;
+    });
     set("deadline", &FederateDecl::deadline, [&](const Value& deadline) {
       if (type_.kind != abi::Kind::sink) throw Error("only a sink has a deadline; {} is not one", type_.name);
       return as_wait(deadline);

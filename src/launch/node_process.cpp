@@ -89,7 +89,11 @@ void NodeProcess::read() {
     reader_.filled(bytes);
     while (const auto frame = reader_.next()) {
       const auto bulletin = from_bytes<node::Bulletin>(*frame);
-      if (const auto* counters = std::get_if<shard::Counters>(&bulletin)) counters_ = *counters;
+      if (const auto* counters = std::get_if<shard::Counters>(&bulletin)) {
+        // Only a node that has restarted itself counts less than before.
+        if (counters->batches < counters_.batches || counters->copy_bytes < counters_.copy_bytes) node::add(earlier_counters_, counters_);
+        counters_ = *counters;
+      }
       handlers_.bulletin(bulletin);
     }
     note_peak_rss();

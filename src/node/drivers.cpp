@@ -43,9 +43,9 @@ std::optional<std::string> Drivers::stuck_after(Duration wait) {
 void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
   ::pthread_setname_np(::pthread_self(), "driver");
   while (true) {
-    const std::optional<std::string> failure = order::attempt([&] { run_once(shard, federate, type); });
+    const auto failure = order::attempt(shard.federates[federate].id, [&] { run_once(shard, federate, type); });
     if (!failure || stop_.stop_requested()) return;
-    spdlog::warn("the driver of {} failed, and starts again: {}", shard.federates[federate].name, *failure);
+    spdlog::warn("the driver of {} failed, and starts again: {}", shard.federates[federate].name, failure->reason);
     std::this_thread::sleep_for(restart_delay);
     if (stop_.stop_requested()) return;
   }

@@ -52,10 +52,10 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
       const FederateSpec& spec = shard.federates[federate];
       if (spec.command_period == Duration{}) continue;
       const abi::Type& type = *catalog_.find(shard.types[spec.type].name);
-      const auto failure = order::attempt([&] {
-        watched_.push_back({spec.name, order::instantiate(shard, federate, type)});
+      const auto failure = order::attempt(spec.id, [&] {
+        watched_.push_back({spec.name, spec.id, order::instantiate(shard, federate, type)});
       });
-      if (failure) throw Error("{} has a fail-safe, and cannot be opened: {}", spec.name, *failure);
+      if (failure) throw Error("{} has a fail-safe, and cannot be opened: {}", spec.name, failure->reason);
       devices_[spec.name] = schedules.size();
       schedules.push_back({spec.command_period, spec.deadline});
     }
@@ -77,8 +77,8 @@ FailSafes::~FailSafes() {
 }
 
 void FailSafes::fire(std::size_t device) {
-  const auto failure = order::attempt([&] { watched_[device].sink->fail_safe(); });
-  if (failure) spdlog::error("the fail-safe of {} threw: {}", watched_[device].name, *failure);
+  const auto failure = order::attempt(watched_[device].id, [&] { watched_[device].sink->fail_safe(); });
+  if (failure) spdlog::error("the fail-safe of {} failed: {}", watched_[device].name, failure->reason);
 }
 
 }  // namespace tw::node

@@ -32,6 +32,7 @@ class FailSafes {
 
   struct Watched {
     std::string name;
+    FederateId id = 0;
     std::unique_ptr<abi::Instance> sink;
   };
 

@@ -155,6 +155,12 @@ void compare_wiring(const Federation& federation, const Plan& plan, Findings& fi
   for (const auto& [name, source] : subscribers) findings.add("the subscriber {} is gone", name);
 }
 
+Duration time_limit_of(const FederateDecl& federate) {
+  constexpr int costs = 100;
+  if (federate.time_limit != Duration{}) return federate.time_limit;
+  return std::max<Duration>(std::chrono::seconds{5}, std::min(federate.cost, forever / costs) * costs);
+}
+
 void require_none(const std::vector<std::string>& differences, const std::string& what) {
   if (differences.empty()) return;
   throw Error("{} no longer fits the stored federation:\n  {}\nUndo the change, or use a new data folder.",
@@ -193,12 +199,14 @@ std::vector<std::string> differences(const Cluster& cluster, const Plan& plan) {
   return findings.lines;
 }
 
-abi::Catalog load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan) {
+Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan) {
   require_none(differences(cluster, plan), "the cluster");
   config::LoadedFederation loaded = config::load_federation(file, cluster);
   if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
   require_none(differences(*loaded.federation, plan), file.string() + " or its module");
-  return std::move(loaded.catalog);
+  Code code{std::move(loaded.catalog)};
+  for (const FederateDecl& federate : loaded.federation->federates) code.time_limits.push_back(time_limit_of(federate));
+  return code;
 }
 
 }  // namespace tw::node

@@ -16,7 +16,12 @@ namespace tw::node {
 std::vector<std::string> differences(const Federation& federation, const Plan& plan);
 std::vector<std::string> differences(const Cluster& cluster, const Plan& plan);
 
+struct Code {
+  abi::Catalog catalog;
+  std::vector<Duration> time_limits;  // For one call, by FederateId.
+};
+
 /// Loads the federation file and its module. Throws Error if they, or the cluster, do not fit the plan.
-abi::Catalog load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan);
+Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan);
 
 }  // namespace tw::node

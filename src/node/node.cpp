@@ -31,8 +31,9 @@ constexpr Duration time_to_quit = 10s;
 /// The main thread: it takes calls and signals, and decides when the process ends.
 class Node final : Overseer {
  public:
-  explicit Node(const Options& options);
-  int run();
+  Node(const Options& options, Legacy& legacy);
+  /// Returns the exit code, or nothing if the process is to start again.
+  std::optional<int> run();
 
  private:
   void open_shards();
@@ -43,7 +44,10 @@ class Node final : Overseer {
   void tell_counters();
   void coordinate_stop(std::optional<Tag> at);
   void on_halted(ShardId shard, const std::string& reason);
+  void retire();
+  void stay_down();
   void quit();
+  [[noreturn]] void exit_without(const std::string& what);
   void after(Duration wait, std::function<void()> action);
 
   void worker_ready() override;
@@ -51,12 +55,14 @@ class Node final : Overseer {
   void shard_serving(ShardId shard, bool serving) override;
   void shard_halted(ShardId shard, std::string reason) override;
   void stop_requested() override;
+  void memory_suspect(Duration delay) override;
 
   const Options& options_;
   net::EventLoop loop_;
   net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
   Setup setup_;
   const NodeSpec& self_;
+  Containment containment_;
   FailSafes fail_safes_;
   net::Listener listener_;
   std::map<std::uint32_t, WorkerThread> workers_;
@@ -69,15 +75,17 @@ class Node final : Overseer {
   std::set<ShardId> halted_;
   bool leads_first_shard_ = false;
   bool leaving_ = false;
+  bool restarting_ = false;
   bool failed_ = false;
   std::stop_source give_up_stop_;
   std::future<void> coordinator_;
 };
 
-Node::Node(const Options& options)
+Node::Node(const Options& options, Legacy& legacy)
     : options_(options),
       setup_(options),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
+      containment_(legacy, setup_.time_limits, options.realtime),
       fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this)),
       directory_(
@@ -87,11 +95,12 @@ Node::Node(const Options& options)
               spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
                            to_text(outcome.tag));
               tell(outcome);
+              stay_down();
               quit();
             });
           }) {}
 
-int Node::run() {
+std::optional<int> Node::run() {
   open_shards();
   for (auto& [number, worker] : workers_) {
     for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
@@ -109,18 +118,18 @@ int Node::run() {
   tell_counters();
   drivers_->request_stop();
   if (const std::optional<std::string> port = drivers_->stuck_after(time_to_retire)) {
-    fmt::print(stderr, "tagwarden: {} exits without the driver of {}, which is stuck\n", self_.name, *port);
-    std::_Exit(1);
+    exit_without(fmt::format("the driver of {}, which is stuck", *port));
   }
   // Our own coordinator may still be telling the other nodes to exit.
   if (coordinator_.valid() && coordinator_.wait_for(1s) == std::future_status::timeout)
     give_up_stop_.request_stop();
+  if (restarting_) return std::nullopt;
   return failed_ ? 1 : 0;
 }
 
 void Node::open_shards() {
   const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(),
-                                  setup_.faults, setup_.folder,  *this};
+                                  setup_.faults, setup_.folder,  *this, containment_};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
@@ -162,11 +171,33 @@ void Node::await_signal() {
   signals_.async_wait([this](net::ErrorCode cancelled, int /*signal*/) {
     if (cancelled) return;
     await_signal();
-    if (std::exchange(leaving_, true)) return quit();
+    stay_down();
+    if (leaving_) return quit();
     spdlog::info("retiring");
-    drivers_->request_stop();
-    for (auto& [number, worker] : workers_) worker.retire();
-    after(time_to_retire, [this] { quit(); });
+    retire();
+  });
+}
+
+void Node::retire() {
+  leaving_ = true;
+  drivers_->request_stop();
+  for (auto& [number, worker] : workers_) worker.retire();
+  after(time_to_retire, [this] { quit(); });
+}
+
+void Node::stay_down() {
+  restarting_ = false;
+  containment_.legacy().forbid_restart();
+}
+
+void Node::memory_suspect(Duration delay) {
+  loop_.post([this, delay] {
+    after(delay, [this] {
+      if (leaving_) return;
+      spdlog::warn("restarting, since a federate's failure may have damaged this process's memory");
+      restarting_ = true;
+      retire();
+    });
   });
 }
 
@@ -216,11 +247,13 @@ void Node::on_halted(ShardId shard, const std::string& reason) {
 void Node::quit() {
   leaving_ = true;
   for (auto& [number, worker] : workers_) worker.quit();
-  after(time_to_quit, [this] {
-    fmt::print(stderr, "tagwarden: {} exits without a worker that is stuck, perhaps in a federate\n",
-               self_.name);
-    std::_Exit(1);
-  });
+  after(time_to_quit, [this] { exit_without("a worker that is stuck, perhaps in a federate"); });
+}
+
+void Node::exit_without(const std::string& what) {
+  fmt::print(stderr, "tagwarden: {} exits without {}\n", self_.name, what);
+  if (restarting_) containment_.legacy().restart();
+  std::_Exit(1);
 }
 
 void Node::after(Duration wait, std::function<void()> action) {
@@ -279,8 +312,16 @@ void prepare_process(const Options& options) {
 
 int run(const Options& options) {
   prepare_process(options);
-  const Logging logging{options.name, options.quiet};
-  return Node{options}.run();
+  static Legacy legacy{options.status_fd};
+  const std::optional<int> code = [&] {
+    const Logging logging{options.name, options.quiet};
+    return Node{options, legacy}.run();
+  }();
+  if (code && !legacy.tainted()) return *code;
+  // The module's static objects may be in any state, so their destructors must not run.
+  std::fflush(stdout);
+  if (!code) legacy.restart();
+  std::_Exit(*code);
 }
 
 }  // namespace tw::node

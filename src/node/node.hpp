@@ -28,6 +28,7 @@ struct Options {
 };
 
 /// Runs a node until it is told to exit, and returns its exit code. Throws Error if it cannot start.
+/// After a federate has crashed or hung in it, the process replaces itself with a fresh one.
 int run(const Options& options);
 
 }  // namespace tw::node

@@ -52,7 +52,9 @@ Setup::Setup(const Options& options)
       listen_host(choose_host(options, station.cluster.nodes[station.node])) {
   {
     Plan plan = folder.load_plan();
-    catalog = load_fitting(options.federation, station.cluster, plan);
+    Code code = load_fitting(options.federation, station.cluster, plan);
+    catalog = std::move(code.catalog);
+    time_limits = std::move(code.time_limits);
     for (const std::string& spec : options.faults) {
       faults.push_back(parse_fault(spec, options.resume_at.value_or(Time{}), plan));
       if (faults.back().by_signal())

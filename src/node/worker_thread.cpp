@@ -17,6 +17,11 @@ std::uint64_t fresh_seed() {
   return std::uniform_int_distribution<std::uint64_t>{}(device);
 }
 
+std::uint32_t position_in(const ShardSpec& shard, FederateId id) {
+  const auto found = std::ranges::find(shard.federates, id, &FederateSpec::id);
+  return found == shard.federates.end() ? none : static_cast<std::uint32_t>(found - shard.federates.begin());
+}
+
 void name_thread(const std::string& name) { ::pthread_setname_np(::pthread_self(), name.c_str()); }
 
 }  // namespace
@@ -28,7 +33,7 @@ WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t numbe
       shim_(transport_, self_.node, fresh_seed()),
       clock_(around_.station.origin),
       shelf_(storage::open_shelf(around_.folder.path())),
-      worker_(self_, around_.catalog, *shelf_, clock_, shim_, *this) {}
+      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, shim_, static_cast<shard::Observer&>(*this)) {}
 
 WorkerThread::~WorkerThread() { quit(); }
 
@@ -42,6 +47,9 @@ void WorkerThread::open(const ShardSpec& spec) {
   }
   if (around_.options.vouch && opened.origin == replication::Origin::restarted) {
     opened.origin = replication::Origin::vouched;
+  }
+  if (around_.containment.legacy().kept(spec.id) && opened.origin == replication::Origin::restarted) {
+    opened.origin = replication::Origin::kept;
   }
   copies_[spec.id] = {&spec, std::move(opened)};
   realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
@@ -81,7 +89,7 @@ void WorkerThread::start() {
 
 void WorkerThread::retire() {
   loop_.post([this] {
-    worker_.retire();
+    worker_->retire();
     retiring_ = true;
   });
 }
@@ -98,16 +106,21 @@ shard::Counters WorkerThread::counters() const {
 void WorkerThread::run() {
   name_thread(fmt::format("worker {}", self_.worker));
   std::optional<std::string> failure;
+  const Containment::Guard guard{around_.containment};
   try {
     if (!around_.options.releases.empty()) releases_.emplace(around_.options.releases);
     for (const auto& [id, copy] : copies_) add(copy);
     around_.overseer.worker_ready();
     loop();
+    for (const auto& [id, copy] : copies_) {
+      if (worker_->has_joined(id)) around_.containment.legacy().keep(id);
+    }
     const std::lock_guard lock{counters_mutex_};
-    counters_ = worker_.counters();
+    counters_ = worker_->counters();
   } catch (const std::exception& error) {
     failure = error.what();
   }
+  worker_.reset();
   around_.overseer.worker_ended(std::move(failure));
 }
 
@@ -118,8 +131,28 @@ void WorkerThread::add(const Copy& copy) {
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
-  worker_.add(*copy.spec, *copy.opened.log, replica);
+  worker_->add(*copy.spec, *copy.opened.log, replica);
   connect_ahead(*copy.spec);
+  for (const Verdict& verdict : around_.containment.legacy().verdicts()) {
+    const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
+    if (federate != none) worker_->bar(copy.spec->id, federate, describe(verdict.offence));
+  }
+}
+
+void WorkerThread::heed_verdicts() {
+  for (const Verdict& verdict : Containment::Guard::take_verdicts()) {
+    for (const auto& [id, copy] : copies_) {
+      const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
+      if (federate == none) continue;
+      spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name, locate(verdict.place),
+                    describe(verdict.offence));
+      worker_->bar(id, federate, describe(verdict.offence));
+      // The shard's other copies may have met the same fate, and they should not all be away at once.
+      const auto turn = std::ranges::find(copy.spec->copies, self_) - copy.spec->copies.begin();
+      around_.overseer.memory_suspect(1s + turn * 2s);
+      loop_.wake();
+    }
+  }
 }
 
 /// Only the pairs that talk when all is well. The rest connect when leadership moves.
@@ -147,11 +180,12 @@ void WorkerThread::loop() {
     if (quitting_) return;
     restart_damaged_copies();
     rehearse_faults();
-    const Duration rest = worker_.poll();
+    const Duration rest = worker_->poll();
+    heed_verdicts();
     const Duration polled = clock_.monotonic();
     const Duration until_fault = rehearse_faults();
     transport_.flush();
-    if (retiring_ && worker_.retired()) return;
+    if (retiring_ && worker_->retired()) return;
 
     if (polled - published > 100ms) {
       publish_counters();
@@ -178,7 +212,7 @@ Duration WorkerThread::rehearse_faults() {
     conditions_until_ = conditions.until;
     clock_.set_skew(conditions.skew);
     set_lags(now);
-    for (const WorkerAddress peer : shim_.set_conditions(conditions)) worker_.on_peer_connected(peer);
+    for (const WorkerAddress peer : shim_.set_conditions(conditions)) worker_->on_peer_connected(peer);
     changed = true;
   }
   const Time next = std::min(conditions_until_, shim_.advance(now));
@@ -194,23 +228,23 @@ void WorkerThread::set_lags(Time now) {
       lags[{place.shard, place.federate}] += fault.active_at(now) ? fault.amount : Duration{};
     }
   }
-  for (const auto& [place, lag] : lags) worker_.set_lag(place.first, place.second, lag);
+  for (const auto& [place, lag] : lags) worker_->set_lag(place.first, place.second, lag);
 }
 
 void WorkerThread::publish_counters() {
-  if (const std::unique_lock lock{counters_mutex_, std::try_to_lock}) counters_ = worker_.counters();
+  if (const std::unique_lock lock{counters_mutex_, std::try_to_lock}) counters_ = worker_->counters();
 }
 
 void WorkerThread::on_peer_frame(WorkerAddress from, ByteView frame) {
-  if (shim_.admits(from)) worker_.on_peer_frame(from, frame);
+  if (shim_.admits(from)) worker_->on_peer_frame(from, frame);
 }
 
 void WorkerThread::on_client_frame(shard::ClientId client, ShardId shard, ByteView frame) {
-  worker_.on_client_frame(client, shard, frame);
+  worker_->on_client_frame(client, shard, frame);
 }
 
 void WorkerThread::on_client_closed(shard::ClientId client, ShardId shard) {
-  worker_.on_client_closed(client, shard);
+  worker_->on_client_closed(client, shard);
 }
 
 void WorkerThread::released(const ShardSpec& shard, std::uint32_t federate, Tag tag) {
@@ -236,6 +270,10 @@ void WorkerThread::stop_requested(const ShardSpec& shard, std::uint32_t federate
 void WorkerThread::quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) {
   spdlog::error("{} is quarantined at {}: {}", shard.federates[quarantine.federate].name,
                 to_text(quarantine.tag), quarantine.reason);
+}
+
+void WorkerThread::unbarred(const ShardSpec& shard, std::uint32_t federate) {
+  around_.containment.legacy().pardon(shard.federates[federate].id);
 }
 
 void WorkerThread::warn(const ShardSpec& shard, const std::string& text) {

@@ -6,6 +6,7 @@
 
 #include "folder/data_folder.hpp"
 #include "net/transport.hpp"
+#include "node/containment.hpp"
 #include "node/fault_shim.hpp"
 #include "node/node.hpp"
 #include "node/system_clock.hpp"
@@ -24,6 +25,8 @@ class Overseer {
   virtual void shard_serving(ShardId shard, bool serving) = 0;
   virtual void shard_halted(ShardId shard, std::string reason) = 0;
   virtual void stop_requested() = 0;
+  /// A call into the module was abandoned, so the process should start again after `delay`.
+  virtual void memory_suspect(Duration delay) = 0;
 };
 
 /// What all of a node's workers share. It outlives them.
@@ -34,6 +37,7 @@ struct Surroundings {
   const std::vector<Fault>& faults;
   folder::DataFolder& folder;
   Overseer& overseer;
+  Containment& containment;
 };
 
 /// One shard::Worker on a thread of its own, with real sockets, logs and clocks.
@@ -69,13 +73,14 @@ class WorkerThread final : net::Receiver, shard::Observer {
   void add(const Copy& copy);
   void connect_ahead(const ShardSpec& spec);
   void loop();
+  void heed_verdicts();
   Duration rehearse_faults();
   void set_lags(Time now);
   void publish_counters();
 
   void on_peer_frame(WorkerAddress from, ByteView frame) override;
-  void on_peer_connected(WorkerAddress peer) override { worker_.on_peer_connected(peer); }
-  void on_peer_lost(WorkerAddress peer) override { worker_.on_peer_lost(peer); }
+  void on_peer_connected(WorkerAddress peer) override { worker_->on_peer_connected(peer); }
+  void on_peer_lost(WorkerAddress peer) override { worker_->on_peer_lost(peer); }
   void on_client_frame(shard::ClientId client, ShardId shard, ByteView frame) override;
   void on_client_closed(shard::ClientId client, ShardId shard) override;
 
@@ -83,6 +88,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
   void quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) override;
+  void unbarred(const ShardSpec& shard, std::uint32_t federate) override;
   void warn(const ShardSpec& shard, const std::string& text) override;
   void halted(const ShardSpec& shard, const std::string& reason) override;
 
@@ -96,7 +102,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   std::set<ShardId> damaged_;
   std::optional<report::ReleaseWriter> releases_;
   std::unique_ptr<Shelf> shelf_;
-  shard::Worker worker_;
+  std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
 
   bool realtime_ = false;
   bool retiring_ = false;

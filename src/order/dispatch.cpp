@@ -1,7 +1,5 @@
 #include "order/dispatch.hpp"
 
-#include "order/user_code.hpp"
-
 namespace tw::order {
 namespace {
 
@@ -37,8 +35,8 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, const M
   const Tag closed_until = member.closed_until(input);
   const abi::TardyEvent event{input.port, input.slot, message.tag, closing_event(closed_until),
                               message.payload};
-  if (const auto failure = attempt([&] { handlers_.handle_tardy(federate, event); })) {
-    quarantine(federate, message.tag, "its tardy handler failed: " + *failure);
+  if (const auto failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); })) {
+    quarantine(federate, message.tag, "its tardy handler failed: " + failure->reason);
     return false;
   }
   const auto position = member.position_of(input);

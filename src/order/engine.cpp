@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "order/user_code.hpp"
-
 namespace tw::order {
 namespace {
 
@@ -28,7 +26,8 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       dispatch_(state, recorder_, agenda_, frontiers_),
       stepper_(state) {
   for (const auto& [federate, failure] : state.broken) {
-    if (!state.members[federate].quarantined) quarantine(federate, failure.tag, failure.reason);
+    const Member& member = state.members[federate];
+    if (!member.quarantined) quarantine(federate, failure.tag == Tag{} ? member.floor : failure.tag, failure.reason);
   }
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     Member& member = state.members[federate];
@@ -111,8 +110,8 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
 void Engine::step(std::uint32_t federate, Tag tag) {
   Member& member = state_.members[federate];
   const std::uint32_t consumed = stepper_.gather(federate, tag);
-  if (const auto failure = attempt([&] { stepper_.react(); })) [[unlikely]] {
-    return quarantine(federate, tag, *failure);
+  if (const auto failure = state_.attempt(federate, [&] { stepper_.react(); })) [[unlikely]] {
+    return quarantine(federate, tag, failure->reason);
   }
   if (later_by(later_by(tag.time, member.maxwait), history::hold_tolerance) < now()) [[unlikely]] {
     waits_.account(federate, tag, stepper_.first_arrival());

@@ -89,6 +89,7 @@ struct Member {
   bool quarantined = false;
   bool ended = false;
   bool open = false;  // It is between the two phases of `open_tag`.
+  FederateId id = 0;
   std::multimap<Tag, Action> actions;
   /// Timeouts whose tags it has not passed yet. An input may have several: the tick that one was for can be
   /// dropped.

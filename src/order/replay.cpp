@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "order/snapshot.hpp"
-#include "order/user_code.hpp"
 
 namespace tw::order {
 namespace {
@@ -40,8 +39,8 @@ void Replay::operator()(const history::Step& step) {
   }
   if (member->health == Health::sound) {
     ++steps_rerun_;
-    if (const auto failure = attempt([&] { stepper_.react(); })) {
-      differs(*failure);
+    if (const auto failure = state_.attempt(step.federate, [&] { stepper_.react(); })) {
+      differs(failure->reason);
       stepper_.gather(step.federate, step.tag);  // Drops its half-made effects.
     }
   }
@@ -136,10 +135,10 @@ void Replay::operator()(const history::Snapshot& snapshot) {
   if (member->health != Health::sound || !member->instance) return;
   if (snapshot.state_version != member->type->code->info().state_version) return;
   Bytes state;
-  const auto failure = attempt([&] { member->instance->save(state); });
+  const auto failure = state_.attempt(snapshot.federate, [&] { member->instance->save(state); });
   if (failure || state != snapshot.state) {
     state_.mark_broken(snapshot.federate, snapshot.floor,
-                       failure.value_or("it replays differently: its state is not the one in its snapshot"));
+                       failure ? failure->reason : "it replays differently: its state is not the one in its snapshot");
   }
 }
 

@@ -1,7 +1,6 @@
 #include "order/snapshot.hpp"
 
 #include "base/error.hpp"
-#include "order/user_code.hpp"
 
 namespace tw::order {
 
@@ -11,7 +10,7 @@ std::size_t backlog_bytes(const Member& member) {
   return bytes;
 }
 
-history::Snapshot take_snapshot(const State& state, std::uint32_t federate) {
+history::Snapshot take_snapshot(State& state, std::uint32_t federate) {
   const Member& member = state.members[federate];
   history::Snapshot snapshot{
       .federate = federate, .floor = member.floor, .maxwait = member.maxwait, .ended = member.ended};
@@ -32,7 +31,8 @@ history::Snapshot take_snapshot(const State& state, std::uint32_t federate) {
   }
   if (member.instance) {
     snapshot.state_version = member.type->code->info().state_version;
-    member.instance->save(snapshot.state);
+    const auto failure = state.attempt(federate, [&] { member.instance->save(snapshot.state); });
+    if (failure) throw SaveFailed(failure->reason);
   }
   return snapshot;
 }
@@ -65,9 +65,9 @@ void restore(State& state, const history::Snapshot& snapshot) {
     }
   }
   if (!member.instance) return;
-  const auto failure = attempt([&] { member.instance->load(snapshot.state, snapshot.state_version); });
+  const auto failure = state.attempt(snapshot.federate, [&] { member.instance->load(snapshot.state, snapshot.state_version); });
   if (failure)
-    state.mark_broken(snapshot.federate, snapshot.floor, "it could not load its state: " + *failure);
+    state.mark_broken(snapshot.federate, snapshot.floor, "it could not load its state: " + failure->reason);
 }
 
 void save_tables(const State& state, history::Checkpoint& checkpoint) {

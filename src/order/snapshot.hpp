@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stdexcept>
+
 #include "order/state.hpp"
 
 namespace tw::order {
@@ -7,8 +9,12 @@ namespace tw::order {
 /// Bytes that wait at the federate's inputs. A snapshot holds them all.
 std::size_t backlog_bytes(const Member& member);
 
-/// Throws if the user's code does.
-history::Snapshot take_snapshot(const State& state, std::uint32_t federate);
+struct SaveFailed : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// Throws SaveFailed if the user's code fails.
+history::Snapshot take_snapshot(State& state, std::uint32_t federate);
 
 /// Wakes a dormant federate. If its code refuses the state, it is marked broken.
 void restore(State& state, const history::Snapshot& snapshot);

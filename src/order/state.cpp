@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "order/user_code.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::order {
@@ -42,7 +41,7 @@ void check_types(const ShardSpec& spec, const abi::Catalog& catalog) {
   for (const abi::TypeInfo& info : spec.types) describe(info, catalog);
 }
 
-State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog_shelf)
+State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog_shelf, const Barred& barred)
     : spec(shard), shelf(backlog_shelf), channels(shard.all_channels()) {
   types_.reserve(spec.types.size());
   for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
@@ -63,12 +62,18 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
 
   for (const FederateSpec& federate : spec.federates) add_member(federate);
   wire_channels();
+  for (const auto& [federate, reason] : barred) mark_broken(federate, {}, reason);
   for (std::uint32_t federate = 0; federate < members.size(); ++federate) create_instance(federate);
+}
+
+State::~State() {
+  for (Member& member : members) destroy(member.id, member.instance);
 }
 
 void State::add_member(const FederateSpec& federate) {
   const auto position = static_cast<std::uint32_t>(members.size());
   Member& member = members.emplace_back();
+  member.id = federate.id;
   member.type = &types_[federate.type];
   member.maxwait = federate.maxwait.initial;
 
@@ -126,9 +131,9 @@ void State::wire_channels() {
 
 void State::create_instance(std::uint32_t federate) {
   Member& member = members[federate];
-  if (member.type->kind != abi::Kind::federate) return;
-  const auto failure = attempt([&] { member.instance = instantiate(spec, federate, *member.type->code); });
-  if (failure) mark_broken(federate, {}, "it failed to start: " + *failure);
+  if (member.type->kind != abi::Kind::federate || member.health == Health::broken) return;
+  const auto failure = attempt(federate, [&] { member.instance = instantiate(spec, federate, *member.type->code); });
+  if (failure) mark_broken(federate, {}, "it failed to start: " + failure->reason);
 }
 
 void State::advance_timer(Timer& timer, Time until) const {

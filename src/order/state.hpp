@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "order/member.hpp"
+#include "order/user_code.hpp"
 
 namespace tw::order {
 
@@ -24,6 +25,9 @@ struct ChannelState {
   bool moved = false;  // It is exported, and its frontier has not been collected since it last moved.
 };
 
+/// Federates whose code must not run, with the reasons.
+using Barred = std::map<std::uint32_t, std::string>;
+
 /// Throws Error if the catalog's types are not those that the shard was planned with.
 void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
 
@@ -32,9 +36,16 @@ void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
 class State {
  public:
   /// The state before the first entry. Throws Error if the catalog's types do not fit the spec.
-  State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf);
+  State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Barred& barred = {});
+  ~State();
   State(const State&) = delete;
   State& operator=(const State&) = delete;
+
+  /// Runs some of a federate's code, and returns why it failed if it did.
+  template <class Call>
+  std::optional<Failure> attempt(std::uint32_t federate, Call&& call) {
+    return order::attempt(members[federate].id, members[federate].instance, call);
+  }
 
   /// Moves a timer to its first tick at or after `until` that is in no gap.
   void advance_timer(Timer& timer, Time until) const;

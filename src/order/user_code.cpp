@@ -13,4 +13,8 @@ std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t
   return type.create({spec.name, spec.index, spec.params, input_widths, output_widths});
 }
 
+void destroy(FederateId federate, std::unique_ptr<abi::Instance>& instance) {
+  if (instance) attempt(federate, [&] { instance.reset(); });
+}
+
 }  // namespace tw::order

@@ -2,6 +2,8 @@
 
 // Every call into a user's module goes through here.
 
+#include <atomic>
+#include <csetjmp>
 #include <exception>
 #include <memory>
 #include <optional>
@@ -11,20 +13,82 @@
 
 namespace tw::order {
 
-/// Runs `call`, and returns why it failed if it did.
+struct Failure {
+  std::string reason;
+  /// The call was left in the middle, so nothing that it used may be used again, or even destroyed.
+  bool abandoned = false;
+};
+
+/// What one thread is doing in the module. Whoever owns the thread may watch this, and may end a call from a
+/// signal handler by setting `why_abandoned` and jumping to `landing`.
+struct Calls {
+  /// Zero between calls. Otherwise a number for this call alone, with the federate's id in its low half.
+  std::atomic<std::uint64_t> current = 0;
+  std::uint64_t serial = 0;
+  sigjmp_buf* landing = nullptr;
+  const char* why_abandoned = nullptr;
+
+  static FederateId federate_of(std::uint64_t call) { return static_cast<FederateId>(call); }
+};
+[[gnu::tls_model("initial-exec")]] inline constinit thread_local Calls calls;
+
+/// Shows a call in `calls` for as long as this lasts.
+class CallScope {
+ public:
+  CallScope() = default;
+  CallScope(const CallScope&) = delete;
+  ~CallScope() {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    calls.current.store(outer_, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    calls.landing = outer_landing_;
+  }
+
+  static void enter(FederateId federate, sigjmp_buf& landing) {
+    constexpr std::uint64_t step = std::uint64_t{1} << 33U;
+    constexpr std::uint64_t never_zero = std::uint64_t{1} << 32U;
+    calls.landing = &landing;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    calls.current.store((calls.serial += step) | never_zero | federate, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
+
+ private:
+  // A sink's delivery may call its fail-safe.
+  const std::uint64_t outer_ = calls.current.load(std::memory_order_relaxed);
+  sigjmp_buf* const outer_landing_ = calls.landing;
+};
+
+/// Runs `call`, which is that federate's code, and returns why it failed if it did.
 template <class Call>
-std::optional<std::string> attempt(Call&& call) {
+std::optional<Failure> attempt(FederateId federate, Call&& call) {
+  const CallScope scope;
+  sigjmp_buf landing;
+  if (sigsetjmp(landing, 0) != 0) return Failure{calls.why_abandoned, true};
+  CallScope::enter(federate, landing);
   try {
     call();
     return std::nullopt;
   } catch (const std::exception& error) {
-    return error.what();
+    return Failure{error.what()};
   } catch (...) {
-    return "it threw something that is not a std::exception";
+    return Failure{"it threw something that is not a std::exception"};
   }
+}
+
+/// The same for a call that uses or makes `instance`, which is let go undestroyed if the call is abandoned.
+template <class Call>
+std::optional<Failure> attempt(FederateId federate, std::unique_ptr<abi::Instance>& instance, Call&& call) {
+  std::optional<Failure> failure = attempt(federate, call);
+  if (failure && failure->abandoned) [[unlikely]]
+    std::ignore = instance.release();
+  return failure;
 }
 
 std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t federate,
                                            const abi::Type& type);
+
+/// A destructor is the user's code too.
+void destroy(FederateId federate, std::unique_ptr<abi::Instance>& instance);
 
 }  // namespace tw::order

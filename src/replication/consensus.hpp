@@ -19,6 +19,7 @@ enum class Origin : std::uint8_t {
   restarted,  // Found on disk; it may be old.
   empty,      // A replacement disk, at every start until its ballot has a term.
   vouched,    // Found on disk, and an operator says that it is current.
+  kept,       // The node restarted itself, and this copy had joined: its disk cannot be old.
 };
 
 struct Settings {

@@ -8,7 +8,7 @@ namespace tw::replication {
 
 PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now)
     : local_(settings, log, std::move(send), now), disk_(disk_state_at_start(settings.origin, log)) {
-  if (disk_ == DiskState::vouched) {
+  if (disk_ == DiskState::vouched || (disk_ == DiskState::used && settings.origin == Origin::kept)) {
     local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
     election_.join();
   } else {

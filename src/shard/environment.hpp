@@ -58,6 +58,8 @@ class Observer {
   /// A federate's request to stop the federation was committed.
   virtual void stop_requested(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
   virtual void quarantined(const ShardSpec& /*shard*/, const history::Quarantine& /*quarantine*/) {}
+  /// A release has lifted what Worker::bar laid on a federate.
+  virtual void unbarred(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
   /// Something an operator should know, such as a malformed frame or a full quota.
   virtual void warn(const ShardSpec& /*shard*/, const std::string& /*text*/) {}
   /// This copy has stopped for good rather than give a wrong answer.

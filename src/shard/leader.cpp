@@ -199,6 +199,11 @@ void Leader::release_federate(ClientId client, std::uint32_t federate, std::func
   wants_replay_ = true;
 }
 
+void Leader::quarantine(std::uint32_t federate, const std::string& reason) {
+  const order::Member& member = parts_.state.members[federate];
+  if (!member.quarantined) engine_.quarantine(federate, member.floor, reason);
+}
+
 void Leader::on_client_closed(ClientId client) {
   ingress_.forget(client);
   subscriptions_.forget(client);

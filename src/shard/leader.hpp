@@ -43,6 +43,7 @@ class Leader {
   void on_request(ClientId client, const protocol::Request& request, std::function<void()> answer);
   void on_client_closed(ClientId client);
   void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
+  void quarantine(std::uint32_t federate, const std::string& reason);
 
   /// Runs federates for a moment, and proposes what they did.
   void work(Time heard);

@@ -7,8 +7,8 @@
 
 namespace tw::shard {
 
-Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round)
-    : state_(spec, catalog, shelf),
+Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round, const order::Barred& barred)
+    : state_(spec, catalog, shelf, barred),
       tables_(spec),
       replay_(state_),
       round_(round.index),
@@ -40,7 +40,12 @@ bool Replayer::can_use(const storage::Entry& entry) const {
 }
 
 void Replayer::feed(const storage::Entry& entry) {
+  released_.clear();
   const Overloaded visit{
+      [&](const history::Release& release) {
+        replay_(release);
+        if (state_.broken.contains(release.federate)) released_.push_back(release.federate);
+      },
       [&](const history::Snapshot& snapshot) {
         tables_.last_snapshots.at(snapshot.federate) = entry.index;
         if (knows_gaps_ && entry.index >= wake_from_[snapshot.federate]) replay_(snapshot);

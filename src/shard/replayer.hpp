@@ -13,7 +13,7 @@ namespace tw::shard {
 class Replayer {
  public:
   /// For recovery: it wants the entries from `round.replay_from()`.
-  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round);
+  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round, const order::Barred& barred = {});
 
   /// For checking: it runs the `chosen` federates over a log that starts at entry `first`, each from its
   /// initial state if that is entry 1, or else from its first snapshot after a checkpoint. Give it no thin
@@ -27,6 +27,9 @@ class Replayer {
   /// `entry.index` is `next()`. Throws Error or DecodeError if it does not fit the shard.
   void feed(const storage::Entry& entry);
 
+  /// The federates that the last entry released while they were broken here. Only a fresh replay restores them.
+  [[nodiscard]] const std::vector<std::uint32_t>& released() const { return released_; }
+
   order::State& state() { return state_; }
   Tables& tables() { return tables_; }
   [[nodiscard]] const order::Replay& replay() const { return replay_; }
@@ -39,6 +42,7 @@ class Replayer {
   Index checkpoint_ = 0;
   bool knows_gaps_ = true;
   Index next_;
+  std::vector<std::uint32_t> released_;
   std::vector<Index> wake_from_;  // A dormant federate wakes at its first snapshot from this entry on.
 };
 

@@ -157,7 +157,8 @@ bool Replica::replay_through(Index last) {
     if (!replayer_) {
       const Round* round = rounds_.latest(log_);
       if (round == nullptr || round->replay_from() < log_.first()) return false;
-      replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round);
+      replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_);
+      replayer_made_at_ = log_.last();
     }
     for (std::size_t bytes = 0; replayer_->next() <= last;) {
       if (bytes >= replay_bytes_per_poll) return true;
@@ -169,6 +170,10 @@ bool Replica::replay_through(Index last) {
       }
       replayer_->feed(*entry);
       bytes += entry->payload->size();
+      if (honour_releases(entry->index)) {
+        replayer_.reset();
+        return true;
+      }
     }
   } catch (const std::exception& error) {
     halt(fmt::format("entry {} of its log cannot be replayed: {}",
@@ -178,6 +183,34 @@ bool Replica::replay_through(Index last) {
 }
 
 Duration Replica::suspects_leader_at() const { return heard_leader_at_ + 2 * heartbeat_of(spec_); }
+
+bool Replica::honour_releases(Index index) {
+  bool afresh = false;
+  for (const std::uint32_t federate : replayer_->released()) {
+    const auto bar = barred_at_.find(federate);
+    if (bar == barred_at_.end()) {
+      afresh |= index > replayer_made_at_;
+    } else if (index > bar->second) {
+      barred_at_.erase(bar);
+      barred_.erase(federate);
+      observer_.unbarred(spec_, federate);
+      afresh = true;
+    }
+  }
+  return afresh;
+}
+
+void Replica::bar(std::uint32_t federate, std::string reason) {
+  if (leader_) leader_->quarantine(federate, reason);
+  if (replayer_ && !replayer_->state().broken.contains(federate)) replayer_.reset();
+  barred_[federate] = std::move(reason);
+  barred_at_[federate] = log_.last();
+}
+
+bool Replica::has_joined() const {
+  const replication::Role role = consensus_->status().role;
+  return !halted_ && role != replication::Role::recovering && role != replication::Role::halted;
+}
 
 bool Replica::stand_by() {
   if (halted_ || leader_ || consensus_->leading()) return false;

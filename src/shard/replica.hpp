@@ -30,6 +30,8 @@ class Replica {
   bool stand_by();
 
   void set_lag(std::uint32_t federate, Duration lag);
+  void bar(std::uint32_t federate, std::string reason);
+  [[nodiscard]] bool has_joined() const;
   void retire();
   [[nodiscard]] bool retired() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -41,6 +43,8 @@ class Replica {
   Duration poll_consensus();
   /// Returns whether it stopped only to let other work run.
   bool replay_through(Index last);
+  /// Returns whether the entry just replayed gives a broken federate another chance.
+  bool honour_releases(Index index);
   /// Returns whether it should be called again at once.
   bool take_over();
   [[nodiscard]] Duration suspects_leader_at() const;
@@ -67,6 +71,9 @@ class Replica {
   RoundFinder lasting_rounds_;
   Trimmer trimmer_;
   std::unique_ptr<Replayer> replayer_;
+  Index replayer_made_at_ = 0;  // The end of the log at that time.
+  order::Barred barred_;
+  std::map<std::uint32_t, Index> barred_at_;  // Only a release after this entry lifts the bar.
   std::unique_ptr<Leader> leader_;
   Duration heard_leader_at_;
   Duration stand_by_until_ = Duration::min();

@@ -22,13 +22,18 @@ SinkFeed::SinkFeed(const LeaderParts& parts, Clock& clock)
   }
 }
 
+SinkFeed::~SinkFeed() {
+  for (std::size_t sink = 0; sink < sinks_.size(); ++sink) order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
+}
+
 bool SinkFeed::deliver(const history::Effect& effect) {
+  if (parts_.state.members[effect.federate].quarantined) return false;
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
   if (spec.budget != none && !effect.tardy)
     parts_.observer.released(parts_.spec, effect.federate, effect.tag);
-  const auto failure = order::attempt([&] {
+  const auto failure = order::attempt(spec.id, sink, [&] {
     if (!sink)
       sink =
           order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
@@ -37,10 +42,12 @@ bool SinkFeed::deliver(const history::Effect& effect) {
         {input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload});
   });
   unrecorded_ |= !failure;
-  if (failure && !retries_.contains(effect.federate)) {
+  if (failure && failure->abandoned) {
+    parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
+  } else if (failure && !retries_.contains(effect.federate)) {
     parts_.observer.warn(
         parts_.spec,
-        fmt::format("sink {} failed, and gets the message again until it succeeds: {}", spec.name, *failure));
+        fmt::format("sink {} failed, and gets the message again until it succeeds: {}", spec.name, failure->reason));
   }
   return !failure;
 }
@@ -73,6 +80,7 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
 }
 
 Duration SinkFeed::feed_one(std::uint32_t sink, Retry& retry, Duration now) {
+  if (parts_.state.members[sink].quarantined) return forever;
   for (std::size_t bytes = 0; now >= retry.at && retry.cursor.index < next_;) {
     if (bytes >= bytes_per_poll) return now;
     const std::optional<storage::Entry> entry = parts_.log.read(retry.cursor.index);

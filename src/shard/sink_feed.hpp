@@ -11,9 +11,13 @@ namespace tw::shard {
 
 /// Gives committed messages to the shard's sinks, and tells the observer of other committed events.
 /// A sink that throws is tried again from the same message, on its own, so that it holds up no other.
+/// One that crashes or hangs is quarantined, and its messages wait in the log until it is released.
 class SinkFeed {
  public:
   SinkFeed(const LeaderParts& parts, Clock& clock);
+  ~SinkFeed();
+  SinkFeed(const SinkFeed&) = delete;
+  SinkFeed& operator=(const SinkFeed&) = delete;
 
   /// Returns when to call it again.
   Duration poll(Duration now);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "order/snapshot.hpp"
-#include "order/user_code.hpp"
 
 namespace tw::shard {
 namespace {
@@ -76,15 +75,15 @@ void Snapshotter::write(std::uint32_t federate) {
   const order::Member& member = parts_.state.members[federate];
   Index& last_snapshot = parts_.tables.last_snapshots[federate];
   if (member.health == order::Health::sound && order::backlog_bytes(member) <= max_snapshot_backlog) {
-    history::Snapshot snapshot;
-    auto failure = order::attempt([&] { snapshot = order::take_snapshot(parts_.state, federate); });
-    if (snapshot.state.size() > max_state_bytes) failure = "it is larger than the limit of 64 MiB";
-    if (!failure) {
+    try {
+      const history::Snapshot snapshot = order::take_snapshot(parts_.state, federate);
+      if (snapshot.state.size() > max_state_bytes) throw order::SaveFailed("it is larger than the limit of 64 MiB");
       parts_.engine.note(snapshot);
       last_snapshot = parts_.gate.open_index();
       return;
+    } catch (const order::SaveFailed& failure) {
+      parts_.engine.quarantine(federate, member.floor, std::string{"its state could not be saved: "} + failure.what());
     }
-    parts_.engine.quarantine(federate, member.floor, "its state could not be saved: " + *failure);
   }
   round_.done.stragglers.push_back({federate, last_snapshot});
 }

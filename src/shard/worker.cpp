@@ -60,6 +60,12 @@ void Worker::set_lag(ShardId shard, std::uint32_t federate, Duration lag) {
   replicas_.at(shard)->set_lag(federate, lag);
 }
 
+void Worker::bar(ShardId shard, std::uint32_t federate, std::string reason) {
+  replicas_.at(shard)->bar(federate, std::move(reason));
+}
+
+bool Worker::has_joined(ShardId shard) const { return replicas_.at(shard)->has_joined(); }
+
 void Worker::retire() {
   for (auto& [shard, replica] : replicas_) replica->retire();
 }

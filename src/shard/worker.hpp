@@ -60,6 +60,11 @@ class Worker {
   /// Makes a federate run `lag` behind its tags, as a slow sensor would. For rehearsing faults.
   void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
 
+  /// Runs none of that federate's code until an operator releases it. A copy that leads quarantines it.
+  void bar(ShardId shard, std::uint32_t federate, std::string reason);
+  /// Whether that copy has passed the restart rule, and has not halted.
+  [[nodiscard]] bool has_joined(ShardId shard) const;
+
   /// Begins an orderly exit: leadership moves to other copies where it can.
   void retire();
   /// Whether leaving now would drop no work in progress.

@@ -9,7 +9,7 @@
 namespace tw::sequential {
 namespace {
 
-Bytes essence_of(const order::State& state, std::uint32_t federate) {
+Bytes essence_of(order::State& state, std::uint32_t federate) {
   return to_bytes(order::take_snapshot(state, federate));
 }
 

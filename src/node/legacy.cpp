@@ -1,0 +1,107 @@
+#include "node/legacy.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <map>
+
+#include "base/error.hpp"
+#include "node/priority.hpp"
+
+namespace tw::node {
+namespace {
+
+constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
+
+enum class Kind : std::uint32_t { convicted, pardoned, kept };
+
+std::vector<char*> pointers_to(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (std::string& text : strings) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+template <class Record>
+std::vector<Record> read_all(int file) {
+  std::vector<Record> records;
+  for (Record record; ::pread(file, &record, sizeof record, static_cast<off_t>(records.size() * sizeof record)) == sizeof record;)
+    records.push_back(record);
+  return records;
+}
+
+}  // namespace
+
+struct Legacy::Record {
+  Kind kind{};
+  std::uint32_t subject = 0;  // A federate or a shard.
+  std::uint32_t offence = 0;
+};
+
+Legacy::Legacy(std::optional<int> status_fd)
+    : file_(::memfd_create("tagwarden-legacy", MFD_CLOEXEC)), status_fd_(status_fd) {
+  if (!file_ || ::fcntl(file_.get(), F_SETFL, O_APPEND) != 0)
+    throw Error("cannot make a file in memory: {}", std::generic_category().message(errno));
+  if (const char* number = std::getenv(variable)) {
+    const storage::Descriptor inherited{std::stoi(number)};
+    for (const Record& record : read_all<Record>(inherited.get())) {
+      if (record.kind == Kind::kept) {
+        kept_.insert(record.subject);
+      } else {
+        append(record);
+      }
+    }
+    ::unsetenv(variable);
+  }
+
+  std::ifstream command_line{"/proc/self/cmdline"};
+  for (std::string argument; std::getline(command_line, argument, '\0');) arguments_.push_back(argument);
+  for (char** entry = environ; *entry != nullptr; ++entry) environment_.emplace_back(*entry);
+  environment_.push_back(fmt::format("{}={}", variable, file_.get()));
+  argv_ = pointers_to(arguments_);
+  envp_ = pointers_to(environment_);
+}
+
+void Legacy::append(const Record& record) { std::ignore = ::write(file_.get(), &record, sizeof record); }
+
+void Legacy::convict(const Verdict& verdict) {
+  tainted_ = true;
+  append({Kind::convicted, verdict.federate, static_cast<std::uint32_t>(verdict.offence)});
+}
+
+void Legacy::pardon(FederateId federate) { append({Kind::pardoned, federate}); }
+
+void Legacy::keep(ShardId shard) { append({Kind::kept, shard}); }
+
+std::vector<Verdict> Legacy::verdicts() const {
+  std::map<FederateId, Offence> standing;
+  for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.kind == Kind::convicted) standing[record.subject] = static_cast<Offence>(record.offence);
+    if (record.kind == Kind::pardoned) standing.erase(record.subject);
+  }
+  std::vector<Verdict> verdicts;
+  verdicts.reserve(standing.size());
+  for (const auto& [federate, offence] : standing) verdicts.push_back({federate, offence});
+  return verdicts;
+}
+
+void Legacy::restart() {
+  if (!forbidden_) {
+    // Sockets are not opened with O_CLOEXEC.
+    ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+    ::fcntl(file_.get(), F_SETFD, 0);
+    if (status_fd_) ::fcntl(*status_fd_, F_SETFD, 0);
+    set_priority(Priority::normal);
+    sigset_t nothing;
+    ::sigemptyset(&nothing);
+    ::pthread_sigmask(SIG_SETMASK, &nothing, nullptr);
+    ::execve("/proc/self/exe", argv_.data(), envp_.data());
+  }
+  std::_Exit(1);
+}
+
+}  // namespace tw::node

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "node/verdict.hpp"
+#include "storage/descriptor.hpp"
+
+namespace tw::node {
+
+/// What a node hands down when it restarts itself. It is kept in a nameless file that the next process
+/// inherits, so it needs no disk, and a start by an operator gives every federate a fresh chance.
+///
+/// Any thread may call it. `convict` and `restart` are safe in a signal handler, and with a broken heap.
+class Legacy {
+ public:
+  /// Takes over from the process that this one replaced, if any. `status_fd` is handed down too.
+  explicit Legacy(std::optional<int> status_fd);
+
+  void convict(const Verdict& verdict);
+  void pardon(FederateId federate);
+  /// Those that stand, from this process and the ones before it.
+  [[nodiscard]] std::vector<Verdict> verdicts() const;
+  /// A call has been abandoned in this very process.
+  [[nodiscard]] bool tainted() const { return tainted_; }
+
+  /// That shard's copy was a full member when it was closed, so the next process need not doubt its disk.
+  void keep(ShardId shard);
+  [[nodiscard]] bool kept(ShardId shard) const { return kept_.contains(shard); }
+
+  /// Replaces the process with a fresh one that has the same id and arguments.
+  [[noreturn]] void restart();
+  /// The node has been told to leave. From now on `restart` exits instead.
+  void forbid_restart() { forbidden_ = true; }
+
+ private:
+  struct Record;
+  void append(const Record& record);
+
+  storage::Descriptor file_;
+  std::optional<int> status_fd_;
+  std::set<ShardId> kept_;
+  std::atomic<bool> tainted_ = false;
+  std::atomic<bool> forbidden_ = false;
+  std::vector<std::string> arguments_;
+  std::vector<std::string> environment_;
+  std::vector<char*> argv_;
+  std::vector<char*> envp_;
+};
+
+}  // namespace tw::node

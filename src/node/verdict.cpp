@@ -1,0 +1,35 @@
+#include "node/verdict.hpp"
+
+#include <dlfcn.h>
+#include <fmt/core.h>
+
+#include <filesystem>
+
+namespace tw::node {
+
+const char* describe(Offence offence) {
+  switch (offence) {
+    case Offence::bad_access:
+      return "it crashed on a bad address, or overflowed its stack";
+    case Offence::bad_instruction:
+      return "it crashed on a division by zero or an illegal instruction";
+    case Offence::aborted:
+      return "it aborted";
+    case Offence::exited:
+      return "it called exit";
+    case Offence::spun:
+      return "it ran for longer than its time_limit";
+    case Offence::blocked:
+      return "it was blocked for longer than its time_limit";
+  }
+  return "it failed";
+}
+
+std::string locate(const void* place) {
+  Dl_info object{};
+  if (::dladdr(place, &object) == 0) return fmt::format("{}", place);
+  return fmt::format("{}+{:#x}", std::filesystem::path{object.dli_fname}.filename().string(),
+                     static_cast<const char*>(place) - static_cast<const char*>(object.dli_fbase));
+}
+
+}  // namespace tw::node

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "model/federation.hpp"
+
+namespace tw::node {
+
+enum class Offence : std::uint8_t { bad_access, bad_instruction, aborted, exited, spun, blocked };
+
+/// Why a call into the module was abandoned.
+struct Verdict {
+  FederateId federate = 0;
+  Offence offence = Offence::bad_access;
+  const void* place = nullptr;  // The instruction that it had come to.
+};
+
+/// Safe in a signal handler.
+const char* describe(Offence offence);
+
+/// Such as "port.so+0x1a2b", for addr2line.
+std::string locate(const void* place);
+
+}  // namespace tw::node

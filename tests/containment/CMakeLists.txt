@@ -1,0 +1,8 @@
+tagwarden_module(misbehaving module/misbehaving.cpp)
+tagwarden_module(mended module/misbehaving.cpp)
+target_compile_definitions(mended PRIVATE MENDED)
+tagwarden_tests(containment tw_launch)
+target_compile_definitions(containment_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
+                                                    COUNTING_MODULE="$<TARGET_FILE:mended>"
+                                                    MISBEHAVING_MODULE="$<TARGET_FILE:misbehaving>")
+add_dependencies(containment_test tagwarden misbehaving mended)

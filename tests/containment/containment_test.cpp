@@ -1,0 +1,167 @@
+#include "folder/data_folder.hpp"
+#include "process/harness.hpp"
+
+namespace tw::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+struct Case {
+  std::string how;
+  std::string where;
+  std::string reason;
+};
+
+std::size_t occurrences(const std::string& text, const std::string& part) {
+  std::size_t count = 0;
+  for (std::size_t at = text.find(part); at != std::string::npos; at = text.find(part, at + 1)) ++count;
+  return count;
+}
+
+class OneShard : public ProcessTest {
+ protected:
+  void write(const std::string& module, const Case& mischief, const std::string& limit = "400ms") const {
+    const std::string failing = fmt::format(R"(params = {{ how = "{}", where = "{}" }})", mischief.how, mischief.where);
+    const bool sink = mischief.where == "sink";
+    std::ofstream{folder_ / "counting.toml"} << fmt::format(R"(
+module = "{0}"
+federate.counter.type = "Counter"
+federate.gossip.type = "Counter"
+federate.bystander.type = "Bystander"
+connect = [{{ from = "counter", to = "adder.count" }},
+           {{ from = "gossip", to = "adder.gossip", absent_after = "5ms" }},
+           {{ from = "adder", to = "printer" }},
+           {{ from = "counter", to = "bystander" }}]
+together = [{{ federates = ["counter", "gossip", "adder", "printer", "bystander"] }}]
+budget.all = {{ federates = ["printer", "bystander"], within = "100ms" }}
+
+[federate.adder]
+type = "Adder"
+time_limit = "{1}"
+{2}
+
+[federate.printer]
+type = "Printer"
+time_limit = "{1}"
+{3}
+)",
+                                                            module, limit, sink ? "" : failing, sink ? failing : "");
+  }
+
+  Program& up(int nodes, Arguments options = {}) {
+    options.insert(options.begin(), {"up", "counting.toml", "--data=data", "--no-realtime", "--verbose",
+                                     fmt::format("--nodes={}", nodes)});
+    return start(options);
+  }
+
+  static void await_beats(const Program& run) {
+    const std::size_t before = occurrences(run.out(), "beat");
+    await("the bystander", [&] { return occurrences(run.out(), "beat") > before + 30; });
+  }
+
+  void await_sums() {
+    const std::uint64_t before = sums_printed();
+    await("more sums", [&] { return sums_printed() > std::max<std::uint64_t>(before, 60) + 30; });
+  }
+
+  static void expect_clean_stop(Program& run) {
+    run.signal(SIGINT);
+    EXPECT_EQ(run.exit_code(), 0);
+  }
+};
+
+class Containment : public OneShard, public testing::WithParamInterface<std::tuple<Case, int>> {};
+
+TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
+  const auto& [mischief, nodes] = GetParam();
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  if (mischief.how == "heap") GTEST_SKIP() << "this is about the C library's allocator";
+#endif
+  const std::string culprit = mischief.where == "sink" ? "printer" : "adder";
+  write(COUNTING_MODULE, mischief);
+  if (mischief.where == "load") {
+    ASSERT_EQ(up(nodes, {"--for=200ms"}).exit_code(), 0);
+  } else if (mischief.where == "replay") {
+    Program& first = up(nodes, {"--stop-timeout=1ms"});
+    await("a step to replay", [&] { return sums_printed() > 2; });
+    first.signal(SIGKILL);
+    first.exit_code();
+    for (const folder::FolderView& view : folder::find_folders({folder_ / "data"})) {
+      await("the nodes to die", [&] {
+        try {
+          return folder::DataFolder{view.path()}.node() == view.node();
+        } catch (const std::exception&) {
+          return false;
+        }
+      });
+    }
+  }
+
+  write(MISBEHAVING_MODULE, mischief);
+  Program& broken = up(nodes, {"--stop-timeout=300ms", "--fault=at=0s,federates=gossip,delay=50ms"});
+  broken.await_text(culprit + " is quarantined");
+  EXPECT_THAT(broken.err(), testing::ContainsRegex(culprit + " is quarantined[^\n]*" + mischief.reason));
+  EXPECT_EQ(folder::find_folders({folder_ / "data"}).at(0).load_plan().shards.size(), 1U);
+  await_beats(broken);
+  await("a node to restart", [&] { return occurrences(broken.err(), "ready on") > std::size_t(nodes); });
+  await_beats(broken);
+  broken.signal(SIGINT);
+  EXPECT_EQ(broken.exit_code(), 2) << "suspended, since the culprit has work left";
+
+  write(COUNTING_MODULE, mischief);
+  Program& mended = up(nodes, {"--verify"});
+  await_beats(mended);
+  await("the release", [&] { return start({"release", culprit, "--cluster=data/cluster.toml"}).exit_code() == 0; });
+  await_sums();
+  expect_clean_stop(mended);
+  EXPECT_THAT(mended.err(), Not(HasSubstr("was stopped")));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Process, Containment,
+    testing::Combine(
+        testing::Values(Case{"segfault", "reaction", "bad address"}, Case{"overflow", "reaction", "its stack"},
+                        Case{"abort", "reaction", "aborted"}, Case{"exit", "reaction", "called exit"},
+                        Case{"spin", "reaction", "ran for longer"}, Case{"churn", "reaction", "ran for longer"},
+                        Case{"block", "reaction", "blocked for longer"}, Case{"heap", "reaction", "aborted"},
+                        Case{"segfault", "replay", "bad address"}, Case{"spin", "replay", "ran for longer"},
+                        Case{"abort", "tardy", "aborted"}, Case{"_exit", "save", "called exit"},
+                        Case{"segfault", "load", "bad address"}, Case{"block", "constructor", "blocked for longer"},
+                        Case{"segfault", "sink", "bad address"}, Case{"spin", "sink", "ran for longer"}),
+        testing::Values(1, 3)),
+    [](const auto& info) {
+      const Case& mischief = std::get<Case>(info.param);
+      return fmt::format("{}_in_{}_{}_copies", mischief.how, mischief.where, std::get<int>(info.param));
+    });
+
+TEST_F(OneShard, ACrashCostsOnlyTheCopyThatRanIt) {
+  write(MISBEHAVING_MODULE, {"segfault", "reaction"});
+  Program& run = up(3, {"--stop-timeout=300ms"});
+  run.await_text("restarting");
+  await_beats(run);
+  EXPECT_EQ(occurrences(run.err(), "adder was stopped at misbehaving.so+0x"), 1U);
+
+  ASSERT_EQ(start({"release", "adder", "--cluster=data/cluster.toml"}).exit_code() == 1, false);
+  await("a second crash", [&] { return occurrences(run.err(), "adder was stopped") >= 2; });
+  await_beats(run);
+}
+
+TEST_F(OneShard, APauseInTheMiddleOfACallIsNotTheFederatesFault) {
+  write(MISBEHAVING_MODULE, {"dawdle", "reaction"}, "600ms");
+  Program& run = up(1, {"--fault=at=700ms,node=0,pause=1500ms"});
+  run.await_text("resumes");
+  await_sums();
+  expect_clean_stop(run);
+  EXPECT_THAT(run.err(), Not(HasSubstr("was stopped")));
+}
+
+TEST_F(OneShard, AReactionThatOutlastsAnElectionIsStillCommitted) {
+  write(MISBEHAVING_MODULE, {"dawdle", "reaction"}, "forever");
+  Program& run = up(3, {"--verify"});
+  await_sums();
+  expect_clean_stop(run);
+}
+
+}  // namespace
+}  // namespace tw::test
