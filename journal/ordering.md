@@ -43,3 +43,9 @@ trigger one microstep removed, and the stamp is at least that. Only stamped ingr
 
 `Stepper` gathers a tag, runs the code and consumes the events. The engine decides when to call it, and replay is told when by the log.
 Replay routes the messages from the log and only compares the code's own, so one federate that differs cannot mislead another.
+
+## A microstep for each tardy message
+
+Tardy messages come in bursts, under one reading of the clock, so their handlers' actions got the same stamp. The obvious
+`on(action).writes(out)` then wrote twice at one tag and was quarantined, and only during a fault. A stamp now goes one microstep past the
+federate's pending actions at that time. A counter of the last stamp would have needed a field in the snapshot; pending actions are there already.

@@ -156,7 +156,10 @@ void OrderCheck::on_time(const Receiver& to, Tag tag) {
 void OrderCheck::on(const history::Stamp& stamp) {
   Progress& progress = federates_[stamp.federate];
   if (stamp.tag >= progress.floor) {
-    progress.stamps.insert(stamp.tag);
+    const bool same_message = std::exchange(open_stamp_, stamp.tag) == stamp.tag;
+    if (progress.stamps.insert(stamp.tag).second || same_message) return;
+    scene_.flag(Promise::order, "{} has an action stamped {}, a tag that already had one",
+                scene_.name(stamp.federate), to_text(stamp.tag));
   } else {
     scene_.flag(Promise::order, "{} has an action stamped {}, a tag that it had passed",
                 scene_.name(stamp.federate), to_text(stamp.tag));

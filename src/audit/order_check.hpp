@@ -20,6 +20,8 @@ class OrderCheck {
   /// `waiting` are the on-time messages at the step's tag. Returns whether a timer ticked there.
   bool on(const history::Step& step, std::span<const Delivery> waiting);
   void on_time(const Receiver& to, Tag tag);
+  /// The stamps that follow are for another tardy message.
+  void on_tardy() { open_stamp_.reset(); }
   void on(const history::Stamp& stamp);
   void on(const history::Skip& skip);
   void on(const history::EndOfStream& end);
@@ -48,6 +50,7 @@ class OrderCheck {
   [[nodiscard]] Time outside_gaps(Time tick, const TimerSpec& timer) const;
 
   Scene& scene_;
+  std::optional<Tag> open_stamp_;
   std::vector<Progress> federates_;
   std::vector<history::Gap> gaps_;
   std::optional<Tag> stop_;

@@ -140,6 +140,7 @@ void ShardCheck::on(const history::Timeout& timeout) {
 void ShardCheck::on(const history::Tardy& verdict) {
   std::ignore = scene_.wiring.receiver(verdict.federate, verdict.input);
   verdicts_.push_back(verdict);
+  order_.on_tardy();
 }
 
 void ShardCheck::on(const history::Stamp& stamp) {

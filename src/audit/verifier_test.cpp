@@ -99,6 +99,12 @@ TEST_F(Verify, CatchesAStampedActionThatNeverRan) {
   expect_caught("P1", "left out its action at 26ms");
 }
 
+TEST_F(Verify, CatchesTwoTardyMessagesWhoseActionsShareATag) {
+  const Tardy verdict = receiver.at<Tardy>();
+  receiver.insert_after<Tardy>(0, {Stamp{fusion, 0, {26ms}}, verdict, Stamp{fusion, 0, {26ms}}});
+  expect_caught("P1", "a tag that already had one");
+}
+
 TEST_F(Verify, CatchesAStepPastTheStop) {
   sender.at<StopAt>().tag = {20ms};
   expect_caught("P1", "past the stop at 20ms");

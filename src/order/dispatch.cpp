@@ -10,6 +10,13 @@ Tag closing_event(Tag closed_until) {
   return closed_until.microstep == 0 ? closed_until : Tag{closed_until.time, closed_until.microstep - 1};
 }
 
+/// The first microstep from `earliest` that is past the actions at that time. They are in the log and in
+/// snapshots, so any later leader finds the same.
+Tag free_microstep(const Member& member, Tag earliest) {
+  const auto later = member.actions.lower_bound(Tag{earliest.time + Duration{1}});
+  return later == member.actions.begin() ? earliest : std::max(earliest, std::prev(later)->first.next());
+}
+
 }  // namespace
 
 void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
@@ -45,7 +52,8 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, const M
     recorder_.timed().effect(federate, position, true, message.tag, message.payload);
   }
   // The outputs that this action can trigger have promised no more than the tag after `closed_until`.
-  const Tag stamp = std::max({Tag{recorder_.now()}, closed_until.next(), member.floor.next()});
+  const Tag stamp =
+      free_microstep(member, std::max({Tag{recorder_.now()}, closed_until.next(), member.floor.next()}));
   for (const abi::Effects::Write& write : handlers_.effects().writes) {
     Bytes payload = copy_of(handlers_.effects().payload(write));
     recorder_.note(history::Stamp{federate, write.port, stamp, payload});

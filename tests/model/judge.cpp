@@ -156,6 +156,19 @@ struct Hearing {
     demand(std::ranges::equal(scheduled, seen.stamps, {}, to_bytes<Turn::Action>,
                               [](const Stamp& stamp) { return to_bytes(stamp.action); }),
            {}, "the stamped actions are not those that its handler scheduled");
+    check_stamp_tags();
+  }
+
+  void check_stamp_tags() const {
+    std::set<Tag> taken;
+    auto stamp = seen.stamps.begin();
+    for (const Observed::HandlerCall& call : seen.handler_calls) {
+      if (call.scheduled.empty()) continue;
+      const Tag tag = stamp->tag;
+      demand(taken.insert(tag).second, tag, "the actions of two tardy messages share a tag");
+      for (const auto end = stamp + std::ssize(call.scheduled); stamp != end; ++stamp)
+        demand(stamp->tag == tag, tag, "the actions of one tardy message have different tags");
+    }
   }
 };
 

@@ -110,8 +110,9 @@ struct Actuator : tw::Federate {
     react.on_tardy(in).writes(missed).run([](tw::Tardy<Number> number, tw::Writer<Text> out) {
       out.set(std::to_string(number.value) + " for " + std::to_string(number.intended.time / 1ms) + ";");
     });
-    react.on(missed).run([](State& state, const tw::Event<Text>& one) { state.report += *one; });
-    react.on_any(missed).writes(late).run([](State& state, tw::Writer<Text> out) { out.set(state.report); });
+    react.on(missed).writes(late).run([](State& state, const tw::Event<Text>& one, tw::Writer<Text> out) {
+      out.set(state.report += *one);
+    });
   }
 };
 
