@@ -40,7 +40,7 @@ A coordinator whose proposal was overwritten in between took that for "already p
 never saw this. Now a proposal is repeated unless the shard's clock or work is really past it: 0.15 s on 30 nodes, and 1.7 s on 1,000.
 
 A second coordinator would see the nodes vanish and report "suspended" after a clean stop. So a node tells every directory connection the outcome before it exits.
-`tail` ends on the same word. A stop does not wait for a subscriber that is not reading, so one that was held back in the last second reports that it was behind. That can be a false alarm.
+`tail` ends on the same word. A stop does not wait for a subscriber that is not reading, so it may be left behind. The first version guessed that from whether the reader had been held back in the last second, which raised false alarms. Now the leader says when it has sent everything up to the stop, and a stream that ends without that word is an error.
 
 ## Drivers
 

@@ -56,3 +56,17 @@ When does a shard go on? "When the stop was in the log at start-up" fails for a 
 earlier than the start of the leader's process.
 
 A stop ends with a full round of snapshots, so that new code at the next start has no old step to replay.
+
+## The replay window after a refill
+
+A copy that is far behind skips to `needed_from`, so that three copies are current again within seconds. A process test then
+showed the price: once that copy led, it refused a cursor that was inside the replay window and that both other copies held.
+
+| Option | Why, or why not |
+|---|---|
+| Refill the whole window | At 20 MB/s that is 1.2 GB for each shard, against a target of 15 s. |
+| Hand the lead only to a copy that holds the window | A pinned shard has no other leader. A plain restart skips too, so each would unbalance the cluster for a minute, and a rolling restart would find no successor. |
+| Clients read from followers | A second kind of connection in every client library, and a switch in mid-stream. |
+| **The leader asks the other copies** | Clients do not change. A follower filters its own committed entries and keeps no state, so only the subscriber's messages cross the network. |
+
+A leader asks only while its own log is shorter than the window, so an expired cursor is otherwise refused at once.

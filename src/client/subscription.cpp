@@ -29,7 +29,7 @@ struct Lane {
   std::unique_ptr<LeaderLink> link;                          // For the hub's thread alone.
   std::optional<Cursor> received;                            // Where a new connection resumes.
   std::optional<Instant> lost_at = steady_now();
-  std::optional<Instant> held_back_at;  // When reading last resumed, unless it has caught up since.
+  bool at_stop = false;  // The leader's last word was that it has sent everything up to the stop.
   bool begun = false;
   bool ended = false;
   bool paused = false;
@@ -156,7 +156,6 @@ class ShardSubscription final : public Subscription {
 
   void resume(Lane& lane) {
     if (!std::exchange(lane.paused, false)) return;
-    lane.held_back_at = steady_now();
     boost::asio::post(hub_->io(), [&lane] {
       if (lane.link->leader() != nullptr) lane.link->leader()->pause(false);
     });
@@ -243,7 +242,7 @@ class ShardSubscription final : public Subscription {
 
   void on_messages(Lane& lane, protocol::Messages& batch) {
     if (lane.ended) return;
-    if (batch.messages.empty()) lane.held_back_at.reset();
+    lane.at_stop = batch.at_stop;
     for (protocol::Message& message : batch.messages) {
       const auto source = lane.sources.find(message.channel);
       if (source == lane.sources.end())
@@ -251,7 +250,7 @@ class ShardSubscription final : public Subscription {
       enqueue(lane, {source->second, message.tag, std::move(message.payload)}, message.after);
     }
     if (batch.after > lane.received) enqueue(lane, {}, batch.after);
-    if (lane.queued_bytes > options_.window_bytes && !flushing_) {
+    if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_) {
       lane.paused = true;
       lane.link->leader()->pause(true);
     }
@@ -292,16 +291,18 @@ class ShardSubscription final : public Subscription {
     });
     exit_alarm_->set(exit_grace);
     for (Lane& lane : lanes_) {
-      // A stop does not wait for a subscriber that is not reading.
-      behind_ = behind_ || lane.paused || lane.held_back_at > steady_now() - 1s;
+      resume(lane);  // What is left is no more than the sockets hold.
       if (lane.lost_at) end(lane);
     }
   }
 
   void end(Lane& lane) {
     if (std::exchange(lane.ended, true)) return;
-    if (++ended_lanes_ == lanes_.size() && behind_) {
-      failure_ = "the federation stopped while this subscriber was behind; resume it after the next start";
+    // A stop does not wait for a subscriber that is not reading.
+    if (++ended_lanes_ == lanes_.size() && !std::ranges::all_of(lanes_, &Lane::at_stop)) {
+      failure_ =
+          "the nodes exited before this subscriber had everything up to the stop; resume it after the next "
+          "start";
     }
     changed_.notify_all();
   }
@@ -327,7 +328,6 @@ class ShardSubscription final : public Subscription {
   std::optional<Cursor> acknowledged_;
   bool acknowledging_ = false;
   bool flushing_ = false;
-  bool behind_ = false;
 };
 
 }  // namespace

@@ -39,6 +39,9 @@ struct CloseSession {};
 
 enum class Start : std::uint8_t { now, earliest };
 
+/// Stands for the oldest message that is kept, while a leader is still asking the other copies for it.
+inline constexpr Cursor earliest_cursor{.index = 0};
+
 /// One for each connection. A durable subscriber gives its name and no channels.
 struct Subscribe {
   std::vector<std::uint32_t> channels;
@@ -109,6 +112,7 @@ struct Message {
 struct Messages {
   std::vector<Message> messages;
   Cursor after;
+  bool at_stop = false;  // The shard has reached its stop, and has nothing more to send as things stand.
 };
 
 struct Acknowledged {

@@ -7,11 +7,13 @@ namespace tw::shard {
 
 /// What every frame between workers starts with.
 struct Envelope {
-  enum class Kind : std::uint8_t { consensus, link_control, parcel };
+  enum class Kind : std::uint8_t { consensus, link_control, parcel, recall, recalled };
 
   Kind kind = Kind::consensus;
   ShardId to = 0;
   ShardId from = 0;
+
+  [[nodiscard]] bool between_shards() const { return kind == Kind::link_control || kind == Kind::parcel; }
 
   void pack(Bytes& out) const {
     encode(out, kind);
@@ -22,11 +24,20 @@ struct Envelope {
   static Envelope unpack(ByteView& in) {
     Envelope envelope;
     decode(in, envelope.kind);
-    if (envelope.kind > Kind::parcel) throw DecodeError("unknown kind of frame");
+    if (envelope.kind > Kind::recalled) throw DecodeError("unknown kind of frame");
     envelope.to = static_cast<ShardId>(history::take_varint(in));
     envelope.from = static_cast<ShardId>(history::take_varint(in));
     return envelope;
   }
 };
+
+/// A frame between two copies of one shard.
+template <class Message>
+Bytes to_other_copy(Envelope::Kind kind, ShardId shard, const Message& message) {
+  Bytes frame;
+  Envelope{kind, shard, shard}.pack(frame);
+  encode(frame, message);
+  return frame;
+}
 
 }  // namespace tw::shard

@@ -37,7 +37,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
              gate_,     seat.log,           seat.network,        seat.observer},
       links_(parts_, epoch_, seat.counters, [this](std::string reason) { failure_ = std::move(reason); }),
       ingress_(parts_),
-      subscriptions_(parts_),
+      subscriptions_(parts_, seat.node, seat.trimmer),
       sinks_(parts_, seat.clock.source()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       planned_stop_(seat.options.stop_at),
@@ -136,7 +136,10 @@ Duration Leader::release() {
   }
   const Duration now = monotonic();
   Duration wake = forever;
-  if (serving() && !failure_) wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now)});
+  if (serving() && !failure_) {
+    const auto stopped_after = reached_stop() ? std::optional{last_active_} : std::nullopt;
+    wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now, stopped_after)});
+  }
   if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news()))
     return {};
   if (!may_log()) return until(wake, now);

@@ -20,6 +20,7 @@ struct Seat {
   const ReplicaOptions& options;
   Time started{};  // When the process did.
   storage::Log& log;
+  const Trimmer& trimmer;
   replication::Consensus& consensus;
   HostClock& clock;
   Network& network;
@@ -38,6 +39,9 @@ class Leader {
   [[nodiscard]] bool serving() const { return gate_.released() >= epoch_; }
 
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
+  void on_recalled(WorkerAddress from, Recalled answer) {
+    subscriptions_.on_recalled(from, std::move(answer), monotonic());
+  }
   void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, monotonic()); }
   /// `answer` sends the client the shard's status.
   void on_request(ClientId client, const protocol::Request& request, std::function<void()> answer);

@@ -72,12 +72,20 @@ void Replica::send_to_copy(replication::CopyId to, ByteView head, const SharedBy
 
 void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
   if (halted_) return;
-  if (envelope.kind != Envelope::Kind::consensus) {
+  if (envelope.between_shards()) {
     if (leader_) leader_->on_link_frame(from, envelope, message);
     return;
   }
   const replication::CopyId copy = copy_at(from);
   if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
+  if (envelope.kind == Envelope::Kind::recall) {
+    const Recalled found = answer(from_bytes<Recall>(message), spec_, log_, consensus_->committed());
+    return network_.send(from, to_other_copy(Envelope::Kind::recalled, spec_.id, found), nullptr);
+  }
+  if (envelope.kind == Envelope::Kind::recalled) {
+    if (serving_) leader_->on_recalled(from, from_bytes<Recalled>(message));
+    return;
+  }
   const Duration now = monotonic();
   consensus_->receive(copy, message, now);
   if (consensus_->leader() == copy) heard_leader_at_ = now;
@@ -237,7 +245,7 @@ bool Replica::take_over() {
   if (halted_ || !replayer_ || replayer_->next() <= log_.last()) return false;
   const Round* round = rounds_.latest(log_);
   if (round == nullptr) return false;
-  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,
+  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,     trimmer_,
                   *consensus_, clock_,     network_, observer_,        counters_};
   leader_ = std::make_unique<Leader>(seat, std::move(replayer_), *round);
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "shard/envelope.hpp"
 
 namespace tw::shard {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t bytes_per_poll = 256 * std::size_t{1024};
 constexpr std::size_t max_unsent_bytes = std::size_t{1} << 20U;
 constexpr Duration heartbeat = 100ms;
 constexpr Duration congestion_retry = 2ms;
@@ -20,27 +20,28 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   const auto refuse = [&](std::string reason) {
     reply(parts_.network, client, protocol::Refused{.reason = std::move(reason)});
   };
-  Feed feed{.channels = std::vector<bool>(parts_.spec.own_channels()),
-            .cursor = {parts_.gate.released() + 1}};
+  std::vector<Channel> channels = request.channels;
+  std::uint32_t durable = none;
+  Bookmark place{{parts_.gate.released() + 1}};
   if (!request.durable.empty()) {
     const auto& known = parts_.spec.subscribers;
     const auto found = std::ranges::find(known, request.durable, &SubscriberSpec::name);
     if (found == known.end())
       return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
-    feed.durable = static_cast<std::uint32_t>(found - known.begin());
-    feed.channels[found->channel] = true;
-    feed.cursor = parts_.tables.subscribers[feed.durable];
-  } else {
-    for (const Channel channel : request.channels) {
-      if (channel >= feed.channels.size()) return refuse("there is no such output in this shard");
-      feed.channels[channel] = true;
-    }
-    feed.seeking = !request.cursor && request.start == protocol::Start::earliest;
-    if (feed.seeking) feed.cursor = {parts_.log.first()};
+    durable = static_cast<std::uint32_t>(found - known.begin());
+    channels = {found->channel};
+    place.cursor = parts_.tables.subscribers[durable];
+  } else if (!are_outputs(channels, parts_.spec)) {
+    return refuse("there is no such output in this shard");
+  } else if (request.start == protocol::Start::earliest) {
+    place.cursor = protocol::earliest_cursor;
   }
-  feed.cursor = request.cursor.value_or(feed.cursor);
-  reply(parts_.network, client, protocol::Subscribed{feed.cursor});
-  feeds_[client] = std::move(feed);
+  place.cursor = request.cursor.value_or(place.cursor);
+  place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
+  if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
+  Feed feed{.reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
+  reply(parts_.network, client, protocol::Subscribed{request.cursor.value_or(resume_at(feed))});
+  feeds_.insert_or_assign(client, std::move(feed));
 }
 
 void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
@@ -59,36 +60,47 @@ void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
   parts_.reply_after_commit(client, protocol::Acknowledged{position});
 }
 
-Subscriptions::Progress Subscriptions::collect(Feed& feed, std::vector<protocol::Message>& messages) {
-  for (std::size_t bytes = 0; feed.cursor.index <= parts_.gate.released();) {
-    if (bytes >= bytes_per_poll) return Progress::more;
-    if (feed.seeking) feed.cursor.index = std::max(feed.cursor.index, parts_.log.first());
-    const Index index = feed.cursor.index;
-    if (index < parts_.log.first()) return Progress::lost;
-    const std::optional<storage::Entry> entry = parts_.log.read(index);
-    if (!entry) break;
-    bytes += entry->payload->size();
-    const bool kept_for_it = feed.durable != none && index >= parts_.tables.subscribers[feed.durable].index;
-    if (!entry->thin || kept_for_it) {
-      feed.seeking = false;
-      std::uint32_t taken = 0;
-      history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
-        if (!feed.channels[emit.channel] || ++taken <= feed.cursor.taken) return;
-        messages.push_back({emit.channel, emit.tag, copy_of(emit.payload), {index, taken}});
-      });
-    } else if (!feed.seeking) {
-      return Progress::lost;
-    }
-    feed.cursor = {index + 1};
+bool Subscriptions::borrows(const Feed& feed) const {
+  return feed.place.cursor.index < parts_.log.first() && !trimmer_.holds_whole_window() &&
+         !(feed.lenders && feed.lenders->exhausted());
+}
+
+Duration Subscriptions::borrow(ClientId client, Feed& feed, Duration now) {
+  if (!feed.lenders) feed.lenders.emplace(parts_.spec, node_, now);
+  if (const std::optional<WorkerAddress> lender = feed.lenders->poll(now)) {
+    const Recall question{client, feed.reading.channels(), feed.place, parts_.log.first() - 1};
+    parts_.network.send(*lender, to_other_copy(Envelope::Kind::recall, parts_.spec.id, question), nullptr);
   }
-  return Progress::waiting;
+  return feed.lenders->ask_at();
+}
+
+void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration now) {
+  const Recall& question = answer.question;
+  const auto found = feeds_.find(question.client);
+  if (found == feeds_.end()) return;
+  Feed& feed = found->second;
+  if (!feed.lenders || feed.place != question.from || feed.reading.channels() != question.channels) return;
+  feed.lenders->on_answer(from, answer, now);
+  feed.place = answer.after;
+  if (!answer.messages.empty())
+    reply(parts_.network, question.client, protocol::Messages{std::move(answer.messages), feed.place.cursor});
+}
+
+Reading::Progress Subscriptions::collect(Feed& feed, std::vector<protocol::Message>& messages) {
+  std::optional<Index> kept_from;
+  if (feed.durable != none) kept_from = parts_.tables.subscribers[feed.durable].index;
+  return feed.reading.collect(parts_.log, parts_.gate.released(), kept_from, feed.place, messages);
+}
+
+history::Cursor Subscriptions::resume_at(const Feed& feed) const {
+  return feed.place.seeking && borrows(feed) ? protocol::earliest_cursor : feed.place.cursor;
 }
 
 bool Subscriptions::is_congested(ClientId client) const {
   return parts_.network.unsent(client) > max_unsent_bytes;
 }
 
-Duration Subscriptions::poll(Duration now) {
+Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   Duration wake = forever;
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto current = next++;
@@ -98,14 +110,21 @@ Duration Subscriptions::poll(Duration now) {
       continue;
     }
     protocol::Messages update;
-    const Progress progress = collect(feed, update.messages);
-    if (!update.messages.empty() || now >= feed.speak_at) {
-      update.after = feed.cursor;
+    Reading::Progress progress = Reading::Progress::waiting;
+    if (borrows(feed)) {
+      wake = std::min(wake, borrow(client, feed, now));
+    } else {
+      progress = collect(feed, update.messages);
+    }
+    update.at_stop = stopped_after && feed.place.cursor.index > *stopped_after;
+    const bool news = std::exchange(feed.told_of_stop, update.at_stop) != update.at_stop;
+    if (news || !update.messages.empty() || now >= feed.speak_at) {
+      update.after = resume_at(feed);
       reply(parts_.network, client, std::move(update));
       feed.speak_at = now + heartbeat;
     }
-    wake = std::min(wake, progress == Progress::more ? now : feed.speak_at);
-    if (progress != Progress::lost) continue;
+    wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);
+    if (progress != Reading::Progress::lost) continue;
     reply(parts_.network, client,
           protocol::Refused{.reason =
                                 "the messages at that cursor are older than the replay window, and are gone; "
@@ -116,8 +135,9 @@ Duration Subscriptions::poll(Duration now) {
 }
 
 bool Subscriptions::sent(Index index) const {
-  return std::ranges::all_of(
-      feeds_, [&](const auto& feed) { return feed.second.cursor.index > index || is_congested(feed.first); });
+  return std::ranges::all_of(feeds_, [&](const auto& feed) {
+    return feed.second.place.cursor.index > index || is_congested(feed.first);
+  });
 }
 
 }  // namespace tw::shard

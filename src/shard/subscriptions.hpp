@@ -1,41 +1,51 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "shard/leader_parts.hpp"
+#include "shard/recall.hpp"
+#include "shard/trimmer.hpp"
 
 namespace tw::shard {
 
 /// Sends committed outputs to clients. Each reads the log at its own pace, so a slow one costs no memory.
 class Subscriptions {
  public:
-  explicit Subscriptions(const LeaderParts& parts) : parts_(parts) {}
+  Subscriptions(const LeaderParts& parts, NodeId node, const Trimmer& trimmer)
+      : parts_(parts), node_(node), trimmer_(trimmer) {}
 
   void subscribe(ClientId client, const protocol::Subscribe& request);
   void acknowledge(ClientId client, history::Cursor cursor);
   void forget(ClientId client) { feeds_.erase(client); }
+  void on_recalled(WorkerAddress from, Recalled answer, Duration now);
 
-  /// Returns when to call it again.
-  Duration poll(Duration now);
+  /// `stopped_after` is the last entry with any work, once the shard has reached its stop. Returns when to
+  /// call it again.
+  Duration poll(Duration now, std::optional<Index> stopped_after);
   /// Every client that keeps up has been sent everything through that entry.
   [[nodiscard]] bool sent(Index index) const;
 
  private:
   struct Feed {
-    std::vector<bool> channels;
+    Reading reading;
+    Bookmark place;
     std::uint32_t durable = none;
-    history::Cursor cursor;
-    bool seeking = false;  // It asked for the earliest there is, and has been sent nothing yet.
+    std::optional<Lenders> lenders;
     Duration speak_at = Duration::min();
+    bool told_of_stop = false;
   };
 
-  enum class Progress : std::uint8_t { waiting, more, lost };
-
-  Progress collect(Feed& feed, std::vector<protocol::Message>& messages);
+  /// Whether its next entry is one that only other copies may have.
+  [[nodiscard]] bool borrows(const Feed& feed) const;
+  /// Returns when to call it again.
+  Duration borrow(ClientId client, Feed& feed, Duration now);
+  Reading::Progress collect(Feed& feed, std::vector<protocol::Message>& messages);
+  [[nodiscard]] history::Cursor resume_at(const Feed& feed) const;
   [[nodiscard]] bool is_congested(ClientId client) const;
 
   LeaderParts parts_;
+  NodeId node_;
+  const Trimmer& trimmer_;
   std::map<ClientId, Feed> feeds_;
 };
 

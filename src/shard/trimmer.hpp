@@ -12,6 +12,8 @@ class Trimmer {
   Trimmer(const ShardSpec& spec, storage::Log& log) : spec_(spec), log_(log) {}
 
   void trim(const Round& round, Time now);
+  /// If not, the log may lack entries that the replay window still covers.
+  [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
 
  private:
   struct Mark {

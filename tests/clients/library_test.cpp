@@ -67,6 +67,27 @@ TEST_F(Library, CursorsAndDurableNamesResumeExactly) {
   expect_balances(*client.subscribe<Balance>({.durable = "books"}), 41, 100);
 }
 
+TEST_F(Library, ASlowSubscriberThatWasSentEverythingEndsCleanly) {
+  launch(1);
+  Client client = connect();
+  const auto slow = client.subscribe<Balance>({.ports = {"ledger"}, .until_stop = true, .window_bytes = 1});
+  charge(*client.publisher({.session = "till"}), 1, 100);
+  ASSERT_EQ(command({"stop", "--timeout=90s"}).exit_code(), 0);
+  expect_balances(*slow, 1, 100);
+  EXPECT_FALSE(slow->next(long_enough));
+  EXPECT_TRUE(slow->ended());
+}
+
+TEST_F(Library, ASubscriberIsToldIfTheNodesExitBeforeItHasEverything) {
+  launch(1, R"(ingress.meter.tags = "client"
+               federate.clerk.type = "Clerk"
+               connect = [{ from = "meter", to = "clerk" }])");
+  Client client = connect();
+  const auto ticks = client.subscribe_raw({.ports = {"clerk.ticks"}, .until_stop = true});
+  ASSERT_EQ(command({"stop", "--timeout=2s"}).exit_code(), 2);
+  expect_throw<ClientError>([&] { ticks->next(long_enough); }, "before this subscriber had everything");
+}
+
 TEST_F(Library, AMessageBehindProgressIsRefused) {
   launch(1);
   Client client = connect();

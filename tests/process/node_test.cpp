@@ -161,9 +161,10 @@ TEST_F(Nodes, DamageThatOnlyALaterReadFindsIsRepairedToo) {
 
   Program& repaired = run(leader);
   repaired.await_text(fmt::format("leads shard {}", shard));
-  // This makes the leader read the old segment. The reader itself may be refused by the refilled copy.
-  start({"tail", "counter.count", "--cluster=cluster.toml", "--from-start", "--count=500"});
+  // This makes the leader read the old segment.
+  Program& reader = start({"tail", "counter.count", "--cluster=cluster.toml", "--from-start", "--count=500"});
   repaired.await_text("set aside");
+  EXPECT_EQ(reader.exit_code(), 0) << reader.err();
   await_progress();
   repaired.signal(SIGTERM);
   EXPECT_EQ(repaired.exit_code(), 0);

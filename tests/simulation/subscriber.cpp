@@ -40,7 +40,8 @@ void Subscriber::on_subscribed(Cursor from) {
   if (request_.cursor.value_or(from) != from) fail("P2 subscribers", "resumes elsewhere than it asked");
   if (durable() && !request_.cursor && from > acknowledged_)
     fail("P2 subscribers", "resumes past what it has");
-  const bool seeks = !durable() && !request_.cursor && request_.start == protocol::Start::earliest;
+  const bool seeks = from == protocol::earliest_cursor ||
+                     (!durable() && !request_.cursor && request_.start == protocol::Start::earliest);
   stretches_.push_back({from, from, seeks});
   cursor_ = from;
   subscribed_ = true;

@@ -10,8 +10,9 @@ Wiretap::Wiretap(World& world) : world_(world) {
 }
 
 void Wiretap::hear(ByteView frame) {
-  const auto [kind, to, from] = shard::Envelope::unpack(frame);
-  if (kind == shard::Envelope::Kind::consensus) return;
+  const shard::Envelope envelope = shard::Envelope::unpack(frame);
+  if (!envelope.between_shards()) return;
+  const auto [kind, to, from] = envelope;
   if (kind == shard::Envelope::Kind::link_control) {
     const auto control = from_bytes<link::Control>(frame);
     if (const auto* ack = std::get_if<link::Ack>(&control))
