@@ -27,7 +27,7 @@ TEST(Retention, AStalledReceiverPinsOnlyItsOwnMessages) {
   relay.run_until(1s);
   relay.kill(relay.home_of("adder"));
   relay.run_until(21s);
-  const std::uint64_t whole_stream = 2000 * 500;
+  const std::uint64_t whole_stream = std::uint64_t{2000} * 500;
   const std::uint64_t pinned = stored(relay, "counter");
   EXPECT_LT(pinned, whole_stream / 2);
 
