@@ -4,6 +4,7 @@ import argparse
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -109,5 +110,9 @@ def parser() -> argparse.ArgumentParser:
 
 def main(arguments: list[str]) -> int:
     options = parser().parse_args(arguments)
-    code: int = options.step(options)
+    try:
+        code: int = options.step(options)
+    except (Stuck, OSError) as error:
+        print(f"outside: {error}", file=sys.stderr)
+        return 1
     return code
