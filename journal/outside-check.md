@@ -1,0 +1,74 @@
+# The outside check
+
+## The problem
+
+`verify` and the simulator judge the runtime from its own log, and share its idea of what a record means. Neither shows that
+a "saved" reply, a subscriber's cursor or a real sync is right. So `tests/outside` looks only at what clients and sinks see. It was
+written from the promises and the docs, without reading the ordering, replication or audit code.
+
+## Choices
+
+- **Federates echo, and the checker does not predict.** With timeouts and stamps a run has no single right output. Each federate
+  says what it saw at each tag, and the checker holds that against its senders' streams. A running hash ties each tag to all before it,
+  so a state that was restored wrongly shows at once.
+- **A horizon, not the stop tag.** A message that is tardy just before a stop is echoed by an action stamped after it, which nobody
+  sees. So the recorder waits until each federate that can time out has heard from all its senders past the last input, and the checker
+  demands everything through there. The first version also waited for that at federates fed by ingress ports, which had ended, and so
+  reported a stall that was its own.
+- **Publishers resend everything at each restart.** That tests the session's count far harder than resending a window would.
+- **P3's upper bound is left out.** From outside, a long hold cannot be told from a slow commit.
+
+## Can it fail?
+
+31 doctored copies of a real record are each caught by the check that is meant for them. With `fdatasync` made to do nothing, a
+power loss on all five machines gave 3,712 saved messages lost or forgotten, 32,492 differences in content and 9,026 deliveries that
+were not exactly once.
+
+## Results
+
+No promise was broken. The runs on one machine were 18 seeds on 3 to 8 nodes, at 100 to 2,000 messages a second on each of three ports, on a busy
+32-core virtual machine. The others had five nodes on 2-core virtual machines (AMD EPYC), and the clients on a sixth, at 200 a second on each port.
+
+| | One machine | Five machines, random faults | Five machines, overlapping faults |
+|---|---|---|---|
+| Load | 78 rounds | 290 s | 428 s |
+| Ingress messages saved | 1,556,773 | 174,000 | 256,491 |
+| Deliveries to federates, on time | 8,769,210 | 948,184 | 1,365,829 |
+| Deliveries to federates, tardy | 1,913,587 | 245,422 | 379,907 |
+| Deliveries to sinks | 3,269,988 | 412,395 | 601,335 |
+| Repeats to sinks, with the same id | 58,105 | 335 | 5,637 |
+| Read by durable subscribers | 9,948,186 | 1,133,019 | 1,645,101 |
+| Read by cursor | 7,783,810 | 948,549 | 1,390,481 |
+| Clients killed | 5,059 | 538 | 807 |
+| Faults of nodes, disks and networks | 936, and cuts | 46 | 27 |
+
+| Fault on separate machines | Random | Overlapping |
+|---|---|---|
+| Power loss on one node | 6 | 4 |
+| Power loss on all five | 8 | 10 |
+| Partition, both ways | 6 | 2 |
+| Partition, one way | 3 | 2 |
+| Pause | 4 | 1 |
+| Slow disk (20 to 100 operations a second) | 3 | 2, one of them on all five |
+| Full disk | 5 | 2, on all five |
+| Old disk | 5 | 1, after a power loss on all |
+| Empty disk | 6 | 1, between two power losses on all |
+| Host destroyed and replaced | | 1 |
+| Loss, reordering and duplicates on all links | | 1 |
+
+While the destroyed host was away, a second node lost power. The five shards that both held waited, as the design says. `status` was healthy
+0.6 s after the empty replacement started.
+
+## Two faults that did not bite at first
+
+- **Power loss.** These machines keep direct writes through a power loss, and segments are written directly. So the random run says little about
+  their syncs. In the overlapping run a preloaded library refused `O_DIRECT`, so that unsynced writes were dropped. The run with no syncs
+  used it too, which shows that they were.
+- **A full disk.** No node noticed any of the random run's five, since a steady log recycles its files. In the overlapping run a pinned
+  sender was paused for 14 s on full disks. When it came back, copies on all five nodes ran out of room, said so, and went on by themselves once there was some.
+
+## Limits
+
+- Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
+- No run had direct writes that a power loss could drop, or a torn 4 KiB block. Only the simulated disk tears writes.
+- The two runs on separate machines are minutes long and lightly loaded, at about 4,000 deliveries a second.
