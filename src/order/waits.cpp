@@ -108,7 +108,11 @@ void Waits::excuse(history::OverrunCause cause, Duration outage) {
     thawed_ = recorder_.now();
     frozen_for_ = outage;
   }
-  if (excused_until_ != forever) cause_ = cause;
+  if (excused_until_ != forever) {
+    first_cause_ = cause;
+    first_ended_ = recorder_.now();
+  }
+  cause_ = cause;
   excused_until_ = forever;
 }
 
@@ -122,6 +126,7 @@ void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
   const Duration held = recorder_.now() - due;
   if (held <= history::hold_tolerance) return;
   history::OverrunCause cause = tag.time <= excused_until_ ? cause_ : history::OverrunCause::busy;
+  if (tag.time <= first_ended_) cause = first_cause_;
   if (member.lag > Duration{}) cause = history::OverrunCause::frozen;
   recorder_.note(history::Overrun{federate, tag, held, cause});
 }

@@ -56,6 +56,9 @@ class Waits {
   Duration frozen_for_{};
   history::OverrunCause cause_ = history::OverrunCause::busy;
   Time excused_until_ = Time::min();
+  // When one outage runs into another, the first is blamed only for its own tags.
+  history::OverrunCause first_cause_ = history::OverrunCause::busy;
+  Time first_ended_ = Time::min();
 
   // The search for a runnable sender.
   std::vector<std::uint64_t> seen_in_;

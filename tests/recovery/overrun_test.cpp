@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "order/engine.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -41,6 +42,25 @@ federates = ["counter", "impatient"]
   EXPECT_EQ(cluster.records<history::Step>(shard).size(), 21U);
   EXPECT_TRUE(cluster.records<history::Overrun>(shard).empty());
   EXPECT_EQ(cluster.verify(false).violations.count, 0U);
+}
+
+TEST(Overrun, AnOutageThatRunsIntoAnotherIsBlamedOnlyForItsOwnTags) {
+  const sim::Cluster cluster{"[federate.counter]\ntype = \"Counter\"\nmaxwait = \"0ms\"\n",
+                             catalog_of<Counter>(), 1, 1};
+  storage::SimShelf shelf;
+  const abi::Catalog catalog = catalog_of<Counter>();
+  order::State state{cluster.plan().shards[0], catalog, shelf};
+  history::Writer batch;
+  order::Engine engine{state, batch, 15ms};
+  engine.set_time(40ms);
+  engine.excuse(history::OverrunCause::capped, 25ms);
+  while (engine.run(40ms)) {
+  }
+  std::vector<history::OverrunCause> causes;
+  history::scan_records(batch.view(),
+                        [&](const history::Overrun& overrun) { causes.push_back(overrun.cause); });
+  using enum history::OverrunCause;
+  EXPECT_EQ(causes, (std::vector{recovering, recovering, capped, capped}));
 }
 
 }  // namespace
