@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 
 namespace tw::shard {
@@ -12,7 +14,12 @@ namespace tw::shard {
 class HostClock {
  public:
   explicit HostClock(Clock& clock)
-      : clock_(clock), started_(clock.local()), read_(started_), mark_(read_), busy_at_mark_(clock.busy()) {}
+      : clock_(clock),
+        started_(clock.local()),
+        monotonic_at_start_(clock.monotonic()),
+        read_(started_),
+        mark_(read_),
+        busy_at_mark_(clock.busy()) {}
 
   Time local() {
     const Time now = clock_.local();
@@ -30,7 +37,10 @@ class HostClock {
 
   /// All the time that has been lost so far.
   [[nodiscard]] Duration lost() const { return lost_; }
-  [[nodiscard]] Time started() const { return started_; }
+  /// When the worker started. A clock that has been set back since then was ahead at the time.
+  [[nodiscard]] Time started() const {
+    return std::min(started_, clock_.local() - (clock_.monotonic() - monotonic_at_start_));
+  }
   Clock& source() { return clock_; }
 
  private:
@@ -47,6 +57,7 @@ class HostClock {
 
   Clock& clock_;
   Time started_;
+  Duration monotonic_at_start_;
   Time read_;
   Time mark_;
   Duration busy_at_mark_;

@@ -132,5 +132,19 @@ TEST(Stop, ACopyThatIsRefilledAfterDamageDoesNotEndIt) {
   EXPECT_EQ(relay.status_of("counter").stop, Tag{1s});
 }
 
+TEST(Stop, ANodeThatStartedWithItsClockAheadDoesNotEndIt) {
+  Relay relay{3};
+  const NodeId home = relay.home_of("adder");
+  relay.run_until(300ms);
+  relay.kill(home);
+  relay.host(home).clock_offset = 1s;
+  relay.start(home);
+  relay.host(home).clock_offset = 0s;
+  ASSERT_TRUE(relay.stop_at({400ms}));
+  relay.run_for(2s);
+  ASSERT_EQ(relay.leader_of(relay.find("adder").shard), home);
+  EXPECT_EQ(relay.status_of("adder").stop, Tag{400ms});
+}
+
 }  // namespace
 }  // namespace tw::recovery
