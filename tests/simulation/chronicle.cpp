@@ -46,7 +46,7 @@ void Chronicle::synced(NodeId node, ShardId shard, Index index, Term term) {
     return world_.outcome.fail("copies", "node {} holds an entry {} of shard {} that nobody wrote", node,
                                index, shard);
   version->synced_on |= 1U << node;
-  if (2U * std::popcount(version->synced_on) <= world_.shards()[shard].copies.size()) return;
+  if (std::popcount(version->synced_on) <= std::ssize(world_.shards()[shard].copies) / 2) return;
   version->safe_at = std::min(version->safe_at, world_.now());
   tips_[shard] = std::max(tips_[shard], {term, index});
 }

@@ -49,7 +49,7 @@ pid_t launch(const Job& job, const Options& options) {
 Outcome collect(const Job& job, int status) {
   if (WIFSIGNALED(status)) return {.failures = {{"abort", ::strsignal(WTERMSIG(status))}}};
   if (status != 0) return {.failures = {{"abort", fmt::format("exit status {}", WEXITSTATUS(status))}}};
-  std::rewind(job.outcome.get());
+  if (std::fseek(job.outcome.get(), 0, SEEK_SET) != 0) throw Error("cannot read a seed's outcome");
   return nlohmann::json::parse(job.outcome.get()).get<Outcome>();
 }
 

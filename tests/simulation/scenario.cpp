@@ -23,7 +23,7 @@ void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
     FederateDecl& federate = federation.federates[id];
     abi::TypeInfo& type = federation.types[federate.type];
     for (TimerSpec& timer : federate.timers) timer = {timer.offset, timer.period * slowdown, dice.one_in(8)};
-    federate.ingress.progress_every *= 2 * slowdown;
+    federate.ingress.progress_every *= std::int64_t{2} * slowdown;
     if (pins && dice.one_in(2)) federate.pin = dice.below(nodes);
     if (own_copies && dice.one_in(2)) federate.copies = 1 + dice.below(3);
     if (deadlines) federate.deadline = 1s;
