@@ -2,6 +2,7 @@
 
 // For programs outside the federation. Link with Tagwarden::client.
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
@@ -24,6 +25,9 @@ struct ClientOptions {
   Duration patience = std::chrono::milliseconds{50};
   /// Hears why the client is kept waiting, at most once a second. It runs on the client's thread.
   std::function<void(const std::string&)> on_trouble;
+  /// The file from `tagwarden certify` with this client's key, beside which lies trusted.pem. Without one,
+  /// the client can reach only nodes on loopback that have no certificates.
+  std::filesystem::path identity;
 };
 
 /// A connection to a federation, with one thread of its own. Any thread may call it, and its publishers and

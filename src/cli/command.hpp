@@ -19,6 +19,7 @@ void add_plan(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_history(CLI::App& app);
 void add_replay(CLI::App& app);
+void add_certify(CLI::App& app);
 void add_init(CLI::App& app);
 void add_node(CLI::App& app);
 void add_up(CLI::App& app);

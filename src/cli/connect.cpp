@@ -7,6 +7,7 @@
 #include "client/address.hpp"
 #include "config/load.hpp"
 #include "tagwarden/client_error.hpp"
+#include "trust/keys_folder.hpp"
 
 namespace tw::cli {
 
@@ -19,6 +20,11 @@ void ConnectOptions::add_to(CLI::App& command, const std::string& default_timeou
       ->type_name("HOST:PORT")
       ->allow_extra_args(false)
       ->excludes(cluster);
+  command
+      .add_option("--identity", identity_,
+                  "Whose key to use [keys/operator-admin.pem, beside the cluster file]")
+      ->envname("TAGWARDEN_IDENTITY")
+      ->type_name("FILE");
   timeout_ = default_timeout;
   command.add_option("--timeout", timeout_, timeout_help)->type_name("DURATION")->capture_default_str();
 }
@@ -38,6 +44,16 @@ Duration ConnectOptions::timeout() const {
   const Duration timeout = parse_duration(timeout_);
   if (timeout <= Duration{}) throw Error("--timeout must be above zero");
   return timeout;
+}
+
+std::filesystem::path ConnectOptions::identity() const {
+  if (!identity_.empty() || cluster_.empty()) return identity_;
+  const std::filesystem::path keys = trust::keys_beside(cluster_);
+  if (!std::filesystem::exists(keys)) return {};
+  std::filesystem::path usual = trust::identity_file(keys, trust::first_operator());
+  if (!std::filesystem::exists(usual))
+    throw Error("there is no {}; say whose key to use, with --identity FILE", usual.string());
+  return usual;
 }
 
 void set_client_callback(CLI::App& command, std::function<void()> work) {

@@ -2,6 +2,7 @@
 
 // What the commands that talk to a running federation have in common.
 
+#include <filesystem>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -21,10 +22,13 @@ class ConnectOptions {
 
   [[nodiscard]] std::vector<std::string> addresses() const;
   [[nodiscard]] Duration timeout() const;
+  /// Empty if there are no certificates.
+  [[nodiscard]] std::filesystem::path identity() const;
 
  private:
   std::string cluster_;
   std::vector<std::string> connect_;
+  std::string identity_;
   std::string timeout_;
 };
 

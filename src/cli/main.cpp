@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   tw::cli::add_verify(app);
   tw::cli::add_history(app);
   tw::cli::add_replay(app);
+  tw::cli::add_certify(app);
   tw::cli::add_init(app);
   tw::cli::add_node(app);
   tw::cli::add_up(app);

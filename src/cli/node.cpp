@@ -12,6 +12,8 @@ void add_node(CLI::App& app) {
       ->required()
       ->type_name("NODE");
   command.add_option("--cluster", options->cluster, "The cluster file [DIR/cluster.toml]")->type_name("FILE");
+  command.add_option("--keys", options->keys, "The folder of keys [keys, beside the cluster file]")
+      ->type_name("DIR");
   command.add_option("--listen", options->listen, "The address to listen on, if it is not a loopback one")
       ->type_name("HOST");
   command.add_flag("--vouch", options->vouch, "Declare that this disk has lost nothing that it had synced");

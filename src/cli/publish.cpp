@@ -57,7 +57,9 @@ class Publication {
  public:
   explicit Publication(const PublishOptions& options)
       : options_(options),
-        client_(options.connect.addresses(), {.timeout = options.connect.timeout(), .on_trouble = remark}),
+        client_(options.connect.addresses(), {.timeout = options.connect.timeout(),
+                                              .on_trouble = remark,
+                                              .identity = options.connect.identity()}),
         publisher_(client_.publisher({.session = options.session,
                                       .replays = true,
                                       .on_saved = [this](Receipt receipt) { receipts_.print(receipt); }})) {}

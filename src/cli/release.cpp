@@ -12,7 +12,8 @@ struct ReleaseOptions {
 };
 
 void release(const ReleaseOptions& options) {
-  client::Operator federation(options.connect.addresses(), options.connect.timeout());
+  client::Operator federation(options.connect.addresses(),
+                              {.timeout = options.connect.timeout(), .identity = options.connect.identity()});
   const std::vector<client::Operator::Released> released = federation.release(options.pattern);
   if (released.empty()) throw Error("{} is not in quarantine", options.pattern);
   bool failed = false;

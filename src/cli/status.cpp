@@ -133,7 +133,8 @@ class StatusReport {
 };
 
 void status(const StatusOptions& options) {
-  client::Operator federation(options.connect.addresses(), options.connect.timeout());
+  client::Operator federation(options.connect.addresses(),
+                              {.timeout = options.connect.timeout(), .identity = options.connect.identity()});
   StatusReport report(federation);
   if (options.json) {
     fmt::print("{}\n", json_line(report.json()));

@@ -28,7 +28,8 @@ void print(const client::StopResult& result) {
 }
 
 void stop(const StopCommandOptions& options) {
-  client::StopOptions request{.timeout = options.connect.timeout(), .progress = remark};
+  client::StopOptions request{
+      .timeout = options.connect.timeout(), .progress = remark, .identity = options.connect.identity()};
   if (!options.at.empty()) request.at = parse_tag_text(options.at);
   const client::StopResult result = client::stop_federation(options.connect.addresses(), request);
   if (request.at && result.tag != *request.at) {

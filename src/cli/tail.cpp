@@ -31,8 +31,9 @@ void print(const Received& message, const std::string& cursor) {
 
 void tail(TailOptions options) {
   options.subscription.until_stop = !options.follow;
-  Client client(options.connect.addresses(),
-                {.timeout = options.follow ? forever : options.connect.timeout(), .on_trouble = remark});
+  Client client(options.connect.addresses(), {.timeout = options.follow ? forever : options.connect.timeout(),
+                                              .on_trouble = remark,
+                                              .identity = options.connect.identity()});
   const std::unique_ptr<Subscription> subscriber = client.subscribe_raw(options.subscription);
   for (const int signal : {SIGINT, SIGTERM}) {
     std::signal(signal, [](int caught) {

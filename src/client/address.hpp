@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/directory.hpp"
+#include "trust/credentials.hpp"
 
 namespace tw::client {
 
@@ -21,7 +22,8 @@ struct Address {
 struct Topology : protocol::Overview {
   std::uint64_t federation = 0;
   std::uint64_t plan = 0;
-  Duration origin{};  // Since the Unix epoch.
+  Duration origin{};                                // Since the Unix epoch.
+  std::shared_ptr<trust::Credentials> credentials;  // Null if the nodes have no certificates.
 
   [[nodiscard]] Address address_of(NodeId node) const { return {nodes[node].host, nodes[node].port}; }
 };

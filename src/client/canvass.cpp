@@ -26,9 +26,9 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
         errands[i].failure = cause;
         finish(i);
       };
-      connections[i] = std::make_unique<Connection>(hub.io(), hub.topology().address_of(errands[i].node),
-                                                    errands[i].purpose, &hub.topology(),
-                                                    Connection::Handlers{on_frame, on_closed});
+      connections[i] = std::make_unique<Connection>(
+          hub.io(), hub.topology().address_of(errands[i].node), errands[i].purpose,
+          hub.topology().credentials, &hub.topology(), Connection::Handlers{on_frame, on_closed});
       append(connections[i]->outgoing(), errands[i].frames);
     }
   });

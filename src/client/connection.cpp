@@ -4,6 +4,9 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/error.hpp"
+#include "net/inlet.hpp"
+
 namespace tw::client {
 namespace {
 
@@ -11,14 +14,20 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr std::size_t max_reply_bytes = std::size_t{256} << 20U;
+constexpr std::size_t most_read_at_once = std::size_t{256} << 10U;
 
 }  // namespace
 
 /// Outlives its Connection for as long as an operation is under way.
 class Connection::Socket : public std::enable_shared_from_this<Socket> {
  public:
-  Socket(boost::asio::io_context& io, std::optional<std::uint64_t> plan, Handlers handlers)
-      : resolver_(io), socket_(io), plan_(plan), handlers_(std::move(handlers)) {}
+  Socket(boost::asio::io_context& io, std::shared_ptr<trust::Credentials> credentials,
+         const Topology* expected, Handlers handlers)
+      : resolver_(io),
+        socket_(io),
+        credentials_(std::move(credentials)),
+        expected_(expected),
+        handlers_(std::move(handlers)) {}
 
   void connect(const Address& address) {
     resolver_.async_resolve(
@@ -40,8 +49,13 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   // A failed write is left for the read to report, since replies may still be waiting in the socket.
   void flush() {
-    if (!connected_ || closed_ || !writing_.empty() || outgoing.empty()) return;
-    std::swap(writing_, outgoing);
+    if (!connected_ || closed_ || !writing_.empty()) return;
+    if (session_ && session_->peer() && !session_->lapsed() && !outgoing.empty()) {
+      session_->seal(outgoing);
+      outgoing.clear();
+    }
+    std::swap(writing_, session_ ? session_->outgoing : outgoing);
+    if (writing_.empty()) return;
     boost::asio::async_write(socket_, boost::asio::buffer(writing_.data(), writing_.size()),
                              [self = shared_from_this()](error_code error, std::size_t) {
                                if (error) return;
@@ -53,7 +67,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   void read() {
     if (!connected_ || closed_ || paused || reading_) return;
     reading_ = true;
-    const std::span<std::uint8_t> space = reader_.space();
+    const std::span<std::uint8_t> space = session_ ? inlet_.space(most_read_at_once) : reader_.space();
     socket_.async_read_some(boost::asio::buffer(space.data(), space.size()),
                             [self = shared_from_this()](error_code error, std::size_t bytes) {
                               if (self->failed(error)) return;
@@ -65,6 +79,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   Bytes outgoing;
   bool paused = false;
+  bool refused = false;
   Instant heard_at = steady_now();
   std::optional<protocol::Welcome> welcome;
 
@@ -73,13 +88,31 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     if (!error) socket_.set_option(tcp::no_delay(true), error);
     if (failed(error)) return;
     connected_ = true;
+    if (credentials_) {
+      session_.emplace(credentials_, trust::Session::Side::caller);
+      decrypt(0);
+    }
     flush();
     read();
   }
 
+  void decrypt(std::size_t bytes) {
+    if (session_->lapsed()) return fail("its certificate has expired or been withdrawn");
+    try {
+      inlet_.pour(bytes, *session_, reader_);
+    } catch (const Error& error) {
+      return refuse(error.what());
+    }
+    flush();
+  }
+
   void receive(std::size_t bytes) {
     heard_at = steady_now();
-    reader_.filled(bytes);
+    if (session_) {
+      decrypt(bytes);
+    } else {
+      reader_.filled(bytes);
+    }
     try {
       while (!closed_) {
         const std::optional<ByteView> frame = reader_.next();
@@ -96,11 +129,22 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void greet(const protocol::HelloReply& reply) {
-    if (const auto* rejection = std::get_if<protocol::Rejection>(&reply)) return fail(rejection->reason);
+    if (const auto* rejection = std::get_if<protocol::Rejection>(&reply)) return refuse(rejection->reason);
     welcome = std::get<protocol::Welcome>(reply);
-    if (plan_ && *plan_ != welcome->plan)
+    if (expected_ != nullptr && expected_->plan != welcome->plan)
       return fail("the federation has changed since this client connected");
+    if (session_ && expected_ != nullptr && !is_named(session_->peer()->name))
+      return refuse(fmt::format("its certificate is {}'s", session_->peer()->label()));
     reader_.set_limit(max_reply_bytes);
+  }
+
+  [[nodiscard]] bool is_named(const std::string& name) const {
+    return welcome->node < expected_->nodes.size() && expected_->nodes[welcome->node].name == name;
+  }
+
+  void refuse(const std::string& cause) {
+    refused = true;
+    fail(cause);
   }
 
   bool failed(error_code error) {
@@ -116,7 +160,10 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   tcp::resolver resolver_;
   tcp::socket socket_;
-  std::optional<std::uint64_t> plan_;
+  std::shared_ptr<trust::Credentials> credentials_;
+  std::optional<trust::Session> session_;
+  net::Inlet inlet_;
+  const Topology* expected_;
   Handlers handlers_;
   net::FrameReader reader_{protocol::max_handshake_bytes};
   Bytes writing_;
@@ -126,14 +173,11 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 };
 
 Connection::Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
-                       const Topology* expected, Handlers handlers) {
+                       const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
+                       Handlers handlers) {
   protocol::Hello hello{.purpose = purpose};
-  std::optional<std::uint64_t> plan;
-  if (expected != nullptr) {
-    hello.federation = expected->federation;
-    plan = expected->plan;
-  }
-  socket_ = std::make_shared<Socket>(io, plan, std::move(handlers));
+  if (expected != nullptr) hello.federation = expected->federation;
+  socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   send(hello);
   socket_->connect(address);
 }
@@ -154,6 +198,8 @@ void Connection::pause(bool paused) {
 Duration Connection::silence() const {
   return socket_->paused ? Duration{} : steady_now() - socket_->heard_at;
 }
+
+bool Connection::refused() const { return socket_->refused; }
 
 const protocol::Welcome& Connection::welcome() const { return *socket_->welcome; }
 

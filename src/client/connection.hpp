@@ -23,8 +23,9 @@ class Connection {
     std::function<void(const std::string& cause)> closed;
   };
 
-  /// If `expected` is given, a node of any other federation or plan is turned down.
-  Connection(boost::asio::io_context& io, const Address& address, Purpose purpose, const Topology* expected,
+  /// If `expected` is given, a node of any other federation or plan is turned down. It outlives this.
+  Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
+             const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
              Handlers handlers);
   ~Connection();
   Connection(const Connection&) = delete;
@@ -45,6 +46,8 @@ class Connection {
 
   /// How long nothing has arrived. Time spent paused does not count.
   [[nodiscard]] Duration silence() const;
+  /// Whether it closed over a certificate, or because the node would not have it.
+  [[nodiscard]] bool refused() const;
   /// Valid once a frame has come.
   [[nodiscard]] const protocol::Welcome& welcome() const;
 

@@ -26,8 +26,11 @@ void check(const protocol::Overview& overview) {
 }  // namespace
 
 DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
-                             Handlers handlers)
-    : io_(io), handlers_(std::move(handlers)), alarm_(io, [this] { tick(); }) {
+                             std::shared_ptr<trust::Credentials> credentials, Handlers handlers)
+    : io_(io),
+      credentials_(std::move(credentials)),
+      handlers_(std::move(handlers)),
+      alarm_(io, [this] { tick(); }) {
   for (const Address& seed : seeds) candidates_.push_back({.address = seed});
   alarm_.set({});
 }
@@ -65,7 +68,8 @@ void DirectoryLink::call(std::size_t candidate) {
   std::unique_ptr<Connection>& connection = candidates_[candidate].connection;
   if (connection && connection->silence() < stuck) return;
   connection = std::make_unique<Connection>(
-      io_, candidates_[candidate].address, protocol::DirectoryPurpose{}, topology_ ? &*topology_ : nullptr,
+      io_, candidates_[candidate].address, protocol::DirectoryPurpose{}, credentials_,
+      topology_ ? &*topology_ : nullptr,
       Connection::Handlers{
           .frame = [this,
                     candidate](ByteView frame) { on_answer(candidate, from_bytes<protocol::Answer>(frame)); },
@@ -109,13 +113,15 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
     return;
   }
   const protocol::Welcome& welcome = connection.welcome();
-  topology_ = Topology{std::move(overview), welcome.federation, welcome.plan, welcome.origin};
+  topology_ = Topology{std::move(overview), welcome.federation, welcome.plan, welcome.origin, credentials_};
   handlers_.ready();
 }
 
 void DirectoryLink::drop(std::size_t candidate, const std::string& failure) {
+  candidates_[candidate].refused = candidates_[candidate].connection->refused();
   candidates_[candidate].connection.reset();
   candidates_[candidate].failure = failure;
+  if (!topology_ && std::ranges::all_of(candidates_, &Candidate::refused)) handlers_.shut_out();
   if (candidate == chosen_) {
     chosen_.reset();
     first_ = candidate + 1;

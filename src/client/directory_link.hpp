@@ -18,9 +18,12 @@ class DirectoryLink {
     std::function<void(protocol::StopOutcome)> exiting;
     /// Called now and then while an answer is overdue.
     std::function<void(const std::string&)> troubled;
+    /// Every seed has turned down the first call, and would do so again.
+    std::function<void()> shut_out;
   };
 
-  DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds, Handlers handlers);
+  DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
+                std::shared_ptr<trust::Credentials> credentials, Handlers handlers);
 
   /// Valid after `ready`. Only node addresses change later.
   [[nodiscard]] const Topology& topology() const { return *topology_; }
@@ -35,6 +38,7 @@ class DirectoryLink {
     Address address;
     std::unique_ptr<Connection> connection;
     std::string failure;
+    bool refused = false;
   };
 
   struct Pending {
@@ -49,6 +53,7 @@ class DirectoryLink {
   void drop(std::size_t candidate, const std::string& failure);
 
   boost::asio::io_context& io_;
+  std::shared_ptr<trust::Credentials> credentials_;
   Handlers handlers_;
   std::vector<Candidate> candidates_;
   std::optional<std::size_t> chosen_;

@@ -1,6 +1,6 @@
 #include "client/hub.hpp"
 
-#include <fmt/core.h>
+#include "base/error.hpp"
 
 namespace tw::client {
 namespace {
@@ -13,6 +13,14 @@ std::vector<Address> parse_all(const std::vector<std::string>& addresses) {
   parsed.reserve(addresses.size());
   for (const std::string& address : addresses) parsed.push_back(Address::parse(address));
   return parsed;
+}
+
+std::shared_ptr<trust::Credentials> load_credentials(const std::filesystem::path& identity) {
+  try {
+    return identity.empty() ? nullptr : std::make_shared<trust::Credentials>(identity);
+  } catch (const Error& error) {
+    throw ClientError(error.what());
+  }
 }
 
 /// Types match by their fields, not by their C++ names, so a client may declare its own.
@@ -29,22 +37,26 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
 
 Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up)
     : options_(std::move(options)),
-      directory_(io_, parse_all(addresses),
+      credentials_(load_credentials(options_.identity)),
+      directory_(io_, parse_all(addresses), credentials_,
                  {.ready = [this] { ready_.set_value(); },
                   .exiting =
                       [this](protocol::StopOutcome outcome) {
                         for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
                       },
-                  .troubled = [this](const std::string& trouble) { report(trouble); }}) {
+                  .troubled = [this](const std::string& trouble) { report(trouble); },
+                  .shut_out = [this] { shut_out_ = true; }}) {
   if (options_.patience < 1ms || options_.patience > 1h || options_.timeout <= 0s) {
     throw ClientError("a client's patience must be from 1ms to 1h, and its timeout above zero");
   }
   const std::future<void> ready = ready_.get_future();
+  if (credentials_) refresh_.set(1s);
   thread_ = std::thread([this] { io_.run(); });
   const Instant deadline = instant_in(options_.timeout);
   while (ready.wait_for(10ms) != std::future_status::ready) {
-    if (steady_now() < deadline && !give_up.stop_requested()) continue;
+    if (steady_now() < deadline && !give_up.stop_requested() && !shut_out_) continue;
     finish();
+    if (shut_out_) throw ClientError(directory_.trouble());
     throw Unavailable(directory_.trouble());
   }
 }
@@ -54,6 +66,20 @@ Hub::~Hub() { finish(); }
 void Hub::finish() {
   io_.stop();
   thread_.join();
+}
+
+void Hub::refresh_credentials() {
+  try {
+    credentials_->refresh();
+  } catch (const Error& error) {
+    report(fmt::format("keeping the earlier certificates: {}", error.what()));
+  }
+  refresh_.set(1s);
+}
+
+void Hub::require_operator() const {
+  if (credentials_ && !credentials_->holder().operates())
+    throw ClientError(fmt::format("{} is not an operator", credentials_->holder().label()));
 }
 
 template <class Expected>

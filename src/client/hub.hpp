@@ -27,6 +27,9 @@ class Hub {
   /// Its nodes are for the hub's thread alone.
   [[nodiscard]] const Topology& topology() const { return directory_.topology(); }
 
+  /// Throws ClientError for a certificate that the nodes would refuse an operator's requests from.
+  void require_operator() const;
+
   /// Runs `work` on the hub's thread, and waits for its result.
   template <class Work>
   auto run(Work work) {
@@ -52,14 +55,18 @@ class Hub {
   template <class Expected>
   Expected ask(protocol::Question question);
   void finish();
+  void refresh_credentials();
 
   ClientOptions options_;
+  std::shared_ptr<trust::Credentials> credentials_;
+  std::atomic<bool> shut_out_ = false;
   boost::asio::io_context io_{1};
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{io_.get_executor()};
   std::promise<void> ready_;
   DirectoryLink directory_;
   std::map<const void*, std::function<void(protocol::StopOutcome)>> exit_listeners_;
   Instant next_report_{};
+  Alarm refresh_{io_, [this] { refresh_credentials(); }};
   std::thread thread_;
 };
 

@@ -76,7 +76,8 @@ void LeaderLink::ask(std::size_t copy) {
   if (!target.connection) {
     target.asked = false;
     target.connection = std::make_unique<Connection>(
-        io_, topology_.address_of(target.node), protocol::ShardPurpose{shard_}, &topology_,
+        io_, topology_.address_of(target.node), protocol::ShardPurpose{shard_}, topology_.credentials,
+        &topology_,
         Connection::Handlers{
             .frame = [this, copy](ByteView frame) { on_reply(copy, from_bytes<protocol::Reply>(frame)); },
             .closed = [this, copy](const std::string& cause) { drop(copy, cause); }});

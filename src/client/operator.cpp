@@ -30,8 +30,10 @@ std::optional<history::Quarantine> quarantine_of(const protocol::ShardStatus& st
 
 }  // namespace
 
-Operator::Operator(const std::vector<std::string>& addresses, Duration timeout)
-    : hub_(std::make_unique<Hub>(addresses, ClientOptions{.timeout = timeout})) {}
+Operator::Operator(const std::vector<std::string>& addresses, const ClientOptions& options)
+    : hub_(std::make_unique<Hub>(addresses, options)) {
+  hub_->require_operator();
+}
 
 Operator::~Operator() = default;
 

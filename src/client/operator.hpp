@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/survey.hpp"
+#include "tagwarden/client.hpp"
 
 namespace tw::client {
 
@@ -14,7 +15,7 @@ class Hub;
 /// An operator's requests. Each call blocks, and throws ClientError.
 class Operator {
  public:
-  Operator(const std::vector<std::string>& addresses, Duration timeout);
+  Operator(const std::vector<std::string>& addresses, const ClientOptions& options);
   ~Operator();
   Operator(const Operator&) = delete;
   Operator& operator=(const Operator&) = delete;

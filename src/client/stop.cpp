@@ -165,7 +165,10 @@ StopResult stop_federation(const std::vector<std::string>& addresses, const Stop
   }
   raise_open_file_limit();
   try {
-    Hub hub(addresses, {.timeout = options.timeout, .on_trouble = options.progress}, options.give_up);
+    Hub hub(addresses,
+            {.timeout = options.timeout, .on_trouble = options.progress, .identity = options.identity},
+            options.give_up);
+    hub.require_operator();
     StopResult result = coordinate(hub, options);
     if (options.exit_nodes) tell_nodes_to_exit(hub, result);
     return result;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <stop_token>
@@ -20,6 +21,8 @@ struct StopOptions {
   std::function<void(const std::string&)> progress;
   /// Ends the wait early, as the timeout would.
   std::stop_token give_up;
+  /// An operator's or a node's, as in ClientOptions.
+  std::filesystem::path identity;
 };
 
 struct StopResult {

@@ -11,6 +11,7 @@
 #include "node/create.hpp"
 #include "node/fit.hpp"
 #include "node/system_clock.hpp"
+#include "trust/authority.hpp"
 
 namespace tw::launch {
 namespace {
@@ -66,9 +67,10 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
     std::ifstream{suspension_file()} >> suspended_at_;
   }
   reserve_ports();
+  const Duration loading = node::wall_time() - began;
+  certify();
 
-  const Duration now = node::wall_time();
-  const Duration ready = now + time_to_get_ready(now - began, plan_.cluster.nodes.size());
+  const Duration ready = node::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size());
   if (is_new_) identity_ = folder::new_identity(plan_, ready.count());
   if (!is_new_)
     start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));
@@ -126,6 +128,16 @@ void LocalCluster::reserve_ports() {
     node.port =
         ports_.emplace_back(io_, position < last.nodes.size() ? last.nodes[position].port : 0).number();
   }
+}
+
+void LocalCluster::certify() const {
+  std::vector<std::string> names;
+  std::ranges::transform(plan_.cluster.nodes, std::back_inserter(names), &NodeSpec::name);
+  trust::Authority{trust::keys_beside(cluster_file())}.provide_for(names);
+}
+
+fs::path LocalCluster::operator_identity() const {
+  return trust::identity_file(trust::keys_beside(cluster_file()), trust::first_operator());
 }
 
 fs::path LocalCluster::folder_of(NodeId node) const { return options_.data / plan_.cluster.nodes[node].name; }

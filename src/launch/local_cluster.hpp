@@ -26,6 +26,7 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path cluster_file() const { return options_.data / "cluster.toml"; }
   [[nodiscard]] std::filesystem::path releases() const { return options_.data / "releases"; }
   [[nodiscard]] std::vector<std::string> addresses() const;
+  [[nodiscard]] std::filesystem::path operator_identity() const;
 
   /// The arguments of the `tagwarden node` that runs this node.
   [[nodiscard]] std::vector<std::string> arguments(NodeId node) const;
@@ -40,6 +41,7 @@ class LocalCluster {
   [[nodiscard]] Cluster shaped(Cluster cluster) const;
   void load_existing(const std::vector<folder::FolderView>& folders);
   void reserve_ports();
+  void certify() const;
   [[nodiscard]] std::filesystem::path folder_of(NodeId node) const;
 
   const Options& options_;

@@ -223,7 +223,8 @@ void Supervisor::stop(std::optional<Tag> tag) {
     const client::StopOptions options{.at = tag,
                                       .timeout = options_.stop_timeout,
                                       .progress = [this](const std::string& text) { say(text); },
-                                      .give_up = give_up};
+                                      .give_up = give_up,
+                                      .identity = cluster_.operator_identity()};
     client::StopResult result;
     try {
       result = client::stop_federation(cluster_.addresses(), options);

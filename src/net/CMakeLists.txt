@@ -1,1 +1,1 @@
-tagwarden_library(net USES tw_protocol)
+tagwarden_library(net USES tw_protocol tw_trust)

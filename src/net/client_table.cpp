@@ -8,6 +8,7 @@ namespace tw::net {
 namespace {
 
 constexpr std::size_t max_clients = 4096;
+constexpr long max_of_one_client = 256;
 
 }  // namespace
 
@@ -21,18 +22,35 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
     return reject(std::move(stream),
                   fmt::format("this thread of the node has {} clients already", max_clients));
   }
+  const trust::Peer* peer = stream.peer();
+  const bool trusted = peer == nullptr || peer->operates();
+  const std::string who = peer != nullptr ? peer->label() : "a client";
+  std::shared_ptr<Allowance> allowance = allowance_of(peer);
+  if (!trusted && allowance.use_count() > max_of_one_client) {
+    return reject(std::move(stream), fmt::format("{} has {} connections to this thread of the node already",
+                                                 who, max_of_one_client));
+  }
   const Id id = ++last_id_;
-  stream.reader.set_limit(protocol::max_request_bytes);
+  stream.reader.set_limit(trusted ? protocol::max_request_bytes : protocol::max_untrusted_request_bytes);
   Connection::Handlers handlers{
       .frame = [id, on_frame = std::move(on_frame)](ByteView frame) { on_frame(id, frame); },
       .closed =
-          [this, id, on_closed = std::move(on_closed)](const std::string& reason, bool fault) {
-            if (fault) station_.warn(fmt::format("disconnected a client: {}", reason));
+          [this, id, who, on_closed = std::move(on_closed)](const std::string& reason, bool fault) {
+            if (fault) station_.warn(fmt::format("disconnected {}: {}", who, reason));
             connections_.erase(id);
             on_closed(id);
           }};
   connections_[id] = Connection::open(loop_, std::move(stream), std::move(handlers));
+  connections_[id]->ration(std::move(allowance));
   send(id, to_bytes(protocol::HelloReply{station_.welcome()}));
+}
+
+std::shared_ptr<Allowance> ClientTable::allowance_of(const trust::Peer* peer) {
+  if (peer == nullptr) return std::make_shared<Allowance>();
+  std::weak_ptr<Allowance>& known = allowances_[peer->label()];
+  std::shared_ptr<Allowance> allowance = known.lock();
+  if (!allowance) known = allowance = std::make_shared<Allowance>();
+  return allowance;
 }
 
 void ClientTable::send(Id client, ByteView frame) {

@@ -25,10 +25,14 @@ class ClientTable {
   [[nodiscard]] std::size_t unsent(Id client) const;
 
  private:
+  std::shared_ptr<Allowance> allowance_of(const trust::Peer* peer);
+
   EventLoop& loop_;
   const Station& station_;
   Id last_id_ = 0;
   std::unordered_map<Id, std::shared_ptr<Connection>> connections_;
+  std::unordered_map<std::string, std::weak_ptr<Allowance>>
+      allowances_;  // By holder; its connections own it.
 };
 
 }  // namespace tw::net

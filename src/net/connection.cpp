@@ -12,11 +12,23 @@ namespace {
 constexpr std::size_t most_read_per_round = std::size_t{8} << 20U;
 constexpr std::size_t least_cost_of_read = std::size_t{256} << 10U;
 
+/// Bytes are encrypted just ahead of the socket, in runs that stay in the processor's cache.
+constexpr std::size_t sealed_at_once = std::size_t{256} << 10U;
+constexpr std::size_t most_opened_at_once = std::size_t{512} << 10U;
+constexpr std::size_t most_opened_for_client = std::size_t{128} << 10U;
+
+/// Well above what a subscription lets pile up, so only a client that asks and does not read gets here.
+constexpr std::size_t unread_answers_bytes = std::size_t{8} << 20U;
+constexpr Duration unread_answers_pause = std::chrono::milliseconds{10};
+
+constexpr const char* lapsed = "its certificate has expired or been withdrawn";
+
 void set_tcp_option(Tcp::socket& socket, int option, int value) {
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
 }
 
-/// A socket belongs to one loop, so its descriptor moves to a new one.
+}  // namespace
+
 Tcp::socket moved_to(EventLoop& loop, Tcp::socket socket) {
   ErrorCode ignored;  // A socket that is broken already fails its first read.
   const Tcp protocol = socket.local_endpoint(ignored).protocol();
@@ -30,12 +42,11 @@ Tcp::socket moved_to(EventLoop& loop, Tcp::socket socket) {
   return moved;
 }
 
-}  // namespace
-
 Connection::Connection(EventLoop& loop, Stream stream, Handlers handlers)
     : loop_(loop),
-      stream_{moved_to(loop, std::move(stream.socket)), std::move(stream.reader)},
-      handlers_(std::move(handlers)) {}
+      stream_{moved_to(loop, std::move(stream.socket)), std::move(stream.reader), std::move(stream.session)},
+      handlers_(std::move(handlers)),
+      pause_(loop.io()) {}
 
 std::shared_ptr<Connection> Connection::open(EventLoop& loop, Stream stream, Handlers handlers) {
   auto connection = std::make_shared<Connection>(loop, std::move(stream), std::move(handlers));
@@ -56,8 +67,8 @@ void Connection::take_over(SendQueue queue) {
   flush_later();
 }
 
-void Connection::give_up_after(Duration silence) {
-  set_tcp_option(stream_.socket, TCP_USER_TIMEOUT,
+void give_up_after(Tcp::socket& socket, Duration silence) {
+  set_tcp_option(socket, TCP_USER_TIMEOUT,
                  static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(silence).count()));
 }
 
@@ -65,11 +76,17 @@ void Connection::close() {
   closed_ = true;
   ErrorCode ignored;
   stream_.socket.close(ignored);
+  pause_.cancel();
   queue_ = {};
 }
 
 Stream Connection::release() {
   closed_ = true;
+  if (stream_.session) {
+    Bytes& sealed = stream_.session->outgoing;
+    sealed.erase(sealed.begin(),
+                 sealed.begin() + static_cast<std::ptrdiff_t>(std::exchange(sealed_written_, 0)));
+  }
   return std::move(stream_);
 }
 
@@ -86,9 +103,19 @@ void Connection::flush_later() {
 
 void Connection::flush() {
   flush_due_ = false;
-  while (queue_.size() > 0 && !closed_) {
+  trust::Session* session = stream_.session.get();
+  if (closed_) return;
+  if (session != nullptr && session->lapsed()) return fail(lapsed);
+  while (unsent() > 0) {
     ErrorCode error;
-    const std::size_t written = stream_.socket.write_some(queue_.front(), error);
+    if (session == nullptr) {
+      queue_.pop(stream_.socket.write_some(queue_.front(), error));
+    } else {
+      seal_some();
+      if (sealed_bytes() == 0) return;
+      sealed_written_ += stream_.socket.write_some(
+          asio::buffer(session->outgoing.data() + sealed_written_, sealed_bytes()), error);
+    }
     if (error == asio::error::would_block) {
       flush_due_ = true;
       stream_.socket.async_wait(Tcp::socket::wait_write, [self = shared_from_this()](ErrorCode failed) {
@@ -97,16 +124,41 @@ void Connection::flush() {
       return;
     }
     if (error) return fail(error.message());
-    queue_.pop(written);
   }
 }
 
-void Connection::resume() {
-  if (!closed_) read();
+/// Fills each record: long pieces are encrypted where they lie, and short ones are gathered first.
+void Connection::seal_some() {
+  constexpr std::size_t record_bytes = trust::Session::record_bytes;
+  trust::Session& session = *stream_.session;
+  if (sealed_bytes() == 0) {
+    session.outgoing.clear();
+    sealed_written_ = 0;
+  }
+  while (session.peer() && queue_.size() > 0 && session.outgoing.size() < sealed_at_once) {
+    const SendQueue::Buffers pieces = queue_.front();
+    ByteView plain{static_cast<const std::uint8_t*>(pieces.front().data()), pieces.front().size()};
+    std::array<std::uint8_t, record_bytes> gathered;  // NOLINT(*-member-init): only what is copied is read.
+    if (plain.size() >= record_bytes) {
+      plain = plain.first(std::min(sealed_at_once, plain.size() - plain.size() % record_bytes));
+    } else if (pieces.size() > 1) {
+      plain = ByteView{gathered}.first(asio::buffer_copy(asio::buffer(gathered), pieces));
+    }
+    try {
+      session.seal(plain);
+    } catch (const Error& error) {
+      return fail(error.what());
+    }
+    queue_.pop(plain.size());
+  }
 }
 
+void Connection::resume() { on_read({}, 0); }
+
 void Connection::read() {
-  const std::span<std::uint8_t> space = stream_.reader.space();
+  const std::span<std::uint8_t> space =
+      stream_.session ? inlet_.space(allowance_ ? most_opened_for_client : most_opened_at_once)
+                      : stream_.reader.space();
   stream_.socket.async_read_some(
       asio::buffer(space.data(), space.size()),
       [self = shared_from_this()](ErrorCode error, std::size_t bytes) { self->on_read(error, bytes); });
@@ -114,31 +166,68 @@ void Connection::read() {
 
 void Connection::on_read(ErrorCode error, std::size_t bytes) {
   if (closed_) return;
+  if (stream_.session && stream_.session->lapsed()) return report_closed(lapsed, true);
   if (!failure_.empty()) return report_closed(failure_, false);
   if (error == asio::error::eof) return report_closed("it closed the connection", false);
   if (error) return report_closed(error.message(), false);
 
-  stream_.reader.filled(bytes);
-  deliver();
-  if (closed_) return;
-
+  const Allowance::Instant began = allowance_ ? std::chrono::steady_clock::now() : Allowance::Instant{};
   if (std::exchange(round_, loop_.round()) != loop_.round()) read_in_round_ = 0;
   read_in_round_ += std::max(bytes, least_cost_of_read);
-  if (read_in_round_ >= most_read_per_round) return loop_.resume_next_round(shared_from_this());
-  read();
+  if (!stream_.session) {
+    stream_.reader.filled(bytes);
+  } else if (!decrypt(bytes)) {
+    return;
+  }
+  deliver(began);
 }
 
-void Connection::deliver() {
-  while (!closed_) {
+/// False if that was the end of this connection.
+bool Connection::decrypt(std::size_t bytes) {
+  if (bytes > 0 && !std::exchange(heard_, true) && handlers_.unencrypted && inlet_.starts_plain(bytes)) {
+    handlers_.unencrypted();
+    return false;
+  }
+  try {
+    inlet_.pour(bytes, *stream_.session, stream_.reader);
+  } catch (const Error& error) {
+    queue_ = {};
+    flush();  // The alert that tells the other side why.
+    report_closed(error.what(), true);
+    return false;
+  }
+  if (sealed_bytes() > 0 && !flush_due_) flush();
+  if (handlers_.secured && is_secured()) handlers_.secured();
+  return !closed_;
+}
+
+/// Hands over the frames that have come, and then reads on.
+void Connection::deliver(Allowance::Instant began) {
+  while (!allowance_ || !must_wait(began)) {
     std::optional<ByteView> frame;
     try {
       frame = stream_.reader.next();
     } catch (const DecodeError& error) {
       return report_closed(error.what(), true);
     }
-    if (!frame) return;
+    if (!frame)
+      return read_in_round_ < most_read_per_round ? read() : loop_.resume_next_round(shared_from_this());
     handlers_.frame(*frame);
+    if (closed_) return;
   }
+}
+
+/// Charges the time since `since`. If that is enough for now, it sees to resuming later.
+bool Connection::must_wait(Allowance::Instant& since) {
+  const Allowance::Instant now = std::chrono::steady_clock::now();
+  allowance_->charge(std::exchange(since, now), now);
+  const bool spent = allowance_->is_spent(now);
+  if (!spent && unsent() <= unread_answers_bytes) return false;
+  pause_.expires_at(spent ? allowance_->renewed_at() : now + unread_answers_pause);
+  pause_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
+    if (!cancelled) self->loop_.resume_next_round(self);
+  });
+  return true;
 }
 
 void Connection::report_closed(const std::string& reason, bool fault) {

@@ -5,8 +5,9 @@
 #include <memory>
 #include <string>
 
+#include "net/allowance.hpp"
 #include "net/event_loop.hpp"
-#include "net/frame.hpp"
+#include "net/inlet.hpp"
 #include "net/send_queue.hpp"
 
 namespace tw::net {
@@ -20,15 +21,29 @@ inline constexpr std::size_t max_unsent_bytes = std::size_t{64} << 20U;
 struct Stream {
   Tcp::socket socket;
   FrameReader reader;
+  std::unique_ptr<trust::Session> session;  // Null on a node without certificates.
+
+  /// Who is at the other end, if that has been proved.
+  [[nodiscard]] const trust::Peer* peer() const { return session ? session->peer().get() : nullptr; }
 };
+
+/// A socket belongs to one loop, so its descriptor moves to a new one.
+Tcp::socket moved_to(EventLoop& loop, Tcp::socket socket);
+/// Breaks the connection when sent bytes go unacknowledged this long, rather than let TCP back off.
+void give_up_after(Tcp::socket& socket, Duration silence);
 
 /// Frames over one socket, on one thread. Its handlers are called only from the loop's `receive` and `sleep`.
 class Connection : public EventLoop::Member, public std::enable_shared_from_this<Connection> {
  public:
   struct Handlers {
     std::function<void(ByteView frame)> frame;
-    /// Called once, unless the owner closes first. `fault` is set if the other side broke the framing.
+    /// Called once, unless the owner closes first. `fault` is set if the other side broke the framing or
+    /// the encryption, or a certificate was refused.
     std::function<void(const std::string& reason, bool fault)> closed;
+    /// If set, called when the TLS handshake is complete. It is to `release` the stream.
+    std::function<void()> secured;
+    /// If set, called in place of `closed` when the first bytes are not TLS. It is to `release` the stream.
+    std::function<void()> unencrypted;
   };
 
   Connection(EventLoop& loop, Stream stream, Handlers handlers);
@@ -38,11 +53,13 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   bool send(ByteView head, const SharedBytes& body = nullptr);
   /// Sends frames that were queued before there was a connection. Nothing else may be waiting.
   void take_over(SendQueue queue);
-  [[nodiscard]] std::size_t unsent() const { return queue_.size(); }
+  [[nodiscard]] std::size_t unsent() const { return queue_.size() + sealed_bytes(); }
+  [[nodiscard]] bool is_secured() const { return stream_.peer() != nullptr; }
 
   void set_limit(std::size_t max_frame_bytes) { stream_.reader.set_limit(max_frame_bytes); }
-  /// Breaks the connection when sent bytes go unacknowledged this long, rather than let TCP back off.
-  void give_up_after(Duration silence);
+
+  /// From now on it handles frames only within the allowance, and while its answers are being read.
+  void ration(std::shared_ptr<Allowance> allowance) { allowance_ = std::move(allowance); }
 
   /// No handler is called after these two. `release` is for use in the frame handler.
   void close();
@@ -57,14 +74,25 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   void flush_later();
   void read();
   void on_read(ErrorCode error, std::size_t bytes);
-  void deliver();
+  bool decrypt(std::size_t bytes);
+  void deliver(Allowance::Instant began);
+  bool must_wait(Allowance::Instant& since);
+  void seal_some();
+  [[nodiscard]] std::size_t sealed_bytes() const {
+    return stream_.session ? stream_.session->outgoing.size() - sealed_written_ : 0;
+  }
   void report_closed(const std::string& reason, bool fault);
 
   EventLoop& loop_;
   Stream stream_;
   Handlers handlers_;
   SendQueue queue_;
+  Inlet inlet_;
+  std::size_t sealed_written_ = 0;  // Of the session's outgoing bytes.
+  std::shared_ptr<Allowance> allowance_;
+  asio::steady_timer pause_;
   std::string failure_;
+  bool heard_ = false;
   bool closed_ = false;
   bool flush_due_ = false;  // The loop will call `flush`, or the socket will when it has room.
   std::uint64_t round_ = 0;

@@ -1,6 +1,7 @@
 #include "net/listener.hpp"
 
 #include "base/error.hpp"
+#include "trust/authority.hpp"
 
 namespace tw::net {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration time_to_say_hello = 5s;
+constexpr std::size_t max_calls = 2048;
+/// An address whose calls fail more often is hung up on for the rest of the second, with no work done.
+constexpr std::size_t failures_per_second = 200;
+constexpr std::size_t reports_per_second = 10;
 
 Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port) {
   asio::io_context io;
@@ -29,6 +34,10 @@ void reject(Stream stream, const std::string& reason) {
   Bytes frame;
   append_frame(frame, protocol::HelloReply{protocol::Rejection{reason}});
   ErrorCode ignored;  // A caller that has gone needs no reason.
+  if (stream.peer() != nullptr) {
+    stream.session->seal(frame);
+    frame = std::move(stream.session->outgoing);
+  }
   stream.socket.write_some(asio::buffer(frame.data(), frame.size()), ignored);
 }
 
@@ -46,7 +55,7 @@ Listener::Listener(EventLoop& loop, const Station& station, const std::string& h
     throw Error("cannot listen on {}:{}: {}", host, port, error.code().message());
   }
   accept();
-  drop_silent_callers();
+  each_second();
 }
 
 Listener::~Listener() {
@@ -63,33 +72,67 @@ void Listener::accept() {
         if (!cancelled) accept();
       });
     }
-    const auto call =
-        calls_.insert(calls_.end(), {.from = socket.remote_endpoint(error).address().to_string(),
-                                     .due = std::chrono::steady_clock::now() + time_to_say_hello});
-    const auto on_closed = [this, call](const std::string& /*reason*/, bool fault) {
-      if (fault)
-        station_.warn(fmt::format("turned away {}: it does not speak Tagwarden's protocol", call->from));
-      calls_.erase(call);
-    };
-    call->connection =
-        Connection::open(loop_, {std::move(socket), FrameReader{protocol::max_handshake_bytes}},
-                         {[this, call](ByteView frame) { on_hello(call, frame); }, on_closed});
+    const std::string from = socket.remote_endpoint(error).address().to_string();
+    const auto failed = failures_.find(from);
+    if (!error && (failed == failures_.end() || failed->second < failures_per_second))
+      take_call(std::move(socket), from);
     accept();
   });
 }
 
-void Listener::on_hello(std::list<Call>::iterator call, ByteView frame) {
-  std::optional<std::string> objection = objection_to(frame);
+void Listener::take_call(Tcp::socket socket, const std::string& from) {
+  if (calls_.size() >= max_calls) make_room();
+  const auto call = calls_.insert(
+      calls_.end(), {.from = from, .due = std::chrono::steady_clock::now() + time_to_say_hello});
+  ++calls_from_[from];
+  Stream stream{std::move(socket), FrameReader{protocol::max_handshake_bytes}};
+  if (station_.credentials)
+    stream.session = std::make_unique<trust::Session>(station_.credentials, trust::Session::Side::node);
+  const auto on_closed = [this, call](const std::string& reason, bool fault) {
+    if (fault)
+      return turn_away(call, station_.credentials ? reason : "it does not speak Tagwarden's protocol");
+    if (station_.credentials && !call->connection->is_secured()) ++failures_[call->from];
+    forget(call);
+  };
+  const auto on_unencrypted = [this, call] {
+    const std::string reason = "the node takes only callers with a certificate";
+    reject(call->connection->release(), reason);
+    turn_away(call, reason);
+  };
+  call->connection = Connection::open(loop_, std::move(stream),
+                                      {.frame = [this, call](ByteView frame) { on_hello(call, frame); },
+                                       .closed = on_closed,
+                                       .unencrypted = on_unencrypted});
+}
+
+/// Ends the oldest call of the address that has the most, so that one host cannot crowd out the others.
+void Listener::make_room() {
+  const auto most = std::ranges::max_element(calls_from_, {}, [](const auto& entry) { return entry.second; });
+  turn_away(std::ranges::find(calls_, most->first, &Call::from), "too many calls are under way");
+}
+
+void Listener::on_hello(Calls::iterator call, ByteView frame) {
   Stream stream = call->connection->release();  // The frame's bytes move with it.
+  std::optional<std::string> objection = objection_to(frame, stream.peer());
   if (!objection) objection = route_(from_bytes<protocol::Hello>(frame), stream);
-  if (objection) {
-    station_.warn(fmt::format("turned away {}: {}", call->from, *objection));
-    reject(std::move(stream), *objection);
-  }
+  if (!objection) return forget(call);
+  reject(std::move(stream), *objection);
+  turn_away(call, *objection);
+}
+
+void Listener::turn_away(Calls::iterator call, const std::string& reason) {
+  if (++reports_ <= reports_per_second) station_.warn(fmt::format("turned away {}: {}", call->from, reason));
+  ++failures_[call->from];
+  forget(call);
+}
+
+void Listener::forget(Calls::iterator call) {
+  call->connection->close();
+  if (--calls_from_[call->from] == 0) calls_from_.erase(call->from);
   calls_.erase(call);
 }
 
-std::optional<std::string> Listener::objection_to(ByteView frame) const {
+std::optional<std::string> Listener::objection_to(ByteView frame, const trust::Peer* caller) const {
   protocol::Hello hello;
   try {
     ByteView front = frame;
@@ -121,18 +164,39 @@ std::optional<std::string> Listener::objection_to(ByteView frame) const {
       peer->from.worker > nodes[peer->from.node].threads) {
     return "the caller is none of the cluster's other workers";
   }
+  const std::string& claimed = nodes[peer->from.node].name;
+  if (station_.credentials && (caller->role != trust::Role::node || caller->name != claimed))
+    return fmt::format("the caller claims to be node {}, but its certificate is {}'s", claimed,
+                       caller->label());
   return std::nullopt;
 }
 
-void Listener::drop_silent_callers() {
-  while (!calls_.empty() && calls_.front().due < std::chrono::steady_clock::now()) {
-    calls_.front().connection->close();
-    calls_.pop_front();
+void Listener::each_second() {
+  while (!calls_.empty() && calls_.front().due < std::chrono::steady_clock::now()) forget(calls_.begin());
+  for (const auto& [from, failures] : std::exchange(failures_, {})) {
+    if (failures >= failures_per_second)
+      station_.warn(fmt::format("{} floods this node with bad calls", from));
   }
+  reports_ = 0;
+  if (station_.credentials) refresh_credentials();
   sweep_.expires_after(1s);
   sweep_.async_wait([this](ErrorCode cancelled) {
-    if (!cancelled) drop_silent_callers();
+    if (!cancelled) each_second();
   });
+}
+
+void Listener::refresh_credentials() {
+  try {
+    if (station_.credentials->refresh()) station_.warn("has taken up new certificates");
+  } catch (const Error& error) {
+    station_.warn(fmt::format("keeps its earlier certificates: {}", error.what()));
+  }
+  const auto now = std::chrono::steady_clock::now();
+  const Duration left = station_.credentials->time_left();
+  if (left > trust::renewal_margin || now < next_reminder_) return;
+  next_reminder_ = now + 1h;
+  station_.warn(fmt::format("its certificate has {} hours left; run `tagwarden certify --renew`",
+                            std::max<std::int64_t>(0, left / 1h)));
 }
 
 }  // namespace tw::net

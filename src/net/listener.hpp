@@ -1,14 +1,15 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "net/connection.hpp"
 #include "net/station.hpp"
 
 namespace tw::net {
 
-/// A node's one port. It reads each caller's Hello, turns away those that do not belong, and passes on the
-/// rest. Whoever takes a call sends the Welcome.
+/// A node's one port. It does each caller's TLS handshake and reads its Hello, turns away those that do not
+/// belong, and passes on the rest. Whoever takes a call sends the Welcome.
 class Listener {
  public:
   /// Takes the stream, or returns why it will not.
@@ -29,10 +30,17 @@ class Listener {
     std::chrono::steady_clock::time_point due;
   };
 
+  using Calls = std::list<Call>;
+
   void accept();
-  void on_hello(std::list<Call>::iterator call, ByteView frame);
-  [[nodiscard]] std::optional<std::string> objection_to(ByteView frame) const;
-  void drop_silent_callers();
+  void take_call(Tcp::socket socket, const std::string& from);
+  void make_room();
+  void on_hello(Calls::iterator call, ByteView frame);
+  [[nodiscard]] std::optional<std::string> objection_to(ByteView frame, const trust::Peer* caller) const;
+  void turn_away(Calls::iterator call, const std::string& reason);
+  void forget(Calls::iterator call);
+  void each_second();
+  void refresh_credentials();
 
   EventLoop& loop_;
   const Station& station_;
@@ -40,7 +48,11 @@ class Listener {
   Tcp::acceptor acceptor_;
   asio::steady_timer retry_;
   asio::steady_timer sweep_;
-  std::list<Call> calls_;  // Oldest first.
+  Calls calls_;                                    // Oldest first.
+  std::map<std::string, std::size_t> calls_from_;  // How many of those each address has.
+  std::map<std::string, std::size_t> failures_;    // Of each address, in this second.
+  std::size_t reports_ = 0;                        // In this second.
+  std::chrono::steady_clock::time_point next_reminder_;
 };
 
 /// Tells a caller why it is turned away, and hangs up.

@@ -35,6 +35,8 @@ PeerLink::PeerLink(EventLoop& loop, const Station& station, Receiver& receiver, 
 PeerLink::~PeerLink() {
   if (attempt_) attempt_->close();
   if (connection_) connection_->close();
+  const std::scoped_lock lock{lifeline_->mutex};
+  lifeline_->cut = true;
 }
 
 void PeerLink::send(ByteView head, const SharedBytes& body) {
@@ -76,13 +78,36 @@ void PeerLink::connect(const Tcp::resolver::results_type& endpoints) {
                       [this, number = attempt_number_](ErrorCode error, const Tcp::endpoint& /*reached*/) {
                         if (number != attempt_number_) return;
                         if (error) return fail_attempt(error.message(), false);
-                        greet(std::move(socket_));
+                        phase_ = Phase::greeting;
+                        if (station_.dialer) return secure(std::move(socket_));
+                        greet({std::move(socket_), FrameReader{protocol::max_handshake_bytes}});
                       });
 }
 
-void PeerLink::greet(Tcp::socket socket) {
-  phase_ = Phase::greeting;
-  begin_attempt({std::move(socket), FrameReader{protocol::max_handshake_bytes}});
+void PeerLink::secure(Tcp::socket socket) {
+  const std::uint64_t number = ++attempt_number_;
+  await_answer();
+  give_up_after(socket, 4 * patience());
+  station_.dialer->secure(std::move(socket), 10 * patience(),
+                          [this, number, lifeline = lifeline_](Dialer::Outcome outcome) {
+                            const std::scoped_lock lock{lifeline->mutex};
+                            if (lifeline->cut) return;
+                            loop_.post([this, number, outcome = std::move(outcome)]() mutable {
+                              if (number == attempt_number_) on_secured(std::move(outcome));
+                            });
+                          });
+}
+
+void PeerLink::on_secured(Dialer::Outcome outcome) {
+  if (!outcome.stream) return fail_attempt(outcome.failure, outcome.refusal);
+  const std::string& name = outcome.stream->peer()->name;
+  if (name != station_.cluster.nodes.at(peer_.node).name)
+    return fail_attempt(fmt::format("the certificate at that address is node {}'s", name), true);
+  greet(std::move(*outcome.stream));
+}
+
+void PeerLink::greet(Stream stream) {
+  begin_attempt(std::move(stream));
   greeted_at_ = station_.now();
   attempt_->send(to_bytes(protocol::Hello{.federation = station_.federation,
                                           .purpose = protocol::PeerPurpose{station_.plan, self_, peer_}}));
@@ -105,10 +130,15 @@ void PeerLink::begin_attempt(Stream stream) {
   };
   const auto on_closed = [this, number](const std::string& reason, bool fault) {
     if (number != attempt_number_) return lose(reason, fault);
-    fail_attempt(fault ? "the program at that address is not a Tagwarden node" : reason, fault);
+    const bool alien = fault && !station_.credentials;
+    fail_attempt(alien ? "the program at that address is not a Tagwarden node" : reason, fault);
   };
+  give_up_after(stream.socket, 4 * patience());
   attempt_ = Connection::open(loop_, std::move(stream), {on_frame, on_closed});
-  attempt_->give_up_after(4 * patience());
+  await_answer();
+}
+
+void PeerLink::await_answer() {
   after(10 * patience(), [this] {
     fail_attempt("it takes the connection but says nothing: it is frozen, or not a Tagwarden node", false);
   });

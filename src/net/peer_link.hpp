@@ -6,9 +6,10 @@
 // Hello, Welcome, then an empty frame that says the caller is content with the answer. Until that has come,
 // the called side keeps its old connection: the call may be a stale one that waited out a pause.
 
+#include <mutex>
 #include <random>
 
-#include "net/connection.hpp"
+#include "net/dialer.hpp"
 #include "net/station.hpp"
 
 namespace tw::net {
@@ -31,15 +32,24 @@ class PeerLink {
  private:
   enum class Phase : std::uint8_t { idle, connecting, greeting, answering, resting };
 
+  /// Lets the dialer's thread answer for as long as the link is there.
+  struct Lifeline {
+    std::mutex mutex;
+    bool cut = false;
+  };
+
   void call();
   void connect(const Tcp::resolver::results_type& endpoints);
-  void greet(Tcp::socket socket);
+  void secure(Tcp::socket socket);
+  void on_secured(Dialer::Outcome outcome);
+  void greet(Stream stream);
   void on_greeting(ByteView frame);
   [[nodiscard]] std::optional<std::string> objection_to(ByteView reply) const;
   void establish();
   void lose(const std::string& reason, bool fault);
 
   void begin_attempt(Stream stream);
+  void await_answer();
   void end_attempt();
   void fail_attempt(const std::string& reason, bool refusal);
   void rest(Duration pause);
@@ -60,6 +70,7 @@ class PeerLink {
   Phase phase_ = Phase::idle;
   std::uint64_t attempt_number_ = 0;  // Handlers of an earlier attempt find it changed, and do nothing.
   std::shared_ptr<Connection> attempt_;
+  std::shared_ptr<Lifeline> lifeline_ = std::make_shared<Lifeline>();
   Tcp::resolver resolver_;
   Tcp::socket socket_;
   asio::steady_timer timer_;

@@ -2,7 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "net/dialer.hpp"
+
 namespace tw::net {
+
+void Station::secure_with(std::shared_ptr<trust::Credentials> own) {
+  credentials = std::move(own);
+  dialer = std::make_shared<Dialer>(credentials);
+}
 
 std::string Station::describe(NodeId other) const {
   const NodeSpec& spec = cluster.nodes.at(other);

@@ -5,8 +5,12 @@
 
 #include "model/cluster.hpp"
 #include "protocol/handshake.hpp"
+#include "protocol/permit.hpp"
+#include "trust/credentials.hpp"
 
 namespace tw::net {
+
+class Dialer;
 
 /// What a node's connections need to know about the node. All its threads share one.
 struct Station {
@@ -17,6 +21,11 @@ struct Station {
   Cluster cluster;
   std::function<Time()> now;
   std::function<void(const std::string&)> warn;
+  std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.
+  std::shared_ptr<Dialer> dialer;
+
+  /// Before any connection is made. From then on all are encrypted, and both ends prove who they are.
+  void secure_with(std::shared_ptr<trust::Credentials> own);
 
   [[nodiscard]] protocol::Welcome welcome() const { return {federation, plan, node, origin, now()}; }
   /// "node berth (10.0.0.2:7400)"
@@ -31,7 +40,8 @@ class Receiver {
   virtual void on_peer_frame(WorkerAddress from, ByteView frame) = 0;
   virtual void on_peer_connected(WorkerAddress peer) = 0;
   virtual void on_peer_lost(WorkerAddress peer) = 0;
-  virtual void on_client_frame(std::uint64_t client, ShardId shard, ByteView frame) = 0;
+  virtual void on_client_frame(std::uint64_t client, ShardId shard, ByteView frame,
+                               const protocol::Permit& permit) = 0;
   virtual void on_client_closed(std::uint64_t client, ShardId shard) = 0;
 };
 

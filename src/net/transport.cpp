@@ -19,12 +19,12 @@ void Transport::answer_peer(WorkerAddress from, Stream stream) {
   loop_.post([this, from, stream = std::move(stream)]() mutable { link_to(from).answer(std::move(stream)); });
 }
 
-void Transport::answer_client(ShardId shard, Stream stream) {
-  loop_.post([this, shard, stream = std::move(stream)]() mutable {
+void Transport::answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit) {
+  loop_.post([this, shard, stream = std::move(stream), permit = std::move(permit)]() mutable {
     clients_.add(
         std::move(stream),
-        [this, shard](shard::ClientId client, ByteView frame) {
-          receiver_.on_client_frame(client, shard, frame);
+        [this, shard, permit](shard::ClientId client, ByteView frame) {
+          receiver_.on_client_frame(client, shard, frame, *permit);
         },
         [this, shard](shard::ClientId client) { receiver_.on_client_closed(client, shard); });
   });

@@ -36,7 +36,8 @@ struct TestNode : Receiver {
     if (const auto* peer = std::get_if<protocol::PeerPurpose>(&hello.purpose)) {
       transport.answer_peer(peer->from, std::move(stream));
     } else {
-      transport.answer_client(std::get<protocol::ShardPurpose>(hello.purpose).shard, std::move(stream));
+      transport.answer_client(std::get<protocol::ShardPurpose>(hello.purpose).shard, std::move(stream),
+                              std::make_shared<protocol::Permit>());
     }
     return std::nullopt;
   }
@@ -50,7 +51,8 @@ struct TestNode : Receiver {
     events.push_back(fmt::format("connected {}", peer.node));
   }
   void on_peer_lost(WorkerAddress peer) override { events.push_back(fmt::format("lost {}", peer.node)); }
-  void on_client_frame(std::uint64_t client, ShardId shard, ByteView frame) override {
+  void on_client_frame(std::uint64_t client, ShardId shard, ByteView frame,
+                       const protocol::Permit& /*permit*/) override {
     frames.push_back(fmt::format("client {} to {}: {}", client, shard, from_bytes<std::string>(frame)));
   }
   void on_client_closed(std::uint64_t client, ShardId /*shard*/) override {

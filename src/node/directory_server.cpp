@@ -1,9 +1,22 @@
 #include "node/directory_server.hpp"
 
+#include "base/error.hpp"
+#include "net/listener.hpp"
+
 namespace tw::node {
+namespace {
+
+bool is_for_anyone(const protocol::Question& question) {
+  return std::holds_alternative<protocol::Describe>(question) ||
+         std::holds_alternative<protocol::FindPorts>(question) ||
+         std::holds_alternative<protocol::FindSubscriber>(question);
+}
+
+}  // namespace
 
 DirectoryServer::DirectoryServer(const net::Station& station, std::function<Plan()> load_plan, OnExit on_exit)
-    : load_plan_(std::move(load_plan)),
+    : station_(station),
+      load_plan_(std::move(load_plan)),
       on_exit_(std::move(on_exit)),
       clients_(loop_, station),
       thread_([this] {
@@ -16,16 +29,34 @@ DirectoryServer::~DirectoryServer() {
 
 void DirectoryServer::answer(net::Stream stream) {
   loop_.post([this, stream = std::move(stream)]() mutable {
+    const bool operates = stream.peer() == nullptr || stream.peer()->operates();
     clients_.add(
-        std::move(stream), [this](net::ClientTable::Id client, ByteView frame) { on_frame(client, frame); },
+        std::move(stream),
+        [this, operates](net::ClientTable::Id client, ByteView frame) { on_frame(client, frame, operates); },
         [](net::ClientTable::Id /*client*/) {});
   });
 }
 
-void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame) {
+void DirectoryServer::pass_on(net::Stream stream, ShardId shard, net::Transport& worker) {
+  if (SharedPermit permit = simple_permit(stream.peer()))
+    return worker.answer_client(shard, std::move(stream), std::move(permit));
+  loop_.post([this, stream = std::move(stream), shard, &worker]() mutable {
+    SharedPermit permit;
+    try {
+      if (!permits_) permits_.emplace(directory(), station_.warn);
+      permit = permits_->find(*stream.peer(), shard);
+    } catch (const std::exception& error) {
+      return net::reject(std::move(stream), error.what());
+    }
+    worker.answer_client(shard, std::move(stream), std::move(permit));
+  });
+}
+
+void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool operates) {
   protocol::Answer answer;
   try {
     const auto question = from_bytes<protocol::Question>(frame);
+    if (!operates && !is_for_anyone(question)) throw Error("that needs an operator's certificate");
     if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
       clients_.send_to_all(to_bytes(protocol::Answer{protocol::Exiting{exit->outcome}}));
       return on_exit_(exit->outcome);

@@ -3,8 +3,8 @@
 #include <functional>
 #include <thread>
 
-#include "directory/directory.hpp"
-#include "net/client_table.hpp"
+#include "net/transport.hpp"
+#include "node/permits.hpp"
 
 namespace tw::node {
 
@@ -21,17 +21,21 @@ class DirectoryServer {
 
   /// Takes a call whose Hello has been checked. Any thread may call it.
   void answer(net::Stream stream);
+  /// Gives a client's call to a shard's worker, with what the client may do there. Any thread may call it.
+  void pass_on(net::Stream stream, ShardId shard, net::Transport& worker);
 
  private:
-  void on_frame(net::ClientTable::Id client, ByteView frame);
+  void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
   directory::Directory& directory();
 
+  const net::Station& station_;
   std::function<Plan()> load_plan_;
   OnExit on_exit_;
   net::EventLoop loop_;
   net::ClientTable clients_;
   std::optional<Plan> plan_;
   std::optional<directory::Directory> directory_;
+  std::optional<Permits> permits_;
   bool quitting_ = false;
   std::jthread thread_;
 };

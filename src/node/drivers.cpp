@@ -17,8 +17,8 @@ constexpr Duration restart_delay = 1s;
 }  // namespace
 
 Drivers::Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
-                 std::string address)
-    : address_(std::move(address)) {
+                 std::string address, std::filesystem::path identity)
+    : address_(std::move(address)), identity_(std::move(identity)) {
   for (const ShardSpec& shard : shards) {
     if (!shard.pinned || shard.copies.front().node != self) continue;
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
@@ -43,9 +43,11 @@ std::optional<std::string> Drivers::stuck_after(Duration wait) {
 void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
   ::pthread_setname_np(::pthread_self(), "driver");
   while (true) {
-    const auto failure = order::attempt(shard.federates[federate].id, [&] { run_once(shard, federate, type); });
+    const auto failure =
+        order::attempt(shard.federates[federate].id, [&] { run_once(shard, federate, type); });
     if (!failure || stop_.stop_requested()) return;
-    spdlog::warn("the driver of {} failed, and starts again: {}", shard.federates[federate].name, failure->reason);
+    spdlog::warn("the driver of {} failed, and starts again: {}", shard.federates[federate].name,
+                 failure->reason);
     std::this_thread::sleep_for(restart_delay);
     if (stop_.stop_requested()) return;
   }
@@ -70,7 +72,8 @@ void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi
 
 Client& Drivers::client() {
   const std::scoped_lock lock(client_mutex_);
-  if (!client_) client_.emplace(std::vector{address_}, ClientOptions{.timeout = client_timeout});
+  if (!client_)
+    client_.emplace(std::vector{address_}, ClientOptions{.timeout = client_timeout, .identity = identity_});
   return *client_;
 }
 

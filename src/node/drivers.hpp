@@ -15,9 +15,9 @@ namespace tw::node {
 /// They are ordinary clients of the node, so they get the same checks, resends and saved replies.
 class Drivers {
  public:
-  /// `address` is this node's. `shards` and `catalog` outlive the drivers.
-  Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
-          std::string address);
+  /// `address` and `identity` are this node's. `shards` and `catalog` outlive the drivers.
+  Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self, std::string address,
+          std::filesystem::path identity);
   ~Drivers() { request_stop(); }
   Drivers(const Drivers&) = delete;
   Drivers& operator=(const Drivers&) = delete;
@@ -38,6 +38,7 @@ class Drivers {
   Client& client();
 
   std::string address_;
+  std::filesystem::path identity_;
   std::stop_source stop_;
   std::mutex client_mutex_;
   std::optional<Client> client_;

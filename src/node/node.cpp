@@ -16,6 +16,7 @@
 #include "node/directory_server.hpp"
 #include "node/drivers.hpp"
 #include "node/fail_safes.hpp"
+#include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
@@ -109,7 +110,7 @@ std::optional<int> Node::run() {
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
   drivers_.emplace(setup_.shards, setup_.catalog, setup_.station.node,
-                   fmt::format("{}:{}", self_.host, self_.port));
+                   fmt::format("{}:{}", self_.host, self_.port), identity_of(options_));
   await_signal();
   tick();
 
@@ -128,8 +129,8 @@ std::optional<int> Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(),
-                                  setup_.faults, setup_.folder,  *this, containment_};
+  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
+                                  setup_.folder, *this,          containment_};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
@@ -145,26 +146,26 @@ void Node::open_shards() {
 
 std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream& stream) {
   using Objection = std::optional<std::string>;
-  return std::visit(Overloaded{[&](const protocol::PeerPurpose& peer) -> Objection {
-                                 const auto worker = workers_.find(peer.to.worker);
-                                 if (worker == workers_.end())
-                                   return fmt::format("{} has no worker {}", self_.name, peer.to.worker);
-                                 worker->second.transport().answer_peer(peer.from, std::move(stream));
-                                 return std::nullopt;
-                               },
-                               [&](const protocol::ShardPurpose& client) -> Objection {
-                                 const auto worker = worker_of_.find(client.shard);
-                                 if (worker == worker_of_.end())
-                                   return fmt::format("{} runs no copy of shard {}", self_.name,
-                                                      client.shard);
-                                 worker->second->transport().answer_client(client.shard, std::move(stream));
-                                 return std::nullopt;
-                               },
-                               [&](protocol::DirectoryPurpose) -> Objection {
-                                 directory_.answer(std::move(stream));
-                                 return std::nullopt;
-                               }},
-                    hello.purpose);
+  return std::visit(
+      Overloaded{[&](const protocol::PeerPurpose& peer) -> Objection {
+                   const auto worker = workers_.find(peer.to.worker);
+                   if (worker == workers_.end())
+                     return fmt::format("{} has no worker {}", self_.name, peer.to.worker);
+                   worker->second.transport().answer_peer(peer.from, std::move(stream));
+                   return std::nullopt;
+                 },
+                 [&](const protocol::ShardPurpose& client) -> Objection {
+                   const auto worker = worker_of_.find(client.shard);
+                   if (worker == worker_of_.end())
+                     return fmt::format("{} runs no copy of shard {}", self_.name, client.shard);
+                   directory_.pass_on(std::move(stream), client.shard, worker->second->transport());
+                   return std::nullopt;
+                 },
+                 [&](protocol::DirectoryPurpose) -> Objection {
+                   directory_.answer(std::move(stream));
+                   return std::nullopt;
+                 }},
+      hello.purpose);
 }
 
 void Node::await_signal() {
@@ -229,7 +230,8 @@ void Node::coordinate_stop(std::optional<Tag> at) {
   coordinator_ = std::async(std::launch::async, [this, at] {
     try {
       const client::StopResult result = client::stop_federation(
-          {fmt::format("{}:{}", self_.host, self_.port)}, {.at = at, .give_up = give_up_stop_.get_token()});
+          {fmt::format("{}:{}", self_.host, self_.port)},
+          {.at = at, .give_up = give_up_stop_.get_token(), .identity = identity_of(options_)});
       for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
     } catch (const std::exception& error) {
       spdlog::warn("cannot stop the federation: {}", error.what());

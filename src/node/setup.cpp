@@ -5,6 +5,7 @@
 #include "config/load.hpp"
 #include "net/listener.hpp"
 #include "node/fit.hpp"
+#include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/system_clock.hpp"
 
@@ -14,6 +15,7 @@ namespace {
 net::Station locate(const Options& options) {
   net::Station station{.cluster = config::read_cluster(options.cluster)};
   station.node = find_node(station.cluster, options.name);
+  if (auto credentials = load_credentials(options)) station.secure_with(std::move(credentials));
   return station;
 }
 
@@ -30,7 +32,7 @@ folder::DataFolder lock_folder(const Options& options) {
 
 std::string choose_host(const Options& options, const NodeSpec& self) {
   if (!options.listen.empty()) return options.listen;
-  if (net::is_loopback(self.host)) return self.host;
+  if (!identity_of(options).empty() || net::is_loopback(self.host)) return self.host;
   throw Error(
       "the cluster file puts {0} at {1}, which is not a loopback address. Connections are not "
       "authenticated or encrypted, so a node listens on loopback unless told otherwise. "

@@ -33,7 +33,8 @@ WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t numbe
       shim_(transport_, self_.node, fresh_seed()),
       clock_(around_.station.origin),
       shelf_(storage::open_shelf(around_.folder.path())),
-      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, shim_, static_cast<shard::Observer&>(*this)) {}
+      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, shim_,
+              static_cast<shard::Observer&>(*this)) {}
 
 WorkerThread::~WorkerThread() { quit(); }
 
@@ -239,8 +240,9 @@ void WorkerThread::on_peer_frame(WorkerAddress from, ByteView frame) {
   if (shim_.admits(from)) worker_->on_peer_frame(from, frame);
 }
 
-void WorkerThread::on_client_frame(shard::ClientId client, ShardId shard, ByteView frame) {
-  worker_->on_client_frame(client, shard, frame);
+void WorkerThread::on_client_frame(shard::ClientId client, ShardId shard, ByteView frame,
+                                   const protocol::Permit& permit) {
+  worker_->on_client_frame(client, shard, frame, permit);
 }
 
 void WorkerThread::on_client_closed(shard::ClientId client, ShardId shard) {

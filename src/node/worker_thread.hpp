@@ -81,7 +81,8 @@ class WorkerThread final : net::Receiver, shard::Observer {
   void on_peer_frame(WorkerAddress from, ByteView frame) override;
   void on_peer_connected(WorkerAddress peer) override { worker_->on_peer_connected(peer); }
   void on_peer_lost(WorkerAddress peer) override { worker_->on_peer_lost(peer); }
-  void on_client_frame(shard::ClientId client, ShardId shard, ByteView frame) override;
+  void on_client_frame(shard::ClientId client, ShardId shard, ByteView frame,
+                       const protocol::Permit& permit) override;
   void on_client_closed(shard::ClientId client, ShardId shard) override;
 
   void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override;

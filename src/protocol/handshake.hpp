@@ -3,6 +3,7 @@
 // How every connection to a node's port begins. The caller sends one frame (see net/frame.hpp) that holds a
 // Hello, and the node answers with one that holds a HelloReply. After a Welcome, the frames are those of the
 // purpose that the Hello named. A client need not wait for the answer before it sends them.
+// Where there are certificates, all this is inside TLS.
 
 #include <array>
 #include <optional>
@@ -19,8 +20,9 @@ inline constexpr std::array<char, 8> magic = {'t', 'a', 'g', 'w', 'a', 'r', 'd',
 inline constexpr std::uint32_t version = 1;
 
 inline constexpr std::size_t max_handshake_bytes = 4096;
-/// The largest frame that a node takes from a client.
+/// The largest frame that a node takes from a client, and from one whose certificate is not an operator's.
 inline constexpr std::size_t max_request_bytes = std::size_t{16} << 20U;
+inline constexpr std::size_t max_untrusted_request_bytes = std::size_t{2} << 20U;
 
 /// One worker calls another. The frames are shard::Worker's.
 struct PeerPurpose {

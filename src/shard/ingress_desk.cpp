@@ -62,12 +62,15 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
   return nullptr;
 }
 
-std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& item) const {
+std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& item,
+                                                 const protocol::Permit& permit) const {
   if (!item.payload && !item.progress) return std::nullopt;
   if (item.federate >= parts_.spec.federates.size()) return "there is no such port in this shard";
   const FederateSpec& port = parts_.spec.federates[item.federate];
   const abi::TypeInfo& type = parts_.spec.types[port.type];
   if (type.kind != abi::Kind::ingress) return fmt::format("{} is not an ingress port", port.name);
+  if (!permit.ports.has(item.federate))
+    return fmt::format("{} may not publish to {}", permit.holder, port.name);
   const bool promises = item.progress && *item.progress != Tag::never();
   if (!port.ingress.client_tags && (item.tag || promises)) {
     return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
@@ -92,7 +95,7 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& it
                      to_text(earliest));
 }
 
-void IngressDesk::publish(ClientId client, const protocol::Publish& request,
+void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                           const std::optional<std::string>& no_room) {
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
@@ -106,7 +109,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request,
     if (number != saved.through + 1) {
       refusal = {number, false,
                  fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
-    } else if (auto fault = fault_in(item)) {
+    } else if (auto fault = fault_in(item, permit)) {
       refusal = {number, false, std::move(*fault)};
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};

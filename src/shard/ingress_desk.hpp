@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/permit.hpp"
 #include "shard/leader_parts.hpp"
 
 namespace tw::shard {
@@ -17,7 +18,8 @@ class IngressDesk {
 
   void open(ClientId client, const protocol::OpenSession& request);
   /// `no_room` says why the shard can save nothing more just now, if that is so.
-  void publish(ClientId client, const protocol::Publish& request, const std::optional<std::string>& no_room);
+  void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
+               const std::optional<std::string>& no_room);
   void close(ClientId client);
   void forget(ClientId client);
 
@@ -30,7 +32,8 @@ class IngressDesk {
   /// Null, with a refusal sent, if the client holds no session.
   Connection* connection_of(ClientId client);
 
-  [[nodiscard]] std::optional<std::string> fault_in(const protocol::PublishItem& item) const;
+  [[nodiscard]] std::optional<std::string> fault_in(const protocol::PublishItem& item,
+                                                    const protocol::Permit& permit) const;
   void record(const history::Session& session);
 
   LeaderParts parts_;

@@ -171,25 +171,27 @@ std::optional<std::string> Leader::no_room() const {
                      seat_.log.disk_full() ? ": its disk is full" : "");
 }
 
-void Leader::on_request(ClientId client, const protocol::Request& request, std::function<void()> answer) {
+void Leader::on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
+                        std::function<void()> answer) {
   // This engine still holds a released federate back, so it must judge nothing more. The client is told to
   // ask again when the next leader takes over.
   if (wants_replay_) return;
   read_clock();
   std::visit(
-      Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open); },
-                 [&](const protocol::Publish& publish) { ingress_.publish(client, publish, no_room()); },
-                 [&](const protocol::CloseSession&) { ingress_.close(client); },
-                 [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
-                 [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
-                 [&](const protocol::GetStatus&) { answer(); },
-                 [&](const protocol::StopAt& stop) {
-                   stop_at(stop.tag);
-                   gate_.after_commit(std::move(answer));
-                 },
-                 [&](const protocol::Release& release) {
-                   release_federate(client, release.federate, std::move(answer));
-                 }},
+      Overloaded{
+          [&](const protocol::OpenSession& open) { ingress_.open(client, open); },
+          [&](const protocol::Publish& publish) { ingress_.publish(client, publish, permit, no_room()); },
+          [&](const protocol::CloseSession&) { ingress_.close(client); },
+          [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
+          [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
+          [&](const protocol::GetStatus&) { answer(); },
+          [&](const protocol::StopAt& stop) {
+            stop_at(stop.tag);
+            gate_.after_commit(std::move(answer));
+          },
+          [&](const protocol::Release& release) {
+            release_federate(client, release.federate, std::move(answer));
+          }},
       request);
 }
 

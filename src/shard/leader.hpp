@@ -44,7 +44,8 @@ class Leader {
   }
   void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, monotonic()); }
   /// `answer` sends the client the shard's status.
-  void on_request(ClientId client, const protocol::Request& request, std::function<void()> answer);
+  void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
+                  std::function<void()> answer);
   void on_client_closed(ClientId client);
   void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
   void quarantine(std::uint32_t federate, const std::string& reason);

@@ -103,19 +103,22 @@ void Replica::on_peer_lost(WorkerAddress peer) {
   consensus_->suspect(copy, monotonic());
 }
 
-void Replica::on_client_frame(ClientId client, ByteView frame) {
+void Replica::on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit) {
   protocol::Request request;
   try {
-    request = from_bytes<protocol::Request>(frame);
+    request = protocol::decode_request(frame);
   } catch (const DecodeError& error) {
     return reply(network_, client,
                  protocol::Refused{.reason = fmt::format("the request is malformed: {}", error.what())});
   }
+  if (auto objection = permit.objection_to(request, spec_))
+    return reply(network_, client, protocol::Refused{.reason = std::move(*objection)});
+  if (std::holds_alternative<protocol::GetStatus>(request))
+    return reply(network_, client, permit.censor(status()));
   const auto answer = [this, client] { reply(network_, client, status()); };
-  if (std::holds_alternative<protocol::GetStatus>(request)) return answer();
   if (!serving_) return reply(network_, client, protocol::NotLeader{status().leader});
   clients_.insert(client);
-  leader_->on_request(client, request, answer);
+  leader_->on_request(client, request, permit, answer);
 }
 
 void Replica::on_client_closed(ClientId client) {

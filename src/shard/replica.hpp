@@ -21,7 +21,7 @@ class Replica {
   void on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
   void on_peer_connected(WorkerAddress peer);
   void on_peer_lost(WorkerAddress peer);
-  void on_client_frame(ClientId client, ByteView frame);
+  void on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit);
   void on_client_closed(ClientId client);
 
   /// The work that deadlines depend on. Returns how long it can wait.

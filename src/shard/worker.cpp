@@ -30,8 +30,8 @@ void Worker::on_peer_lost(WorkerAddress peer) {
   for (auto& [shard, replica] : replicas_) replica->on_peer_lost(peer);
 }
 
-void Worker::on_client_frame(ClientId client, ShardId shard, ByteView frame) {
-  replicas_.at(shard)->on_client_frame(client, frame);
+void Worker::on_client_frame(ClientId client, ShardId shard, ByteView frame, const protocol::Permit& permit) {
+  replicas_.at(shard)->on_client_frame(client, frame, permit);
 }
 
 void Worker::on_client_closed(ClientId client, ShardId shard) {

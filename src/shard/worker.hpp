@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/shelf.hpp"
+#include "protocol/permit.hpp"
 #include "replication/consensus.hpp"
 #include "shard/environment.hpp"
 #include "shard/host_clock.hpp"
@@ -51,7 +52,7 @@ class Worker {
   void on_peer_lost(WorkerAddress peer);
 
   /// `shard` is one that was added. Bad requests get a Refused.
-  void on_client_frame(ClientId client, ShardId shard, ByteView frame);
+  void on_client_frame(ClientId client, ShardId shard, ByteView frame, const protocol::Permit& permit);
   void on_client_closed(ClientId client, ShardId shard);
 
   /// Does a millisecond or so of work at most, and returns how long the thread may sleep.

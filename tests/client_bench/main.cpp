@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 struct Options {
   std::vector<std::string> addresses;
+  std::string identity;
   std::size_t rate = 50'000;
   std::size_t seconds = 5;
   std::size_t note_bytes = 100;
@@ -42,7 +43,8 @@ void publish(tw::Client& client, const Options& options) {
 }
 
 int run(const Options& options) {
-  tw::Client client(options.addresses, {.patience = std::chrono::milliseconds{options.patience_ms}});
+  tw::Client client(options.addresses, {.patience = std::chrono::milliseconds{options.patience_ms},
+                                        .identity = options.identity});
   const auto subscription = client.subscribe<Balance>({.ports = {"ledger"}});
   const tw::Time start = client.now();
   auto publishing = std::async(std::launch::async, [&] { publish(client, options); });
@@ -77,6 +79,8 @@ int main(int argc, char** argv) {
   Options options;
   CLI::App app{"Times the client library against a running gateway.toml"};
   app.add_option("addresses", options.addresses, "HOST:PORT of any node")->required();
+  app.add_option("--identity", options.identity,
+                 "The file with the client's key, if the nodes have certificates");
   app.add_option("--rate", options.rate, "Messages a second")->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--note-bytes", options.note_bytes);

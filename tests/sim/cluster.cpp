@@ -172,7 +172,7 @@ void Cluster::request(shard::ClientId client, const protocol::Request& request) 
     const Connection& connection = found->second;
     host(connection.worker.node)
         .post(connection.worker.worker, [=, shard = connection.shard](shard::Worker& worker) {
-          worker.on_client_frame(client, shard, frame);
+          worker.on_client_frame(client, shard, frame, protocol::Permit::unlimited());
         });
   });
 }

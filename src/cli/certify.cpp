@@ -1,0 +1,88 @@
+#include "cli/run_options.hpp"
+#include "config/load.hpp"
+#include "trust/authority.hpp"
+
+namespace tw::cli {
+namespace {
+
+struct CertifyOptions {
+  std::filesystem::path cluster;
+  std::filesystem::path keys;
+  std::string client;
+  std::string operator_name;
+  trust::Grants grants;
+  std::string withdraw;
+  bool new_authority = false;
+  bool renew = false;
+  bool withdraw_replaced = false;
+  Duration valid_for = trust::default_validity;
+};
+
+void certify(const CertifyOptions& options) {
+  std::vector<std::string> nodes;
+  for (const NodeSpec& node : config::read_cluster(options.cluster).nodes) nodes.push_back(node.name);
+  const bool for_one = !options.client.empty() || !options.operator_name.empty();
+  if (!for_one && options.grants != trust::Grants{})
+    throw Error("say whom the patterns are for, with --client NAME or --operator NAME");
+  if (options.valid_for < std::chrono::seconds{1}) throw Error("--valid-for must be a second or more");
+
+  const std::filesystem::path keys =
+      options.keys.empty() ? trust::keys_beside(options.cluster) : options.keys;
+  const bool is_new = !std::filesystem::exists(trust::trusted_file(keys));
+  const bool changes =
+      options.new_authority || options.renew || options.withdraw_replaced || !options.withdraw.empty();
+  if (is_new && changes) throw Error("there is no authority in {} yet", keys.string());
+  trust::Authority authority{keys, options.valid_for};
+  if (is_new || (!for_one && !changes)) authority.provide_for(nodes);
+  if (!options.client.empty()) authority.issue({trust::Role::client, options.client, options.grants});
+  if (!options.operator_name.empty())
+    authority.issue({trust::Role::operator_, options.operator_name, options.grants});
+  if (!options.withdraw.empty()) authority.withdraw(options.withdraw);
+  if (options.new_authority) authority.add_authority();
+  if (options.renew) authority.renew_all();
+  if (options.withdraw_replaced) authority.withdraw_replaced();
+  for (const std::filesystem::path& file : authority.written()) fmt::print("{}\n", file.string());
+}
+
+}  // namespace
+
+void add_certify(CLI::App& app) {
+  const auto options = std::make_shared<CertifyOptions>();
+  CLI::App& command = *app.add_subcommand("certify", "Make, renew or withdraw a federation's certificates");
+  command.add_option("--cluster", options->cluster, "The cluster file")->required()->type_name("FILE");
+  command.add_option("--keys", options->keys, "The folder of keys [keys, beside the cluster file]")
+      ->type_name("DIR");
+  add_duration_option(command, "--valid-for", options->valid_for, "How long new certificates last [365d]");
+
+  CLI::App& action =
+      *command.add_option_group("Actions", "With none, certifies the nodes and operator-admin");
+  action.require_option(0, 1);
+  action.add_option("--client", options->client, "Certify a client")->type_name("NAME");
+  action.add_option("--operator", options->operator_name, "Certify an operator")->type_name("NAME");
+  action
+      .add_option("--withdraw", options->withdraw, "Withdraw all of one holder's, such as client-gatehouse")
+      ->type_name("ROLE-NAME");
+  action.add_flag("--new-authority", options->new_authority, "Trust a new authority beside the present one");
+  action.add_flag("--renew", options->renew, "Give every holder a new key, under the newest authority");
+  action.add_flag("--withdraw-replaced", options->withdraw_replaced,
+                  "Withdraw the certificates and authorities that newer ones have replaced");
+
+  const auto add_grant = [&](const char* name, std::vector<std::string>& patterns, const char* help) {
+    // One at a time, or CLI11 would take a pattern in brackets for a list.
+    command
+        .add_option_function<std::string>(
+            name, [&patterns](const std::string& pattern) { patterns.push_back(pattern); }, help)
+        ->trigger_on_parse()
+        ->type_name("PATTERN")
+        ->group("What a client or an operator may use; each may be repeated");
+  };
+  add_grant("--publish", options->grants.publish, "Ingress ports, such as 'lidar[0..9]'");
+  add_grant("--subscribe", options->grants.subscribe, "Outputs, such as guard.brake");
+  add_grant("--session", options->grants.sessions, "Names of sessions, such as 'gate-*'");
+  add_grant("--durable", options->grants.durables, "Durable subscribers");
+  command.footer(
+      "It prints the files that it wrote. Running nodes and clients take them up within a second.");
+  command.callback([options] { certify(*options); });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,134 @@
+#include "trust/credentials.hpp"
+
+#include <optional>
+
+#include "trust/certificate.hpp"
+#include "trust/pem.hpp"
+
+namespace tw::trust {
+namespace {
+
+constexpr long max_certificate_bytes = 16'384;
+
+std::shared_ptr<SSL_CTX> new_context() {
+  std::shared_ptr<SSL_CTX> owned{must(SSL_CTX_new(TLS_method())), SSL_CTX_free};
+  SSL_CTX* context = owned.get();
+  must(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION));
+  must(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256"));
+  must(SSL_CTX_set1_groups_list(context, "X25519"));
+  // No resumption, so no early data to replay, and every connection meets today's withdrawals.
+  must(SSL_CTX_set_num_tickets(context, 0));
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_max_cert_list(context, max_certificate_bytes);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify_depth(context, 0);
+  return owned;
+}
+
+void add_trust(SSL_CTX* context, const std::string& pem, const fs::path& file) {
+  X509_STORE* store = SSL_CTX_get_cert_store(context);
+  const std::vector<Certificate> authorities = certificates_in(pem);
+  const std::vector<Withdrawals> lists = withdrawals_in(pem);
+  if (authorities.empty() || authorities.size() != lists.size())
+    throw Error("{} is not a whole list of authorities and their withdrawals", file.string());
+  for (const Certificate& authority : authorities) must(X509_STORE_add_cert(store, authority.get()));
+  for (const Withdrawals& list : lists) must(X509_STORE_add_crl(store, list.get()));
+  must(X509_STORE_set_flags(store, X509_V_FLAG_CRL_CHECK));
+}
+
+std::optional<std::string> fault_in(X509* certificate, const SSL_CTX* context) {
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check{must(X509_STORE_CTX_new())};
+  must(X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), certificate, nullptr));
+  if (X509_verify_cert(check.get()) == 1) return std::nullopt;
+  ERR_clear_error();
+  return X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
+}
+
+}  // namespace
+
+Credentials::Credentials(const fs::path& identity) : identity_(fs::absolute(identity)) {
+  std::string own = read_pem(identity_, Secrecy::secret);
+  load(std::move(own), read_trusted());
+  if (const auto fault = fault_in(SSL_CTX_get0_certificate(context_.get()), context_.get())) {
+    throw Error("{} is not valid by the trusted.pem beside it: {}", identity_.string(), *fault);
+  }
+}
+
+Duration Credentials::time_left() const {
+  return trust::time_left(SSL_CTX_get0_certificate(context().get()));
+}
+
+bool Credentials::refresh() {
+  mark_lapsed(false);
+  // One after the other, so that a withdrawal counts even while our own file is broken.
+  const bool trust_changed = load(own_, read_trusted());
+  if (trust_changed) mark_lapsed(true);
+  return load(read_pem(identity_, Secrecy::secret), trusted_) || trust_changed;
+}
+
+std::string Credentials::read_trusted() const {
+  return read_pem(trusted_file(identity_.parent_path()), Secrecy::open);
+}
+
+bool Credentials::load(std::string own, std::string trusted) {
+  if (context_ && own == own_ && trusted == trusted_) return false;
+
+  const Certificate certificate = first_certificate(own, identity_);
+  const Holder holder = holder_of(certificate.get());
+  if (!context_) holder_ = holder;
+  if (holder.label() != holder_.label())
+    throw Error("{} now names {}, and not {}", identity_.string(), holder.label(), holder_.label());
+  Context fresh = new_context();
+  add_trust(fresh.get(), trusted, trusted_file(identity_.parent_path()));
+  if (SSL_CTX_use_cert_and_key(fresh.get(), certificate.get(), first_key(own, identity_).get(), nullptr, 1) !=
+      1)
+    throw Error("{} cannot be used: {}", identity_.string(), take_failure());
+
+  own_ = std::move(own);
+  trusted_ = std::move(trusted);
+  const std::scoped_lock lock{mutex_};
+  context_.swap(fresh);
+  return true;
+}
+
+void Credentials::mark_lapsed(bool trust_changed) {
+  std::vector<std::shared_ptr<Peer>> peers;
+  {
+    const std::scoped_lock lock{mutex_};
+    std::erase_if(peers_, [](const auto& entry) { return entry.second.expired(); });
+    for (const auto& [fingerprint, peer] : peers_) peers.push_back(peer.lock());
+  }
+  for (const std::shared_ptr<Peer>& peer : peers) {
+    if (!peer) continue;
+    X509* certificate = peer->certificate.get();
+    if (trust::time_left(certificate) < Duration{} ||
+        (trust_changed && fault_in(certificate, context_.get())))
+      peer->lapsed = true;
+  }
+}
+
+Credentials::Context Credentials::context() const {
+  const std::scoped_lock lock{mutex_};
+  return context_;
+}
+
+std::shared_ptr<const Peer> Credentials::admit(X509* certificate, const SSL_CTX* verified_by) {
+  const std::string fingerprint = fingerprint_of(certificate);
+  const std::scoped_lock lock{mutex_};
+  if (verified_by != context_.get()) {  // The files changed during the handshake.
+    if (const auto fault = fault_in(certificate, context_.get()))
+      throw Error("its certificate is not valid here: {}", *fault);
+  }
+  std::shared_ptr<Peer> peer = peers_[fingerprint].lock();
+  if (peer && !peer->lapsed) return peer;
+  peer = std::make_shared<Peer>();
+  static_cast<Holder&>(*peer) = holder_of(certificate);
+  peer->fingerprint = fingerprint;
+  must(X509_up_ref(certificate));
+  peer->certificate = {certificate, X509_free};
+  peers_[fingerprint] = peer;
+  return peer;
+}
+
+}  // namespace tw::trust

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "tagwarden/time.hpp"
+#include "trust/keys_folder.hpp"
+
+struct ssl_ctx_st;
+struct x509_st;
+
+namespace tw::trust {
+
+/// Someone who has proved that a certificate is theirs. All their connections share this.
+struct Peer : Holder {
+  std::string fingerprint;
+  std::shared_ptr<x509_st> certificate;
+  std::atomic<bool> lapsed = false;  // The certificate has since expired or been withdrawn.
+};
+
+/// One party's identity and whom it trusts, which follow their files. Any thread may call it.
+class Credentials {
+ public:
+  /// Reads `identity` and the trusted.pem beside it. Throws Error, also if the one fails by the other.
+  explicit Credentials(const fs::path& identity);
+
+  [[nodiscard]] const Holder& holder() const { return holder_; }
+  [[nodiscard]] Duration time_left() const;
+
+  /// Takes up changed files, says whether there were any, and marks the peers that have lapsed. Call it about
+  /// once a second, from one thread. Throws Error for files that cannot be used, and keeps the earlier ones.
+  bool refresh();
+
+ private:
+  friend class Session;
+  using Context = std::shared_ptr<ssl_ctx_st>;
+
+  [[nodiscard]] Context context() const;
+  /// For a certificate that a handshake has verified under `verified_by`.
+  std::shared_ptr<const Peer> admit(x509_st* certificate, const ssl_ctx_st* verified_by);
+  [[nodiscard]] std::string read_trusted() const;
+  bool load(std::string own, std::string trusted);
+  void mark_lapsed(bool trust_changed);
+
+  fs::path identity_;
+  Holder holder_;
+  std::string own_;  // The two files, as last loaded.
+  std::string trusted_;
+  mutable std::mutex mutex_;
+  Context context_;
+  std::map<std::string, std::weak_ptr<Peer>> peers_;  // By fingerprint.
+};
+
+}  // namespace tw::trust

@@ -1,0 +1,198 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/error.hpp"
+#include "storage/sim/scratch_directory.hpp"
+#include "trust/authority.hpp"
+#include "trust/session.hpp"
+
+namespace tw::trust {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+void expect_error(const std::function<void()>& call, const std::string& cause) {
+  EXPECT_THAT(call, testing::ThrowsMessage<Error>(HasSubstr(cause)));
+}
+
+Bytes feed(ByteView wire, Session& to) {
+  Bytes plain;
+  std::array<std::uint8_t, 5000> room{};
+  while (const std::size_t opened = to.open(wire, room)) append(plain, ByteView{room}.first(opened));
+  return plain;
+}
+
+Bytes carry(Session& from, Session& to) { return feed(std::exchange(from.outgoing, {}), to); }
+
+struct Call {
+  Call(std::shared_ptr<Credentials> from, std::shared_ptr<Credentials> to)
+      : caller(std::move(from), Session::Side::caller), node(std::move(to), Session::Side::node) {
+    for (int flight = 0; flight < 2; ++flight) {
+      carry(node, caller);
+      append(recording, caller.outgoing);
+      carry(caller, node);
+    }
+  }
+
+  Session caller;
+  Session node;
+  Bytes recording;
+};
+
+class Trust : public testing::Test {
+ protected:
+  Trust() {
+    authority_.provide_for({"quay"});
+    authority_.issue(gatehouse_);
+  }
+
+  [[nodiscard]] fs::path file(const Holder& holder) const { return identity_file(keys_, holder); }
+  [[nodiscard]] auto load(const Holder& holder) const { return std::make_shared<Credentials>(file(holder)); }
+
+  storage::ScratchDirectory scratch_;
+  fs::path keys_ = scratch_.path() / "keys";
+  Authority authority_{keys_};
+  Holder quay_ = node_holder("quay");
+  Holder gatehouse_{
+      Role::client, "gatehouse", {{"gate[0..9, 12]", "meter"}, {"ledger"}, {"gate-*"}, {"books"}}};
+  Bytes secret_ = Bytes(40'000, 'x');
+};
+
+TEST_F(Trust, EachEndLearnsWhoTheOtherIsAndTheWireHidesTheBytes) {
+  Call call{load(gatehouse_), load(quay_)};
+  EXPECT_EQ(static_cast<const Holder&>(*call.node.peer()), gatehouse_);
+  EXPECT_EQ(static_cast<const Holder&>(*call.caller.peer()), quay_);
+  call.caller.seal(secret_);
+  EXPECT_TRUE(std::ranges::search(call.caller.outgoing, Bytes(8, 'x')).empty());
+  EXPECT_TRUE(std::ranges::search(call.recording, std::string_view{"gatehouse"}).empty());
+  EXPECT_EQ(carry(call.caller, call.node), secret_);
+}
+
+TEST_F(Trust, ARecordThatIsChangedOrSentAgainIsRefused) {
+  Call repeated{load(gatehouse_), load(quay_)};
+  repeated.caller.seal(secret_);
+  EXPECT_EQ(feed(repeated.caller.outgoing, repeated.node), secret_);
+  expect_error([&] { feed(repeated.caller.outgoing, repeated.node); }, "bad record mac");
+
+  Call changed{load(gatehouse_), load(quay_)};
+  changed.caller.seal(secret_);
+  changed.caller.outgoing[100] ^= 1U;
+  expect_error([&] { carry(changed.caller, changed.node); }, "bad record mac");
+}
+
+TEST_F(Trust, ARecordedHandshakeProvesNothing) {
+  const auto node = load(quay_);
+  const Call call{load(gatehouse_), node};
+  Session again{node, Session::Side::node};
+  expect_error([&] { feed(call.recording, again); }, "bad record mac");
+  EXPECT_FALSE(again.peer());
+}
+
+TEST_F(Trust, AnotherAuthoritysCertificatesAreRefusedBothWays) {
+  const fs::path other = scratch_.path() / "other";
+  Authority{other}.provide_for({"quay"});
+  const auto stranger = std::make_shared<Credentials>(identity_file(other, quay_));
+  expect_error([&] { const Call call(load(gatehouse_), stranger); }, "from another authority");
+
+  std::ofstream{trusted_file(other), std::ios::app} << std::ifstream{trusted_file(keys_)}.rdbuf();
+  ASSERT_TRUE(stranger->refresh());
+  expect_error([&] { const Call call(stranger, load(quay_)); }, "from another authority");
+}
+
+TEST_F(Trust, OnlyANodeMayAnswerCalls) {
+  expect_error([&] { const Call call(load(gatehouse_), load(first_operator())); }, "purpose");
+}
+
+TEST_F(Trust, AWithdrawalEndsOpenConnectionsAndNewOnes) {
+  const auto client = load(gatehouse_);
+  const auto node = load(quay_);
+  const Call open{client, node};
+  const Call bystander{load(first_operator()), node};
+  authority_.issue(gatehouse_);  // The withdrawal must cover the one that this replaces.
+  authority_.withdraw("client-gatehouse");
+  ASSERT_TRUE(node->refresh());
+  EXPECT_TRUE(open.node.lapsed());
+  EXPECT_FALSE(bystander.node.lapsed());
+  expect_error([&] { const Call call(client, node); }, "revoked");
+  expect_error([&] { authority_.withdraw("gatehouse"); }, "no certificate was issued");
+}
+
+TEST_F(Trust, AWithdrawalCountsWhileTheNodesOwnFileIsBroken) {
+  const auto node = load(quay_);
+  const Call open{load(gatehouse_), node};
+  fs::resize_file(file(quay_), 300);
+  authority_.withdraw("client-gatehouse");
+  expect_error([&] { node->refresh(); }, "holds no certificate");
+  EXPECT_TRUE(open.node.lapsed());
+  EXPECT_TRUE(Call(load(first_operator()), node).node.peer());
+}
+
+TEST_F(Trust, AConnectionLapsesWithItsCertificate) {
+  const fs::path brief = scratch_.path() / "brief";
+  Authority{brief}.provide_for({"quay"});
+  const auto node = std::make_shared<Credentials>(identity_file(brief, quay_));
+  Authority{brief, 3s}.issue(gatehouse_);
+  const auto client = std::make_shared<Credentials>(identity_file(brief, gatehouse_));
+  const Call call{client, node};
+  while (client->time_left() >= 0s) std::this_thread::sleep_for(100ms);
+  node->refresh();
+  EXPECT_TRUE(call.node.lapsed());
+  expect_error([&] { const Call late(client, node); }, "expired");
+}
+
+TEST_F(Trust, AtEachStepOfARotationThoseAheadStillTalkToThoseBehind) {
+  const auto node = load(quay_);
+  const auto client = load(gatehouse_);
+  const auto never_updated = load(gatehouse_);
+  const Call old{client, node};
+  for (const auto step : {&Authority::add_authority, &Authority::renew_all, &Authority::withdraw_replaced}) {
+    EXPECT_FALSE(old.node.lapsed());
+    (authority_.*step)();
+    for (const auto& party : {node, client}) {
+      EXPECT_TRUE(party->refresh());
+      EXPECT_EQ(Call(client, node).node.peer()->grants, gatehouse_.grants);
+    }
+  }
+  EXPECT_TRUE(old.node.lapsed());
+  EXPECT_THROW(Call(never_updated, node), Error);
+}
+
+TEST_F(Trust, AConnectionOutlastsItsFirstKey) {
+  Call call{load(gatehouse_), load(quay_)};
+  const Bytes one{7};
+  std::size_t largest = 0;
+  for (int record = 0; record < 1'100'000; ++record) {
+    call.caller.seal(one);
+    largest = std::max(largest, call.caller.outgoing.size());
+    ASSERT_EQ(carry(call.caller, call.node), one);
+  }
+  call.caller.seal(one);
+  EXPECT_GT(largest, call.caller.outgoing.size()) << "one record must have come with a change of keys";
+}
+
+TEST_F(Trust, KeysAreClosedToOtherUsers) {
+  for (const fs::path& path :
+       {keys_, keys_ / "authority", keys_ / "authority/signers/000001.pem", file(quay_)})
+    EXPECT_EQ(fs::status(path).permissions() & ~fs::perms::owner_all, fs::perms::none) << path;
+  fs::permissions(file(quay_), fs::perms::others_read, fs::perm_options::add);
+  expect_error([&] { std::ignore = load(quay_); }, "chmod 600");
+}
+
+TEST_F(Trust, BadRequestsAreNamed) {
+  expect_error([&] { authority_.issue({Role::client, "../escape"}); }, "letters, digits");
+  expect_error(
+      [&] {
+        authority_.issue({Role::client, "wide", {std::vector<std::string>(2000, "gate")}});
+      },
+      "use ranges");
+  const fs::path host = scratch_.path() / "host";
+  fs::create_directory(host);
+  fs::copy(trusted_file(keys_), host);
+  expect_error([&] { const Authority second{host}; }, "but not its key");
+}
+
+}  // namespace
+}  // namespace tw::trust
