@@ -59,7 +59,7 @@ void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
   static const std::vector<std::string> ingress_keys{"count", "rows",           "pin",    "copies",
                                                      "tags",  "progress_every", "driver", "params"};
   static const std::vector<std::string> federate_keys{
-      "type",     "count", "rows", "params", "timers",   "maxwait", "maxwait_range", "complete",
+      "type",     "count", "rows", "params", "timers",   "maxwait", "maxwait_range",  "complete",
       "deadline", "cost",  "pin",  "copies", "optional", "widths",  "command_period", "time_limit"};
   bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
   std::optional<std::uint32_t> type;

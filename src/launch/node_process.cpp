@@ -91,7 +91,8 @@ void NodeProcess::read() {
       const auto bulletin = from_bytes<node::Bulletin>(*frame);
       if (const auto* counters = std::get_if<shard::Counters>(&bulletin)) {
         // Only a node that has restarted itself counts less than before.
-        if (counters->batches < counters_.batches || counters->copy_bytes < counters_.copy_bytes) node::add(earlier_counters_, counters_);
+        if (counters->batches < counters_.batches || counters->copy_bytes < counters_.copy_bytes)
+          node::add(earlier_counters_, counters_);
         counters_ = *counters;
       }
       handlers_.bulletin(bulletin);

@@ -13,12 +13,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Time is counted in the watchdog's own ticks, so a pause of the process or the host counts for next to nothing.
+// Time is counted in the watchdog's own ticks, so a pause of the process or the host counts for next to
+// nothing.
 constexpr Duration tick = 50ms;
 /// A thread that is blocked this long after a jump waits for a lock that the abandoned call held.
 constexpr Duration longest_stuck = 500ms;
-/// Far longer than an orderly restart takes.
-constexpr Duration longest_tainted = 20s;
+/// The same for the main thread, which would see to an orderly restart.
+constexpr Duration longest_silence = 4s;
 
 /// Whether the thread sleeps of its own accord. One that waits for a processor or for a page does not.
 bool is_asleep(const storage::Descriptor& stat) {
@@ -35,7 +36,8 @@ Containment::Guard::Guard(Containment& owner) : owner_(owner), trap_(owner.legac
   ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
   const std::lock_guard lock{owner.mutex_};
   watch_ = owner.watches_.insert(
-      owner.watches_.end(), {trap_, cpu_clock, storage::Descriptor{::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)}});
+      owner.watches_.end(),
+      {trap_, cpu_clock, storage::Descriptor{::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)}});
 }
 
 Containment::Guard::~Guard() {
@@ -56,9 +58,10 @@ Containment::Containment(Legacy& legacy, std::span<const Duration> time_limits, 
 // Nothing here allocates, since an abandoned call may hold the allocator's lock.
 void Containment::keep_watch(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
-  for (Duration tainted{}; !sleeper_.wait_for(lock, stop, tick, [&] { return stop.stop_requested(); });) {
+  for (Duration silence{}; !sleeper_.wait_for(lock, stop, tick, [&] { return stop.stop_requested(); });) {
     for (Watch& watch : watches_) look_at(watch);
-    if (legacy_.tainted() && (tainted += tick) > longest_tainted) legacy_.restart();
+    silence = heard_.exchange(false) || !legacy_.tainted() ? Duration{} : silence + tick;
+    if (silence > longest_silence) legacy_.restart();
   }
 }
 
@@ -81,7 +84,7 @@ void Containment::look_at(Watch& watch) {
   if (asleep) watch.blocked += tick - running;
 
   // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.
-  if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2) ) legacy_.restart();
+  if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) legacy_.restart();
   if (watch.running + watch.blocked <= time_limit(call)) return;
   watch.trap.interrupt(call, watch.blocked > watch.running ? Offence::blocked : Offence::spun, asleep);
 }

@@ -1,8 +1,9 @@
 #pragma once
 
-// A federate that crashes or hangs would do the same on each copy that took over, so letting the process die is
-// not enough. Instead the thread leaves the call by a jump, order::attempt reports a failure, and the shard
-// commits a quarantine. The jump may leave a lock held or the heap damaged, so the process then restarts.
+// A federate that crashes or hangs would do the same on each copy that took over, so letting the process die
+// is not enough. Instead the thread leaves the call by a jump, order::attempt reports a failure, and the
+// shard commits a quarantine. The jump may leave a lock held or the heap damaged, so the process then
+// restarts.
 
 #include <condition_variable>
 #include <list>
@@ -15,7 +16,8 @@
 
 namespace tw::node {
 
-/// Traps crashes on guarded threads, and runs a watchdog that ends their overlong calls. One for each process.
+/// Traps crashes on guarded threads, and runs a watchdog that ends their overlong calls. One for each
+/// process.
 class Containment {
   struct Watch;
 
@@ -41,6 +43,8 @@ class Containment {
   Containment(Legacy& legacy, std::span<const Duration> time_limits, bool realtime);
 
   Legacy& legacy() { return legacy_; }
+  /// The main thread calls this a few times a second.
+  void still_alive() { heard_ = true; }
 
  private:
   struct Watch {
@@ -56,10 +60,13 @@ class Containment {
 
   void keep_watch(const std::stop_token& stop);
   void look_at(Watch& watch);
-  [[nodiscard]] Duration time_limit(std::uint64_t call) const { return time_limits_[order::Calls::federate_of(call)]; }
+  [[nodiscard]] Duration time_limit(std::uint64_t call) const {
+    return time_limits_[order::Calls::federate_of(call)];
+  }
 
   Legacy& legacy_;
   std::span<const Duration> time_limits_;
+  std::atomic<bool> heard_ = false;
   std::mutex mutex_;
   std::condition_variable_any sleeper_;
   std::list<Watch> watches_;

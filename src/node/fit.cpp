@@ -205,7 +205,8 @@ Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, con
   if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
   require_none(differences(*loaded.federation, plan), file.string() + " or its module");
   Code code{std::move(loaded.catalog)};
-  for (const FederateDecl& federate : loaded.federation->federates) code.time_limits.push_back(time_limit_of(federate));
+  for (const FederateDecl& federate : loaded.federation->federates)
+    code.time_limits.push_back(time_limit_of(federate));
   return code;
 }
 

@@ -29,7 +29,8 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 template <class Record>
 std::vector<Record> read_all(int file) {
   std::vector<Record> records;
-  for (Record record; ::pread(file, &record, sizeof record, static_cast<off_t>(records.size() * sizeof record)) == sizeof record;)
+  for (Record record; ::pread(file, &record, sizeof record,
+                              static_cast<off_t>(records.size() * sizeof record)) == sizeof record;)
     records.push_back(record);
   return records;
 }

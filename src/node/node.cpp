@@ -203,6 +203,7 @@ void Node::memory_suspect(Duration delay) {
 }
 
 void Node::tick() {
+  containment_.still_alive();
   tell_counters();
   // One node sees an agreed stop through, unless the process that started the nodes does.
   if (options_.stop_at && !options_.status_fd && leads_first_shard_ &&

@@ -78,9 +78,10 @@ Trap::~Trap() {
 
 std::vector<Verdict> Trap::take_verdicts() {
   if (!own_trap->has_verdicts()) return {};
-  const std::span untaken = std::span{own_trap->verdicts_}.first(own_trap->untaken_);
-  std::vector<Verdict> taken{untaken.begin(), untaken.end()};
-  own_trap->untaken_ = 0;
+  // A copy this large needs the allocator's lock. If the call left that held, the watchdog finds the thread
+  // here.
+  std::vector<Verdict> taken = own_trap->verdicts_;
+  taken.resize(own_trap->untaken_.exchange(0));
   return taken;
 }
 
@@ -93,7 +94,7 @@ void Trap::spring(Offence offence, const void* place) {
   if (trap->untaken_ == most_verdicts) trap->legacy_.restart();
   trap->verdicts_[trap->untaken_++] = verdict;
   trap->calls_.why_abandoned = describe(offence);
-  siglongjmp(*trap->calls_.landing, 1);
+  TAGWARDEN_JUMP_TO(*trap->calls_.landing);
 }
 
 void Trap::on_crash(int signal, siginfo_t* info, void* context) {
@@ -128,8 +129,8 @@ void Trap::interrupt(std::uint64_t call, Offence offence, bool asleep) {
 
 }  // namespace tw::node
 
-// A module's calls to these find the program's before the C library's. A handler given to atexit would run too
-// late, after other threads' objects had been destroyed.
+// A module's calls to these find the program's before the C library's. A handler given to atexit would run
+// too late, after other threads' objects had been destroyed.
 extern "C" {
 void exit(int status) noexcept { tw::node::exit_by("exit", status, __builtin_return_address(0)); }
 void quick_exit(int status) noexcept { tw::node::exit_by("quick_exit", status, __builtin_return_address(0)); }

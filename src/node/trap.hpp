@@ -11,7 +11,8 @@
 
 namespace tw::node {
 
-/// While this lasts, a call into the module that crashes or calls exit on the thread that made it is abandoned.
+/// While this lasts, a call into the module that crashes or calls exit on the thread that made it is
+/// abandoned.
 class Trap {
  public:
   /// Once, before any trap is made. `legacy` lasts as long as the process has other threads.

@@ -27,7 +27,8 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       stepper_(state) {
   for (const auto& [federate, failure] : state.broken) {
     const Member& member = state.members[federate];
-    if (!member.quarantined) quarantine(federate, failure.tag == Tag{} ? member.floor : failure.tag, failure.reason);
+    if (!member.quarantined)
+      quarantine(federate, failure.tag == Tag{} ? member.floor : failure.tag, failure.reason);
   }
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     Member& member = state.members[federate];

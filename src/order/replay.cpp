@@ -137,8 +137,9 @@ void Replay::operator()(const history::Snapshot& snapshot) {
   Bytes state;
   const auto failure = state_.attempt(snapshot.federate, [&] { member->instance->save(state); });
   if (failure || state != snapshot.state) {
-    state_.mark_broken(snapshot.federate, snapshot.floor,
-                       failure ? failure->reason : "it replays differently: its state is not the one in its snapshot");
+    state_.mark_broken(
+        snapshot.federate, snapshot.floor,
+        failure ? failure->reason : "it replays differently: its state is not the one in its snapshot");
   }
 }
 

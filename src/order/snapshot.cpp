@@ -65,7 +65,8 @@ void restore(State& state, const history::Snapshot& snapshot) {
     }
   }
   if (!member.instance) return;
-  const auto failure = state.attempt(snapshot.federate, [&] { member.instance->load(snapshot.state, snapshot.state_version); });
+  const auto failure = state.attempt(snapshot.federate,
+                                     [&] { member.instance->load(snapshot.state, snapshot.state_version); });
   if (failure)
     state.mark_broken(snapshot.federate, snapshot.floor, "it could not load its state: " + failure->reason);
 }

@@ -132,7 +132,8 @@ void State::wire_channels() {
 void State::create_instance(std::uint32_t federate) {
   Member& member = members[federate];
   if (member.type->kind != abi::Kind::federate || member.health == Health::broken) return;
-  const auto failure = attempt(federate, [&] { member.instance = instantiate(spec, federate, *member.type->code); });
+  const auto failure =
+      attempt(federate, [&] { member.instance = instantiate(spec, federate, *member.type->code); });
   if (failure) mark_broken(federate, {}, "it failed to start: " + failure->reason);
 }
 

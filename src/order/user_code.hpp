@@ -11,6 +11,16 @@
 
 #include "model/shard_spec.hpp"
 
+// The compiler's own jump saves three words and the C library's takes a few times as long, but the sanitizers
+// can follow only the latter.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__) || defined(__clang__)
+#define TAGWARDEN_SET_LANDING(landing) sigsetjmp(landing, 0)
+#define TAGWARDEN_JUMP_TO(landing) siglongjmp(landing, 1)
+#else
+#define TAGWARDEN_SET_LANDING(landing) __builtin_setjmp(landing)
+#define TAGWARDEN_JUMP_TO(landing) __builtin_longjmp(landing, 1)
+#endif
+
 namespace tw::order {
 
 struct Failure {
@@ -64,7 +74,7 @@ template <class Call>
 std::optional<Failure> attempt(FederateId federate, Call&& call) {
   const CallScope scope;
   sigjmp_buf landing;
-  if (sigsetjmp(landing, 0) != 0) return Failure{calls.why_abandoned, true};
+  if (TAGWARDEN_SET_LANDING(landing) != 0) return Failure{calls.why_abandoned, true};
   CallScope::enter(federate, landing);
   try {
     call();

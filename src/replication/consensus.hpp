@@ -70,6 +70,9 @@ class Consensus {
 
   /// Whether this copy could start work at once if it led. Leadership is handed only to one that can.
   virtual void set_ready_to_lead(bool ready) = 0;
+  /// For that long, neither stand nor help another copy to, unless the leader resigns or its connection
+  /// breaks.
+  virtual void be_patient(Duration duration) = 0;
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
 };

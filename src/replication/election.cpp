@@ -47,7 +47,7 @@ void Election::lose(CopyId copy) {
   if (candidacy_ && candidacy_->supporter.value_or(copy) == copy) candidacy_ = {local_.new_nonce()};
   if (leader_ != copy) return;
   leader_.reset();
-  loyal_until_ = long_ago;
+  loyal_until_ = patient_until_ = long_ago;
   canvass_at_ = local_.now() + rank() * local_.settings().heartbeat / 2;
 }
 
@@ -80,6 +80,7 @@ bool Election::grant_trial(CopyId from, const VoteRequest& request) {
   if (request.term <= local_.term()) return false;
   const bool resigned = leader_ == from;
   if (resigned) lose(from);
+  if (local_.now() < patient_until_) return false;
   if (local_.now() < loyal_until_ && backed_ != from) return false;
 
   const Position end = end_of(local_.log());
@@ -126,7 +127,7 @@ bool Election::poll(bool eligible) {
     return true;
   }
 
-  if (local_.due(canvass_at_)) {
+  if (local_.due(std::max(canvass_at_, patient_until_))) {
     leader_.reset();
     if (eligible && !canvass_ && log.settled()) canvass_ = {local_.new_nonce()};
   }

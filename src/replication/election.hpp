@@ -15,6 +15,7 @@ class Election {
   void follow(CopyId leader);
   /// That copy has restarted, or seems dead.
   void lose(CopyId copy);
+  void be_patient(Duration duration) { patient_until_ = local_.now() + duration; }
   /// The term has risen, or this copy has stopped leading.
   void reset();
   /// Waits a whole timeout before canvassing.
@@ -53,6 +54,7 @@ class Election {
   std::optional<CopyId> leader_;
   std::optional<CopyId> backed_;  // The last leader, or the candidate that got this copy's vote.
   Duration loyal_until_ = long_ago;
+  Duration patient_until_ = long_ago;
   Duration canvass_at_{};
   Duration gave_way_at_ = long_ago;
   std::optional<Campaign> canvass_;

@@ -30,6 +30,7 @@ class PeerCopy final : public Consensus {
   Index propose(SharedBytes payload, Index needed_from) override;
 
   void set_ready_to_lead(bool ready) override { ready_ = ready; }
+  void be_patient(Duration duration) override { election_.be_patient(duration); }
   void retire() override { retiring_ = true; }
 
  private:

@@ -23,6 +23,7 @@ class SoleCopy final : public Consensus {
   Index propose(SharedBytes payload, Index needed_from) override;
 
   void set_ready_to_lead(bool /*ready*/) override {}
+  void be_patient(Duration /*duration*/) override {}
   void retire() override {}
 
  private:

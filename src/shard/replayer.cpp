@@ -7,7 +7,8 @@
 
 namespace tw::shard {
 
-Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round, const order::Barred& barred)
+Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round,
+                   const order::Barred& barred)
     : state_(spec, catalog, shelf, barred),
       tables_(spec),
       replay_(state_),

@@ -13,7 +13,8 @@ namespace tw::shard {
 class Replayer {
  public:
   /// For recovery: it wants the entries from `round.replay_from()`.
-  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round, const order::Barred& barred = {});
+  Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round,
+           const order::Barred& barred = {});
 
   /// For checking: it runs the `chosen` federates over a log that starts at entry `first`, each from its
   /// initial state if that is entry 1, or else from its first snapshot after a checkpoint. Give it no thin
@@ -27,7 +28,8 @@ class Replayer {
   /// `entry.index` is `next()`. Throws Error or DecodeError if it does not fit the shard.
   void feed(const storage::Entry& entry);
 
-  /// The federates that the last entry released while they were broken here. Only a fresh replay restores them.
+  /// The federates that the last entry released while they were broken here. Only a fresh replay restores
+  /// them.
   [[nodiscard]] const std::vector<std::uint32_t>& released() const { return released_; }
 
   order::State& state() { return state_; }

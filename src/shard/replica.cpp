@@ -20,6 +20,8 @@ constexpr Duration stay_ready_for = 200ms;
 Duration heartbeat_of(const ShardSpec& spec) { return spec.realtime ? 10ms : 50ms; }
 
 /// Bulk shards may run long reactions on the thread that sends their heartbeats.
+Duration election_timeout(const ShardSpec& spec) { return spec.realtime ? 45ms : 500ms; }
+
 replication::Settings settings_for(const ShardSpec& spec, replication::CopyId self,
                                    const ReplicaOptions& options) {
   return {.self = self,
@@ -27,7 +29,7 @@ replication::Settings settings_for(const ShardSpec& spec, replication::CopyId se
           .pinned = spec.pinned,
           .origin = options.origin,
           .heartbeat = heartbeat_of(spec),
-          .election_timeout = spec.realtime ? 45ms : 500ms,
+          .election_timeout = election_timeout(spec),
           .seed = options.seed};
 }
 
@@ -138,6 +140,7 @@ Duration Replica::poll(Time heard) {
   Duration wake = poll_consensus();
   Duration wait = forever;
   if (!leader_ && consensus_->accepts_proposals() && take_over()) wait = {};
+  const Duration began = leader_ ? monotonic() : forever;
   if (leader_) {
     // What is already committed goes out before new work is started.
     leader_->release();
@@ -156,10 +159,17 @@ Duration Replica::poll(Time heard) {
   }
   if (halted_) return forever;
   const Duration now = monotonic();
+  if (now > began) allow_for_slow_call(now - began);
   if (now >= housekeeping_at_) keep_house(now);
   if (trim_as_of_) trim();
   if (!leader_ && suspects_leader_at() > now) wake = std::min(wake, suspects_leader_at());
   return std::min(wait, std::max(std::min(wake, housekeeping_at_), now) - now);
+}
+
+// Whoever took over meanwhile is now in the same slow call. Deposing it too would go on for ever.
+void Replica::allow_for_slow_call(Duration lasted) {
+  const Duration timeout = election_timeout(spec_);
+  if (lasted > timeout) consensus_->be_patient(std::min<Duration>(3 * timeout + lasted / 4, 3s));
 }
 
 bool Replica::replay_through(Index last) {

@@ -23,7 +23,8 @@ SinkFeed::SinkFeed(const LeaderParts& parts, Clock& clock)
 }
 
 SinkFeed::~SinkFeed() {
-  for (std::size_t sink = 0; sink < sinks_.size(); ++sink) order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
+  for (std::size_t sink = 0; sink < sinks_.size(); ++sink)
+    order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
 }
 
 bool SinkFeed::deliver(const history::Effect& effect) {
@@ -45,9 +46,9 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   if (failure && failure->abandoned) {
     parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
   } else if (failure && !retries_.contains(effect.federate)) {
-    parts_.observer.warn(
-        parts_.spec,
-        fmt::format("sink {} failed, and gets the message again until it succeeds: {}", spec.name, failure->reason));
+    parts_.observer.warn(parts_.spec,
+                         fmt::format("sink {} failed, and gets the message again until it succeeds: {}",
+                                     spec.name, failure->reason));
   }
   return !failure;
 }

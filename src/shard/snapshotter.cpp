@@ -77,12 +77,14 @@ void Snapshotter::write(std::uint32_t federate) {
   if (member.health == order::Health::sound && order::backlog_bytes(member) <= max_snapshot_backlog) {
     try {
       const history::Snapshot snapshot = order::take_snapshot(parts_.state, federate);
-      if (snapshot.state.size() > max_state_bytes) throw order::SaveFailed("it is larger than the limit of 64 MiB");
+      if (snapshot.state.size() > max_state_bytes)
+        throw order::SaveFailed("it is larger than the limit of 64 MiB");
       parts_.engine.note(snapshot);
       last_snapshot = parts_.gate.open_index();
       return;
     } catch (const order::SaveFailed& failure) {
-      parts_.engine.quarantine(federate, member.floor, std::string{"its state could not be saved: "} + failure.what());
+      parts_.engine.quarantine(federate, member.floor,
+                               std::string{"its state could not be saved: "} + failure.what());
     }
   }
   round_.done.stragglers.push_back({federate, last_snapshot});

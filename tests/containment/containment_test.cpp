@@ -13,6 +13,10 @@ struct Case {
   std::string reason;
 };
 
+void PrintTo(const Case& mischief, std::ostream* out) {
+  *out << mischief.how;
+}  // NOLINT(readability-identifier-naming)
+
 std::size_t occurrences(const std::string& text, const std::string& part) {
   std::size_t count = 0;
   for (std::size_t at = text.find(part); at != std::string::npos; at = text.find(part, at + 1)) ++count;
@@ -22,9 +26,11 @@ std::size_t occurrences(const std::string& text, const std::string& part) {
 class OneShard : public ProcessTest {
  protected:
   void write(const std::string& module, const Case& mischief, const std::string& limit = "400ms") const {
-    const std::string failing = fmt::format(R"(params = {{ how = "{}", where = "{}" }})", mischief.how, mischief.where);
+    const std::string failing =
+        fmt::format(R"(params = {{ how = "{}", where = "{}" }})", mischief.how, mischief.where);
     const bool sink = mischief.where == "sink";
-    std::ofstream{folder_ / "counting.toml"} << fmt::format(R"(
+    std::ofstream{folder_ / "counting.toml"}
+        << fmt::format(R"(
 module = "{0}"
 federate.counter.type = "Counter"
 federate.gossip.type = "Counter"
@@ -46,7 +52,7 @@ type = "Printer"
 time_limit = "{1}"
 {3}
 )",
-                                                            module, limit, sink ? "" : failing, sink ? failing : "");
+                       module, limit, sink ? "" : failing, sink ? failing : "");
   }
 
   Program& up(int nodes, Arguments options = {}) {
@@ -112,7 +118,9 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   write(COUNTING_MODULE, mischief);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
-  await("the release", [&] { return start({"release", culprit, "--cluster=data/cluster.toml"}).exit_code() == 0; });
+  await("the release", [&] {
+    return start({"release", culprit, "--cluster=data/cluster.toml"}).exit_code() == 0;
+  });
   await_sums();
   expect_clean_stop(mended);
   EXPECT_THAT(mended.err(), Not(HasSubstr("was stopped")));
@@ -121,13 +129,15 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
 INSTANTIATE_TEST_SUITE_P(
     Process, Containment,
     testing::Combine(
-        testing::Values(Case{"segfault", "reaction", "bad address"}, Case{"overflow", "reaction", "its stack"},
-                        Case{"abort", "reaction", "aborted"}, Case{"exit", "reaction", "called exit"},
-                        Case{"spin", "reaction", "ran for longer"}, Case{"churn", "reaction", "ran for longer"},
+        testing::Values(Case{"segfault", "reaction", "bad address"},
+                        Case{"overflow", "reaction", "its stack"}, Case{"abort", "reaction", "aborted"},
+                        Case{"exit", "reaction", "called exit"}, Case{"spin", "reaction", "ran for longer"},
+                        Case{"churn", "reaction", "ran for longer"},
                         Case{"block", "reaction", "blocked for longer"}, Case{"heap", "reaction", "aborted"},
                         Case{"segfault", "replay", "bad address"}, Case{"spin", "replay", "ran for longer"},
                         Case{"abort", "tardy", "aborted"}, Case{"_exit", "save", "called exit"},
-                        Case{"segfault", "load", "bad address"}, Case{"block", "constructor", "blocked for longer"},
+                        Case{"segfault", "load", "bad address"},
+                        Case{"block", "constructor", "blocked for longer"},
                         Case{"segfault", "sink", "bad address"}, Case{"spin", "sink", "ran for longer"}),
         testing::Values(1, 3)),
     [](const auto& info) {
@@ -142,7 +152,9 @@ TEST_F(OneShard, ACrashCostsOnlyTheCopyThatRanIt) {
   await_beats(run);
   EXPECT_EQ(occurrences(run.err(), "adder was stopped at misbehaving.so+0x"), 1U);
 
-  ASSERT_EQ(start({"release", "adder", "--cluster=data/cluster.toml"}).exit_code() == 1, false);
+  await("the release", [&] {
+    return start({"release", "adder", "--cluster=data/cluster.toml"}).exit_code() == 0;
+  });
   await("a second crash", [&] { return occurrences(run.err(), "adder was stopped") >= 2; });
   await_beats(run);
 }

@@ -96,7 +96,10 @@ within = "100ms"
 class Relay : public sim::Cluster {
  public:
   explicit Relay(std::uint32_t copies, const std::string& head = "")
-      : sim::Cluster(relay_file(head), catalog_of<Counter, Adder, Recorder>(), 3, copies) {
+      : Relay(relay_file(head), catalog_of<Counter, Adder, Recorder>(), copies) {}
+
+  Relay(const std::string& file, const abi::Catalog& catalog, std::uint32_t copies)
+      : sim::Cluster(file, catalog, 3, copies) {
     outside = {};
     options.snapshot_interval = 100ms;
     start_all();

@@ -1,5 +1,5 @@
-// A running sum and a printer that fail in the way and at the place that their parameters say, unless the module
-// is built as mended.
+// A running sum and a printer that fail in the way and at the place that their parameters say, unless the
+// module is built as mended.
 
 #include <malloc.h>
 #include <sys/mman.h>
@@ -49,7 +49,8 @@ struct Mischief {
     while (how == "churn") always = !std::string(100'000, always ? 'x' : 'y').empty();
     if (how == "heap") {
       // This crashes while it holds the allocator's lock, as a program that has damaged its heap does.
-      const cookie_io_functions_t crash{.write = [](void*, const char*, std::size_t) -> ssize_t { std::abort(); }};
+      const cookie_io_functions_t crash{
+          .write = [](void*, const char*, std::size_t) -> ssize_t { std::abort(); }};
       stderr = ::fopencookie(nullptr, "w", crash);
       std::setvbuf(stderr, nullptr, _IONBF, 0);
       ::malloc_stats();
@@ -65,7 +66,8 @@ struct Counter : tw::Federate {
   tw::Output<std::uint64_t> count{this, "count"};
 
   void declare(tw::Reactions<State>& react) const {
-    react.on(tick).writes(count).run([](State& state, tw::Writer<std::uint64_t> out) { out.set(++state.ticks); });
+    react.on(tick).writes(count).run(
+        [](State& state, tw::Writer<std::uint64_t> out) { out.set(++state.ticks); });
   }
 };
 
@@ -79,11 +81,11 @@ struct Adder : tw::Federate {
   tw::Output<std::uint64_t> sum{this, "sum"};
 
   void declare(tw::Reactions<State, Params>& react) const {
-    react.on(count).writes(sum).run(
-        [](State& state, const Params& mischief, tw::Event<std::uint64_t> number, tw::Writer<std::uint64_t> out) {
-          out.set(state.sum += *number);
-          mischief.at(*number == 60 ? "reaction" : *number == 2 ? "replay" : "");
-        });
+    react.on(count).writes(sum).run([](State& state, const Params& mischief, tw::Event<std::uint64_t> number,
+                                       tw::Writer<std::uint64_t> out) {
+      out.set(state.sum += *number);
+      mischief.at(*number == 60 ? "reaction" : *number == 2 ? "replay" : "");
+    });
     react.on_tardy(gossip).run([](const Params& mischief) { mischief.at("tardy"); });
   }
 };
@@ -160,5 +162,6 @@ extern "C" [[gnu::visibility("default")]] std::uint32_t tagwarden_abi_version() 
 
 extern "C" [[gnu::visibility("default")]] void tagwarden_catalog(tw::abi::Catalog& catalog) {
   catalog = tw::catalog_of<Counter, Bystander>();
-  for (auto& type : tw::catalog_of<Adder, Printer>().types) catalog.types.push_back(std::make_shared<WrappingType>(type));
+  for (auto& type : tw::catalog_of<Adder, Printer>().types)
+    catalog.types.push_back(std::make_shared<WrappingType>(type));
 }

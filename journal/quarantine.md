@@ -1,0 +1,68 @@
+# Crashes and hangs in users' code
+
+## The problem
+
+Federates are deterministic, so one that crashes the leader crashes the follower that takes over 60 ms later. Two copies of three are then down, and so is every
+other shard that has those two. A sink is worse: its message is committed, so each new leader delivers it first thing.
+
+## The options
+
+These were weighed on paper. Only the last was built.
+
+| Design | Why not |
+|---|---|
+| A process for each federate | The port has two million messages a second on about one core. |
+| Die, and leave a marker in the data folder for the next start | Each copy dies once before any marker is read, and it needs someone to restart them. |
+| Keep the current call in a mapped file, to catch SIGKILL and the OOM killer too | It blames whichever federate was running when an operator killed the node. |
+| Tell the other copies from the signal handler, then die | It races the election, and does nothing for a hang, where the follower is stuck too long before any limit. |
+| Jump out of the call and carry on | The call may hold a lock or have damaged the heap. |
+| Jump out, commit the quarantine, then restart | Chosen. |
+
+A crash then costs one node an orderly restart, and the other copies never run the step. The price is the 1 to 5 s in which a process with suspect memory still
+commits. A wild write that does not crash was always as dangerous, and followers compare what the leader logs.
+
+## What is handed down
+
+The signal handler writes its verdict before it jumps, into a memory file that survives `exec`. A marker in the data folder was the first plan. But it needs a disk
+with room, and a rule for when a new module voids it. The memory file lasts exactly as long as the node keeps restarting itself, and a start by hand tries afresh.
+A verdict stands until a later `Release` in the log; otherwise a crash in `load` would restart the node for ever.
+
+A restarted copy normally waits for both others, so a restart could halt a shard that has a dead copy. A process that replaces itself knows that its disk is not
+old, and joins at once. That is not `--vouch`, which would also overrule two empty disks.
+
+If the jump leaves the allocator locked, the watchdog restarts the process without allocating. The test for that holds the lock of the main thread's arena, so the
+worker went on and the main thread hung. A flat 20 s deadline caught it; now 4 s of silence from the main thread does.
+
+`exit` is defined in the program, because a handler given to `atexit` runs after other threads' objects have been destroyed.
+
+## The time limit
+
+A watchdog looks every 50 ms. It charges a call the thread's processor time, and the ticks at which the thread was asleep, never more than one tick at a look. A
+stopped or starved process is charged next to nothing. A spinning call is interrupted up to 200 times until it is outside the library that has `malloc`.
+
+A hang stalls the leader's thread and its successor's for the whole limit, and with them every shard on those threads. Five seconds is long for a brake, but a false
+verdict stops a federate until a person releases it.
+
+## A slow reaction never committed
+
+A test with one 300 ms reaction and three copies did not finish. The leader was deposed after 45 ms, its successor began the same reaction, and the first woke up in
+time to depose that one. Now a leader that comes back from a call longer than the election timeout stays out of elections for three timeouts and a quarter of that
+call, up to 3 s. The test ends in 2 s.
+
+## Cost
+
+An empty virtual call in a loop, on a shared and loaded machine:
+
+| `attempt` | ns a call |
+|---|---|
+| Catching exceptions only | 0.4-0.8 |
+| With `sigsetjmp` | 6.0-7.7 |
+| With `__builtin_setjmp` (chosen, except under the sanitizers) | 4.9-6.3 |
+
+We had guessed 1 to 2 ns. It is about 1% of a core at two million steps a second. One landing for each poll would leave two stores a call, but every failure would
+then throw the shard away and replay it.
+
+## Quotas
+
+We expected a full receiver to stop its sender's timers. It does not: it takes one more window of up to 16 MiB, and the sender's log then grows past its own quota.
+A sender pauses only for a receiver that is absent, since two shards that pause for each other would never wake.

@@ -1,0 +1,195 @@
+#include <gmock/gmock.h>
+#include <malloc.h>
+
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+using testing::HasSubstr;
+
+const std::string short_window = "retention.replay_window = \"200ms\"\n";
+
+auto has_text(const std::string& part) {
+  return Contains(Field(&sim::Happenings::Entry::text, HasSubstr(part)));
+}
+
+storage::SimDisk& disk_of(Relay& relay, NodeId node, std::string_view federate) {
+  return relay.host(node).volumes().at(relay.find(federate).shard).disk;
+}
+
+/// With no budget, so that the shards are bulk ones.
+std::string bulk_file(const std::string& head) {
+  const std::string file = relay_file(head);
+  return file.substr(0, file.find("[budget"));
+}
+
+struct PatientAdder : Federate {
+  static constexpr auto type_name = "Adder";
+  using State = Adder::State;
+  Input<std::uint64_t> count{this, "count"};
+  Input<std::string> aside{this, "aside"};
+  Output<std::uint64_t> sum{this, "sum"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).writes(sum).run([](State& state, Event<std::uint64_t> value, Writer<std::uint64_t> out) {
+      out.set(state.sum += *value);
+    });
+    react.on(aside).run([](State&) {});
+  }
+};
+
+TEST(Resources, AReceiverThatIsDownForTenMinutesCostsDiskAndNotMemory) {
+  Relay relay{1, short_window};
+  const NodeId sender = relay.home_of("counter");
+  const storage::SimDisk& disk = disk_of(relay, sender, "counter");
+  const auto memory = [&] {
+    const struct mallinfo2 heap = ::mallinfo2();
+    return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+  };
+  relay.run_until(1s);
+  relay.kill(relay.home_of("adder"));
+  relay.run_until(601s);
+  const std::uint64_t pinned = disk.used_bytes();
+  EXPECT_GT(pinned, 60'000 * sizeof(std::uint64_t));
+
+  // What the process held is what its death frees.
+  const std::int64_t alive = memory();
+  relay.kill(sender);
+  const std::int64_t held = alive - memory();
+  RecordProperty("disk", std::to_string(pinned));
+  RecordProperty("memory", std::to_string(held));
+  EXPECT_LT(held, static_cast<std::int64_t>(pinned / 4));
+
+  relay.start_all();
+  relay.run_until(640s);
+  EXPECT_LT(disk.used_bytes(), pinned / 20);
+  relay.expect_exact(641s, 64'101);
+}
+
+TEST(Resources, AFederateThatWaitsForLongKeepsItsBacklogOnDiskThroughAFailover) {
+  Relay relay{relay_file(short_window) + R"(
+[ingress.door]
+tags = "client"
+[[connect]]
+from = "door"
+to = "adder.aside"
+)",
+              catalog_of<Counter, PatientAdder, Recorder>(), 3};
+  const NodeId home = relay.home_of("adder");
+  relay.run_until(120s);
+  EXPECT_TRUE(outside.sums.empty());
+  EXPECT_GT(relay.host(home).shelf.portions(), 1000U);
+  const auto rounds = relay.records<history::RoundDone>(relay.find("adder").shard);
+  ASSERT_THAT(rounds.back().stragglers,
+              Contains(Field(&history::Straggler::federate, relay.find("adder").federate)));
+
+  relay.kill(home);
+  relay.host(home).wipe();
+  relay.run_for(1s);
+  relay.start(home);
+  relay.run_until(130s);
+  EXPECT_TRUE(relay.history(relay.find("adder").shard).front().thin);
+  const std::uint64_t pinned = relay.status_of("adder").stored_bytes;
+
+  const Placement door = relay.find("door");
+  const shard::ClientId client =
+      relay.connect(door.shard, relay.leader_of(door.shard).value(), [](const auto&) {});
+  relay.request(client, protocol::OpenSession{"door"});
+  relay.request(client, protocol::Publish{1, {{.federate = door.federate, .progress = Tag::never()}}});
+  relay.run_until(145s);
+  EXPECT_EQ(relay.host(home).shelf.portions(), 0U);
+  EXPECT_LT(relay.status_of("adder").stored_bytes, pinned / 5);
+  relay.expect_exact(146s, 14'601);
+}
+
+const std::string small_quota = short_window + "retention.quota = \"1MiB\"\n";
+constexpr std::uint64_t quota = std::uint64_t{1} << 20U;
+
+TEST(Quota, ABulkShardWaitsAndThenCatchesUp) {
+  Relay relay{bulk_file(small_quota), catalog_of<Counter, Adder, Recorder>(), 1};
+  relay.run_until(1s);
+  relay.kill(relay.home_of("adder"));
+  relay.run_until(200s);
+  EXPECT_THAT(relay.happenings.warnings, has_text("at its quota"));
+  EXPECT_LT(relay.status_of("counter").furthest.time, 150s);
+  EXPECT_LT(relay.status_of("counter").stored_bytes, quota * 5 / 4);
+  relay.start_all();
+  relay.run_until(240s);
+  relay.expect_exact(241s, 24'101);
+}
+
+TEST(Quota, AFullReceiverTakesOneMoreWindowAndLeavesTheRestWithItsSender) {
+  Relay relay{bulk_file(small_quota) + "[[connect]]\nfrom = \"counter.chatter\"\nto = \"adder.aside\"\n",
+              catalog_of<Counter, PatientAdder, Recorder>(), 1};
+  relay.run_until(1s);
+  relay.kill(relay.home_of("recorder"));
+  relay.run_until(400s);
+  const std::uint64_t receiver = relay.status_of("adder").stored_bytes;
+  const std::uint64_t sender = relay.status_of("counter").stored_bytes;
+  relay.run_until(440s);
+  const std::uint64_t sent_meanwhile = std::uint64_t{4000} * 500;
+  EXPECT_LT(relay.status_of("adder").stored_bytes, receiver + sent_meanwhile / 10);
+  EXPECT_GT(relay.status_of("counter").stored_bytes, sender + sent_meanwhile / 2);
+  relay.start_all();
+  relay.run_until(480s);
+  relay.expect_exact(481s, 48'101);
+}
+
+TEST(Quota, AShardWithDeadlinesGoesOn) {
+  Relay relay{1, small_quota};
+  relay.run_until(1s);
+  relay.kill(relay.home_of("adder"));
+  relay.run_until(200s + 5ms);
+  EXPECT_THAT(relay.happenings.warnings, has_text("at its quota"));
+  EXPECT_EQ(relay.status_of("counter").furthest.time, 200s);
+  relay.start_all();
+  relay.run_until(220s);
+  EXPECT_LT(relay.status_of("counter").stored_bytes, quota / 4);
+  relay.expect_exact(221s, 22'101);
+}
+
+class Disk : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  /// Whether the sums have kept up with the clock.
+  [[nodiscard]] bool live() const { return outside.sums.rbegin()->first.time > relay.now() - 100ms; }
+
+  Relay relay{GetParam()};
+  NodeId home = relay.home_of("counter");
+  storage::SimDisk& disk = disk_of(relay, home, "counter");
+};
+
+TEST_P(Disk, WhenFullItLosesNothingAndResumesByItself) {
+  relay.run_until(1s);
+  disk.set_capacity(0);
+  relay.run_until(5s);
+  EXPECT_THAT(relay.happenings.warnings, has_text("disk is full"));
+  EXPECT_EQ(live(), GetParam() == 3);
+  disk.set_capacity(storage::SimDisk::unlimited);
+  relay.run_until(12s);
+  EXPECT_EQ(relay.status_of("counter").current_copies, GetParam());
+  relay.expect_exact(13s, 1301);
+}
+
+TEST_P(Disk, AFailedSyncHaltsThatCopyUntilItsNodeRestarts) {
+  relay.run_until(1s);
+  disk.fail_syncs(true);
+  relay.run_until(3s);
+  ASSERT_EQ(relay.happenings.halts.size(), 1U);
+  EXPECT_EQ(relay.happenings.halts[0].node, home);
+  EXPECT_THAT(relay.happenings.halts[0].text, HasSubstr("sync"));
+  EXPECT_EQ(live(), GetParam() == 3);
+  relay.happenings.halts.clear();
+  relay.lose_power(home);
+  relay.start(home);
+  relay.run_until(8s);
+  EXPECT_EQ(relay.status_of("counter").current_copies, GetParam());
+  relay.expect_exact(9s, 901);
+}
+
+INSTANTIATE_TEST_SUITE_P(Copies, Disk, testing::Values(1U, 3U), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace tw::recovery
