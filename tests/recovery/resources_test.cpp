@@ -126,16 +126,16 @@ TEST(Quota, AFullReceiverTakesOneMoreWindowAndLeavesTheRestWithItsSender) {
               catalog_of<Counter, PatientAdder, Recorder>(), 1};
   relay.run_until(1s);
   relay.kill(relay.home_of("recorder"));
-  relay.run_until(400s);
+  relay.run_until(500s);  // The quota takes about 100 s to fill, and a 16 MiB window 330 s more.
   const std::uint64_t receiver = relay.status_of("adder").stored_bytes;
   const std::uint64_t sender = relay.status_of("counter").stored_bytes;
-  relay.run_until(440s);
+  relay.run_until(540s);
   const std::uint64_t sent_meanwhile = std::uint64_t{4000} * 500;
   EXPECT_LT(relay.status_of("adder").stored_bytes, receiver + sent_meanwhile / 10);
   EXPECT_GT(relay.status_of("counter").stored_bytes, sender + sent_meanwhile / 2);
   relay.start_all();
-  relay.run_until(480s);
-  relay.expect_exact(481s, 48'101);
+  relay.run_until(580s);
+  relay.expect_exact(581s, 58'101);
 }
 
 TEST(Quota, AShardWithDeadlinesGoesOn) {
