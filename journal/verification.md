@@ -51,5 +51,9 @@ The follower's resident memory grew without bound, to 1.7 GB in 24 s, though a h
 68 MB against 231 MB resident. The likely cause is that glibc cannot reuse the holes left by large aligned buffers. A fixed
 threshold for mapping big blocks took 414 MB to 86 MB at scale 0.3, and the full run to 114 MB.
 
+Nodes read through the same buffers, but do not grow. At scale 0.1 with a subscriber reading the window from disk all the time, three nodes
+levelled off at 70, 68 and 91 MB after 70 s, against 63, 62 and 79 MB with the fixed threshold. One log that took 12 GB while it was
+thinned and read back stayed at 87 MB. So nodes keep glibc's default, which spares them a fresh mapping for each large batch.
+
 A first model of tardiness had every verdict follow its message. A quarantined federate gets its verdicts when it is
 released, so such messages now wait, marked, and may not be consumed.
