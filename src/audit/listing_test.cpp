@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "audit/digest.hpp"
-#include "audit/example_history.hpp"
+#include "audit/fixtures/example_history.hpp"
 #include "base/error.hpp"
 
 namespace tw::audit {

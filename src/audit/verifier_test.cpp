@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "audit/describe.hpp"
-#include "audit/example_history.hpp"
+#include "audit/fixtures/example_history.hpp"
 
 namespace tw::audit {
 namespace {

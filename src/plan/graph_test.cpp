@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "plan/fixtures/sketch.hpp"
 #include "plan/lookup.hpp"
-#include "plan/sketch.hpp"
 
 namespace tw::plan {
 namespace {

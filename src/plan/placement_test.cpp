@@ -4,8 +4,8 @@
 #include <random>
 #include <set>
 
+#include "plan/fixtures/sketch.hpp"
 #include "plan/lookup.hpp"
-#include "plan/sketch.hpp"
 #include "plan/summary.hpp"
 #include "tagwarden/codec.hpp"
 

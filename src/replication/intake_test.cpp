@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "replication/memory_log.hpp"
+#include "replication/sim/memory_log.hpp"
 
 namespace tw::replication {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replication/consensus.hpp"
-#include "replication/memory_log.hpp"
+#include "replication/sim/memory_log.hpp"
 
 namespace tw::replication {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "audit/example_history.hpp"
+#include "audit/fixtures/example_history.hpp"
 #include "report/blindness.hpp"
 #include "report/build.hpp"
 #include "report/releases.hpp"

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "replication/consensus.hpp"
-#include "replication/memory_log.hpp"
+#include "replication/sim/memory_log.hpp"
 
 namespace tw::replication::sim {
 

@@ -5,9 +5,9 @@
 #include <random>
 #include <vector>
 
-#include "replication/memory_log.hpp"
 #include "replication/messages.hpp"
 #include "replication/sim/checker.hpp"
+#include "replication/sim/memory_log.hpp"
 
 namespace tw::replication::sim {
 
