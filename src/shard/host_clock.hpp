@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstdint>
 
-#include <algorithm>
-
 #include "base/clock.hpp"
 
 namespace tw::shard {
