@@ -12,7 +12,8 @@ namespace tw::audit {
 namespace {
 
 constexpr auto follow_every = std::chrono::milliseconds{100};
-constexpr int lowest_priority = 19;
+// Below the nodes, but not so low that a busy machine starves it until the log is trimmed.
+constexpr int low_priority = 5;
 // Shards that share a thread take turns, so that neither end of a link runs far ahead.
 constexpr int entries_a_turn = 256;
 
@@ -114,7 +115,7 @@ bool StoredHistory::read_some(ShardId shard, const Consumer& consume) {
 void StoredHistory::follow(Consumer consume) {
   following_ = true;
   followers_ = in_parallel([this, consume = std::move(consume)](ShardId first, ShardId stride) {
-    ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), lowest_priority);
+    ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), low_priority);
     while (following_) {
       bool more = false;
       for (ShardId shard = first; shard < readers_.size(); shard += stride) more |= read_some(shard, consume);

@@ -74,7 +74,8 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     asked = {field.name: getattr(options, field.name) for field in dataclasses.fields(Settings)}
     settings = home.settle({name: value for name, value in asked.items() if value is not None})
     layout = lay_out(settings.scale, settings.seed, settings.unaligned)
-    federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None)
+    federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
+                                  min(settings.copies, settings.nodes))
     report_file = home.next_report()
     code, clients = run_cluster(home, layout, [
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
