@@ -100,6 +100,8 @@ struct ShardSpec {
   std::vector<LoopSpec> loops;
   std::vector<SubscriberSpec> subscribers;
   Retention retention;
+  Duration
+      commit_spacing{};  // The least time between batches, to leave a shared disk to shards with deadlines.
 
   [[nodiscard]] Channel own_channels() const;
   [[nodiscard]] Channel all_channels() const;

@@ -7,6 +7,8 @@ namespace tw::plan {
 namespace {
 
 constexpr std::uint32_t most_copies = 3;
+constexpr double busy_events_a_second = 50'000;
+constexpr Duration bulk_commit_spacing = std::chrono::milliseconds{10};
 
 /// Federates share a shard exactly if they agree on all of this.
 struct ShardKey {
@@ -31,6 +33,22 @@ std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster
   }
   copies.resize(key.copies);
   return copies;
+}
+
+/// A commit costs the disk much the same whatever its size. So where shards with deadlines keep a disk busy,
+/// bulk shards make fewer commits, and pay for it in lag.
+void space_bulk_commits(Plan& plan, const Traffic& traffic) {
+  std::vector<double> urgent_load(plan.cluster.nodes.size());
+  for (FederateId id = 0; id < plan.placements.size(); ++id) {
+    const ShardSpec& shard = plan.shards[plan.placements[id].shard];
+    if (!shard.realtime) continue;
+    for (const WorkerAddress copy : shard.copies) urgent_load[copy.node] += traffic.load[id];
+  }
+  const auto is_busy = [&](WorkerAddress copy) { return urgent_load[copy.node] >= busy_events_a_second; };
+  for (ShardSpec& shard : plan.shards) {
+    if (!shard.realtime && std::ranges::any_of(shard.copies, is_busy))
+      shard.commit_spacing = bulk_commit_spacing;
+  }
 }
 
 }  // namespace
@@ -71,6 +89,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
                            .federates = std::vector<FederateSpec>(federates.size()),
                            .retention = topology.federation.retention});
   }
+  space_bulk_commits(plan, traffic);
 }
 
 }  // namespace tw::plan

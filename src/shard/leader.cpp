@@ -115,9 +115,16 @@ void Leader::work(Time heard) {
   seal();
 }
 
+Duration Leader::next_seal_at() {
+  const std::size_t waiting = gate_.batch().size();
+  return waiting == 0 || waiting >= batch_bytes ? Duration::min() : sealed_at_ + seat_.spec.commit_spacing;
+}
+
 void Leader::seal() {
-  if (!seat_.consensus.accepts_proposals()) return;
+  const Duration now = monotonic();
+  if (!seat_.consensus.accepts_proposals() || now < next_seal_at()) return;
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now());
+  if (bytes > 0) sealed_at_ = now;
   if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity())
     last_active_ = gate_.sealed();
   links_.sealed(gate_.sealed());
@@ -137,11 +144,13 @@ Duration Leader::release() {
   const Duration now = monotonic();
   Duration wake = forever;
   if (serving() && !failure_) {
-    const auto stopped_after = reached_stop() ? std::optional{last_active_} : std::nullopt;
+    const auto stopped_after =
+        reached_stop() && sealed_activity_ == engine_.activity() ? std::optional{last_active_} : std::nullopt;
     wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now, stopped_after)});
   }
-  if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news()))
-    return {};
+  if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news())) {
+    wake = std::min(wake, next_seal_at());
+  }
   if (!may_log()) return until(wake, now);
   if (held_by_quota_) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
@@ -224,9 +233,9 @@ void Leader::describe(protocol::ShardStatus& status) const {
   status.now = seat_.clock.local();
   status.furthest = engine_.furthest();
   status.stop = parts_.state.stop;
-  status.drained = reached_stop() && snapshotter_.covers_everything() &&
-                   parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
-                   subscriptions_.sent(last_active_);
+  status.drained = reached_stop() && sealed_activity_ == engine_.activity() &&
+                   snapshotter_.covers_everything() && parts_.tables.sinks_done >= last_active_ &&
+                   links_.exports().delivered(last_active_) && subscriptions_.sent(last_active_);
   status.activity = (epoch_ << 32U) + engine_.activity();
   for (const order::Blocked& blocked : engine_.blocked(waits_in_status)) {
     status.waits.push_back({seat_.spec.federates[blocked.federate].name, blocked.event,

@@ -76,6 +76,7 @@ class Leader {
   [[nodiscard]] std::optional<std::string> no_room() const;
   [[nodiscard]] bool reached_stop() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
+  Duration next_seal_at();
   void seal();
 
   Seat seat_;
@@ -95,6 +96,7 @@ class Leader {
   std::optional<Time> held_since_;
   bool has_work_ = true;
   Duration snapshot_at_ = forever;
+  Duration sealed_at_ = Duration::min();
   std::uint64_t sealed_activity_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;

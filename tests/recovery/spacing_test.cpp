@@ -1,0 +1,47 @@
+#include "config/load.hpp"
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+TEST(CommitSpacing, BulkShardsYieldOnlyWhereDeadlinesKeepANodeBusy) {
+  const auto spacing = [](int counters) {
+    const std::string file = fmt::format(R"(
+[federate.urgent]
+type = "Counter"
+count = {}
+[federate.bulk]
+type = "Counter"
+[budget.soon]
+federates = "urgent"
+within = "40ms"
+)",
+                                         counters);
+    const Plan plan = config::prepare_text(file, catalog_of<Counter>(), config::local_cluster(1)).plan;
+    return std::pair{plan.shards[plan.placements.front().shard].commit_spacing,
+                     plan.shards[plan.placements.back().shard].commit_spacing};
+  };
+  EXPECT_EQ(spacing(10), std::pair(0ns, 0ns));
+  EXPECT_EQ(spacing(1000), std::pair(0ns, Duration{10ms}));
+}
+
+TEST(CommitSpacing, SpacedCommitsAreFewerAndLoseNothingInACrash) {
+  outside = {};
+  const abi::Catalog catalog = catalog_of<Counter, Adder, Recorder>();
+  Plan plan = config::prepare_text(relay_file(), catalog, config::local_cluster(3)).plan;
+  for (ShardSpec& shard : plan.shards) shard.commit_spacing = 50ms;
+  sim::Cluster cluster{plan, catalog};
+  cluster.start_all();
+  cluster.run_until(525ms);
+  cluster.lose_power(0);
+  cluster.run_for(200ms);
+  cluster.start(0);
+  ASSERT_TRUE(cluster.stop_at({2s}));
+  EXPECT_EQ(outside.sums.size(), 201U);
+  EXPECT_EQ(outside.sums.rbegin()->second, 201U * 202 / 2);
+  EXPECT_EQ(cluster.verify(true).violations.count, 0U);
+  EXPECT_LT(cluster.history(cluster.find("counter").shard).size(), 70U);
+}
+
+}  // namespace
+}  // namespace tw::recovery
