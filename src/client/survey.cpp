@@ -10,19 +10,19 @@ namespace {
 /// A restarted copy must hear from all the others before it counts again, and they must commit without it.
 std::optional<std::string> risk_to(const Survey& survey, ShardId id, const CopyState& restarted) {
   const ShardState& shard = survey.shards[id];
-  if (!restarted.sound()) return std::nullopt;  // The shard is already doing without it.
   if (shard.copies.size() == 1) return fmt::format("it has the only copy of shard {}", id);
   if (shard.copies.size() == 2) return fmt::format("shard {} needs both of its copies", id);
   for (const CopyState& copy : shard.copies) {
-    if (copy.sound()) continue;
+    if (copy.sound() || &copy == &restarted) continue;
     return fmt::format("the copy of shard {} on {} is {}", id, survey.nodes[copy.node].entry.name,
                        copy.status ? copy.status->role : "unreachable");
   }
   if (shard.pinned && &restarted == &shard.copies.front()) return fmt::format("shard {} is pinned to it", id);
   const CopyState* leader = shard.leader();
   if (leader == nullptr) return fmt::format("shard {} has no leader", id);
-  if (leader->status->current_copies < shard.copies.size())
-    return fmt::format("a copy of shard {} is behind", id);
+  // The leader does not say which copy is behind, so only one that is plainly out can be taken for it.
+  const std::size_t needed = shard.copies.size() - (restarted.sound() ? 0 : 1);
+  if (leader->status->current_copies < needed) return fmt::format("a copy of shard {} is behind", id);
   return std::nullopt;
 }
 

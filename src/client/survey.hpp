@@ -46,7 +46,7 @@ struct Survey {
   [[nodiscard]] bool healthy() const;
 };
 
-/// For each node, why restarting it now would halt a shard, at least until it is back. None: it is safe.
+/// For each node, why some shard of its would not commit while it restarts. None: it is safe.
 std::vector<std::optional<std::string>> restart_risks(const Survey& survey);
 
 }  // namespace tw::client

@@ -29,9 +29,23 @@ TEST(Survey, AnyOfThreeCurrentCopiesMayRestart) {
 TEST(Survey, WithOneCopyOutOnlyThatOneMayRestart) {
   Survey survey = one_shard(3);
   survey.shards[0].copies[2].status->role = "recovering";
+  survey.shards[0].copies[0].status->current_copies = 2;
   const std::string risk = "the copy of shard 0 on n2 is recovering";
   EXPECT_FALSE(survey.healthy());
   EXPECT_THAT(restart_risks(survey), ElementsAre(risk, risk, safe));
+}
+
+TEST(Survey, ARecoveringCopyMayNotRestartUnlessItsShardGoesOnWithoutIt) {
+  Survey survey = one_shard(3);
+  std::vector<CopyState>& copies = survey.shards[0].copies;
+  copies[0].status = protocol::ShardStatus{.role = "recovering"};
+  EXPECT_EQ(restart_risks(survey)[0], "shard 0 has no leader");
+  copies[1].status = protocol::ShardStatus{.role = "leader", .current_copies = 1, .serving = true};
+  EXPECT_EQ(restart_risks(survey)[0], "a copy of shard 0 is behind");
+  survey.shards[0].pinned = true;
+  EXPECT_EQ(restart_risks(survey)[0], "shard 0 is pinned to it");
+  copies[2].status.reset();
+  EXPECT_EQ(restart_risks(survey)[0], "the copy of shard 0 on n2 is unreachable");
 }
 
 TEST(Survey, ACopyThatIsBehindMakesRestartsRisky) {

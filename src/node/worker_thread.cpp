@@ -132,6 +132,8 @@ void WorkerThread::add(const Copy& copy) {
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
+  for (const WorkerAddress holder : copy.spec->copies)
+    replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);
   worker_->add(*copy.spec, *copy.opened.log, replica);
   connect_ahead(*copy.spec);
   for (const Verdict& verdict : around_.containment.legacy().verdicts()) {

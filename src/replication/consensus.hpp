@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "storage/log.hpp"
 #include "tagwarden/time.hpp"
@@ -29,7 +30,8 @@ struct Settings {
   Origin origin = Origin::created;
   Duration heartbeat{};
   Duration election_timeout{};
-  std::uint64_t seed = 0;  // Different at every start.
+  std::uint64_t seed = 0;          // Different at every start.
+  std::vector<std::string> names;  // By CopyId, for a Status. A copy without one goes by its number.
 };
 
 /// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.

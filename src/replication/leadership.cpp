@@ -132,7 +132,7 @@ Status Leadership::status() const {
   Status status{Role::leader, 1, {}};
   for (const Follower& peer : followers_) status.current_copies += current(peer) ? 1 : 0;
   if (handover_) {
-    status.detail = fmt::format("handing over to copy {}", handover_->to);
+    status.detail = fmt::format("handing over to {}", local_.name_of(handover_->to));
   } else if (!local_.has_room()) {
     status.detail = local_.log().disk_full() ? "its disk is full" : "its disk is far behind";
   }

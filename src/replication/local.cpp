@@ -23,6 +23,10 @@ Local::Local(const Settings& settings, storage::Log& log, Send send, Duration no
   if (const Term latest = end_of(log).term; latest > term()) save_vote(latest, settings.self);
 }
 
+std::string Local::name_of(CopyId copy) const {
+  return copy < settings_.names.size() ? settings_.names[copy] : "copy " + std::to_string(copy);
+}
+
 void Local::send(CopyId to, const Message& message, const SharedBytes& body) {
   write_message(head_, message);
   send_(to, head_, body);

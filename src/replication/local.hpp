@@ -21,6 +21,7 @@ class Local {
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] const auto& peers() const { return peers_; }
+  [[nodiscard]] std::string name_of(CopyId copy) const;
   void send(CopyId to, const Message& message, const SharedBytes& body = {});
   Nonce new_nonce();
   /// Uniform in [0, limit].

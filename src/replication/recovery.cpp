@@ -102,11 +102,11 @@ Status Recovery::status() const {
   if (const std::optional<Position> goal = target()) {
     return waiting(fmt::format("catching up: {} of {} entries synced", local_.log().synced(), goal->index));
   }
-  std::vector<CopyId> silent;
+  std::vector<std::string> silent;
   for (const CopyId peer : local_.peers()) {
-    if (!answered(peer, hello_.round)) silent.push_back(peer);
+    if (!answered(peer, hello_.round)) silent.push_back(local_.name_of(peer));
   }
-  return waiting(fmt::format("waiting to hear from copy {}{}", fmt::join(silent, " and copy "),
+  return waiting(fmt::format("waiting to hear from {}{}", fmt::join(silent, " and "),
                              disk_ == DiskState::used ? ", or for an operator to vouch for this disk" : ""));
 }
 

@@ -30,7 +30,8 @@ replication::Settings settings_for(const ShardSpec& spec, replication::CopyId se
           .origin = options.origin,
           .heartbeat = heartbeat_of(spec),
           .election_timeout = election_timeout(spec),
-          .seed = options.seed};
+          .seed = options.seed,
+          .names = options.node_names};
 }
 
 }  // namespace

@@ -27,6 +27,8 @@ struct ReplicaOptions {
   std::optional<Time> stopped_at;
   /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
   Duration snapshot_interval = std::chrono::seconds{1};
+  /// Of the nodes that hold the shard's copies, in the spec's order. A status names them.
+  std::vector<std::string> node_names;
 };
 
 /// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs

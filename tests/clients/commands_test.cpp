@@ -181,6 +181,22 @@ TEST_F(Commands, StatusSaysWhichNodeIsSafeToRestart) {
   EXPECT_THAT(safe(), ElementsAre(false, true, false));
 }
 
+TEST_F(Commands, StatusNamesTheNodeThatARestartedOneWaitsFor) {
+  launch(3);
+  await("a healthy federation", [&] { return command({"status"}).exit_code() == 0; });
+  kill_node(2);
+  kill_node(1);
+  run_node(1);
+  std::string shown;
+  await("node1 to wait for node2 alone", [&] {
+    Program& status = command({"status"});
+    status.exit_code();
+    shown = status.out();
+    return shown.find("waiting to hear from node2, or for an operator") != std::string::npos;
+  });
+  EXPECT_THAT(shown, testing::Not(HasSubstr("up, safe to restart")));
+}
+
 TEST_F(Commands, AQuarantinedFederateIsShownAndReleased) {
   write("bug", "");
   launch(3);
