@@ -132,6 +132,17 @@ TEST_F(SimulatedLog, MoreReadersThanWindowsAllGetToTheEnd) {
   EXPECT_THAT(readers, testing::Each(501));
 }
 
+TEST_F(SimulatedLog, AReaderGainsOnALogThatGrowsByMoreThanOneFetchAtATime) {
+  commit_through(500);
+  Index next = 1;
+  for (int round = 0; round < 200; ++round) {
+    for (int added = 0; added < 10; ++added) log->append(sample_entry(log->last() + 1));
+    settle();
+    for (; const auto entry = log->read(next); ++next) ASSERT_TRUE(same(*entry, sample_entry(next)));
+  }
+  EXPECT_GT(next + 30, log->last());  // Each round's entries leave the cache at once.
+}
+
 TEST_F(SimulatedLog, SyncedEntriesLeaveMemoryButUnsyncedOnesDoNot) {
   std::vector<std::weak_ptr<const Bytes>> payloads;
   for (Index index = 1; index <= 100; ++index) {

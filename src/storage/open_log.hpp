@@ -18,7 +18,8 @@ struct LogOptions {
   std::uint64_t max_segment_bytes = std::uint64_t{32} << 20U;
   /// The newest synced entries stay in memory up to this much. Unsynced ones always do.
   std::uint64_t cache_bytes = std::uint64_t{16} << 20U;
-  /// How much one fetch brings for a reader of older entries, and how many fetches are kept.
+  /// How much one fetch brings for a reader of older entries, and how many fetches are kept. For a reader
+  /// who keeps waiting for the disk, a fetch grows to half of all that is kept.
   std::uint64_t read_ahead_bytes = std::uint64_t{1} << 20U;
   std::size_t read_ahead_windows = 16;
   /// Called from a background job when `Log::poll` has something new. It must be quick, and may be empty.

@@ -7,13 +7,15 @@ namespace tw::storage {
 std::optional<Entry> ReadAhead::read(Index index, Index through) {
   Window* window = window_with(index);
   if (!window) {
-    fetch(index, through);
+    const auto under_way = std::ranges::find(fetching_, index, &Fetch::first);
+    if (under_way != fetching_.end()) under_way->awaited = true;
+    fetch(index, through, options_.read_ahead_bytes);
     return std::nullopt;
   }
   window->used_at = ++uses_;
   const Index next = window->last() + 1;
   const bool past_half = index - window->first() >= window->entries.size() / 2;
-  if (past_half && next <= through && !window_with(next)) fetch(next, through);
+  if (past_half && next <= through && !window_with(next)) fetch(next, through, window->next_bytes);
   return window->entries[index - window->first()];
 }
 
@@ -24,23 +26,32 @@ ReadAhead::Window* ReadAhead::window_with(Index index) {
 }
 
 // A reader who is turned away hears of the fetches that are under way, and asks again.
-void ReadAhead::fetch(Index index, Index through) {
-  if (fetching_.size() >= options_.read_ahead_windows || std::ranges::count(fetching_, index) > 0) return;
-  fetching_.push_back(index);
-  background_.post(Lane::read, [this, index, through, cuts = cuts_] {
-    background_.report(Fetched{index, cuts, load(index, through)});
+void ReadAhead::fetch(Index index, Index through, std::uint64_t bytes) {
+  if (fetching_.size() >= options_.read_ahead_windows ||
+      std::ranges::count(fetching_, index, &Fetch::first) > 0)
+    return;
+  fetching_.push_back({index, bytes});
+  background_.post(Lane::read, [this, index, through, bytes, cuts = cuts_] {
+    background_.report(Fetched{index, cuts, load(index, through, bytes)});
   });
 }
 
-std::vector<Entry> ReadAhead::load(Index index, Index through) const {
+// At one size for each wait for the disk, a reader could be slower than the log grows, and never catch up.
+std::uint64_t ReadAhead::bytes_after(const Fetch& done) const {
+  const std::uint64_t least = options_.read_ahead_bytes;
+  const std::uint64_t most = least * std::max<std::size_t>(options_.read_ahead_windows / 2, 1);
+  return std::clamp(done.awaited ? done.bytes * 2 : done.bytes / 2, least, most);
+}
+
+std::vector<Entry> ReadAhead::load(Index index, Index through, std::uint64_t most_bytes) const {
   std::vector<Entry> entries;
   const auto place = catalog_.locate(index);
   if (!place) return entries;
   try {
-    SegmentReader reader{disk_, log_id_, place->file, options_.read_ahead_bytes};
+    SegmentReader reader{disk_, log_id_, place->file, most_bytes};
     reader.go_to(*place);
     const Index last = std::min(through, place->last);
-    for (std::uint64_t bytes = 0; index + entries.size() <= last && bytes < options_.read_ahead_bytes;) {
+    for (std::uint64_t bytes = 0; index + entries.size() <= last && bytes < most_bytes;) {
       entries.push_back(reader.read(index + entries.size()).to_entry());
       bytes += cached_bytes(entries.back());
     }
@@ -56,9 +67,11 @@ void ReadAhead::accept(std::vector<Fetched> fetched) {
   if (fetched.empty()) return;
   const std::uint64_t before = uses_;
   for (Fetched& each : fetched) {
-    std::erase(fetching_, each.first);
+    const auto done = std::ranges::find(fetching_, each.first, &Fetch::first);
+    const std::uint64_t next_bytes = bytes_after(*done);
+    fetching_.erase(done);
     if (each.cuts != cuts_ || each.entries.empty()) continue;
-    Window& window = windows_.emplace_back(Window{std::move(each.entries), 0, ++uses_});
+    Window& window = windows_.emplace_back(Window{std::move(each.entries), 0, ++uses_, next_bytes});
     for (const Entry& entry : window.entries) window.bytes += cached_bytes(entry);
   }
 

@@ -29,15 +29,23 @@ class ReadAhead {
     std::vector<Entry> entries;  // Never empty.
     std::uint64_t bytes = 0;
     std::uint64_t used_at = 0;
+    std::uint64_t next_bytes = 0;  // How much to fetch of what follows.
 
     [[nodiscard]] Index first() const { return entries.front().index; }
     [[nodiscard]] Index last() const { return entries.back().index; }
   };
 
+  struct Fetch {
+    Index first = 0;
+    std::uint64_t bytes = 0;
+    bool awaited = false;  // A reader got here before the entries did.
+  };
+
   Window* window_with(Index index);
-  void fetch(Index index, Index through);
+  void fetch(Index index, Index through, std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t bytes_after(const Fetch& done) const;
   /// Runs in the read lane.
-  [[nodiscard]] std::vector<Entry> load(Index index, Index through) const;
+  [[nodiscard]] std::vector<Entry> load(Index index, Index through, std::uint64_t most_bytes) const;
 
   Disk& disk_;
   std::uint64_t log_id_;
@@ -45,7 +53,7 @@ class ReadAhead {
   Background& background_;
   const LogOptions& options_;
   std::vector<Window> windows_;
-  std::vector<Index> fetching_;
+  std::vector<Fetch> fetching_;
   std::uint64_t cuts_ = 0;
   std::uint64_t uses_ = 0;
 };
