@@ -17,13 +17,14 @@ constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
 constexpr std::size_t quick_replay_bytes = std::size_t{4} << 20U;
 /// However little happens, so that the log can be trimmed.
 constexpr Duration longest_interval = 10s;
+/// The most that a stop waits for its last round to begin.
+constexpr Duration longest_hurried_interval = 1s;
 /// Snapshots ride in the batches that other work causes, unless there is none for this long.
 constexpr Duration patience = 20ms;
 
 }  // namespace
 
-Duration Snapshotter::next_round_at(bool hurry) const {
-  if (hurry && !covers_everything()) return Duration::min();
+Duration Snapshotter::next_round_at() const {
   // Only a new round can let go of what has been acknowledged since the last.
   const bool short_of_room =
       parts_.log.stored_bytes() >= parts_.spec.retention.quota_bytes || parts_.log.disk_full();
@@ -35,10 +36,21 @@ Duration Snapshotter::next_round_at(bool hurry) const {
   return started_at_ + (fails_over_quickly && logged_since_ >= quick_replay_bytes ? 0ns : interval_);
 }
 
+// Messages can go on arriving after a stop, for as long as their sender is behind. A round for each would
+// copy the growing backlog again and again, so the rounds thin out.
+Duration Snapshotter::next_hurried_round_at() const {
+  if (covers_everything()) return forever;
+  if (!hurried_since_) return Duration::min();
+  return started_at_ + std::min((started_at_ - *hurried_since_) / 4, longest_hurried_interval);
+}
+
 Duration Snapshotter::poll(bool hurry, Duration now) {
+  if (!hurry) hurried_since_.reset();
   if (stage_ == Stage::committing) return forever;
   if (stage_ == Stage::idle) {
-    if (now < next_round_at(hurry)) return next_round_at(hurry);
+    const Duration due = std::min(next_round_at(), hurry ? next_hurried_round_at() : forever);
+    if (now < due) return due;
+    if (hurry && !hurried_since_) hurried_since_ = now;
     begin(now);
   }
   const auto all = static_cast<std::uint32_t>(parts_.state.members.size());

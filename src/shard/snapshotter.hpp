@@ -20,7 +20,8 @@ class Snapshotter {
  private:
   enum class Stage : std::uint8_t { idle, writing, committing };
 
-  [[nodiscard]] Duration next_round_at(bool hurry) const;
+  [[nodiscard]] Duration next_round_at() const;
+  [[nodiscard]] Duration next_hurried_round_at() const;
   void begin(Duration now);
   void write(std::uint32_t federate);
   void finish();
@@ -32,6 +33,7 @@ class Snapshotter {
   std::uint32_t written_ = 0;
   Duration started_at_;
   Duration spread_{};
+  std::optional<Duration> hurried_since_;  // When the first of an unbroken run of hurried rounds began.
   std::size_t round_bytes_ = 0;
   std::size_t logged_since_ = 0;
   std::uint64_t activity_at_start_ = 0;

@@ -50,6 +50,19 @@ TEST(Retention, ABacklogAtAnInputWaitsOnTheShelf) {
   EXPECT_EQ(shelf.portions(), 0U);
 }
 
+TEST(Retention, AStoppedShardDoesNotSnapshotItsBacklogForEachMessageThatStillArrives) {
+  Relay relay{1};
+  const ShardId shard = relay.find("adder").shard;
+  relay.run_until(1s);
+  relay.ask(shard, protocol::StopAt{Tag{1100ms}});
+  relay.run_until(11s);
+  const std::size_t messages = 990;
+  const std::size_t rounds = relay.records<history::RoundDone>(shard).size();
+  EXPECT_GT(rounds, 0U);
+  EXPECT_LT(rounds, messages / 10);
+  relay.expect_exact(12s, 1201);
+}
+
 TEST(Retention, ASoleCopyWithAnOldDiskStopsOnceAndNamesWhatIsMissing) {
   Relay relay{1, short_window};
   const NodeId adder = relay.home_of("adder");
