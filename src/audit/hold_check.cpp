@@ -11,12 +11,13 @@ HoldCheck::HoldCheck(Scene& scene) : scene_(scene) {
 }
 
 void HoldCheck::restore(const history::Snapshot& snapshot) {
-  federates_[snapshot.federate] = {snapshot.maxwait, scene_.clock, scene_.clock, scene_.clock};
+  federates_[snapshot.federate] = {snapshot.maxwait, scene_.clock, scene_.clock, {scene_.clock, forever}};
 }
 
 void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
   Waits& waits = federates_[step.federate];
   const Time last_active = std::exchange(waits.last_active, scene_.clock);
+  waits.last_tag = step.tag;
   if (!step.second_phase)
     waits.first_event = ticked ? Time::min() : first_message == forever ? last_active : first_message;
   const std::optional<history::Overrun> overrun = std::exchange(overrun_, std::nullopt);
@@ -27,8 +28,8 @@ void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
 
   // An event that itself came late is held from its arrival, and one that a lower maxwait made late from
   // then.
-  const Time due =
-      std::max(limit, later_by(std::max(waits.first_event, waits.hurried), history::clock_grain));
+  const Time due = std::max(limit, later_by(std::max(waits.first_event, waits.haste.excuses_until(step.tag)),
+                                            history::clock_grain));
   if (scene_.clock <= later_by(due, history::hold_tolerance)) return;
   scene_.flag(Promise::hold, "{} held {} for {} past its maxwait, and recorded no overrun",
               scene_.name(step.federate), to_text(step.tag), to_text(scene_.clock - due));
@@ -55,7 +56,7 @@ void HoldCheck::on(const history::MaxwaitChange& change) {
                 to_text(change.maxwait), to_text(range.least), to_text(range.most));
   }
   Waits& waits = federates_[change.federate];
-  if (change.maxwait < waits.maxwait) waits.hurried = scene_.clock;
+  if (change.maxwait < waits.maxwait) waits.haste.lower(waits.last_tag, waits.maxwait, scene_.clock);
   waits.maxwait = std::max(change.maxwait, Duration{});
 }
 

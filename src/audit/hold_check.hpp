@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "audit/scene.hpp"
+#include "history/haste.hpp"
 
 namespace tw::audit {
 
@@ -25,7 +26,8 @@ class HoldCheck {
     Duration maxwait{};
     Time last_active = Time::min();  // Whatever action is due was scheduled by then.
     Time first_event = Time::min();  // When its last tag first had an event.
-    Time hurried = Time::min();      // When it last lowered its maxwait.
+    history::Haste haste{};
+    Tag last_tag{};
   };
 
   Scene& scene_;

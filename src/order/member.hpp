@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "history/haste.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
 #include "model/triggers.hpp"
@@ -95,8 +96,8 @@ struct Member {
   /// dropped.
   std::vector<TimedOut> timeouts;
   history::OpenTag open_tag;
-  Time hurried = Time::min();  // When it last lowered its maxwait, under this leader.
-  Time opened{};               // When the first event of the open tag arrived.
+  history::Haste haste;  // Under this leader.
+  Time opened{};         // When the first event of the open tag arrived.
 
   /// The tag that it will run next, as far as it knows.
   [[nodiscard]] Tag next_event() const {

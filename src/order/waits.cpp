@@ -122,7 +122,8 @@ void Waits::caught_up() {
 
 void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
   const Member& member = state_.members[federate];
-  const Time due = std::max({later_by(tag.time, member.maxwait), first_arrival, member.hurried});
+  const Time due =
+      std::max({later_by(tag.time, member.maxwait), first_arrival, member.haste.excuses_until(tag)});
   const Duration held = recorder_.now() - due;
   if (held <= history::hold_tolerance) return;
   history::OverrunCause cause = tag.time <= excused_until_ ? cause_ : history::OverrunCause::busy;

@@ -44,6 +44,35 @@ federates = ["counter", "impatient"]
   EXPECT_EQ(cluster.verify(false).violations.count, 0U);
 }
 
+struct Fidget : Federate {
+  struct State {
+    std::int64_t ticks = 0;
+  };
+  Timer tick{this, "tick", {.period = 10ms}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& state, Context self) { self.set_maxwait(2ms - ++state.ticks * 1us); });
+  }
+};
+
+TEST(Overrun, ALowerMaxwaitExcusesNoTagThatWasOverdueAlready) {
+  sim::Cluster cluster{R"(
+[federate.fidget]
+type = "Fidget"
+maxwait = "2ms"
+maxwait_range = ["0ms", "2ms"]
+)",
+                       catalog_of<Fidget>(), 1, 1};
+  cluster.start_all();
+  cluster.run_until(5ms);
+  cluster.host(0).pause();
+  cluster.run_until(100ms);
+  cluster.host(0).resume();
+  cluster.run_until(200ms);
+  EXPECT_EQ(cluster.records<history::Overrun>(0).size(), 9U);  // The ticks from 10 to 90 ms.
+  EXPECT_EQ(cluster.verify(false).violations.count, 0U);
+}
+
 TEST(Overrun, AnOutageThatRunsIntoAnotherIsBlamedOnlyForItsOwnTags) {
   const sim::Cluster cluster{"[federate.counter]\ntype = \"Counter\"\nmaxwait = \"0ms\"\n",
                              catalog_of<Counter>(), 1, 1};

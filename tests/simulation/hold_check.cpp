@@ -1,6 +1,7 @@
 #include "simulation/hold_check.hpp"
 
 #include "audit/listing.hpp"
+#include "history/haste.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -13,17 +14,25 @@ constexpr Duration longest_handover = std::chrono::milliseconds{45};
 class HoldCheck {
  public:
   HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
-      : world_(world), faults_(faults), shard_(shard) {
+      : world_(world), faults_(faults), shard_(shard), hastes_(shard.federates.size()) {
     for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
   }
 
   void feed(const Written& written) {
+    after_silence_ = written_ != nullptr && written.time - written_->time >= longest_handover;
     written_ = &written;
     history::scan_batch(*written.entry.payload, *this);
   }
 
-  void operator()(const history::ClockReading& reading) { clock_ = reading.now; }
-  void operator()(const history::MaxwaitChange& change) { maxwaits_[change.federate] = change.maxwait; }
+  void operator()(const history::ClockReading& reading) {
+    clock_ = reading.now;
+    if (after_silence_) silence_ended_ = clock_;
+  }
+  void operator()(const history::MaxwaitChange& change) {
+    Duration& maxwait = maxwaits_[change.federate];
+    if (change.maxwait < maxwait) hastes_[change.federate].lower(last_tag_, maxwait, clock_);
+    maxwait = change.maxwait;
+  }
 
   void operator()(const history::Resume& /*resume*/) {
     recovered_ = clock_;
@@ -40,6 +49,7 @@ class HoldCheck {
   void operator()(const history::Gap& /*gap*/) { stop_ = forever; }
 
   void operator()(const history::Step& step) {
+    last_tag_ = step.tag;
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
     fail(step.federate, step.tag,
          fmt::format("when its clock really read {}", to_text(written_->local_time)));
@@ -53,15 +63,19 @@ class HoldCheck {
     for (const Alibis::Freeze& freeze : alibis.freezes) {
       if (freeze.time <= written_->time) thawed = std::max(thawed, freeze.local_time);
     }
+    // A leader that is still here after a handover has logged nothing for the whole of it.
     const bool may_hand_over =
-        written_->author != shard_.copies[0].node || alibis.may_hand_over_from <= written_->time;
+        shard_.copies.size() > 1 && !shard_.pinned &&
+        (written_->author != shard_.copies[0].node || alibis.may_hand_over_from <= written_->time) &&
+        later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
     const Time cause_ended = overrun.cause == OverrunCause::recovering                ? recovered_
                              : overrun.cause == OverrunCause::frozen                  ? thawed
                              : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
                                                                                       : Time::min();
     // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
-    Time limit =
-        std::max(clock_ - overrun.held, later_by(std::max(recovered_, thawed), maxwaits_[overrun.federate]));
+    const Time back = std::max(recovered_, thawed);
+    Time limit = std::max({clock_ - overrun.held, later_by(back, maxwaits_[overrun.federate]),
+                           hastes_[overrun.federate].excuses_until({back})});
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
         clock_ <= later_by(limit, history::hold_tolerance))
@@ -81,9 +95,13 @@ class HoldCheck {
   const Faults& faults_;
   const ShardSpec& shard_;
   std::vector<Duration> maxwaits_;
+  std::vector<history::Haste> hastes_;
+  Tag last_tag_;
   const Written* written_ = nullptr;
   Time clock_{};
   Time recovered_{};
+  bool after_silence_ = false;
+  Time silence_ended_ = Time::min();
   Time stop_ = forever;
 };
 
