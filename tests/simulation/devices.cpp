@@ -23,7 +23,8 @@ class AttachedInstance final : public abi::Instance {
     throw_if_failing();
     if (Tag& furthest = devices_.furthest[id_]; turn.tag > furthest) {
       furthest = turn.tag;
-      devices_.advanced_at = devices_.timeline->now();
+      const Time now = devices_.timeline->now();
+      if (turn.tag.time + 1s < now) devices_.backlog_shrank_at = now;
     }
     if (in_lull(turn.tag)) effects.writes.clear();
   }

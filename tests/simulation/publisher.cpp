@@ -62,8 +62,19 @@ void Publisher::note_saved(std::uint64_t through) {
   saved_at_.resize(through, world_.now());
 }
 
-/// A quota can be less than what a healthy shard holds, and then there is never room.
+/// A quota can be less than what a healthy shard holds, and then there is never room. That is believed only
+/// of a shard that has given back every entry that it had at the first refusal, and is still at its quota.
+void Publisher::note_refusal() {
+  const std::optional<NodeId> leader = world_.cluster.leader_of(shard());
+  const storage::Log* log = leader ? world_.cluster.host(*leader).log(shard()) : nullptr;
+  if (world_.troubled || log == nullptr) return;
+  if (!refused_at_) refused_at_ = log->last();
+  hopeless_ =
+      log->first() > *refused_at_ && log->stored_bytes() >= world_.scenario.federation.retention.quota_bytes;
+}
+
 void Publisher::drop_unsaved() {
+  world_.count("clients: gave up at a quota too small for a healthy shard");
   for (protocol::PublishItem& item : std::span{items_}.subspan(saved_at_.size()))
     item = {.federate = port_, .progress = item.progress};
 }
@@ -74,7 +85,7 @@ void Publisher::on_reply(const protocol::Reply& reply) {
     sent_ =
         std::min(misbehaves(2) ? saved_at_.size() : items_.size(), std::min(opened->saved, items_.size()));
     note_saved(opened->saved);
-    if (std::exchange(refused_, false) && !world_.troubled) drop_unsaved();
+    if (std::exchange(hopeless_, false)) drop_unsaved();
     flush();
   } else if (const auto* saved = std::get_if<protocol::Saved>(&reply)) {
     if (saved->through > saved_at_.size() && items_.at(saved->through - 1).payload)
@@ -85,7 +96,7 @@ void Publisher::on_reply(const protocol::Reply& reply) {
     if (!refused.temporary)
       world_.outcome.fail("P2 clients", "session {} was refused: {}", session_, refused.reason);
     world_.count("clients: refusals for lack of room");
-    refused_ = true;
+    note_refusal();
     rest(50ms);
   }
 }

@@ -21,6 +21,7 @@ class Publisher final : public Client {
 
   void compose();
   void flush();
+  void note_refusal();
   void drop_unsaved();
   void note_saved(std::uint64_t through);
 
@@ -29,7 +30,8 @@ class Publisher final : public Client {
   std::string session_;
   Duration lateness_;  // Of its tags, if it gives them.
   bool will_end_;
-  bool refused_ = false;
+  std::optional<Index> refused_at_;  // The end of the log at its first refusal after the faults.
+  bool hopeless_ = false;
   Tag floor_;
   std::vector<protocol::PublishItem> items_;
   std::size_t last_message_ = 0;

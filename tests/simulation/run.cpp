@@ -82,6 +82,13 @@ class Run {
     return false;
   }
 
+  [[nodiscard]] bool has_loop_across_shards() const {
+    return std::ranges::any_of(world_.shards(), [](const ShardSpec& shard) {
+      return std::ranges::any_of(shard.loops,
+                                 [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
+    });
+  }
+
   /// Returns whether the federation got well and then stopped.
   bool recover() {
     world_.say("the faults end");
@@ -102,8 +109,8 @@ class Run {
       if (!world_.devices.have_thrown.empty()) tend(world_);
       pass(10ms);
       // A busy loop across shards can be slower than real time, and is given longer while it gets on.
-      return world_.now() <
-             std::min(std::max(start, world_.devices.advanced_at) + patience, start + 50 * patience);
+      const Time progress = has_loop_across_shards() ? world_.devices.backlog_shrank_at : start;
+      return world_.now() < std::min(std::max(start, progress) + patience, start + 50 * patience);
     });
     if (!made.complete) return give_up("the federation did not stop");
     for (const ShardSpec& shard : world_.shards()) committed[shard.id] = chronicle_.last_safe(shard.id);
