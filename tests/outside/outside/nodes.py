@@ -41,6 +41,7 @@ class Nodes:
         self.target.cluster.write_text("".join(
             f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
             for name, port in zip(self.names, free_ports(count))))
+        subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
         self.ticket = re.findall(r"\b[0-9a-f]{32,}\b", self.init("--start-in", f"{START_IN_S}s"))[0]
 
     def command(self, verb: str, *words: str) -> list[str]:
