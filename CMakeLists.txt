@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(Tagwarden VERSION 0.1.0 LANGUAGES C CXX)
 
 option(TAGWARDEN_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(TAGWARDEN_FUZZ "Build the fuzzer, which needs Clang" OFF)
 set(TAGWARDEN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 include(cmake/Settings.cmake)

@@ -20,3 +20,8 @@ if(TAGWARDEN_SANITIZE)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${TAGWARDEN_SANITIZE})
 endif()
+
+if(TAGWARDEN_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+  add_link_options(-fsanitize=fuzzer-no-link)
+endif()
