@@ -46,6 +46,12 @@ inline std::vector<json> json_lines(const std::string& text) {
   return lines;
 }
 
+inline void charge(Publisher& publisher, std::int64_t first, std::int64_t last) {
+  const auto gate = publisher.port<Charge>("gate");
+  for (std::int64_t amount = first; amount <= last; ++amount) publisher.publish(gate, {amount});
+  publisher.flush();
+}
+
 class BooksTest : public ProcessTest {
  protected:
   void create(std::uint32_t nodes, std::string_view federation = two_ledgers) {

@@ -14,12 +14,6 @@ using testing::ElementsAre;
 
 const SubscriptionOptions balances{.ports = {"ledger.balance"}};
 
-void charge(Publisher& publisher, std::int64_t first, std::int64_t last) {
-  const auto gate = publisher.port<Charge>("gate");
-  for (std::int64_t amount = first; amount <= last; ++amount) publisher.publish(gate, {amount});
-  publisher.flush();
-}
-
 TEST_F(Library, ARestartedPublisherGoesOnOrReplays) {
   launch(1);
   Client client = connect();

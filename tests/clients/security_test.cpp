@@ -1,0 +1,316 @@
+// Real nodes with certificates, and the callers that they must serve or refuse.
+
+#include <boost/asio/write.hpp>
+
+#include "clients/fixture.hpp"
+#include "net/inlet.hpp"
+#include "protocol/client_messages.hpp"
+#include "protocol/directory.hpp"
+#include "protocol/handshake.hpp"
+
+namespace tw::test {
+namespace {
+
+using boost::asio::ip::tcp;
+using protocol::Reply;
+using protocol::Request;
+
+/// Holds a certificate, and speaks to a node without the library's checks.
+class Caller {
+ public:
+  Caller(tcp::socket socket, const fs::path& identity, const protocol::Hello& hello)
+      : socket_(std::move(socket)),
+        session_(std::make_shared<trust::Credentials>(identity), trust::Session::Side::caller) {
+    inlet_.pour(0, session_, reader_);
+    while (!session_.peer()) exchange();
+    greeting = ask<protocol::HelloReply>(hello);
+  }
+
+  void send(const Bytes& bytes) {
+    session_.seal(bytes);
+    write();
+  }
+
+  template <class Answer, class Question>
+  Answer ask(const Question& question) {
+    Bytes frame;
+    net::append_frame(frame, question);
+    session_.seal(frame);
+    while (true) {
+      if (const auto answer = reader_.next()) return from_bytes<Answer>(*answer);
+      exchange();
+    }
+  }
+
+  std::string refusal_of(const Request& request) {
+    return std::get<protocol::Refused>(ask<Reply>(request)).reason;
+  }
+
+  protocol::HelloReply greeting;
+  Bytes recording;
+
+ private:
+  void write() {
+    append(recording, session_.outgoing);
+    boost::asio::write(socket_, boost::asio::buffer(session_.outgoing.data(), session_.outgoing.size()));
+    session_.outgoing.clear();
+  }
+
+  void exchange() {
+    write();
+    const auto space = inlet_.space(1 << 16);
+    inlet_.pour(socket_.read_some(boost::asio::buffer(space.data(), space.size())), session_, reader_);
+  }
+
+  tcp::socket socket_;
+  trust::Session session_;
+  net::Inlet inlet_;
+  net::FrameReader reader_{1 << 20};
+};
+
+class Security : public BooksTest {
+ protected:
+  void secure(std::uint32_t nodes) {
+    create(nodes);
+    certify({"--client=gatehouse", "--publish=gate", "--session=gate-*", "--subscribe=ledger.balance"});
+    certify({"--client=clerk", "--durable=books"});
+    run_all();
+  }
+
+  void certify(Arguments arguments) {
+    arguments.insert(arguments.begin(), "certify");
+    Program& program = command(arguments);
+    ASSERT_EQ(program.exit_code(), 0) << program.err();
+  }
+
+  [[nodiscard]] fs::path identity(const std::string& label) const {
+    return folder_ / "keys" / (label + ".pem");
+  }
+
+  [[nodiscard]] Client connect_as(const std::string& label) const {
+    return Client{addresses_, {.timeout = long_enough, .identity = identity(label)}};
+  }
+
+  tcp::socket dial(NodeId node = 0) {
+    tcp::socket socket{io_};
+    socket.connect({boost::asio::ip::address_v4::loopback(), ports_[node].number()});
+    return socket;
+  }
+
+  Caller call(const std::string& label, decltype(protocol::Hello::purpose) purpose) {
+    return {dial(), identity(label), {.purpose = purpose}};
+  }
+
+  protocol::PortEntry find_port(const std::string& name) {
+    const auto answer = call("operator-admin", protocol::DirectoryPurpose{})
+                            .ask<protocol::Answer>(protocol::Question{protocol::FindPorts{{name}}});
+    return std::get<protocol::Ports>(answer).ports.at(0);
+  }
+
+  void expect_service() {
+    charge(*connect_as("client-gatehouse").publisher(), 1, 3);
+    expect_balances(*connect_as("client-clerk").subscribe<Balance>({.durable = "books"}), 1, 3);
+  }
+};
+
+TEST_F(Security, AClientGoesOnlyWhereItsCertificateSays) {
+  secure(3);
+  Client gatehouse = connect_as("client-gatehouse");
+  Client clerk = connect_as("client-clerk");
+  const auto seen = gatehouse.subscribe<Balance>({.ports = {"ledger.balance"}});
+  charge(*gatehouse.publisher({.session = "gate-monday"}), 1, 3);
+  expect_balances(*seen, 1, 3);
+
+  expect_throw<ClientError>([&] { charge(*gatehouse.publisher({.session = "payroll"}), 9, 9); },
+                            "may not use");
+  expect_throw<ClientError>([&] { charge(*clerk.publisher(), 9, 9); }, "client-clerk may not publish");
+  expect_throw<ClientError>([&] { gatehouse.subscribe<Balance>({.ports = {"metered"}}); },
+                            "may not subscribe to metered.balance");
+  expect_throw<ClientError>([&] { gatehouse.subscribe<Balance>({.durable = "books"}); }, "may not act as");
+  expect_throw<ClientError>([&] { clerk.subscribe<Balance>({.ports = {"ledger"}}); }, "may not subscribe");
+  charge(*gatehouse.publisher(), 4, 5);
+  expect_balances(*clerk.subscribe<Balance>({.durable = "books"}), 1, 5);
+}
+
+TEST_F(Security, APatternCoversOnlyItsPartOfABank) {
+  create(1, R"(
+ingress.gate = { count = 4 }
+federate.ledger = { type = "Ledger", count = 4 }
+connect = [{ from = "gate", to = "ledger" }]
+)");
+  certify({"--client=west", "--publish=gate[0, 2]", "--publish=nothing"});
+  run_all();
+  Client west = connect_as("client-west");
+  std::vector<std::string> refusals;
+  const auto publisher = west.publisher(
+      {.on_refused = [&](const MessageRefused& refusal) { refusals.emplace_back(refusal.what()); }});
+  for (const auto& gate : publisher->ports<Charge>("gate")) publisher->publish(gate, {1});
+  publisher->flush();
+  EXPECT_THAT(refusals, testing::UnorderedElementsAre(HasSubstr("may not publish to gate[1]"),
+                                                      HasSubstr("may not publish to gate[3]")));
+  nodes_[0]->await_text("the pattern \"nothing\", which allows nothing");
+}
+
+TEST_F(Security, OperatorsRequestsNeedTheirRole) {
+  secure(1);
+  for (Arguments arguments : {Arguments{"status"}, Arguments{"stop"}, Arguments{"release", "ledger"}}) {
+    arguments.insert(arguments.end(), {"--cluster=cluster.toml", "--identity=keys/client-gatehouse.pem"});
+    expect_refusal(arguments, "client-gatehouse is not an operator");
+  }
+  Caller shard = call("client-gatehouse", protocol::ShardPurpose{0});
+  EXPECT_THAT(shard.refusal_of(protocol::StopAt{Tag{1s}}), HasSubstr("not an operator"));
+  EXPECT_THAT(shard.refusal_of(protocol::Release{0}), HasSubstr("not an operator"));
+  const auto status = std::get<protocol::ShardStatus>(shard.ask<Reply>(Request{protocol::GetStatus{}}));
+  EXPECT_TRUE(status.serving);
+  EXPECT_EQ(status.committed, 0);
+  const auto answer = call("client-gatehouse", protocol::DirectoryPurpose{})
+                          .ask<protocol::Answer>(protocol::Question{protocol::Exit{}});
+  EXPECT_THAT(std::get<protocol::Unknown>(answer).reason, HasSubstr("needs an operator's"));
+  expect_service();
+
+  certify({"--operator=night"});
+  expect_throw<ClientError>([&] { charge(*connect_as("operator-night").publisher(), 9, 9); },
+                            "may not publish");
+  EXPECT_EQ(command({"stop", "--identity=keys/operator-night.pem", "--timeout=90s"}).exit_code(), 0);
+}
+
+TEST_F(Security, NobodyPassesForAnotherNode) {
+  secure(3);
+  const auto welcome = std::get<protocol::Welcome>(call("node-node1", protocol::DirectoryPurpose{}).greeting);
+  certify({"--client=node2"});
+  for (const std::string label : {"node-node1", "client-node2"}) {
+    const Caller caller{
+        dial(),
+        identity(label),
+        {.federation = welcome.federation, .purpose = protocol::PeerPurpose{welcome.plan, {2, 0}, {0, 0}}}};
+    EXPECT_THAT(std::get<protocol::Rejection>(caller.greeting).reason,
+                HasSubstr("claims to be node node2, but its certificate is " + label));
+  }
+  kill_node(2);
+  fs::copy(identity("node-node1"), identity("node-node2"), fs::copy_options::overwrite_existing);
+  run_node(2);
+  EXPECT_EQ(nodes_[2]->exit_code(), 1);
+  EXPECT_THAT(nodes_[2]->err(), HasSubstr("is the identity of node-node1"));
+}
+
+TEST_F(Security, CallersWithNoCertificateOrAForeignOneAreTurnedAway) {
+  secure(1);
+  expect_throw<ClientError>([&] { std::ignore = connect(); }, "only callers with a certificate");
+  certify({"--keys=other"});
+  const ClientOptions foreign{.timeout = long_enough, .identity = folder_ / "other/operator-admin.pem"};
+  expect_throw<ClientError>([&] { const Client client(addresses_, foreign); }, "from another authority");
+  std::ofstream{folder_ / "other/trusted.pem", std::ios::app} << read_text(folder_ / "keys/trusted.pem");
+  expect_throw<ClientError>([&] { const Client client(addresses_, foreign); }, "it refuses us: unknown CA");
+  expect_service();
+}
+
+TEST_F(Security, ARecordedCallDoesNothingWhenItIsSentAgain) {
+  secure(1);
+  const protocol::PortEntry gate = find_port("gate");
+  Caller caller = call("client-gatehouse", protocol::ShardPurpose{gate.shard});
+  caller.ask<Reply>(Request{protocol::OpenSession{"gate-once"}});
+  caller.ask<Reply>(Request{protocol::Publish{1, {{gate.federate, to_bytes(Charge{1})}}}});
+  caller.ask<Reply>(Request{protocol::CloseSession{}});  // So only TLS stands between a copy and the ledger.
+
+  tcp::socket again = dial();
+  boost::asio::write(again, boost::asio::buffer(caller.recording.data(), caller.recording.size()));
+  nodes_[0]->await_text("bad record mac");
+  charge(*connect_as("client-gatehouse").publisher(), 2, 3);
+  expect_balances(*connect_as("client-clerk").subscribe<Balance>({.durable = "books"}), 1, 3);
+}
+
+TEST_F(Security, OversizedRequestsAreRefusedUnread) {
+  secure(1);
+  Caller caller = call("client-gatehouse", protocol::ShardPurpose{0});
+  EXPECT_THAT(caller.refusal_of(protocol::Publish{1, std::vector<protocol::PublishItem>(40'000)}),
+              HasSubstr("32768 messages at most"));
+  caller.send(to_bytes(std::uint32_t{3} << 20U));
+  nodes_[0]->await_text("disconnected client-gatehouse: a frame of 3145728 bytes is over the limit");
+  expect_service();
+}
+
+TEST_F(Security, SilentCallersAndOneClientsManyConnectionsCrowdNobodyOut) {
+  secure(1);
+  certify({"--client=greedy"});
+  std::vector<tcp::socket> silent;
+  std::generate_n(std::back_inserter(silent), 100, [&] { return dial(); });
+  std::list<Caller> held;
+  const protocol::Hello hello{.purpose = protocol::ShardPurpose{find_port("gate").shard}};
+  while (held.size() < 257) held.emplace_back(dial(), identity("client-greedy"), hello);
+  EXPECT_THAT(std::get<protocol::Rejection>(held.back().greeting).reason, HasSubstr("256 connections"));
+  expect_service();
+
+  boost::system::error_code closed;
+  std::array<char, 1> byte{};
+  silent.front().read_some(boost::asio::buffer(byte), closed);
+  EXPECT_EQ(closed, boost::asio::error::eof);
+}
+
+TEST_F(Security, AClientThatFloodsAndNeverReadsLeavesTheOthersServed) {
+  secure(1);
+  certify({"--client=greedy"});
+  Caller greedy = call("client-greedy", protocol::ShardPurpose{find_port("gate").shard});
+  Bytes requests;
+  for (int i = 0; i < 100'000; ++i) net::append_frame(requests, Request{protocol::GetStatus{}});
+  std::jthread flood{[&] {
+    expect_throw<boost::system::system_error>(
+        [&] {
+          while (true) greedy.send(requests);
+        },
+        "write");
+  }};
+  EXPECT_NO_THROW(expect_service());
+  kill_node(0);
+}
+
+TEST_F(Security, EverythingRotatesUnderARunningStream) {
+  secure(3);
+  fs::create_directory(folder_ / "old");
+  for (const char* file : {"trusted.pem", "client-gatehouse.pem"})
+    fs::copy(folder_ / "keys" / file, folder_ / "old");
+  Client gatehouse = connect_as("client-gatehouse");
+  const auto publisher = gatehouse.publisher();
+  const auto seen = gatehouse.subscribe<Balance>({.ports = {"ledger.balance"}});
+  std::int64_t charged = 0;
+  for (const char* step : {"--new-authority", "--renew", "--withdraw-replaced"}) {
+    certify({step});
+    for (int i = 0; i < 30; ++i) {  // Each party looks at its files once a second.
+      ++charged;
+      charge(*publisher, charged, charged);
+      expect_balances(*seen, charged, charged);
+      std::this_thread::sleep_for(50ms);
+    }
+  }
+  for (const Program* node : nodes_) node->await_text("expired or been withdrawn");
+  await_health();
+  charge(*publisher, charged + 1, charged + 5);
+  expect_balances(*seen, charged + 1, charged + 5);
+  expect_refusal({"tail", "ledger", "--cluster=cluster.toml", "--identity=old/client-gatehouse.pem"},
+                 "another authority");
+}
+
+TEST_F(Security, AWithdrawnClientIsCutOff) {
+  secure(1);
+  fs::copy(folder_ / "keys", folder_ / "old");
+  const Arguments tail{"tail", "ledger", "--cluster=cluster.toml", "--identity=old/client-gatehouse.pem"};
+  Client thief{addresses_, {.timeout = long_enough, .identity = folder_ / "old/client-gatehouse.pem"}};
+  const auto stolen = thief.subscribe<Balance>({.ports = {"ledger.balance"}});
+  certify({"--withdraw=client-gatehouse"});
+  nodes_[0]->await_text("disconnected client-gatehouse: its certificate has expired or been withdrawn");
+  expect_refusal(tail, "certificate revoked");
+
+  charge(*connect_as("operator-admin").publisher(), 1, 3);
+  expect_balances(*connect_as("client-clerk").subscribe<Balance>({.durable = "books"}), 1, 3);
+  EXPECT_FALSE(stolen->next(300ms));
+}
+
+TEST_F(Security, UpMakesCertificatesUnaskedAndCommandsFindThem) {
+  start({"up", "counting.toml", "--nodes=3", "--data=data", "--no-realtime"}).await_text("ready");
+  Program& tail = start({"tail", "counter.count", "--count=3", "--cluster=data/cluster.toml"});
+  EXPECT_EQ(tail.exit_code(), 0) << tail.err();
+  const NodeSpec node = config::read_cluster(folder_ / "data/cluster.toml").nodes.front();
+  expect_refusal({"stop", fmt::format("--connect={}:{}", node.host, node.port)}, "with a certificate");
+}
+
+}  // namespace
+}  // namespace tw::test
