@@ -14,7 +14,7 @@ void add_node(CLI::App& app) {
   command.add_option("--cluster", options->cluster, "The cluster file [DIR/cluster.toml]")->type_name("FILE");
   command.add_option("--keys", options->keys, "The folder of keys [keys, beside the cluster file]")
       ->type_name("DIR");
-  command.add_option("--listen", options->listen, "The address to listen on, if it is not a loopback one")
+  command.add_option("--listen", options->listen, "The address to listen on [the cluster file's]")
       ->type_name("HOST");
   command.add_flag("--vouch", options->vouch, "Declare that this disk has lost nothing that it had synced");
   add_duration_option(command, "--stop-at", options->stop_at, "Stop at this tag; give every node the same");

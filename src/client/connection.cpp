@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "net/inlet.hpp"
+#include "net/loopback.hpp"
 
 namespace tw::client {
 namespace {
@@ -34,6 +35,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
         address.host, std::to_string(address.port), tcp::resolver::numeric_service,
         [self = shared_from_this()](error_code error, const tcp::resolver::results_type& found) {
           if (self->failed(error)) return;
+          if (!self->credentials_ && !net::all_loopback(found)) return self->refuse(net::beyond_loopback);
           boost::asio::async_connect(self->socket_, found, [self](error_code outcome, const tcp::endpoint&) {
             self->begin(outcome);
           });

@@ -1,6 +1,7 @@
 #include "net/listener.hpp"
 
 #include "base/error.hpp"
+#include "net/loopback.hpp"
 #include "trust/authority.hpp"
 
 namespace tw::net {
@@ -25,10 +26,7 @@ Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port)
 
 }  // namespace
 
-bool is_loopback(const std::string& host) {
-  return std::ranges::all_of(resolve(host, 0),
-                             [](const auto& entry) { return entry.endpoint().address().is_loopback(); });
-}
+bool is_loopback(const std::string& host) { return all_loopback(resolve(host, 0)); }
 
 void reject(Stream stream, const std::string& reason) {
   Bytes frame;

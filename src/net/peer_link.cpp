@@ -5,6 +5,7 @@
 #include <boost/asio/connect.hpp>
 
 #include "base/text.hpp"
+#include "net/loopback.hpp"
 #include "shard/environment.hpp"
 
 namespace tw::net {
@@ -68,6 +69,7 @@ void PeerLink::call() {
       [this, number = attempt_number_](ErrorCode error, const Tcp::resolver::results_type& endpoints) {
         if (number != attempt_number_) return;
         if (error) return fail_attempt(error.message(), true);
+        if (!station_.credentials && !all_loopback(endpoints)) return fail_attempt(beyond_loopback, true);
         connect(endpoints);
       });
 }

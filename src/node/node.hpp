@@ -16,7 +16,7 @@ struct Options {
   std::filesystem::path data;  // Holds the node's folder, under the node's name.
   std::filesystem::path keys;  // Empty: the folder beside the cluster file, if there is one.
   std::string name;
-  std::string listen;  // Empty: the cluster file's address, which must be a loopback one.
+  std::string listen;  // Empty: the cluster file's address. Beyond loopback it needs keys.
   bool vouch = false;
   bool realtime = true;
   bool quiet = false;

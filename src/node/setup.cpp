@@ -31,13 +31,12 @@ folder::DataFolder lock_folder(const Options& options) {
 }
 
 std::string choose_host(const Options& options, const NodeSpec& self) {
-  if (!options.listen.empty()) return options.listen;
-  if (!identity_of(options).empty() || net::is_loopback(self.host)) return self.host;
+  const std::string& host = options.listen.empty() ? self.host : options.listen;
+  if (!identity_of(options).empty() || net::is_loopback(host)) return host;
   throw Error(
-      "the cluster file puts {0} at {1}, which is not a loopback address. Connections are not "
-      "authenticated or encrypted, so a node listens on loopback unless told otherwise. "
-      "On a network that you trust, pass --listen {1}",
-      self.name, self.host);
+      "{} would listen on {}, which is not a loopback address, and that needs certificates. Make them with "
+      "`tagwarden certify --cluster {}`",
+      self.name, host, options.cluster.string());
 }
 
 }  // namespace

@@ -200,9 +200,12 @@ TEST_F(Nodes, AStartThatCannotWorkSaysWhy) {
   const NodeSpec own = cluster_.nodes[1];
   cluster_.nodes[1].host = "192.0.2.1";  // Reserved for documentation; nothing is sent to it.
   write_cluster();
-  expect_refusal(command("node", 1), "pass --listen 192.0.2.1");
+  expect_refusal(command("node", 1), "that needs certificates");
 
   cluster_.nodes[1] = own;
+  write_cluster();
+  expect_refusal(command("node", 1, {"--listen=192.0.2.1"}), "that needs certificates");
+
   const boost::asio::ip::tcp::acceptor squatter{io_, {boost::asio::ip::address_v4::loopback(), 0}};
   cluster_.nodes[1].port = squatter.local_endpoint().port();
   write_cluster();
