@@ -21,7 +21,7 @@ Reading::Reading(std::vector<Channel> channels, const ShardSpec& spec)
 }
 
 Reading::Progress Reading::collect(storage::Log& log, Index last, std::optional<Index> kept_from,
-                                   Bookmark& place, std::vector<protocol::Message>& messages) const {
+                                   Bookmark& place, std::vector<protocol::Message>& messages) {
   history::Cursor& cursor = place.cursor;
   if (place.seeking) cursor.index = std::max(cursor.index, log.first());
   for (std::size_t bytes = 0; cursor.index <= last;) {
@@ -31,6 +31,7 @@ Reading::Progress Reading::collect(storage::Log& log, Index last, std::optional<
     const std::optional<storage::Entry> entry = log.read(index);
     if (!entry) break;
     bytes += entry->payload->size();
+    scanned_bytes_ += entry->payload->size();
     if (!entry->thin || (kept_from && index >= *kept_from)) {
       place.seeking = false;
       std::uint32_t taken = 0;

@@ -30,11 +30,14 @@ class Reading {
 
   /// Reads some more, no further than `last`. Thinned entries still hold its messages from `kept_from` on.
   Progress collect(storage::Log& log, Index last, std::optional<Index> kept_from, Bookmark& place,
-                   std::vector<protocol::Message>& messages) const;
+                   std::vector<protocol::Message>& messages);
+  /// Of the log, in all calls so far.
+  [[nodiscard]] std::uint64_t scanned_bytes() const { return scanned_bytes_; }
 
  private:
   std::vector<Channel> channels_;
   std::vector<bool> wanted_;
+  std::uint64_t scanned_bytes_ = 0;
 };
 
 }  // namespace tw::shard

@@ -10,6 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// For all subscribers together, so that many of them lag before any federate does.
+constexpr std::uint64_t scanned_bytes_per_poll = std::uint64_t{256} << 10U;
 constexpr std::size_t max_unsent_bytes = std::size_t{1} << 20U;
 constexpr Duration heartbeat = 100ms;
 constexpr Duration congestion_retry = 2ms;
@@ -101,8 +103,13 @@ bool Subscriptions::is_congested(ClientId client) const {
 }
 
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
-  Duration wake = forever;
-  for (auto next = feeds_.begin(); next != feeds_.end();) {
+  Duration wake = next_turn_ == 0 ? forever : now;
+  std::uint64_t scanned = 0;
+  for (auto next = feeds_.lower_bound(std::exchange(next_turn_, 0)); next != feeds_.end();) {
+    if (scanned >= scanned_bytes_per_poll) {
+      next_turn_ = next->first;
+      return now;
+    }
     const auto current = next++;
     auto& [client, feed] = *current;
     if (is_congested(client)) {
@@ -114,7 +121,9 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
     if (borrows(feed)) {
       wake = std::min(wake, borrow(client, feed, now));
     } else {
+      const std::uint64_t before = feed.reading.scanned_bytes();
       progress = collect(feed, update.messages);
+      scanned += feed.reading.scanned_bytes() - before;
     }
     update.at_stop = stopped_after && feed.place.cursor.index > *stopped_after;
     const bool news = std::exchange(feed.told_of_stop, update.at_stop) != update.at_stop;

@@ -47,6 +47,7 @@ class Subscriptions {
   NodeId node_;
   const Trimmer& trimmer_;
   std::map<ClientId, Feed> feeds_;
+  ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
 };
 
 }  // namespace tw::shard
