@@ -72,6 +72,19 @@ std::vector<Request> publishing(const Tills& cluster) {
           protocol::Publish{4, {{tagged, charge, Tag{6ms}, Tag::never()}}}, protocol::CloseSession{}};
 }
 
+/// An exception here would end a real worker, so it must not pass for a refusal.
+void serve_and_recover(const std::vector<Request>& requests) try {
+  Tills cluster{1};
+  cluster.serve(requests);
+  // Whatever it let into its log, it must be able to recover from.
+  cluster.kill(0);
+  cluster.start(0);
+  cluster.run_for(20ms);
+  for (const auto& halt : cluster.happenings.halts) invariant(false, halt.text.c_str());
+} catch (const std::exception& error) {
+  invariant(false, error.what());
+}
+
 /// Runs long enough to have elections, parcels and snapshots.
 void run_apart(const std::function<void(Tills&)>& before, const std::function<void(Tills&)>& after) {
   Tills cluster{3, "apart = true\n"};
@@ -89,13 +102,7 @@ void serve_requests(ByteView input) {
   std::vector<Request> requests;
   for (const Bytes& frame : from_bytes<std::vector<Bytes>>(input))
     requests.push_back(protocol::decode_request(frame));
-  Tills cluster{1};
-  cluster.serve(requests);
-  // Whatever it let into its log, it must be able to recover from.
-  cluster.kill(0);
-  cluster.start(0);
-  cluster.run_for(20ms);
-  for (const auto& halt : cluster.happenings.halts) invariant(false, halt.text.c_str());
+  serve_and_recover(requests);
 }
 
 std::vector<Bytes> sample_requests() {
