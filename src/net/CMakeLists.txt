@@ -1,1 +1,1 @@
-tagwarden_library(net USES tw_protocol tw_trust)
+tagwarden_library(net USES tw_protocol tw_trust TESTS_USE tw_storage_sim)

@@ -55,6 +55,9 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   void take_over(SendQueue queue);
   [[nodiscard]] std::size_t unsent() const { return queue_.size() + sealed_bytes(); }
   [[nodiscard]] bool is_secured() const { return stream_.peer() != nullptr; }
+  [[nodiscard]] bool needs_renewal() const {
+    return stream_.session && (stream_.session->outdated() || stream_.session->lapsed());
+  }
 
   void set_limit(std::size_t max_frame_bytes) { stream_.reader.set_limit(max_frame_bytes); }
 

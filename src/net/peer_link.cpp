@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_backoff = 4ms;
 constexpr Duration pause_after_refusal = 1s;
+constexpr Duration between_renewal_checks = 500ms;
 /// Shorter trouble is what a peer that starts a moment later looks like, and is not reported.
 constexpr Duration quiet_failures = 1500ms;
 /// Beyond the declared skew. A clock that has merely stepped costs time; one that is off by more is wrong.
@@ -36,6 +37,7 @@ PeerLink::PeerLink(EventLoop& loop, const Station& station, Receiver& receiver, 
 PeerLink::~PeerLink() {
   if (attempt_) attempt_->close();
   if (connection_) connection_->close();
+  if (replaced_) replaced_->close();
   const std::scoped_lock lock{lifeline_->mutex};
   lifeline_->cut = true;
 }
@@ -131,7 +133,8 @@ void PeerLink::begin_attempt(Stream stream) {
     deliver(station_, receiver_, peer_, frame);
   };
   const auto on_closed = [this, number](const std::string& reason, bool fault) {
-    if (number != attempt_number_) return lose(reason, fault);
+    if (connection_ && number == connection_number_) return lose(reason, fault);
+    if (number != attempt_number_) return;
     const bool alien = fault && !station_.credentials;
     fail_attempt(alien ? "the program at that address is not a Tagwarden node" : reason, fault);
   };
@@ -181,8 +184,13 @@ std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
 }
 
 void PeerLink::establish() {
+  if (replaced_) std::exchange(replaced_, nullptr)->close();
+  if (connection_) connection_->flush();
+  // The peer has yet to hear that we are content. It would take the end of the old connection for our death.
+  if (phase_ == Phase::greeting) replaced_ = std::move(connection_);
   if (connection_) connection_->close();
   connection_ = std::exchange(attempt_, nullptr);
+  connection_number_ = attempt_number_;
   end_attempt();
   connection_->set_limit(shard::max_peer_frame_bytes);
   connection_->flush();
@@ -193,13 +201,21 @@ void PeerLink::establish() {
   if (!std::exchange(last_failure_, {}).empty()) {
     station_.warn(fmt::format("reached {}", station_.describe(peer_.node)));
   }
+  watch_certificates();
   receiver_.on_peer_connected(peer_);
 }
 
+void PeerLink::watch_certificates() {
+  if (!station_.credentials) return;
+  after(jittered(between_renewal_checks), [this] {
+    if (connection_ && phase_ == Phase::idle) connection_->needs_renewal() ? call() : watch_certificates();
+  });
+}
+
 void PeerLink::lose(const std::string& reason, bool fault) {
-  connection_.reset();
+  const bool lapsed = std::exchange(connection_, nullptr)->needs_renewal();
   if (fault) station_.warn(fmt::format("hung up on {}: {}", station_.describe(peer_.node), reason));
-  if (phase_ == Phase::idle) rest(fault ? pause_after_refusal : first_backoff);
+  if (phase_ == Phase::idle) rest(fault && !lapsed ? pause_after_refusal : first_backoff);
   receiver_.on_peer_lost(peer_);
 }
 
@@ -216,7 +232,7 @@ void PeerLink::end_attempt() {
 void PeerLink::fail_attempt(const std::string& reason, bool refusal) {
   const bool ours = phase_ != Phase::answering;
   end_attempt();
-  if (connection_) return;
+  if (connection_) return watch_certificates();
   if (std::exchange(waiting_, {}).size() > 0) wanted_ = true;
   if (ours) {
     failing_since_ = failing_since_.value_or(called_at_);
@@ -231,10 +247,14 @@ void PeerLink::fail_attempt(const std::string& reason, bool refusal) {
 
 void PeerLink::rest(Duration pause) {
   phase_ = Phase::resting;
-  after(Duration{std::uniform_int_distribution{pause.count() / 2, pause.count()}(jitter_)}, [this] {
+  after(jittered(pause), [this] {
     phase_ = Phase::idle;
     if (wanted_ || kept_) call();
   });
+}
+
+Duration PeerLink::jittered(Duration most) {
+  return Duration{std::uniform_int_distribution{most.count() / 2, most.count()}(jitter_)};
 }
 
 void PeerLink::after(Duration wait, std::function<void()> action) {

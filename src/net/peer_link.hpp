@@ -5,6 +5,8 @@
 // Either side may call, so a node that has just started need not wait for the others' next try. A call is
 // Hello, Welcome, then an empty frame that says the caller is content with the answer. Until that has come,
 // the called side keeps its old connection: the call may be a stale one that waited out a pause.
+//
+// A node whose certificate has been renewed calls again while the old connection still works.
 
 #include <mutex>
 #include <random>
@@ -46,6 +48,7 @@ class PeerLink {
   void on_greeting(ByteView frame);
   [[nodiscard]] std::optional<std::string> objection_to(ByteView reply) const;
   void establish();
+  void watch_certificates();
   void lose(const std::string& reason, bool fault);
 
   void begin_attempt(Stream stream);
@@ -53,6 +56,7 @@ class PeerLink {
   void end_attempt();
   void fail_attempt(const std::string& reason, bool refusal);
   void rest(Duration pause);
+  Duration jittered(Duration most);
   void after(Duration wait, std::function<void()> action);
   [[nodiscard]] Duration patience() const;
 
@@ -62,6 +66,8 @@ class PeerLink {
   WorkerAddress self_;
   WorkerAddress peer_;
   std::shared_ptr<Connection> connection_;
+  std::uint64_t connection_number_ = 0;   // That of the attempt which made it.
+  std::shared_ptr<Connection> replaced_;  // Left for the peer to close, once it has changed over.
   SendQueue waiting_;
   bool wanted_ = false;
   bool kept_ = false;

@@ -7,6 +7,8 @@
 
 #include "base/error.hpp"
 #include "net/listener.hpp"
+#include "storage/sim/scratch_directory.hpp"
+#include "trust/authority.hpp"
 
 namespace tw::net {
 namespace {
@@ -293,6 +295,53 @@ TEST_F(Network, WorkersOfOneNodeTalkThroughMemory) {
   second.flush();
   node(0).loop.receive();
   EXPECT_THAT(node(0).frames, ElementsAre("0.1: ab", "0.1: c", "0.1: self"));
+}
+
+class SecureNetwork : public Network {
+ protected:
+  SecureNetwork() {
+    authority_.provide_for({"n0", "n1", "n2"});
+    for (NodeId id = 0; id < nodes_.size(); ++id) certify(id, cluster_.nodes[id].name);
+  }
+
+  void certify(NodeId id, const std::string& name) {
+    node(id).station.secure_with(
+        std::make_shared<trust::Credentials>(trust::identity_file(keys_.path(), trust::node_holder(name))));
+  }
+
+  storage::ScratchDirectory keys_;
+  trust::Authority authority_{keys_.path()};
+};
+
+TEST_F(SecureNetwork, FramesOfEverySizeArriveWholeAndInOrder) {
+  std::vector<std::string> sent;
+  for (std::size_t size = 1; size < 8'000'000; size = size * 3 / 2 + 1) {
+    const auto body = std::make_shared<const Bytes>(size, 'a' + sent.size() % 26);
+    node(0).transport.send(WorkerAddress{1, 0}, view("head"), body);
+    sent.push_back("0.0: head" + std::string(body->begin(), body->end()));
+  }
+  run_until([&] { return node(1).frames.size() == sent.size(); });
+  EXPECT_TRUE(node(1).frames == sent);
+}
+
+TEST_F(SecureNetwork, ANodeWithAnothersCertificateIsNotSpokenTo) {
+  certify(1, "n2");
+  EXPECT_THAT(complaint(),
+              AllOf(HasSubstr("node n1"), HasSubstr("certificate at that address is node n2's")));
+}
+
+TEST_F(SecureNetwork, ALinkMovesToRenewedCertificatesBeforeTheOldOnesAreWithdrawn) {
+  connect(0, 1);
+  for (const NodeId id : {0, 1}) {
+    authority_.issue(trust::node_holder(cluster_.nodes[id].name));
+    run_until([&] { return node(0).events.size() >= 2 + id && node(1).events.size() >= 2 + id; });
+  }
+  authority_.withdraw_replaced();
+  for (const NodeId id : {0, 1}) node(id).station.credentials->refresh();
+  node(0).send(1, "still here");
+  run_until([&] { return !node(1).frames.empty(); });
+  EXPECT_THAT(node(0).events, testing::Each("connected 1"));
+  EXPECT_THAT(node(1).events, testing::Each("connected 0"));
 }
 
 TEST(EventLoop, SleepsUntilItsLatestAlarmOrAWake) {

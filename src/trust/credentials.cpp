@@ -85,10 +85,12 @@ bool Credentials::load(std::string own, std::string trusted) {
       1)
     throw Error("{} cannot be used: {}", identity_.string(), take_failure());
 
+  const bool renewed = own != own_;
   own_ = std::move(own);
   trusted_ = std::move(trusted);
   const std::scoped_lock lock{mutex_};
   context_.swap(fresh);
+  if (renewed) ++renewals_;
   return true;
 }
 

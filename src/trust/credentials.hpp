@@ -48,6 +48,7 @@ class Credentials {
   Holder holder_;
   std::string own_;  // The two files, as last loaded.
   std::string trusted_;
+  std::atomic<std::uint64_t> renewals_ = 0;  // How often the identity has changed.
   mutable std::mutex mutex_;
   Context context_;
   std::map<std::string, std::weak_ptr<Peer>> peers_;  // By fingerprint.

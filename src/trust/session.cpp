@@ -51,7 +51,9 @@ struct Session::Wiring {
 };
 
 Session::Session(std::shared_ptr<Credentials> credentials, Side side)
-    : credentials_(std::move(credentials)), ssl_(must(SSL_new(credentials_->context().get())), SSL_free) {
+    : credentials_(std::move(credentials)),
+      renewals_(credentials_->renewals_),
+      ssl_(must(SSL_new(credentials_->context().get())), SSL_free) {
   BIO* stream = must(BIO_new(Wiring::method()));
   BIO_set_data(stream, this);
   BIO_set_init(stream, 1);

@@ -32,6 +32,8 @@ class Session {
   /// Null until the handshake is complete.
   [[nodiscard]] const std::shared_ptr<const Peer>& peer() const { return peer_; }
   [[nodiscard]] bool lapsed() const { return peer_ && peer_->lapsed.load(std::memory_order_relaxed); }
+  /// Our own certificate has been replaced since this began, so the one in use may soon be withdrawn.
+  [[nodiscard]] bool outdated() const { return renewals_ != credentials_->renewals_; }
 
   Bytes outgoing;
 
@@ -43,6 +45,7 @@ class Session {
   void check(int result) const;
 
   std::shared_ptr<Credentials> credentials_;
+  std::uint64_t renewals_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
   ByteView* incoming_ = nullptr;
   std::shared_ptr<const Peer> peer_;

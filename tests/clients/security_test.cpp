@@ -46,6 +46,14 @@ class Caller {
     return std::get<protocol::Refused>(ask<Reply>(request)).reason;
   }
 
+  /// For a call to the directory.
+  bool is_answered() try {
+    ask<protocol::Answer>(protocol::Question{protocol::Describe{}});
+    return true;
+  } catch (const boost::system::system_error&) {
+    return false;
+  }
+
   protocol::HelloReply greeting;
   Bytes recording;
 
@@ -271,6 +279,11 @@ TEST_F(Security, EverythingRotatesUnderARunningStream) {
   Client gatehouse = connect_as("client-gatehouse");
   const auto publisher = gatehouse.publisher();
   const auto seen = gatehouse.subscribe<Balance>({.ports = {"ledger.balance"}});
+  std::list<Caller>
+      outdated;  // These never call again, so each shows when its node has dropped the old authority.
+  for (NodeId node = 0; node < 3; ++node)
+    outdated.emplace_back(dial(node), identity("client-clerk"),
+                          protocol::Hello{.purpose = protocol::DirectoryPurpose{}});
   std::int64_t charged = 0;
   for (const char* step : {"--new-authority", "--renew", "--withdraw-replaced"}) {
     certify({step});
@@ -281,7 +294,9 @@ TEST_F(Security, EverythingRotatesUnderARunningStream) {
       std::this_thread::sleep_for(50ms);
     }
   }
-  for (const Program* node : nodes_) node->await_text("expired or been withdrawn");
+  for (Caller& caller : outdated) {
+    await("a hang-up", [&] { return !caller.is_answered(); });
+  }
   await_health();
   charge(*publisher, charged + 1, charged + 5);
   expect_balances(*seen, charged + 1, charged + 5);
