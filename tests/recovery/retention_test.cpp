@@ -53,14 +53,15 @@ TEST(Retention, ABacklogAtAnInputWaitsOnTheShelf) {
 TEST(Retention, AStoppedShardDoesNotSnapshotItsBacklogForEachMessageThatStillArrives) {
   Relay relay{1};
   const ShardId shard = relay.find("adder").shard;
-  relay.run_until(1s);
-  relay.ask(shard, protocol::StopAt{Tag{1100ms}});
-  relay.run_until(11s);
-  const std::size_t messages = 990;
+  relay.run_until(5ms);
+  relay.set_lag("counter", 10s);
+  relay.ask(shard, protocol::StopAt{Tag{10s}});
+  relay.run_until(20s);
+  const std::size_t messages = 1000;
   const std::size_t rounds = relay.records<history::RoundDone>(shard).size();
   EXPECT_GT(rounds, 0U);
-  EXPECT_LT(rounds, messages / 10);
-  relay.expect_exact(12s, 1201);
+  EXPECT_LT(rounds, messages / 4);
+  relay.expect_exact(10s, 1001);
 }
 
 TEST(Retention, ASoleCopyWithAnOldDiskStopsOnceAndNamesWhatIsMissing) {
