@@ -45,23 +45,38 @@ Each has a test in `tests/recovery`. The rates are rough: most bugs were seen on
 | A node that started with its clock 200 ms ahead, and had it put right, took a new stop for an old one and ended it. | 1 in 25,000 | The start is dated back by the monotonic clock. |
 | A handover straight after a freeze had its overruns recorded as `frozen`. | 1 in 12,000 | An outage is blamed only for its own tags. |
 | A federate that lowered its maxwait while behind made its next tags overdue at a stroke. They were recorded as overruns, often `busy`. | 1 in 12 | The hold counts from the change, as it does from a late arrival. The verifier agrees. |
+| **A reader of old entries got one fetch of a fixed size for each wait for the disk.** A follower or a receiver that fell behind a busy shard never caught up. | 1 in 30,000 | The fetch doubles while its reader keeps waiting, up to eight times. Its test is in `src/storage`. |
+| **A shard that had reached its stop began a round of snapshots for every message that still arrived.** Each copied the growing backlog. | 1 in 60,000 | Each further round waits a quarter of the time since the first, and 1 s at most. |
 
-The last is a gap in the definition more than in the code: no runtime can run a tag before the maxwait that makes it late has been set.
+The lowered maxwait is a gap in the definition more than in the code: no runtime can run a tag before the maxwait that makes it late has been set.
 
-## Failures that were the simulator's
+The last two were first taken for faults of the simulator.
 
-- A busy loop across shards ran at a tenth of real time, so its stop took minutes. That is the known price of one exchange for each tag. A stop now has
-  30 s from the last progress, and 25 minutes in all.
-- A quota below what a healthy shard holds refuses ingress for ever, as it should. After the faults, a refused publisher gives up its unsaved messages.
-  So "there is room again in the end" is not checked.
-- Reads of 1 KiB took as long as a sync, so a follower that fell behind could never gain. They now take a quarter.
-- Two overruns did have causes: a failed handover just after a recovery, and a pause while a clock that had stepped back was catching up.
+| Seed | Before | After |
+|---|---|---|
+| 2023162, 2053438: 11,000 entries a second | A copy 100,000 entries behind after 30 s, and losing | Well and stopped within 2 s |
+| 2019795: a slow loop feeds a stopped shard | 3 GB, 54 s | Under 100 MB, 2 s |
 
-Two such failures are still open, in 3 of 60,000 seeds:
+That loop still runs at a thirtieth of real time, and no runtime could keep up with it. Two federates on different nodes answer each other for up to four
+microsteps at every millisecond, each answer needs the one before, and the network takes 1 ms each way before any commit.
 
-- A shard that writes 11,000 entries a second outruns the simulated disk's 1 KiB reads, so a refilled copy never catches up, and liveness fails. With reads four
-  times as fast the same run recovers within 2 s. A second seed failed with the same picture.
-- A loop at a thirtieth of real time, with its backlog in a snapshot every 10 ms, was cut off at 3 GB of kept history. It was still advancing, and was not checked.
+## Allowances, and their review
+
+Five changes were made to clear failures that seemed not to be the runtime's. A later review found that each let more through than it had to.
+
+| Allowance | What it let through | Now |
+|---|---|---|
+| A loop across shards can be slower than real time, so a stop has 30 s from the last progress, and 25 minutes in all. | Any federate that ran on kept any stop alive. | Only in a federation with such a loop, and only tags over 1 s late count as progress. |
+| Reads take a quarter of a sync. | It hid the fixed fetch size, and shortened the races that need a slow read. | A whole sync in `tests/recovery` and while faults go on; a quarter once they end. |
+| A quota below what a healthy shard holds refuses ingress for ever, so a refused publisher gives up after the faults. | A log that never gave space back. | It gives up only if the log has trimmed all that it held at the first refusal, and is still at its quota. |
+| An overrun may last 45 ms longer where a handover is possible. | It bounded `capped`, which had no bound, but loosened the other causes with no sign of a handover. | The shard must be able to hand over, and its log must show 45 ms of silence that ended after the tag. |
+| A hold counts from when the maxwait was lowered. | **A federate that lowered it by 1 µs at each step hid 8 of 9 overruns in a freeze, from `verify` too.** | Only tags that the change made overdue are excused. After an outage, the simulator counts the wait under the earlier maxwait. |
+
+Reads of a whole sync were tried throughout, and seed 2023162 failed again. A trace showed readers in four places, and every fetch at its largest. A read ends
+with its segment of 8 KiB, so the disk could give about 22,000 entries a second, and each reader needed 9,000. That is the simulated
+disk's limit, since it writes any amount in one sync. Real segments are up to 4,096 times as large.
+
+One more overrun did have a cause: a pause while a clock that had stepped back was catching up.
 
 ## Planted bugs
 
@@ -91,8 +106,8 @@ run, on a machine that was too busy for more:
 
 | Seeds | Wrong answer or lost message | Other failures |
 |---|---|---|
-| 25,000, before the two fixes for clocks and causes | 0 | 3 from those two bugs, and 2 of the open kinds |
-| 35,000, after them | 0 | 1 of the open kinds |
+| 25,000, before the two fixes for clocks and causes | 0 | 3 from those two bugs, and 2 of the last two bugs |
+| 35,000, after them | 0 | 1 of the last two bugs |
 
 | Reached in those 60,000 | |
 |---|---|
