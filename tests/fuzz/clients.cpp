@@ -27,8 +27,8 @@ struct Till : Federate {
   Output<std::uint32_t> count{this, "count"};
 
   void declare(Reactions<State>& react) const {
-    react.on(charge).writes(count).run(
-        [](State& state, Event<Charge> /*charge*/, Writer<std::uint32_t> out) { out.set(++state.charges); });
+    react.on(charge).writes(count).run([](State& state, const Event<Charge>& /*charge*/,
+                                          Writer<std::uint32_t> out) { out.set(++state.charges); });
   }
 };
 
