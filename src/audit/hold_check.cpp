@@ -21,7 +21,7 @@ void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
   if (!step.second_phase)
     waits.first_event = ticked ? Time::min() : first_message == forever ? last_active : first_message;
   const std::optional<history::Overrun> overrun = std::exchange(overrun_, std::nullopt);
-  const Time limit = later_by(step.tag.time, waits.maxwait);
+  const Time limit = later_by(step.tag.time, maxwait_of(step.federate, shift_.value_or(forever)));
   if (scene_.clock <= later_by(limit, history::hold_tolerance)) return;
   if (overrun && overrun->federate == step.federate && overrun->tag == step.tag) return;
   if (scene_.wiring.kind(step.federate) == abi::Kind::ingress) return;
@@ -37,7 +37,7 @@ void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
 
 void HoldCheck::on(const history::Timeout& timeout) {
   const Receiver& to = scene_.wiring.receiver(timeout.federate, timeout.input);
-  const Duration wait = std::min(federates_[to.federate].maxwait,
+  const Duration wait = std::min(maxwait_of(to.federate, shift_.value_or(-forever)),
                                  scene_.wiring.federate(to.federate).inputs[to.input].absent_after);
   if (wait == forever || scene_.latest() < later_by(timeout.event.time, wait)) {
     scene_.flag(Promise::hold, "{} timed out {} when its clock read {}, but it waits {}", scene_.name(to),
@@ -46,6 +46,20 @@ void HoldCheck::on(const history::Timeout& timeout) {
   if (timeout.until != timeout.event.next() && !(to.reply && timeout.until == timeout.event)) {
     scene_.flag(Promise::hold, "{} timed out {}, but was closed up to {}", scene_.name(to),
                 to_text(timeout.event), to_text(timeout.until));
+  }
+}
+
+Duration HoldCheck::maxwait_of(std::uint32_t federate, Duration shift) const {
+  return shifted(federates_[federate].maxwait, scene_.wiring.federate(federate).maxwait.share_of(shift));
+}
+
+void HoldCheck::on(const history::Bearing& bearing) {
+  const Duration before = std::exchange(shift_, bearing.shift).value_or(forever);
+  if (bearing.shift >= before) return;
+  for (std::uint32_t federate = 0; federate < federates_.size(); ++federate) {
+    const Maxwait& maxwait = scene_.wiring.federate(federate).maxwait;
+    if (maxwait.share_of(bearing.shift) < maxwait.share_of(before))
+      federates_[federate].haste.lower(earliest_tag, maxwait_of(federate, before), scene_.clock);
   }
 }
 

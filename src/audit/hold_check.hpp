@@ -19,6 +19,10 @@ class HoldCheck {
   void on(const history::Timeout& timeout);
   void on(const history::Overrun& overrun) { overrun_ = overrun; }
   void on(const history::MaxwaitChange& change);
+  void on(const history::Bearing& bearing);
+  void on(const history::Resume& /*resume*/) { shift_ = Duration{}; }
+  /// Part of the history is missing.
+  void interrupt() { shift_.reset(); }
   void on(const history::Stamp& stamp) { federates_[stamp.federate].last_active = scene_.clock; }
 
  private:
@@ -30,7 +34,10 @@ class HoldCheck {
     Tag last_tag{};
   };
 
+  [[nodiscard]] Duration maxwait_of(std::uint32_t federate, Duration shift) const;
+
   Scene& scene_;
+  std::optional<Duration> shift_ = Duration{};  // While it is unknown, any within the leeway will do.
   std::vector<Waits> federates_;
   std::optional<history::Overrun> overrun_;  // Since the last step.
 };

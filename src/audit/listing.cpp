@@ -1,18 +1,31 @@
 #include "audit/listing.hpp"
 
 #include "module/json.hpp"
+#include "skew/text.hpp"
 
 namespace tw::audit {
 namespace {
 
 Listing::Json to_json(Tag tag) { return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}}; }
 
+Listing::Json to_json(history::Offset offset) {
+  if (offset.bound == forever) return {{"offset_ns", nullptr}, {"bound_ns", nullptr}};
+  return {{"offset_ns", offset.value.count()}, {"bound_ns", offset.bound.count()}};
+}
+
+Listing::Json to_json(const history::Passage& passage) {
+  Listing::Json json{
+      {"node", passage.sender}, {"sent_ns", passage.sent.count()}, {"arrived_ns", passage.arrived.count()}};
+  json.update(to_json(passage.offset));
+  return json;
+}
+
 }  // namespace
 
 const std::set<std::string>& record_kinds() {
-  static const std::set<std::string> kinds{"step",    "message", "effect", "timeout", "tardy",
-                                           "overrun", "maxwait", "end",    "skip",    "quarantine",
-                                           "release", "leader",  "stop",   "gap"};
+  static const std::set<std::string> kinds{"step",    "message", "effect", "timeout",    "tardy",   "overrun",
+                                           "maxwait", "end",     "skip",   "quarantine", "release", "leader",
+                                           "stop",    "gap",     "shift",  "stall"};
   return kinds;
 }
 
@@ -59,6 +72,25 @@ void Listing::list(std::string_view kind, std::uint32_t federate, const Json& de
   print_(line);
 }
 
+void Listing::list_late(std::string_view kind, std::uint32_t federate, Json details) {
+  details.update(to_json(bearing_.offset));
+  details["cluster_ns"] = (clock_ + bearing_.offset.value).count();
+  details["reference"] = bearing_.reference == none ? Json() : Json(bearing_.reference);
+  details["shift_ns"] = wiring_.federate(federate).maxwait.share_of(bearing_.shift).count();
+  list(kind, federate, details);
+}
+
+void Listing::on(const history::Bearing& bearing) {
+  if (std::exchange(bearing_, bearing).shift == bearing.shift) return;
+  Json details{{"shift_ns", bearing.shift.count()}};
+  details.update(to_json(bearing.offset));
+  list("shift", none, details);
+}
+
+void Listing::on(const history::Stall& stall) {
+  list("stall", none, {{"from_ns", stall.from.count()}, {"until_ns", stall.until.count()}});
+}
+
 Listing::Json Listing::connection(std::uint32_t federate, std::uint32_t input) const {
   Json json{{"input", wiring_.input_name(federate, input)}};
   json["sender"] = graph_.federate(graph_.sources(wiring_.federate(federate).id)[input].sender).name;
@@ -101,19 +133,22 @@ void Listing::on(const history::Timeout& timeout) {
   Json details = connection(timeout.federate, timeout.input);
   details.update(
       {{"tag", to_json(timeout.event)}, {"from", to_json(timeout.from)}, {"until", to_json(timeout.until)}});
-  list("timeout", timeout.federate, details);
+  list_late("timeout", timeout.federate, details);
 }
 
 void Listing::on(const history::Tardy& tardy) {
   if (!wanted("tardy", tardy.federate)) return;
   Json details = connection(tardy.federate, tardy.input);
   details.update({{"intended", to_json(tardy.intended)}, {"delivered", to_json(tardy.delivered)}});
-  list("tardy", tardy.federate, details);
+  details["verdict"] = skew::to_text(tardy.verdict);
+  details["passage"] = passage_.sender == none ? Json() : to_json(passage_);
+  list_late("tardy", tardy.federate, details);
 }
 
 void Listing::on(const history::Overrun& overrun) {
-  list("overrun", overrun.federate,
-       {{"tag", to_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}});
+  list_late(
+      "overrun", overrun.federate,
+      {{"tag", to_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}});
 }
 
 void Listing::on(const history::MaxwaitChange& change) {
@@ -135,6 +170,7 @@ void Listing::on(const history::Quarantine& quarantine) {
 void Listing::on(const history::Release& release) { list("release", release.federate, Json::object()); }
 
 void Listing::on(const history::Resume& resume) {
+  bearing_ = {};
   list("leader", none, {{"node", resume.node}, {"term", resume.term}});
 }
 

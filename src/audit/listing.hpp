@@ -35,6 +35,9 @@ class Listing {
 
  private:
   void on(const history::ClockReading& reading) { clock_ = reading.now; }
+  void on(const history::Bearing& bearing);
+  void on(const history::Passage& passage) { passage_ = passage; }
+  void on(const history::Stall& stall);
   void on(const history::Step& step);
   void on(const history::Emit& emit);
   void on(const history::Effect& effect);
@@ -54,6 +57,9 @@ class Listing {
   void list(std::string_view kind, std::uint32_t federate, const Json& details);
   [[nodiscard]] Json connection(std::uint32_t federate, std::uint32_t input) const;
 
+  /// Lists a record with its place on the cluster's timeline.
+  void list_late(std::string_view kind, std::uint32_t federate, Json details);
+
   const Graph& graph_;
   Wiring wiring_;
   const Filter& filter_;
@@ -61,6 +67,8 @@ class Listing {
   std::vector<std::string> channel_names_;  // Filled in as they are needed.
   Index entry_ = 0;
   Time clock_{};
+  history::Bearing bearing_;
+  history::Passage passage_;
 };
 
 std::string_view to_text(history::OverrunCause cause);

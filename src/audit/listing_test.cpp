@@ -27,6 +27,8 @@ TEST(Listing, NamesATardyMessageWithBothTags) {
               ElementsAre(R"({"kind":"tardy","federate":"fusion","input":"fusion.scan","sender":"sensor",)"
                           R"("intended":{"time_ns":10000000,"microstep":0},)"
                           R"("delivered":{"time_ns":10000000,"microstep":0},)"
+                          R"("verdict":"late sender","passage":null,"offset_ns":null,"bound_ns":null,)"
+                          R"("cluster_ns":26000000,"reference":null,"shift_ns":0,)"
                           R"("clock_ns":26000000,"shard":1,"entry":3})"));
 }
 

@@ -44,6 +44,7 @@ void ShardCheck::start_over(Index entry) {
   std::ranges::fill(state_known_, 0);
   tables_known_ = false;
   content_.interrupt();
+  hold_.interrupt();
   for (Inbound& in : inbound_) in.position.reset();
   for (Outbound& out : outbound_) out.link->sender_starts_at(entry);
 }

@@ -59,6 +59,8 @@ class ShardCheck {
   void on(const history::Tardy& verdict);
   void on(const history::Stamp& stamp);
   void on(const history::Overrun& overrun) { hold_.on(overrun); }
+  void on(const history::Bearing& bearing) { hold_.on(bearing); }
+  void on(const history::Resume& resume) { hold_.on(resume); }
   void on(const history::MaxwaitChange& change);
   void on(const history::EndOfStream& end);
   void on(const history::Skip& skip);

@@ -192,6 +192,18 @@ TEST_F(Verify, CatchesAnEarlyTimeout) {
   expect_clean();
 }
 
+TEST_F(Verify, AllowsALoggedShiftOnlyAsFarAsTheLeewayGoes) {
+  receiver.at<ClockReading>(1).now = 22ms;
+  plan.shards[1].federates[fusion].maxwait.leeway = 5ms;
+  expect_caught("P3", "but it waits 15ms");
+  receiver.insert_after<Resume>(0, {Bearing{.shift = -3ms}});
+  expect_clean();
+  plan.shards[1].federates[fusion].maxwait.leeway = 2ms;
+  expect_caught("P3", "but it waits 13ms");
+  receiver.at<Bearing>().shift = 1ms;
+  expect_caught("P3", "but it waits 16ms");
+}
+
 TEST_F(Verify, CatchesATimeoutOnAnInputThatHadItsMessage) {
   receiver.insert_after<Snapshot>(1, {ClockReading{35ms}, Timeout{fusion, 0, {20ms}, {20ms}, {20ms, 1}}});
   expect_caught("P3", "timed out 20ms, though a message for that tag");

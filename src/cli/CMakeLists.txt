@@ -7,6 +7,7 @@ tagwarden_library(cli USES
   tw_config
   tw_module
   tw_replay
+  tw_report
 )
 
 add_executable(tagwarden main.cpp)

@@ -18,6 +18,7 @@ void add_release(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_history(CLI::App& app);
+void add_incidents(CLI::App& app);
 void add_replay(CLI::App& app);
 void add_certify(CLI::App& app);
 void add_init(CLI::App& app);

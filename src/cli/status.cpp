@@ -3,6 +3,7 @@
 #include "cli/connect.hpp"
 #include "client/operator.hpp"
 #include "client/stop_tally.hpp"
+#include "skew/text.hpp"
 
 namespace tw::cli {
 namespace {
@@ -17,7 +18,10 @@ struct StatusOptions {
 class StatusReport {
  public:
   explicit StatusReport(client::Operator& federation)
-      : federation_(federation), survey_(federation.survey()), risks_(client::restart_risks(survey_)) {}
+      : federation_(federation),
+        survey_(federation.survey()),
+        risks_(client::restart_risks(survey_)),
+        clocks_(client::clocks(survey_)) {}
 
   [[nodiscard]] bool healthy() const { return survey_.healthy(); }
 
@@ -46,6 +50,19 @@ class StatusReport {
     return client::Address{survey_.nodes[node].entry.host, survey_.nodes[node].entry.port}.text();
   }
 
+  [[nodiscard]] Json clock_json(const protocol::ClockStatus& clock) const {
+    Json alarms = Json::array();
+    for (const auto& [peer, offset] : clock.alarms) {
+      alarms.push_back(
+          {{"peer", name_of(peer)}, {"offset_ns", offset.value.count()}, {"bound_ns", offset.bound.count()}});
+    }
+    return {{"offset_ns", clock.bearing.offset.value.count()},
+            {"bound_ns", clock.bearing.offset.bound.count()},
+            {"shift_ns", clock.bearing.shift.count()},
+            {"far_off", clock.far_off},
+            {"alarms", alarms}};
+  }
+
   [[nodiscard]] Json node_json(NodeId node) const {
     const std::optional<std::string>& failure = survey_.nodes[node].failure;
     return {{"name", name_of(node)},
@@ -53,7 +70,8 @@ class StatusReport {
             {"up", !failure},
             {"failure", failure ? Json(*failure) : Json()},
             {"safe_to_restart", !risks_[node]},
-            {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()}};
+            {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()},
+            {"clock", clocks_[node] ? clock_json(*clocks_[node]) : Json()}};
   }
 
   [[nodiscard]] Json copy_json(const client::CopyState& copy) const {
@@ -99,6 +117,17 @@ class StatusReport {
     std::string state = risks_[node] ? "up, not safe to restart: " + *risks_[node] : "up, safe to restart";
     if (survey_.nodes[node].failure) state = "UNREACHABLE: " + *survey_.nodes[node].failure;
     fmt::print("{:<12} {:<21} {}\n", name_of(node), address_of(node), state);
+    if (clocks_[node] && survey_.nodes.size() > 1) print_clock(*clocks_[node]);
+  }
+
+  void print_clock(const protocol::ClockStatus& clock) const {
+    const history::Offset offset = clock.bearing.offset;
+    fmt::print("  its clock is {} the cluster's\n", skew::to_text({-offset.value, offset.bound}));
+    if (clock.far_off) fmt::print("  CLOCK FAR OFF: it does no work until its clock is set right\n");
+    for (const skew::PeerOffset& peer : clock.alarms) {
+      fmt::print("  CLOCK ALARM: {} is {} it, past max_skew\n", name_of(peer.node),
+                 skew::to_text(peer.offset));
+    }
   }
 
   void print_copy(const client::CopyState& copy) const {
@@ -130,6 +159,7 @@ class StatusReport {
   client::Operator& federation_;
   client::Survey survey_;
   std::vector<std::optional<std::string>> risks_;
+  std::vector<std::optional<protocol::ClockStatus>> clocks_;
 };
 
 void status(const StatusOptions& options) {
@@ -153,9 +183,8 @@ void add_status(CLI::App& app) {
   command.add_flag("--json", options->json, "Print the status as JSON");
   options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
   command.footer(
-      "Exit codes: 0 healthy; 1 an error; 2 a node is unreachable, a copy is not current, or a federate is "
-      "in\n"
-      "quarantine.");
+      "Exit codes: 0 healthy; 1 an error; 2 a node is unreachable, a copy is not current, a federate is in\n"
+      "quarantine, or a clock is past max_skew.");
   set_client_callback(command, [options] { status(*options); });
 }
 

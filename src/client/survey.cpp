@@ -26,6 +26,10 @@ std::optional<std::string> risk_to(const Survey& survey, ShardId id, const CopyS
   return std::nullopt;
 }
 
+bool has_clock_alarm(const CopyState& copy) {
+  return copy.status && (copy.status->clock.far_off || !copy.status->clock.alarms.empty());
+}
+
 }  // namespace
 
 const CopyState* ShardState::leader() const {
@@ -40,12 +44,34 @@ const CopyState* ShardState::leader() const {
 bool ShardState::healthy() const {
   const CopyState* leading = leader();
   return leading != nullptr && leading->status->current_copies == copies.size() &&
-         leading->status->quarantined.empty() && std::ranges::all_of(copies, &CopyState::sound);
+         leading->status->quarantined.empty() && std::ranges::all_of(copies, &CopyState::sound) &&
+         std::ranges::none_of(copies, has_clock_alarm);
 }
 
 bool Survey::healthy() const {
   return std::ranges::all_of(shards, &ShardState::healthy) &&
          std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure.has_value(); });
+}
+
+std::vector<std::optional<protocol::ClockStatus>> clocks(const Survey& survey) {
+  std::vector<std::optional<protocol::ClockStatus>> all(survey.nodes.size());
+  for (const ShardState& shard : survey.shards) {
+    for (const CopyState& copy : shard.copies) {
+      if (!copy.status) continue;
+      const protocol::ClockStatus& told = copy.status->clock;
+      protocol::ClockStatus& clock = all[copy.node] ? *all[copy.node] : all[copy.node].emplace();
+      if (std::tie(told.bearing.reference, told.bearing.offset.bound) <
+          std::tie(clock.bearing.reference, clock.bearing.offset.bound))
+        clock.bearing = told.bearing;
+      clock.far_off = clock.far_off || told.far_off;
+      for (const skew::PeerOffset& peer : told.alarms) {
+        if (peer.node < all.size() &&
+            std::ranges::count(clock.alarms, peer.node, &skew::PeerOffset::node) == 0)
+          clock.alarms.push_back(peer);
+      }
+    }
+  }
+  return all;
 }
 
 std::vector<std::optional<std::string>> restart_risks(const Survey& survey) {

@@ -28,7 +28,7 @@ struct ShardState {
 
   /// The copy that serves in the latest term, or null.
   [[nodiscard]] const CopyState* leader() const;
-  /// It has a leader, all its copies are current, and it has nothing in quarantine.
+  /// It has a leader, all its copies are current, it has nothing in quarantine, and no clock alarm.
   [[nodiscard]] bool healthy() const;
 };
 
@@ -45,6 +45,9 @@ struct Survey {
 
   [[nodiscard]] bool healthy() const;
 };
+
+/// Each node's clock, from all its copies' answers. None: it gave no answer.
+std::vector<std::optional<protocol::ClockStatus>> clocks(const Survey& survey);
 
 /// For each node, why some shard of its would not commit while it restarts. None: it is safe.
 std::vector<std::optional<std::string>> restart_risks(const Survey& survey);

@@ -78,8 +78,12 @@ class Writer {
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
   [[nodiscard]] ByteView view() const { return bytes_; }
 
+  /// Tells one run from the next.
+  [[nodiscard]] std::uint64_t run() const { return run_; }
+
   /// Starts a new run, keeping the memory.
   void clear() {
+    ++run_;
     bytes_.clear();
     tag_ = Tag::never();
   }
@@ -117,6 +121,7 @@ class Writer {
   }
 
   Bytes bytes_;
+  std::uint64_t run_ = 1;
   Tag tag_ = Tag::never();
 };
 

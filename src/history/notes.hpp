@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "history/clocks.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
 
@@ -21,6 +22,7 @@ inline constexpr Duration hold_tolerance = std::chrono::milliseconds{5};
 struct Resume {
   NodeId node = 0;
   Term term = 0;
+  Time started{};  // When its process did.
 };
 
 /// While holding `event`, the federate stopped waiting for an input. Its tags in [from, until) count as timed
@@ -41,6 +43,7 @@ struct Tardy {
   std::uint32_t input = 0;
   Tag intended;  // With the connection's delay.
   Tag delivered;
+  Verdict verdict = Verdict::too_close_to_tell;
 };
 
 /// An action that a tardy handler scheduled.
@@ -222,8 +225,9 @@ struct SinksDone {
   Index index = 0;
 };
 
-using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
-                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
-                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone>;
+using Note =
+    std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
+                 StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
+                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall>;
 
 }  // namespace tw::history

@@ -72,9 +72,14 @@ bool Exports::serve_backlog(std::uint32_t position, storage::Log& log) {
     invariant(*index >= log.first(), "an entry that a receiver needs was trimmed");
     const std::optional<storage::Entry> entry = log.read(*index);
     if (!entry) break;
-    history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
+    ByteView records = *entry->payload;
+    const Time sealed = history::take_header(records).sealed;
+    bool dated = false;
+    history::scan_records(records, [&](const history::Emit& emit) {
       for (const Route route : routes(emit.channel)) {
-        if (route.link == position) link.add_message(route.position, emit.tag, emit.payload);
+        if (route.link != position) continue;
+        if (!std::exchange(dated, true)) link.backdate(*index, sealed);
+        link.add_message(route.position, emit.tag, emit.payload);
       }
     });
     link.finish_entry(*index);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/overloaded.hpp"
 
 namespace tw::link {
 namespace {
@@ -37,7 +38,8 @@ void Inbound::start_over(Duration now) {
   retry_ = first_retry;
 }
 
-void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView messages, Duration now) {
+void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView messages,
+                      const history::Passage& passage, Duration now) {
   if (parcel.session != session_ || parcel.sender < sender_epoch_) return;
   if (sender_ && parcel.sender == sender_epoch_ && parcel.serial <= serial_) return;
   if (parcel.serial != serial_ + 1 || (sender_ && parcel.sender != sender_epoch_)) return start_over(now);
@@ -46,7 +48,7 @@ void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView message
   sender_epoch_ = parcel.sender;
   serial_ = parcel.serial;
   heard_at_ = now;
-  accept(parcel, messages);
+  accept(parcel, messages, passage);
 }
 
 void Inbound::check(const Parcel& parcel, ByteView messages) const {
@@ -62,11 +64,18 @@ void Inbound::check(const Parcel& parcel, ByteView messages) const {
   });
 }
 
-void Inbound::accept(const Parcel& parcel, ByteView messages) {
+void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage passage) {
   if (!messages.empty()) {
-    history::scan_records(messages, [&](const history::Arrive& message) {
+    const auto arrive = [&](const history::Arrive& message) {
       engine_.arrive(spec_.first_channel + message.channel, message.tag, message.payload);
-    });
+    };
+    const auto backdate = [&, sent = passage.sent](const history::ClockReading& ready) {
+      passage.sent = std::clamp(ready.now, std::min(Time{}, sent), sent);
+      engine_.set_passage(passage);
+    };
+    engine_.set_passage(passage);
+    history::scan_records(messages, Overloaded{arrive, backdate});
+    engine_.set_passage(std::nullopt);
     position_ = parcel.through;
     engine_.note(history::LinkPosition{link_, position_});
   }

@@ -17,7 +17,8 @@ class Inbound {
           Wire& wire);
 
   /// Throws DecodeError if the parcel does not fit the link, and is then unchanged.
-  void receive(WorkerAddress from, const Parcel& parcel, ByteView messages, Duration now);
+  void receive(WorkerAddress from, const Parcel& parcel, ByteView messages, const history::Passage& passage,
+               Duration now);
   void receive(const Hello& hello, Duration now);
   void receive(const Ahead& ahead);
   /// Frames to or from that worker may have been lost.
@@ -39,7 +40,7 @@ class Inbound {
   };
 
   void check(const Parcel& parcel, ByteView messages) const;
-  void accept(const Parcel& parcel, ByteView messages);
+  void accept(const Parcel& parcel, ByteView messages, history::Passage passage);
   void start_over(Duration now);
 
   const InboundLinkSpec& spec_;

@@ -55,7 +55,8 @@ struct FrontierRun {
   Tag frontier;
 };
 
-/// Its messages follow it in the frame, as arrival records with the link's own channel positions.
+/// Its messages follow it in the frame, as arrival records with the link's own channel positions. In a
+/// backlog, clock records say when they were ready to leave.
 struct Parcel {
   SessionId session;
   Epoch sender = 0;

@@ -29,6 +29,11 @@ class Outbound {
   void add_message(std::uint32_t position, Tag tag, ByteView payload) {
     messages_.arrive(position, tag, payload);
   }
+  /// The messages that follow come from the log, and would have left at that time had the link been up. The
+  /// time that the shard was between leaders is its own delay, so earlier leaders' entries are not backdated.
+  void backdate(Index index, Time ready) {
+    if (index >= epoch_) messages_.clock(ready);
+  }
   void add_frontier(std::uint32_t position, Tag frontier) { frontiers_.push_back({position, 1, frontier}); }
   void add_loop_report(const order::LoopReport& report) { loop_reports_.push_back(report); }
   /// All of that entry's messages have been added.

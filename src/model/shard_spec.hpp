@@ -102,6 +102,8 @@ struct ShardSpec {
   Retention retention;
   Duration
       commit_spacing{};  // The least time between batches, to leave a shared disk to shards with deadlines.
+  Duration hop{};        // These two are the cluster's.
+  Duration max_skew{};
 
   [[nodiscard]] Channel own_channels() const;
   [[nodiscard]] Channel all_channels() const;

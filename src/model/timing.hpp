@@ -2,6 +2,8 @@
 
 // The settings that the federation file gives and the ordering core obeys.
 
+#include <algorithm>
+
 #include "tagwarden/time.hpp"
 
 namespace tw {
@@ -19,7 +21,18 @@ struct Maxwait {
   Duration initial = forever;
   Duration least = forever;  // The range within which the federate may change it.
   Duration most = forever;
+  Duration leeway{};  // How far the runtime may shift it for its host's clock. Only a derived one has any.
+
+  /// The part of a shard's shift that applies to it.
+  [[nodiscard]] constexpr Duration share_of(Duration shift) const {
+    return std::clamp(shift, -leeway, leeway);
+  }
 };
+
+constexpr Duration shifted(Duration maxwait, Duration shift) {
+  if (shift >= Duration{} || maxwait == forever) return later_by(maxwait, std::max(shift, Duration{}));
+  return std::max(maxwait + shift, Duration{});
+}
 
 struct TimerSpec {
   Duration offset{};

@@ -5,6 +5,7 @@
 #include "base/text.hpp"
 #include "node/logging.hpp"
 #include "node/priority.hpp"
+#include "skew/text.hpp"
 #include "storage/file_shelf.hpp"
 
 namespace tw::node {
@@ -282,6 +283,21 @@ void WorkerThread::unbarred(const ShardSpec& shard, std::uint32_t federate) {
 
 void WorkerThread::warn(const ShardSpec& shard, const std::string& text) {
   spdlog::warn("shard {}: {}", shard.id, text);
+}
+
+void WorkerThread::clock_alarm(const skew::Alarm& alarm) {
+  const Cluster& cluster = around_.station.cluster;
+  spdlog::log(alarm.raised ? spdlog::level::warn : spdlog::level::info,
+              "{}: {} is {} this host, {} max_skew of {}", alarm.raised ? "clock alarm" : "clock alarm over",
+              cluster.nodes.at(alarm.peer.node).name, skew::to_text(alarm.peer.offset),
+              alarm.raised ? "past" : "within", to_text(cluster.max_skew));
+}
+
+void WorkerThread::clock_far_off(bool far_off) {
+  if (!far_off) return spdlog::info("this host's clock is near its peers' again, so it goes back to work");
+  spdlog::error(
+      "this host's clock is more than {} from most of its peers', so it does no work until that is set right",
+      to_text(skew::far_off));
 }
 
 void WorkerThread::halted(const ShardSpec& shard, const std::string& reason) {

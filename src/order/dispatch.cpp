@@ -47,7 +47,10 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, const M
     return false;
   }
   const auto position = member.position_of(input);
-  recorder_.timed().note(history::Tardy{federate, position, event.intended, event.delivered});
+  const Duration wait = std::min(member.maxwait, input.absent_after);
+  recorder_.note_tardy({federate, position, event.intended, event.delivered}, wait,
+                       std::min(member.patience(), input.absent_after) - wait,
+                       state_.spec.federates[federate].maxwait.leeway);
   if (member.type->kind == abi::Kind::sink) {
     recorder_.timed().effect(federate, position, true, message.tag, message.payload);
   }

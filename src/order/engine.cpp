@@ -114,7 +114,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   if (const auto failure = state_.attempt(federate, [&] { stepper_.react(); })) [[unlikely]] {
     return quarantine(federate, tag, failure->reason);
   }
-  if (later_by(later_by(tag.time, member.maxwait), history::hold_tolerance) < now()) [[unlikely]] {
+  if (later_by(later_by(tag.time, member.patience()), history::hold_tolerance) < now()) [[unlikely]] {
     waits_.account(federate, tag, stepper_.first_arrival());
   }
   history::Writer& batch = recorder_.timed(tag.time);
@@ -236,6 +236,10 @@ void Engine::skip_missed_ticks(Duration outage) {
     waits_.cancel(federate);
     agenda_[federate] = true;
   }
+}
+
+void Engine::set_bearing(const history::Bearing& bearing) {
+  if (recorder_.set_bearing(bearing)) waits_.shift(bearing.shift);
 }
 
 void Engine::set_lag(std::uint32_t federate, Duration lag) {

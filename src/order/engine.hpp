@@ -66,6 +66,10 @@ class Engine {
 
   /// The shard could not run for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
+  /// Where this host's clock stands from now on. A change of the shift is logged.
+  void set_bearing(const history::Bearing& bearing);
+  /// How the messages that arrive from now on got here. Unset it after the last.
+  void set_passage(const std::optional<history::Passage>& passage) { recorder_.set_passage(passage); }
   void set_lag(std::uint32_t federate, Duration lag);
   void quarantine(std::uint32_t federate, Tag tag, std::string reason) {
     dispatch_.quarantine(federate, tag, std::move(reason));

@@ -80,6 +80,7 @@ enum class Health : std::uint8_t {
 struct Member {
   Tag floor;  // The first tag that it could still start.
   Duration maxwait = forever;
+  Duration shift{};  // Added to that for this host's clock. Its code never sees this.
   Duration lag{};
   std::span<Input> inputs;
   std::span<Timer> timers;
@@ -98,6 +99,8 @@ struct Member {
   history::OpenTag open_tag;
   history::Haste haste;  // Under this leader.
   Time opened{};         // When the first event of the open tag arrived.
+
+  [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
 
   /// The tag that it will run next, as far as it knows.
   [[nodiscard]] Tag next_event() const {

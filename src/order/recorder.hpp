@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "history/batch.hpp"
 
@@ -9,10 +10,10 @@ namespace tw::order {
 /// The engine's view of local time, and the batch that it writes. Time is logged only when a record needs it.
 class Recorder {
  public:
-  Recorder(history::Writer& batch, Time now) : batch_(batch), now_(now) {}
+  Recorder(history::Writer& batch, Time now) : batch_(batch), started_(now), now_(now), read_(now) {}
 
   /// A step backwards is ignored: time stands still until the clock has caught up.
-  void set_time(Time now) { now_ = std::max(now_, now); }
+  void set_time(Time now) { now_ = std::max(now_, read_ = now); }
   [[nodiscard]] Time now() const { return now_; }
   /// The time that the log gives the last record.
   [[nodiscard]] Time logged_time() const { return logged_; }
@@ -31,10 +32,37 @@ class Recorder {
     timed(now_).note(note);
   }
 
+  /// For a timeout or an overrun, which must be placed on the cluster's timeline.
+  template <class Note>
+  void note_late(const Note& note) {
+    timed(now_);
+    state_bearing();
+    batch_.note(note);
+  }
+  /// Adds the verdict and its evidence. `wait` is the input's before the `shift`.
+  void note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway);
+
+  /// Returns true if the shift has changed. That is logged at once.
+  bool set_bearing(const history::Bearing& bearing);
+  void set_passage(const std::optional<history::Passage>& passage) {
+    passage_ = passage;
+    passage_stated_ = false;
+  }
+
  private:
+  /// Logs it, unless the batch has one that still holds.
+  void state_bearing();
+
   history::Writer& batch_;
+  Time started_;
   Time now_;
+  Time read_;  // Behind `now_` after a step backwards.
   Time logged_ = Time::min();
+  history::Bearing bearing_;
+  Duration stated_offset_{};
+  std::uint64_t stated_in_ = 0;  // The batch's run.
+  std::optional<history::Passage> passage_;
+  bool passage_stated_ = false;
 };
 
 }  // namespace tw::order

@@ -16,7 +16,7 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       loop_seen_in_(state.spec.loops.size()) {}
 
 Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
-  const Duration wait = std::min(member.maxwait, input.absent_after);
+  const Duration wait = std::min(member.patience(), input.absent_after);
   const Time usual = later_by(std::max(event.time, recovered_), wait);
   // Senders on the same host were frozen too, and need a moment to catch up.
   return event.time < thawed_ ? std::max(usual, thawed_ + std::min(wait, frozen_for_ / 2)) : usual;
@@ -95,7 +95,7 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
     Input& input = member.inputs[position];
     const Tag needed = member.needed(input, event);
     if (input.settled_before(needed) || deadline(member, input, event) > heard) continue;
-    recorder_.note(history::Timeout{federate, position, event, input.known, needed});
+    recorder_.note_late(history::Timeout{federate, position, event, input.known, needed});
     member.time_out({position, input.known, needed});
     input.known = needed;
   }
@@ -116,6 +116,17 @@ void Waits::excuse(history::OverrunCause cause, Duration outage) {
   excused_until_ = forever;
 }
 
+void Waits::shift(Duration shift) {
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    Member& member = state_.members[federate];
+    const Duration before =
+        std::exchange(member.shift, state_.spec.federates[federate].maxwait.share_of(shift));
+    if (member.shift < before && recorder_.now() > recovered_)
+      member.haste.lower(member.floor, shifted(member.maxwait, before), recorder_.logged_time());
+    if (member.shift != before) agenda_[federate] = true;
+  }
+}
+
 void Waits::caught_up() {
   if (excused_until_ == forever) excused_until_ = recorder_.now();
 }
@@ -123,13 +134,13 @@ void Waits::caught_up() {
 void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
   const Member& member = state_.members[federate];
   const Time due =
-      std::max({later_by(tag.time, member.maxwait), first_arrival, member.haste.excuses_until(tag)});
+      std::max({later_by(tag.time, member.patience()), first_arrival, member.haste.excuses_until(tag)});
   const Duration held = recorder_.now() - due;
   if (held <= history::hold_tolerance) return;
   history::OverrunCause cause = tag.time <= excused_until_ ? cause_ : history::OverrunCause::busy;
   if (tag.time <= first_ended_) cause = first_cause_;
   if (member.lag > Duration{}) cause = history::OverrunCause::frozen;
-  recorder_.note(history::Overrun{federate, tag, held, cause});
+  recorder_.note_late(history::Overrun{federate, tag, held, cause});
 }
 
 }  // namespace tw::order

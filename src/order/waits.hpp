@@ -25,6 +25,8 @@ class Waits {
   /// recovery or a freeze, inputs get up to one more maxwait, so that saved messages are not made tardy for
   /// nothing.
   void excuse(history::OverrunCause cause, Duration outage);
+  /// Moves every maxwait that has leeway. The shift has just been logged.
+  void shift(Duration shift);
   /// Nothing is left to run, so the last outage is made up for.
   void caught_up();
   /// Records an overrun if the step that is about to run was held too long.

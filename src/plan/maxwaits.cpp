@@ -87,6 +87,7 @@ std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
     const Duration wait = std::max(Duration{}, slack.latest(slack.waiting_phase(id)));
     const bool has_range = maxwait.least != forever;
     maxwait = {wait, std::min(maxwait.least, wait), has_range ? std::max(maxwait.most, wait) : wait};
+    if (!has_range) maxwait.leeway = plan.cluster.max_skew;
     if (wait != forever) continue;
     findings.error("auto", federate.location, [&] {
       return fmt::format("{} has maxwait \"auto\", but no budget names it or anything after it",

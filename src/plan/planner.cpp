@@ -42,6 +42,10 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);
+  for (ShardSpec& shard : plan.shards) {
+    shard.hop = cluster.hop;
+    shard.max_skew = cluster.max_skew;
+  }
   return plan;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "history/notes.hpp"
+#include "skew/clock_watch.hpp"
 
 namespace tw::protocol {
 
@@ -127,6 +128,13 @@ struct Wait {
   bool ever_heard = false;
 };
 
+/// The clock of a copy's host.
+struct ClockStatus {
+  history::Bearing bearing;
+  std::vector<skew::PeerOffset> alarms;  // Peers that are further from it than the declared skew.
+  bool far_off = false;                  // The copy does no work until it is set.
+};
+
 struct ShardStatus {
   std::string role;  // recovering, follower, candidate, leader or halted
   std::string detail;
@@ -135,6 +143,7 @@ struct ShardStatus {
   Index committed = 0;
   std::uint32_t current_copies = 0;
   std::uint64_t stored_bytes = 0;
+  ClockStatus clock;
   // The rest is filled in by a leader that has finished recovering.
   bool serving = false;
   Time now{};

@@ -15,8 +15,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr Duration warm_up = std::chrono::seconds{2};
 
-double seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
-
 struct Totals {
   std::uint64_t messages = 0;
   Lateness lateness;
@@ -31,7 +29,7 @@ Totals totals(const std::vector<Tally>& tallies, Time from, Time until) {
     for (const auto& [start, slice] : tally.slices) {
       if (start < from || start >= until) continue;
       sum.messages += slice.messages;
-      for (const auto& [sender, lateness] : slice.late_senders) sum.lateness.add(lateness);
+      for (const auto& [feed, lateness] : slice.late_feeds) sum.lateness.add(lateness);
       for (const auto& [cause, count] : slice.overruns) {
         sum.overruns += count;
         sum.overruns_by_cause[std::string{audit::to_text(cause)}] += count;
@@ -50,15 +48,7 @@ double messages_per_second(const std::vector<Tally>& tallies, Span measured) {
 
 Json to_json(const Plan& plan, const std::vector<Incident>& incidents) {
   Json json = Json::array();
-  for (const Incident& incident : incidents) {
-    json.push_back({{"cause", incident.cause},
-                    {"node", incident.node},
-                    {"node_name", plan.cluster.nodes.at(incident.node).name},
-                    {"timeouts", incident.lateness.timeouts},
-                    {"tardy", incident.lateness.tardy},
-                    {"from_s", seconds(incident.lateness.tags.first)},
-                    {"until_s", seconds(incident.lateness.tags.last)}});
-  }
+  for (const Incident& incident : incidents) json.push_back(report::to_json(plan, incident));
   return json;
 }
 

@@ -1,77 +1,203 @@
 #include "report/incidents.hpp"
 
 #include <algorithm>
+#include <boost/icl/interval_map.hpp>
+#include <optional>
+
+#include "report/outages.hpp"
+#include "skew/text.hpp"
 
 namespace tw::report {
 namespace {
 
-/// Lateness with a longer calm than this in it is two incidents.
-constexpr Duration calm = std::chrono::milliseconds{500};
+using history::Verdict;
 
-/// In rising order of how much they explain.
-enum class Cause : std::uint8_t { late_sender, stalled, failover };
-constexpr std::array cause_names{"late sender", "stalled", "failover"};
+/// Lesser outages are common on a busy host, so they explain only what began and ended with them.
+bool is_major(const Outage& outage) { return outage.new_leader || outage.longest >= slice_width; }
 
-struct Episode {
-  Lateness lateness;
-  Cause cause = Cause::late_sender;
-};
-
-bool stalled(const Slice& slice) {
-  return std::ranges::any_of(
-      slice.overruns, [](const auto& overrun) { return overrun.first != history::OverrunCause::busy; });
+/// How long the federation may take to catch up after it.
+Duration aftermath(const Outage& outage) {
+  return is_major(outage) ? calm : std::min(calm, 4 * outage.longest);
 }
 
-std::vector<Episode> join_close(std::vector<Episode> episodes) {
-  std::ranges::sort(episodes, {}, [](const Episode& episode) { return episode.lateness.tags.first; });
-  std::vector<Episode> joined;
-  for (const Episode& episode : episodes) {
-    if (joined.empty() || episode.lateness.tags.first - joined.back().lateness.tags.last > calm)
-      joined.emplace_back();
-    joined.back().lateness.add(episode.lateness);
-    joined.back().cause = std::max(joined.back().cause, episode.cause);
+/// The tags that a break can make late. Those that were still awaited when it began are earlier than it.
+Span reach(const Outage& outage, Span time) {
+  return {time.first - std::max(slice_width, aftermath(outage)), time.last + aftermath(outage)};
+}
+
+Verdict commonest_verdict(const Lateness& lateness) {
+  return static_cast<Verdict>(std::ranges::max_element(lateness.verdicts) - lateness.verdicts.begin());
+}
+
+/// Gives each episode to an outage if one explains it. The others are blamed by their verdicts.
+class Inquiry {
+ public:
+  Inquiry(const Plan& plan, const std::vector<Tally>& tallies)
+      : plan_(plan), tallies_(tallies), outages_(find_outages(plan, tallies)), fallout_(plan) {
+    constexpr std::array names{"stalled", "unreachable", "down"};
+    // In rising order of how much they explain.
+    std::ranges::stable_sort(outages_, {}, [](const Outage& one) {
+      return std::pair{one.new_leader, one.longest};
+    });
+    for (std::size_t place = 0; place < outages_.size(); ++place) {
+      const Outage& outage = outages_[place];
+      incidents_.push_back({names.at(static_cast<std::size_t>(outage.kind)), outage.node});
+      for (const Outage::Break& pause : outage.breaks) index(outages_at_, reach(outage, pause.time), place);
+    }
   }
-  return joined;
-}
 
-Cause cause_of(const Tally& tally, Span tags) {
-  const Span around{tags.first, later_by(tags.last, calm)};
-  if (std::ranges::any_of(tally.leaders, [&](const auto& leader) { return around.contains(leader.first); }))
-    return Cause::failover;
-  const bool stalls =
-      std::any_of(tally.slices.lower_bound(slice_of(tags.first)), tally.slices.upper_bound(tags.last),
-                  [](const auto& slice) { return stalled(slice.second); });
-  return stalls ? Cause::stalled : Cause::late_sender;
-}
+  std::vector<Incident> run(const std::vector<Episode>& episodes) {
+    std::vector<Episode> unexplained;
+    for (const Episode& episode : episodes) {
+      if (Episode rest = blame_outages(episode); !rest.cells.empty()) unexplained.push_back(std::move(rest));
+    }
+    blame_by_verdicts(std::move(unexplained));
+    std::erase_if(incidents_, [](const Incident& incident) { return incident.cells.empty(); });
+    for (Incident& incident : incidents_) {
+      if (incident.cause.empty()) incident.cause = skew::to_text(commonest_verdict(incident.lateness));
+    }
+    return std::move(incidents_);
+  }
+
+ private:
+  using Index = boost::icl::interval_map<Time::rep, std::set<std::size_t>>;
+
+  static void index(Index& index, Span time, std::size_t place) {
+    index.add({Index::interval_type::closed(time.first.count(), time.last.count()), std::set{place}});
+  }
+
+  /// The last place that is indexed at that time and passes the test.
+  template <class Test>
+  static std::optional<std::size_t> last_at(const Index& index, Time time, const Test& test) {
+    const auto places = index.find(time.count());
+    if (places == index.end()) return std::nullopt;
+    const auto found = std::find_if(places->second.rbegin(), places->second.rend(), test);
+    return found == places->second.rend() ? std::nullopt : std::optional{*found};
+  }
+
+  [[nodiscard]] NodeId leader(ShardId shard, Time time) const {
+    return leader_at(plan_.shards[shard], tallies_[shard], time);
+  }
+  [[nodiscard]] std::pair<NodeId, NodeId> ends_of(const Episode& episode) const {
+    const Time start = episode.total.tags.first;
+    return {leader(episode.feed.shard, start), leader(episode.receiver, start)};
+  }
+
+  [[nodiscard]] bool is_direct(std::size_t place, const Cell& cell) const {
+    const auto on_node = [&](ShardId shard) {
+      if (place < outages_.size() &&
+          std::ranges::count(outages_[place].breaks, shard, &Outage::Break::shard) > 0)
+        return true;
+      return leader(shard, cell.slice) == incidents_[place].node;
+    };
+    return on_node(cell.feed.shard) || on_node(cell.receiver);
+  }
+
+  void give(std::size_t place, const Cell& cell, const Lateness& lateness) {
+    Incident& incident = incidents_[place];
+    incident.lateness.add(lateness);
+    incident.direct_timeouts += is_direct(place, cell) ? lateness.timeouts : 0;
+    incident.cells.insert(cell);
+  }
+  void give(std::size_t place, const Episode& episode) {
+    for (const auto& [cell, lateness] : episode.cells) give(place, cell, *lateness);
+  }
+
+  /// Returns what no outage explains.
+  Episode blame_outages(const Episode& episode) {
+    Episode rest{episode.receiver, episode.feed};
+    const std::optional<std::size_t> whole =
+        last_at(outages_at_, episode.total.tags.first, [&](std::size_t place) {
+          const Outage& outage = outages_[place];
+          const bool ends_with_it = episode.total.tags.last <= reach(outage, outage.extent).last;
+          return (ends_with_it || (is_major(outage) && !episode.feed.sources)) &&
+                 fallout_.reaches(outage.node, episode);
+        });
+    for (const auto& [cell, lateness] : episode.cells) {
+      // An episode with a cause of its own still yields the part that a major outage falls on.
+      const std::optional<std::size_t> part =
+          last_at(outages_at_, lateness->tags.first, [&, at = cell](std::size_t place) {
+            const Outage& outage = outages_[place];
+            return is_major(outage) &&
+                   (episode.feed.sources ? is_direct(place, at) : fallout_.reaches(outage.node, episode));
+          });
+      if (const std::optional<std::size_t> place = std::max(whole, part)) {
+        give(*place, cell, *lateness);
+      } else {
+        rest.add(cell, *lateness);
+      }
+    }
+    return rest;
+  }
+
+  void note_bad_links(const std::vector<Episode>& episodes) {
+    for (const Episode& episode : episodes) {
+      if (commonest_verdict(episode.total) != Verdict::network) continue;
+      const auto [sender, receiver] = ends_of(episode);
+      index(bad_links_[sender], around(episode.total.tags), receiver);
+      index(bad_links_[receiver], around(episode.total.tags), sender);
+    }
+  }
+
+  static Span around(Span tags) { return {tags.first - calm, tags.last + calm}; }
+
+  NodeId suspect(const Episode& episode) {
+    const auto [sender, receiver] = ends_of(episode);
+    const Lateness& total = episode.total;
+    const auto bad_links = [&](NodeId node) { return bad_links_[node](total.tags.first.count()).size(); };
+    switch (commonest_verdict(total)) {
+      case Verdict::stalled_receiver:
+        return receiver;
+      case Verdict::clock:
+        return 2 * total.receivers_clock > total.count(Verdict::clock) ? receiver : sender;
+      case Verdict::network:
+        return bad_links(receiver) > bad_links(sender) ? receiver : sender;
+      default:
+        return sender;
+    }
+  }
+
+  void blame_by_verdicts(std::vector<Episode> episodes) {
+    note_bad_links(episodes);
+    // A sender with inputs may only be passing on another's lateness, so those go last, upstream first.
+    const auto may_be_victim = [](const Episode& episode) {
+      return !episode.feed.sources && commonest_verdict(episode.total) == Verdict::late_sender;
+    };
+    std::ranges::stable_sort(episodes, {}, [&](const Episode& episode) {
+      return std::tuple{may_be_victim(episode), slice_of(episode.total.tags.first), episode.total.first_rank};
+    });
+    Index open;
+    for (const Episode& episode : episodes) {
+      const NodeId node = suspect(episode);
+      const Time start = episode.total.tags.first;
+      std::optional<std::size_t> place =
+          last_at(open, start, [&](std::size_t one) { return incidents_[one].node == node; });
+      if (!place && may_be_victim(episode)) {
+        place = last_at(open, start,
+                        [&](std::size_t one) { return fallout_.reaches(incidents_[one].node, episode); });
+      }
+      if (!place) {
+        place = incidents_.size();
+        incidents_.push_back({.node = node});
+      }
+      give(*place, episode);
+      if (incidents_[*place].node == node) index(open, around(episode.total.tags), *place);
+    }
+  }
+
+  const Plan& plan_;
+  const std::vector<Tally>& tallies_;
+  std::vector<Outage> outages_;
+  Fallout fallout_;
+  Index outages_at_;
+  std::map<NodeId, Index> bad_links_;  // The peers with which a node had network trouble.
+  std::vector<Incident> incidents_;    // First one for each outage.
+};
 
 }  // namespace
 
 std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice) {
-  // A receiver that was stalled itself takes the blame; otherwise the sender does.
-  std::map<ShardId, std::vector<Episode>> by_shard;
-  for (ShardId receiver = 0; receiver < tallies.size(); ++receiver) {
-    for (const auto& [start, slice] : tallies[receiver].slices) {
-      if (start < first_slice) continue;
-      for (const auto& [sender, lateness] : slice.late_senders)
-        by_shard[stalled(slice) ? receiver : sender].push_back({lateness});
-    }
-  }
-
-  // A shard's episode belongs to the node that led it at the start, not to the one that took over.
-  std::map<NodeId, std::vector<Episode>> by_node;
-  for (auto& [shard, episodes] : by_shard) {
-    for (const Episode& episode : join_close(std::move(episodes))) {
-      const Span tags = episode.lateness.tags;
-      by_node[leader_at(plan.shards[shard], tallies[shard], tags.first)].push_back(
-          {episode.lateness, cause_of(tallies[shard], tags)});
-    }
-  }
-
-  std::vector<Incident> incidents;
-  for (auto& [node, episodes] : by_node) {
-    for (const Episode& episode : join_close(std::move(episodes)))
-      incidents.push_back({cause_names[static_cast<std::size_t>(episode.cause)], node, episode.lateness});
-  }
+  std::vector<Incident> incidents = Inquiry{plan, tallies}.run(find_episodes(tallies, first_slice));
   std::ranges::stable_sort(incidents, std::greater{}, [](const Incident& incident) {
     return incident.lateness.timeouts + incident.lateness.tardy;
   });

@@ -95,14 +95,14 @@ TEST_F(Report, TakesAMachineForABystanderOnlyIfNoneOfItRanOnTheNode) {
 TEST_F(Report, BlamesTheSenderUnlessTheReceiverStalled) {
   EXPECT_THAT(report()["incidents"].dump(),
               HasSubstr(R"([{"cause":"late sender","node":0,"node_name":"n0","timeouts":1,"tardy":1,)"));
-  logs[1].insert_after<Timeout>(0, {Overrun{fusion, {10ms}, 6ms, OverrunCause::frozen}});
+  logs[1].insert_after<Timeout>(0, {Stall{12ms, 25ms}, Overrun{fusion, {10ms}, 6ms, OverrunCause::frozen}});
   EXPECT_THAT(report()["incidents"].dump(), HasSubstr(R"([{"cause":"stalled","node":1,)"));
   EXPECT_EQ(report()["hold_overruns_by_cause"].dump(), R"({"frozen":1})");
 }
 
 TEST_F(Report, BlamesTheOldLeaderForAFailover) {
   logs[0].insert_after<Seal>(1, {Resume{1, 2}});
-  EXPECT_THAT(report()["incidents"].dump(), HasSubstr(R"([{"cause":"failover","node":0,)"));
+  EXPECT_THAT(report()["incidents"].dump(), HasSubstr(R"([{"cause":"unreachable","node":0,)"));
 }
 
 TEST_F(Report, FailsAVerificationThatMissedPartOfTheRun) {

@@ -11,10 +11,15 @@ struct Span {
   Time first{};
   Time last{};
 
+  [[nodiscard]] Duration length() const { return last - first; }
+  [[nodiscard]] bool overlaps(Span other) const { return first <= other.last && other.first <= last; }
+  void include(Span more) { *this = {std::min(first, more.first), std::max(last, more.last)}; }
   [[nodiscard]] bool contains(Time time) const { return first <= time && time <= last; }
 };
 
 /// A set of instants, in nanoseconds.
 using Spans = boost::icl::interval_set<Time::rep, std::less, boost::icl::right_open_interval<Time::rep>>;
+
+inline double seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
 
 }  // namespace tw::report

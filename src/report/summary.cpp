@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "report/incidents.hpp"
 #include "report/report.hpp"
 
 namespace tw::report {
@@ -44,11 +45,7 @@ std::string lateness_lines(const Json& report) {
   text += '\n';
   const Json& incidents = report.at("incidents");
   for (std::size_t shown = 0; shown < std::min(incidents.size(), incidents_shown); ++shown) {
-    const Json& incident = incidents[shown];
-    text += fmt::format("  {:.2f} s to {:.2f} s, {}: {} ({} timeouts, {} tardy)\n",
-                        number(incident, "from_s"), number(incident, "until_s"),
-                        incident.at("node_name").get<std::string>(), incident.at("cause").get<std::string>(),
-                        count(incident, "timeouts"), count(incident, "tardy"));
+    text += fmt::format("  {}\n", describe_incident(incidents[shown]));
   }
   if (incidents.size() > incidents_shown)
     text += fmt::format("  and {} smaller incidents\n", incidents.size() - incidents_shown);

@@ -12,7 +12,8 @@ void TallyReader::feed(const storage::Entry& entry) {
   } else if (entry.index == 1) {
     tally_.unbroken_since = Time::min();
   }
-  last_ = entry.index;
+  const bool follows = entry.index == std::exchange(last_, entry.index) + 1;
+  const Time sealed_before = std::exchange(last_sealed_, sealed);
 
   const auto count = [&](const auto& message) {
     slice(message.tag.time).messages += wiring_.route(message.channel).receivers.size();
@@ -24,8 +25,13 @@ void TallyReader::feed(const storage::Entry& entry) {
           [&](const history::Emit& emit) { count(emit); },
           [&](const history::Arrive& arrive) { count(arrive); },
           [&](const history::Timeout& timeout) { count_timeout(timeout); },
-          [&](const history::Tardy& tardy) {
-            count_late(tardy.federate, tardy.input, {0, 1, {tardy.intended.time, tardy.intended.time}});
+          [&](const history::Tardy& tardy) { count_tardy(tardy); },
+          [&](const history::Bearing& bearing) { bearing_ = bearing; },
+          [&](const history::Passage& passage) { passage_ = passage; },
+          [&](const history::Stall& stall) {
+            const NodeId node =
+                tally_.takeovers.empty() ? wiring_.spec().copies.front().node : tally_.takeovers.back().node;
+            tally_.stalls.emplace_back(node, Span{stall.from, stall.until});
           },
           [&](const history::Overrun& overrun) { ++slice(overrun.tag.time).overruns[overrun.cause]; },
           [&](const history::EndOfStream& end) {
@@ -35,7 +41,10 @@ void TallyReader::feed(const storage::Entry& entry) {
             if (snapshot.ended)
               tally_.ended.try_emplace(wiring_.federate(snapshot.federate).id, snapshot.floor.time);
           },
-          [&](const history::Resume& resume) { tally_.leaders.emplace_back(sealed, resume.node); },
+          [&](const history::Resume& resume) {
+            tally_.takeovers.push_back(
+                {sealed, resume.node, resume.started, follows ? sealed_before : sealed, entry.index == 1});
+          },
       });
 }
 
@@ -47,10 +56,22 @@ Slice& TallyReader::slice(Time time) {
   return *current_;
 }
 
-void TallyReader::count_late(std::uint32_t federate, std::uint32_t input, const Lateness& lateness) {
+void TallyReader::count_late(std::uint32_t federate, std::uint32_t input, Lateness lateness) {
   const std::vector<audit::Source>& sources = graph_.sources(wiring_.federate(federate).id);
   const FederateId sender = sources[audit::Wiring::known(input, sources.size())].sender;
-  slice(lateness.tags.first).late_senders[graph_.shard(sender).id].add(lateness);
+  lateness.first_rank = graph_.federate(sender).rank;
+  slice(lateness.tags.first).late_feeds[feed_of(graph_, sender)].add(lateness);
+}
+
+void TallyReader::count_tardy(const history::Tardy& tardy) {
+  Lateness lateness{0, 1, {tardy.intended.time, tardy.intended.time}};
+  ++lateness.verdicts.at(
+      audit::Wiring::known(static_cast<std::size_t>(tardy.verdict), history::verdict_count));
+  const Duration own = bearing_.offset.value;
+  if (tardy.verdict == history::Verdict::clock &&
+      std::chrono::abs(own) > std::chrono::abs(own - passage_.offset.value))
+    lateness.receivers_clock = 1;
+  count_late(tardy.federate, tardy.input, lateness);
 }
 
 void TallyReader::count_timeout(const history::Timeout& timeout) {
@@ -67,8 +88,8 @@ void TallyReader::count_timeout(const history::Timeout& timeout) {
 
 NodeId leader_at(const ShardSpec& shard, const Tally& tally, Time time) {
   NodeId leader = shard.copies.front().node;
-  for (const auto& [since, node] : tally.leaders) {
-    if (since <= time) leader = node;
+  for (const Takeover& takeover : tally.takeovers) {
+    if (takeover.time <= time) leader = takeover.node;
   }
   return leader;
 }

@@ -19,30 +19,60 @@ inline constexpr Duration slice_width = std::chrono::milliseconds{100};
 /// The start of the slice that holds `time`.
 constexpr Time slice_of(Time time) { return time - (time % slice_width + slice_width) % slice_width; }
 
-/// Timeouts and tardy messages on the inputs from one shard.
+/// The senders in one shard: either its sources, which have no inputs, or all the others.
+struct Feed {
+  ShardId shard = 0;
+  bool sources = false;
+  friend auto operator<=>(Feed, Feed) = default;
+};
+
+inline Feed feed_of(const audit::Graph& graph, FederateId sender) {
+  return {graph.shard(sender).id, graph.sources(sender).empty()};
+}
+
+/// Timeouts and tardy messages.
 struct Lateness {
   std::uint64_t timeouts = 0;
   std::uint64_t tardy = 0;
   Span tags{forever, Time::min()};
+  std::array<std::uint64_t, history::verdict_count> verdicts{};
+  std::uint64_t receivers_clock = 0;  // Clock verdicts where the receiver was further from the cluster time.
+  std::uint32_t first_rank = none;    // Of the sender that is furthest upstream.
+
+  [[nodiscard]] std::uint64_t count(history::Verdict verdict) const {
+    return verdicts.at(static_cast<std::size_t>(verdict));
+  }
 
   void add(const Lateness& more) {
     timeouts += more.timeouts;
     tardy += more.tardy;
-    tags = {std::min(tags.first, more.tags.first), std::max(tags.last, more.tags.last)};
+    tags.include(more.tags);
+    std::ranges::transform(verdicts, more.verdicts, verdicts.begin(), std::plus{});
+    receivers_clock += more.receivers_clock;
+    first_rank = std::min(first_rank, more.first_rank);
   }
 };
 
 struct Slice {
   std::uint64_t messages = 0;
   std::map<history::OverrunCause, std::uint64_t> overruns;
-  std::map<ShardId, Lateness> late_senders;
+  std::map<Feed, Lateness> late_feeds;
+};
+
+struct Takeover {
+  Time time{};
+  NodeId node = 0;
+  Time started{};     // When the node's process did.
+  Time last_entry{};  // Of the leader before.
+  bool first = false;
 };
 
 struct Tally {
   std::map<Time, Slice> slices;
   std::map<FederateId, Spans> timed_out;
   std::map<FederateId, Time> ended;  // The last tag of a federate that ended its stream.
-  std::vector<std::pair<Time, NodeId>> leaders;
+  std::vector<Takeover> takeovers;
+  std::vector<std::pair<NodeId, Span>> stalls;
   /// The local time since which no entry has been missed; `forever` if none has been read.
   Time unbroken_since = forever;
 };
@@ -56,13 +86,17 @@ class TallyReader {
 
  private:
   Slice& slice(Time time);
-  void count_late(std::uint32_t federate, std::uint32_t input, const Lateness& lateness);
+  void count_late(std::uint32_t federate, std::uint32_t input, Lateness lateness);
+  void count_tardy(const history::Tardy& tardy);
   void count_timeout(const history::Timeout& timeout);
 
   const audit::Graph& graph_;
   audit::Wiring wiring_;
   Tally tally_;
   Index last_ = 0;
+  Time last_sealed_{};
+  history::Bearing bearing_;
+  history::Passage passage_;
   Time last_step_{};
   Time current_start_{};
   Slice* current_ = nullptr;

@@ -9,6 +9,7 @@
 #include "base/ids.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
+#include "skew/clock_watch.hpp"
 
 namespace tw::shard {
 
@@ -62,6 +63,9 @@ class Observer {
   virtual void unbarred(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
   /// Something an operator should know, such as a malformed frame or a full quota.
   virtual void warn(const ShardSpec& /*shard*/, const std::string& /*text*/) {}
+  virtual void clock_alarm(const skew::Alarm& /*alarm*/) {}
+  /// The worker has begun to stand aside because its host's clock is far off, or has ceased to.
+  virtual void clock_far_off(bool /*far_off*/) {}
   /// This copy has stopped for good rather than give a wrong answer.
   virtual void halted(const ShardSpec& /*shard*/, const std::string& /*reason*/) {}
 };

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.hpp"
+#include "skew/clock_watch.hpp"
 
 namespace tw::shard {
 
@@ -11,13 +12,14 @@ namespace tw::shard {
 /// the host was paused or starved, or its clock jumped.
 class HostClock {
  public:
-  explicit HostClock(Clock& clock)
+  HostClock(Clock& clock, WorkerAddress self)
       : clock_(clock),
         started_(clock.local()),
         monotonic_at_start_(clock.monotonic()),
         read_(started_),
         mark_(read_),
-        busy_at_mark_(clock.busy()) {}
+        busy_at_mark_(clock.busy()),
+        watch_(self, clock.monotonic(), clock.local()) {}
 
   Time local() {
     const Time now = clock_.local();
@@ -30,6 +32,7 @@ class HostClock {
   Time will_sleep(Duration duration) {
     take_stock(read_ = clock_.local());
     may_sleep_ = duration;
+    wound_watch().will_sleep(duration);
     return read_;
   }
 
@@ -41,8 +44,21 @@ class HostClock {
   }
   Clock& source() { return clock_; }
 
+  [[nodiscard]] const skew::ClockWatch& watch() const { return watch_; }
+  /// The same, once it has been told the time.
+  skew::ClockWatch& wound_watch() {
+    const Duration before = clock_.monotonic();
+    const Time local = clock_.local();
+    const Duration after = clock_.monotonic();
+    watch_.set_time(after);
+    // If the thread was interrupted between the readings, their difference means nothing.
+    if (after - before < simultaneous) watch_.set_setting(local - after);
+    return watch_;
+  }
+
  private:
   static constexpr Duration noticeable = std::chrono::milliseconds{1};
+  static constexpr Duration simultaneous = std::chrono::microseconds{10};
 
   void take_stock(Time now) {
     const Duration busy = clock_.busy();
@@ -61,6 +77,7 @@ class HostClock {
   Duration busy_at_mark_;
   Duration may_sleep_{};
   Duration lost_{};
+  skew::ClockWatch watch_;
 };
 
 }  // namespace tw::shard

@@ -21,7 +21,7 @@ Duration until(Duration at, Duration from) { return at == forever ? forever : st
 /// Opens the first batch before the engine, which may write as it starts.
 history::Writer& first_batch(CommitGate& gate, const Seat& seat, Time now) {
   gate.batch().clock(now);
-  gate.batch().note(history::Resume{seat.node, seat.consensus.term()});
+  gate.batch().note(history::Resume{seat.node, seat.consensus.term(), seat.started});
   return gate.batch();
 }
 
@@ -35,7 +35,9 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       engine_(replayed_->state(), first_batch(gate_, seat, seat.clock.local()), seat.clock.local()),
       parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,
              gate_,     seat.log,           seat.network,        seat.observer},
-      links_(parts_, epoch_, seat.counters, [this](std::string reason) { failure_ = std::move(reason); }),
+      clock_log_(parts_, seat.clock),
+      links_(parts_, epoch_, clock_log_, seat.counters,
+             [this](std::string reason) { failure_ = std::move(reason); }),
       ingress_(parts_),
       subscriptions_(parts_, seat.node, seat.trimmer),
       sinks_(parts_, seat.clock.source()),
@@ -104,6 +106,7 @@ void Leader::work(Time heard) {
   if (may_log() && !held_by_quota_) {
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
+    clock_log_.update();
     const std::size_t full = gate_.batch().size() + batch_bytes;
     for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
       if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
@@ -166,6 +169,7 @@ Duration Leader::release() {
 void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
   if (!serving() || failure_ || wants_replay_) return;
   read_clock();
+  if (may_log()) clock_log_.update();
   links_.receive(from, envelope, message, monotonic());
 }
 

@@ -85,6 +85,7 @@ class Leader {
   CommitGate gate_;
   order::Engine engine_;
   LeaderParts parts_;
+  ClockLog clock_log_;
   Links links_;
   IngressDesk ingress_;
   Subscriptions subscriptions_;

@@ -4,9 +4,10 @@
 
 namespace tw::shard {
 
-Links::Links(const LeaderParts& parts, link::Epoch epoch, Counters& counters,
+Links::Links(const LeaderParts& parts, link::Epoch epoch, const ClockLog& clocks, Counters& counters,
              std::function<void(std::string)> halt)
     : parts_(parts),
+      clocks_(clocks),
       counters_(counters),
       halt_(std::move(halt)),
       exports_(parts.spec, epoch, parts.tables.outbound, *this) {
@@ -32,7 +33,8 @@ link::Outbound& Links::outbound_to(ShardId shard) {
 void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now) {
   if (envelope.kind == Envelope::Kind::parcel) {
     const link::Parcel parcel = link::unpack_parcel(message);
-    return inbound_from(envelope.from).receive(from, parcel, message, now);
+    return inbound_from(envelope.from)
+        .receive(from, parcel, message, clocks_.passage(from, envelope.sent), now);
   }
   std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
                         [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
@@ -81,7 +83,7 @@ void Links::send(WorkerAddress to, ShardId shard, const link::Control& control) 
 
 void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, ByteView messages) {
   frame_.clear();
-  Envelope{Envelope::Kind::parcel, shard, parts_.spec.id}.pack(frame_);
+  Envelope{Envelope::Kind::parcel, shard, parts_.spec.id, clocks_.now()}.pack(frame_);
   link::pack(frame_, parcel);
   counters_.progress_bytes += frame_.size();
   counters_.data_bytes += messages.size();

@@ -4,6 +4,7 @@
 
 #include "link/exports.hpp"
 #include "link/inbound.hpp"
+#include "shard/clock_log.hpp"
 #include "shard/envelope.hpp"
 #include "shard/leader_parts.hpp"
 
@@ -13,7 +14,7 @@ namespace tw::shard {
 class Links final : private link::Wire {
  public:
   /// `halt` is called if this leader proves to have an old disk.
-  Links(const LeaderParts& parts, link::Epoch epoch, Counters& counters,
+  Links(const LeaderParts& parts, link::Epoch epoch, const ClockLog& clocks, Counters& counters,
         std::function<void(std::string)> halt);
 
   /// Throws DecodeError.
@@ -36,6 +37,7 @@ class Links final : private link::Wire {
   link::Outbound& outbound_to(ShardId shard);
 
   LeaderParts parts_;
+  const ClockLog& clocks_;
   Counters& counters_;
   std::function<void(std::string)> halt_;
   link::Exports exports_;

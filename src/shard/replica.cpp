@@ -321,6 +321,7 @@ protocol::ShardStatus Replica::status() const {
                                .committed = consensus_->committed(),
                                .current_copies = copy.current_copies,
                                .stored_bytes = log_.stored_bytes()};
+  status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
   if (leader_) leader_->describe(status);
   return status;
 }

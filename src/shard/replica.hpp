@@ -32,6 +32,8 @@ class Replica {
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);
   [[nodiscard]] bool has_joined() const;
+  /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.
+  void step_down();
   void retire();
   [[nodiscard]] bool retired() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -49,7 +51,6 @@ class Replica {
   /// Returns whether it should be called again at once.
   bool take_over();
   [[nodiscard]] Duration suspects_leader_at() const;
-  void step_down();
   [[nodiscard]] bool can_hand_over() const;
   void halt(const std::string& reason);
   void trim();

@@ -6,17 +6,26 @@ namespace tw::shard {
 
 Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock, Network& network,
                Observer& observer)
-    : self_(self), catalog_(catalog), shelf_(shelf), clock_(clock), network_(network), observer_(observer) {}
+    : self_(self),
+      catalog_(catalog),
+      shelf_(shelf),
+      clock_(clock, self),
+      network_(network, clock_),
+      observer_(observer) {}
 
 Worker::~Worker() = default;
 
 void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
+  clock_.wound_watch().declare(spec.max_skew);
   replicas_[spec.id] =
       std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_, network_, observer_);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
   const Envelope envelope = Envelope::unpack(frame);
+  skew::ClockWatch& watch = clock_.wound_watch();
+  if (envelope.beacon) watch.hear(from, *envelope.beacon);
+  if (far_off_ || envelope.kind == Envelope::Kind::beacon) return;
   const auto found = replicas_.find(envelope.to);
   if (found == replicas_.end()) throw DecodeError("the frame is for a shard that has no copy here");
   found->second->on_peer_frame(from, envelope, frame);
@@ -38,8 +47,25 @@ void Worker::on_client_closed(ClientId client, ShardId shard) {
   replicas_.at(shard)->on_client_closed(client);
 }
 
+void Worker::review_clocks() {
+  for (const skew::Alarm& alarm : clock_.wound_watch().review()) observer_.clock_alarm(alarm);
+  if (std::exchange(far_off_, clock_.watch().is_far_off()) == far_off_) return;
+  observer_.clock_far_off(far_off_);
+  if (!far_off_) return;
+  for (auto& [shard, replica] : replicas_) replica->step_down();
+}
+
 Duration Worker::poll() {
   clock_.local();
+  review_clocks();
+  if (far_off_) {
+    // Tags run on a wrong clock could never be taken back. To its peers it is as if paused.
+    constexpr Duration rest = std::chrono::milliseconds{100};
+    network_.send_bare_beacons();
+    heard_ = Time::min();
+    clock_.will_sleep(rest);
+    return rest;
+  }
   Duration sleep = std::chrono::seconds{1};
   for (auto& [shard, replica] : replicas_) sleep = std::min(sleep, replica->poll(heard_));
   // Followers replay in the time that leaders leave, and now and then even if they leave none.
@@ -71,11 +97,12 @@ void Worker::retire() {
 }
 
 bool Worker::retired() const {
-  return std::ranges::all_of(replicas_, [](const auto& replica) { return replica.second->retired(); });
+  return far_off_ ||
+         std::ranges::all_of(replicas_, [](const auto& replica) { return replica.second->retired(); });
 }
 
 Counters Worker::counters() const {
-  Counters total;
+  Counters total = network_.counters();
   for (const auto& [shard, replica] : replicas_) total += replica->counters();
   return total;
 }

@@ -8,6 +8,7 @@
 #include "base/shelf.hpp"
 #include "protocol/permit.hpp"
 #include "replication/consensus.hpp"
+#include "shard/beacon_network.hpp"
 #include "shard/environment.hpp"
 #include "shard/host_clock.hpp"
 #include "storage/log.hpp"
@@ -76,13 +77,16 @@ class Worker {
   [[nodiscard]] Counters counters() const;
 
  private:
+  void review_clocks();
+
   WorkerAddress self_;
   const abi::Catalog& catalog_;
   Shelf& shelf_;
   HostClock clock_;
   Time heard_ = Time::min();
   unsigned busy_polls_ = 0;
-  Network& network_;
+  bool far_off_ = false;
+  BeaconNetwork network_;
   Observer& observer_;
   std::map<ShardId, std::unique_ptr<Replica>> replicas_;
 };

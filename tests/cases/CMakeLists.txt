@@ -1,5 +1,5 @@
 tagwarden_module(cases_module module/cases.cpp)
-tagwarden_tests(cases tw_sim tw_module tw_launch tw_client nlohmann_json::nlohmann_json)
+tagwarden_tests(cases tw_sim tw_module tw_launch tw_client tw_report nlohmann_json::nlohmann_json)
 target_compile_definitions(cases_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
                                               COUNTING_MODULE="$<TARGET_FILE:counting>"
                                               BOOKS_MODULE="$<TARGET_FILE:books>"

@@ -23,7 +23,15 @@ Host::Host(const ShardSpec& spec, const abi::Catalog& catalog, Spy& spy, Time no
       announced_(spec.own_channels()),
       back_since_(now) {
   for (const FederateSpec& federate : spec.federates) maxwaits_.push_back(federate.maxwait.initial);
+  start_engine(now);
+}
+
+void Host::start_engine(Time now) {
+  using namespace std::chrono_literals;
+  constexpr std::array shifts{0ms, -2ms, 3ms, -9ms, 9ms};
+  shift_ = {};
   engine_.emplace(*state_, batch_, now);
+  engine_->set_bearing({.shift = shifts.at((spec_.id + log_.size()) % shifts.size())});
 }
 
 void Host::commit() {
@@ -37,12 +45,13 @@ void Host::commit() {
           [&](const history::Emit& emit) { note_emit(emit); },
           [&](const history::Arrive& arrive) { note_arrival(arrive.channel, arrive.tag); },
           [&](const history::Effect& effect) { note_effect(effect); },
+          [&](const history::Bearing& bearing) { shift_ = bearing.shift; },
           [&](const history::Overrun&) { overrun_recorded_ = true; },
           [&](const history::MaxwaitChange& change) { maxwaits_[change.federate] = change.maxwait; },
           [&](const history::Timeout& note) {
             observed(note.federate)
-                .timeouts.push_back(
-                    {moment(), maxwaits_[note.federate], note.input, note.event, note.from, note.until});
+                .timeouts.push_back({moment(), shifted(maxwaits_[note.federate], shift_of(note.federate)),
+                                     note.input, note.event, note.from, note.until});
           },
           [&](const history::Tardy& note) {
             observed(note.federate)
@@ -63,7 +72,8 @@ void Host::note_step(const history::Step& step) {
   const abi::Kind kind = spec_.types[spec_.federates[step.federate].type].kind;
   if (kind == abi::Kind::ingress) return;
   Observed& federate = observed(step.federate);
-  federate.steps.push_back({moment(), back_since_, std::exchange(overrun_recorded_, false)});
+  federate.steps.push_back(
+      {moment(), back_since_, std::exchange(overrun_recorded_, false), shift_of(step.federate)});
   // The core runs no code of a sink's, so its turns are read from the log.
   if (kind == abi::Kind::sink)
     federate.turns.push_back({.tag = step.tag, .maxwait = maxwaits_[step.federate]});
@@ -154,7 +164,7 @@ void Host::restart(bool from_snapshots, Time now) {
   back_since_ = now;
   engine_.reset();
   state_ = std::move(replayed);
-  engine_.emplace(*state_, batch_, back_since_);
+  start_engine(now);
   commit();
 }
 

@@ -38,6 +38,11 @@ class Host {
  private:
   Observed& observed(std::uint32_t federate) { return (*spy_.trace)[spec_.federates[federate].id]; }
   Moment moment() { return {engine_->now(), ++records_}; }
+  /// Each engine gets a shift of its own, as if its host's clock were off.
+  void start_engine(Time now);
+  [[nodiscard]] Duration shift_of(std::uint32_t federate) const {
+    return spec_.federates[federate].maxwait.share_of(shift_);
+  }
   void note_step(const history::Step& step);
   void note_emit(const history::Emit& emit);
   void note_arrival(Channel channel, Tag tag);
@@ -55,6 +60,7 @@ class Host {
   std::vector<Message> emitted_;
   std::vector<Tag> announced_;      // By channel.
   std::vector<Duration> maxwaits_;  // By the log.
+  Duration shift_{};                // Likewise.
   std::uint64_t records_ = 0;
   bool overrun_recorded_ = false;
   Time back_since_;

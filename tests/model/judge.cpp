@@ -100,13 +100,13 @@ struct Hearing {
   void check_timing(const Turn& turn, const Observed::Step& step, Time previous_turn) const {
     const Time time = step.moment.time;
     demand(time >= turn.tag.time, turn.tag, "it ran before its clock reached the tag");
+    const Duration maxwait = shifted(turn.maxwait, step.shift);
     Duration wait{};
-    for (const Source& source : sources)
-      wait = std::max(wait, std::min(turn.maxwait, source.wire.absent_after));
+    for (const Source& source : sources) wait = std::max(wait, std::min(maxwait, source.wire.absent_after));
     const Time able = std::max(available(turn), previous_turn);
     demand(time <= std::max(able, later_by(std::max(turn.tag.time, step.back_since), wait)), turn.tag,
            "it held the tag past its maxwait");
-    const Time due = std::max(able, later_by(turn.tag.time, turn.maxwait));
+    const Time due = std::max(able, later_by(turn.tag.time, maxwait));
     demand(step.overrun_recorded || time <= later_by(due, hold_tolerance), turn.tag,
            "an overrun is not recorded");
   }

@@ -65,6 +65,7 @@ struct Observed {
     Moment moment;
     Time back_since{};  // The end of its shard's last pause or restart.
     bool overrun_recorded = false;
+    Duration shift{};  // Of its maxwait.
   };
   struct Timeout {
     Moment moment;

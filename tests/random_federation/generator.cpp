@@ -107,6 +107,7 @@ class Generator {
       federate.output_widths.push_back(output.wide ? 1 + dice_.below(3) : 1);
     if (type.kind != abi::Kind::ingress) {
       federate.maxwait = maxwait();
+      if (id % 2 == 1 && federate.maxwait.least == federate.maxwait.most) federate.maxwait.leeway = 5ms;
       sample_.catalog.types.push_back(hashing_type(type, {federate.maxwait, dice_.one_in(6)}));
     }
     const std::uint32_t level = dice_.below(100);

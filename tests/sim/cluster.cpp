@@ -40,6 +40,9 @@ class Cluster::Witness final : public shard::Observer {
   void warn(const ShardSpec& shard, const std::string& text) override {
     cluster_.happenings.warnings.push_back({cluster_.now(), node_, shard.id, text});
   }
+  void clock_alarm(const skew::Alarm& alarm) override {
+    cluster_.happenings.clock_alarms.push_back({node_, alarm});
+  }
   void halted(const ShardSpec& shard, const std::string& reason) override {
     cluster_.happenings.halts.push_back({cluster_.now(), node_, shard.id, reason});
     cluster_.host(node_).repair_if_damaged(shard.id);

@@ -31,6 +31,12 @@ struct Happenings {
     Tag tag;
   };
 
+  struct Alarm {
+    NodeId node = 0;
+    skew::Alarm alarm;
+  };
+
+  std::vector<Alarm> clock_alarms;
   std::vector<Entry> warnings;
   std::vector<Entry> halts;
   std::vector<Entry> takeovers;

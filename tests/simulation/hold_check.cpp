@@ -34,7 +34,12 @@ class HoldCheck {
     maxwait = change.maxwait;
   }
 
+  void operator()(const history::Bearing& bearing) {
+    longest_shift_ = std::max(longest_shift_, bearing.shift);
+  }
+
   void operator()(const history::Resume& /*resume*/) {
+    longest_shift_ = {};
     recovered_ = clock_;
     if (written_->time > Time{} && written_->time < faults_.first_fault())
       world_.outcome.fail("takeover", "shard {} changed leader at {} with no fault", shard_.id,
@@ -73,8 +78,9 @@ class HoldCheck {
                              : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
                                                                                       : Time::min();
     // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
+    const Duration shift = shard_.federates[overrun.federate].maxwait.share_of(longest_shift_);
     const Time back = std::max(recovered_, thawed);
-    Time limit = std::max({clock_ - overrun.held, later_by(back, maxwaits_[overrun.federate]),
+    Time limit = std::max({clock_ - overrun.held, later_by(back, shifted(maxwaits_[overrun.federate], shift)),
                            hastes_[overrun.federate].excuses_until({back})});
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
@@ -102,6 +108,7 @@ class HoldCheck {
   Time recovered_{};
   bool after_silence_ = false;
   Time silence_ended_ = Time::min();
+  Duration longest_shift_{};  // Under this leader.
   Time stop_ = forever;
 };
 

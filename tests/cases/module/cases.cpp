@@ -93,6 +93,20 @@ struct Monitor : tw::Federate {
   }
 };
 
+/// One link of a chain. At each tick it passes on its input plus 1, or 0 if it has none.
+struct Stage : tw::Federate {
+  struct State {};
+  tw::Timer tick{this, "tick", {.period = 100ms}};
+  tw::Input<Number> in{this, "in"};
+  tw::Output<Number> out{this, "out"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on_any(tick, in).writes(out).run([](tw::Reading<Number> got, tw::Writer<Number> next) {
+      next.set(got.present() ? got.value() + 1 : 0);
+    });
+  }
+};
+
 /// A monitor that reports all its tardy messages so far, each as "VALUE for MILLISECONDS;".
 struct Actuator : tw::Federate {
   struct State {
@@ -244,4 +258,5 @@ struct Probe : tw::Sink {
   }
 };
 
-TAGWARDEN_MODULE(Source, Worker, Collector, Monitor, Actuator, Fusion, Account, Estimator, Hub, Player, Probe)
+TAGWARDEN_MODULE(Source, Worker, Collector, Monitor, Stage, Actuator, Fusion, Account, Estimator, Hub, Player,
+                 Probe)

@@ -1,0 +1,37 @@
+#include "order/recorder.hpp"
+
+#include "skew/verdict.hpp"
+
+namespace tw::order {
+
+bool Recorder::set_bearing(const history::Bearing& bearing) {
+  if (std::exchange(bearing_, bearing).shift == bearing.shift) return false;
+  stated_in_ = 0;
+  timed(now_);
+  state_bearing();
+  return true;
+}
+
+void Recorder::state_bearing() {
+  history::Bearing stated = bearing_;
+  stated.offset.value -= now_ - read_;
+  if (stated_in_ == batch_.run() &&
+      std::chrono::abs(stated.offset.value - stated_offset_) < history::clock_grain)
+    return;
+  stated_in_ = batch_.run();
+  stated_offset_ = stated.offset.value;
+  stated.offset.bound = later_by(stated.offset.bound, history::clock_grain);
+  batch_.note(stated);
+}
+
+void Recorder::note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway) {
+  const history::Passage passage =
+      passage_.value_or(history::Passage{.sent = now_, .arrived = now_, .offset = {{}, {}}});
+  tardy.verdict = skew::judge({tardy.intended.time, wait, shift, leeway, started_}, passage);
+  timed();
+  state_bearing();
+  if (!passage_ || !std::exchange(passage_stated_, true)) batch_.note(passage);
+  batch_.note(tardy);
+}
+
+}  // namespace tw::order

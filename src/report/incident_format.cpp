@@ -1,0 +1,35 @@
+#include <fmt/core.h>
+
+#include "report/incidents.hpp"
+#include "skew/text.hpp"
+
+namespace tw::report {
+
+using Json = nlohmann::ordered_json;
+
+Json to_json(const Plan& plan, const Incident& incident) {
+  const Lateness& lateness = incident.lateness;
+  Json verdicts = Json::object();
+  for (std::size_t place = 0; place < history::verdict_count; ++place) {
+    const auto verdict = static_cast<history::Verdict>(place);
+    if (lateness.count(verdict) > 0) verdicts[std::string{skew::to_text(verdict)}] = lateness.count(verdict);
+  }
+  return {{"cause", incident.cause},
+          {"node", incident.node},
+          {"node_name", plan.cluster.nodes.at(incident.node).name},
+          {"timeouts", lateness.timeouts},
+          {"tardy", lateness.tardy},
+          {"from_s", seconds(lateness.tags.first)},
+          {"until_s", seconds(lateness.tags.last)},
+          {"direct_timeouts", incident.direct_timeouts},
+          {"verdicts", verdicts}};
+}
+
+std::string describe_incident(const Json& incident) {
+  return fmt::format("{:.2f} s to {:.2f} s, {}: {} ({} timeouts, {} tardy)",
+                     incident.at("from_s").get<double>(), incident.at("until_s").get<double>(),
+                     incident.at("node_name").get<std::string>(), incident.at("cause").get<std::string>(),
+                     incident.at("timeouts").get<std::uint64_t>(), incident.at("tardy").get<std::uint64_t>());
+}
+
+}  // namespace tw::report

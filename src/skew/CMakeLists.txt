@@ -1,0 +1,1 @@
+tagwarden_library(skew USES tw_base tw_history)

@@ -1,0 +1,105 @@
+#include "cases/lateness.hpp"
+
+namespace tw::cases {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+/// Five nodes all feed each other, through two layers with the same maxwait, so that timeouts cascade.
+class Incidents : public Lateness {
+ protected:
+  sim::Cluster& settle() {
+    std::string text;
+    std::string connections;
+    for (int node = 0; node < 5; ++node) {
+      text += fmt::format(R"(
+        federate.source{0} = {{ type = "Source", pin = {0}, timers.tick.period = "20ms" }}
+        federate.first{0} = {{ type = "Stage", pin = {0}, maxwait = "15ms", timers.tick.period = "20ms" }}
+        federate.second{0} = {{ type = "Stage", pin = {0}, maxwait = "15ms", timers.tick.period = "20ms" }}
+      )",
+                          node);
+      connections += fmt::format(
+          R"({{ from = "source{0}", to = "first{1}" }}, {{ from = "first{0}", to = "second{2}" }},)", node,
+          (node + 1) % 5, (node + 2) % 5);
+    }
+    if (floating) {
+      for (std::size_t pin = 0; (pin = text.find(", pin = ")) != std::string::npos;) text.erase(pin, 9);
+      for (std::size_t end = 0; (end = connections.find("\" }", end)) != std::string::npos; end += 20)
+        connections.insert(end + 1, ", apart = true");
+    }
+    create(text + "connect = [" + connections + "]\n", 5).start_all();
+    cluster_->run_until(1s);
+    return *cluster_;
+  }
+
+  void kill(NodeId node, Duration duration) {
+    // With closed connections to warn them, followers take over before anything is late.
+    floating ? cluster_->lose_power(node) : cluster_->kill(node);
+    cluster_->run_for(duration);
+    cluster_->start(node);
+  }
+
+  Lines outcome() {
+    finish(cluster_->now() + 1500ms);
+    RecordProperty("timeouts", std::to_string(listed("timeout").size()));
+    return incidents();
+  }
+
+  bool floating = false;
+};
+INSTANTIATE_TEST_SUITE_P(Simulated, Incidents, testing::Values(1U, 3U), name_by_copies);
+
+TEST_P(Incidents, ThereIsNoneInCalm) {
+  settle();
+  EXPECT_THAT(outcome(), ElementsAre());
+}
+
+TEST_P(Incidents, APauseIsOne) {
+  for (const bool floats : {false, true}) {
+    floating = floats;
+    settle();
+    pause(2, 300ms);
+    EXPECT_THAT(outcome(), ElementsAre("node2: stalled"));
+  }
+}
+
+TEST_P(Incidents, AKillAndTheReturnAreOne) {
+  for (const bool floats : {false, true}) {
+    floating = floats;
+    settle();
+    kill(2, 2s);
+    EXPECT_THAT(outcome(), ElementsAre("node2: down"));
+  }
+}
+
+TEST_P(Incidents, ANodeThatIsCutOffIsBlamedForBothDirections) {
+  settle().isolate(2);
+  cluster_->run_for(1s);
+  cluster_->heal();
+  EXPECT_THAT(outcome(), ElementsAre(GetParam() == 1 ? "node2: network" : "node2: unreachable"));
+}
+
+TEST_P(Incidents, ACascadeBelongsToTheSourceThatBeganIt) {
+  settle().set_lag("source3", 40ms);
+  EXPECT_THAT(outcome(), ElementsAre("node3: late sender"));
+  EXPECT_THAT(values("timeout", "federate"), ElementsAre("first4", "second1"));
+}
+
+TEST_P(Incidents, APauseDuringALateFeedIsAnotherOne) {
+  settle().set_lag("source3", 40ms);
+  cluster_->run_for(1s);
+  pause(2, 300ms);
+  EXPECT_THAT(outcome(), UnorderedElementsAre("node3: late sender", "node2: stalled"));
+}
+
+TEST_P(Incidents, TwoFaultsWithCalmBetweenAreTwo) {
+  settle();
+  pause(2, 300ms);
+  cluster_->run_for(2s);
+  kill(0, 300ms);
+  EXPECT_THAT(outcome(), UnorderedElementsAre("node2: stalled", "node0: down"));
+}
+
+}  // namespace
+}  // namespace tw::cases

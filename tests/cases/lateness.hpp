@@ -1,0 +1,73 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "audit/listing.hpp"
+#include "cases/simulation.hpp"
+#include "report/incidents.hpp"
+
+namespace tw::cases {
+
+/// A source and eleven stages under one budget. Each hop crosses to the next of four nodes.
+inline std::string chain() {
+  std::string text = R"(
+    federate.source = { type = "Source", pin = 0 }
+    federate.stage = { type = "Stage", count = 11, maxwait = "auto", pin = { cycle = [1, 2, 3, 0] } }
+    budget.yard = { federates = "stage[10]", within = "100ms" }
+    connect = [{ from = "source", to = "stage[0]" })";
+  for (int stage = 0; stage < 10; ++stage)
+    text += fmt::format(R"(, {{ from = "stage[{}]", to = "stage[{}]" }})", stage, stage + 1);
+  return text + "]\n";
+}
+
+/// Reads a simulated history as the `history` and `incidents` commands do.
+class Lateness : public Simulation {
+ protected:
+  using Json = nlohmann::ordered_json;
+
+  std::vector<Json> listed(const std::string& kind) {
+    const audit::Graph graph{cluster_->plan()};
+    const audit::Listing::Filter filter{{kind}, std::vector<bool>(graph.size(), true)};
+    std::vector<Json> lines;
+    for (const ShardSpec& shard : cluster_->plan().shards) {
+      audit::Listing listing{graph, shard, filter, [&](const Json& line) { lines.push_back(line); }};
+      for (const storage::Entry& entry : cluster_->history(shard.id)) listing.feed(entry);
+    }
+    return lines;
+  }
+
+  /// The different values of one key.
+  std::set<std::string> values(const std::string& kind, const char* key) {
+    std::set<std::string> found;
+    for (const Json& line : listed(kind)) found.insert(line.at(key).get<std::string>());
+    return found;
+  }
+
+  /// Such as "node1: stalled". Between them they must hold every timeout and tardy message.
+  Lines incidents() {
+    const audit::Graph graph{cluster_->plan()};
+    std::vector<report::Tally> tallies;
+    for (const ShardSpec& shard : cluster_->plan().shards) {
+      report::TallyReader reader{graph, shard};
+      for (const storage::Entry& entry : cluster_->history(shard.id)) reader.feed(entry);
+      tallies.push_back(reader.take());
+    }
+    Lines all;
+    report::Lateness total;
+    for (const report::Incident& incident : report::find_incidents(cluster_->plan(), tallies, Time::min())) {
+      all.push_back(fmt::format("node{}: {}", incident.node, incident.cause));
+      total.add(incident.lateness);
+    }
+    EXPECT_EQ(total.timeouts, listed("timeout").size());
+    EXPECT_EQ(total.tardy, listed("tardy").size());
+    return all;
+  }
+
+  void pause(NodeId node, Duration duration) {
+    cluster_->host(node).pause();
+    cluster_->run_for(duration);
+    cluster_->host(node).resume();
+  }
+};
+
+}  // namespace tw::cases
