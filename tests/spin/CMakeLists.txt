@@ -1,3 +1,8 @@
+# The model has none of our C++ in it.
+if(TAGWARDEN_SANITIZE)
+  return()
+endif()
+
 set(check ${CMAKE_CURRENT_SOURCE_DIR}/check)
 
 add_test(NAME spin.rule_holds COMMAND ${check} holds)
