@@ -3,16 +3,21 @@
 ## The problem
 
 A hop's margin is 4 ms, and clocks may differ by 5. On the simulated cluster (a source and 11 stages over 4 nodes, a 100 ms budget, 1 ms of delay, clocks at +2.5, -2.5, +2 and -2 ms
-drifting by 100 parts in a million, the source 80 ms late for 31 ticks) one timeout caused another further down at every tick. The port did the same: scale 0.05, 4 nodes, 3 copies,
+drifting by 100 parts in a million, the source 80 ms late for 31 ticks) one timeout caused another further down at every tick. The port was run at scale 0.05 on 4 nodes with 3 copies,
 the same four clocks, and `yard[0]` 80 ms late for 40 ticks. Each port figure is one 8 s run on a heavily loaded machine, with data in memory.
 
 | Timeouts past the first receiver | No estimate | Shifted |
 |---|---|---|
 | Simulated, 1 or 3 copies | 31 | 0 |
-@PORT@
+| The port, no delay | 1 | 0, 0 |
+| The port, 1 ms of delay | 38 | 82, 44, 183 |
+| The port, 1 ms of delay, equal clocks | 53 | 75, 169 |
 
-With 1 ms of delay the port cascades with no skew at all (75 timeouts with equal clocks). A commit and a crossing are then three trips, which leaves almost nothing of the
-default `hop` of 4 ms. Shifts cannot cure that; such a network needs a larger `hop`, which was not measured.
+So the port shows no cure yet. Without delay it hardly failed in the first place, perhaps because that chain runs between clocks that are close.
+With 1 ms of delay it cascades with no skew at all, and the counts vary fourfold between runs. A commit and a crossing are then three trips, which leaves almost nothing of the
+default `hop` of 4 ms. Shifts cannot cure that; such a network needs a larger `hop`, which was not measured. The runs with estimates were the worse ones. Whether that is load or the shifts' own jitter, about 0.2 ms, is open.
+
+With beacons switched off, the test of clocks at +5 and -5 ms fails, and so do 16 of the 18 tests of verdicts. Beacons raise the small port's progress bytes from 2.7% of its data to 3.0%.
 
 ## Choices
 
