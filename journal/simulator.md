@@ -76,6 +76,9 @@ Reads of a whole sync were tried throughout, and seed 2023162 failed again. A tr
 with its segment of 8 KiB, so the disk could give about 22,000 entries a second, and each reader needed 9,000. That is the simulated
 disk's limit, since it writes any amount in one sync. Real segments are up to 4,096 times as large.
 
+With these in place, 55,000 fresh seeds gave 3 failures, all from the review's first idea of a loop: one that the planner finds among ports. Federates can
+also wait for each other through different ports, as slowly. Any ring of shards now counts, and those seeds pass.
+
 One more overrun did have a cause: a pause while a clock that had stepped back was catching up.
 
 ## Planted bugs

@@ -82,11 +82,17 @@ class Run {
     return false;
   }
 
+  /// Whether some shards wait for each other in a ring. A path with as many links as there are shards has
+  /// one.
   [[nodiscard]] bool has_loop_across_shards() const {
-    return std::ranges::any_of(world_.shards(), [](const ShardSpec& shard) {
-      return std::ranges::any_of(shard.loops,
-                                 [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
-    });
+    std::set<ShardId> ends;
+    for (const ShardSpec& shard : world_.shards()) ends.insert(shard.id);
+    for (std::size_t links = 0; links < world_.shards().size(); ++links) {
+      for (const ShardId from : std::exchange(ends, {})) {
+        for (const OutboundLinkSpec& link : world_.shards()[from].outbound) ends.insert(link.to);
+      }
+    }
+    return !ends.empty();
   }
 
   /// Returns whether the federation got well and then stopped.
@@ -107,12 +113,13 @@ class Run {
       return false;
 
     const Time start = world_.now();
+    const bool loops = has_loop_across_shards();
     const Stop made = stop(world_, [&] {
       // A copy whose replay met the failing code quarantines the federate whenever it comes to lead.
       if (!world_.devices.have_thrown.empty()) tend(world_);
       pass(10ms);
       // A busy loop across shards can be slower than real time, and is given longer while it gets on.
-      const Time progress = has_loop_across_shards() ? world_.devices.backlog_shrank_at : start;
+      const Time progress = loops ? world_.devices.backlog_shrank_at : start;
       return world_.now() < std::min(std::max(start, progress) + patience, start + 50 * patience);
     });
     if (!made.complete) return give_up("the federation did not stop");
