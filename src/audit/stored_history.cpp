@@ -15,7 +15,11 @@ constexpr auto follow_every = std::chrono::milliseconds{100};
 // Below the nodes, but not so low that a busy machine starves it until the log is trimmed.
 constexpr int low_priority = 5;
 // Shards that share a thread take turns, so that neither end of a link runs far ahead.
-constexpr int entries_a_turn = 256;
+constexpr std::size_t bytes_a_turn = 256 << 10;
+// Reading what a look has found in one burst would hold up the nodes' syncs, so a follower that is keeping up
+// pauses between turns. The pauses shrink to nothing as it falls behind.
+constexpr std::chrono::duration<double> longest_pause = std::chrono::milliseconds{3};
+constexpr auto no_pause_after = std::chrono::milliseconds{500};
 
 // Each segment is read through a fresh aligned buffer, and glibc's heap cannot reuse the holes that those
 // leave.
@@ -104,10 +108,11 @@ std::vector<std::future<void>> StoredHistory::in_parallel(const Work& work) cons
 }
 
 bool StoredHistory::read_some(ShardId shard, const Consumer& consume) {
-  for (int count = 0; count < entries_a_turn; ++count) {
+  for (std::size_t bytes = 0; bytes < bytes_a_turn;) {
     const std::optional<storage::Entry> entry = readers_[shard].next();
     if (!entry) return false;
     consume(shard, *entry);
+    bytes += entry->payload->size();
   }
   return true;
 }
@@ -116,11 +121,17 @@ void StoredHistory::follow(Consumer consume) {
   following_ = true;
   followers_ = in_parallel([this, consume = std::move(consume)](ShardId first, ShardId stride) {
     ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), low_priority);
+    auto looked = std::chrono::steady_clock::now();
     while (following_) {
       bool more = false;
       for (ShardId shard = first; shard < readers_.size(); shard += stride) more |= read_some(shard, consume);
-      if (more) continue;
-      std::this_thread::sleep_for(follow_every);
+      const std::chrono::duration<double> behind = std::chrono::steady_clock::now() - looked;
+      if (more) {
+        std::this_thread::sleep_for(longest_pause * (1 - behind / no_pause_after));
+        continue;
+      }
+      std::this_thread::sleep_until(looked + follow_every);
+      looked = std::chrono::steady_clock::now();
       for (ShardId shard = first; shard < readers_.size(); shard += stride) readers_[shard].look(false);
     }
   });

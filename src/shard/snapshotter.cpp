@@ -14,7 +14,7 @@ constexpr std::size_t max_snapshot_backlog = 256 * std::size_t{1024};
 constexpr std::size_t max_state_bytes = std::size_t{64} << 20U;
 constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
 /// About what a follower can replay while it waits out an election.
-constexpr std::size_t quick_replay_bytes = std::size_t{4} << 20U;
+constexpr std::size_t quick_replay_bytes = std::size_t{6} << 20U;
 /// However little happens, so that the log can be trimmed.
 constexpr Duration longest_interval = 10s;
 /// The most that a stop waits for its last round to begin.
