@@ -67,8 +67,48 @@ While the destroyed host was away, a second node lost power. The five shards tha
 - **A full disk.** No node noticed any of the random run's five, since a steady log recycles its files. In the overlapping run a pinned
   sender was paused for 14 s on full disks. When it came back, copies on all five nodes ran out of room, said so, and went on by themselves once there was some.
 
+## Again, with TLS and clock estimates
+
+The runs above came before certificates, clock estimates and much else, so the check was repeated at commit `3e593a0`, with its limits unchanged.
+No promise was broken, and no run that had load was repeated or left out. Every connection used TLS. The five machines were as before, with `O_DIRECT` refused throughout.
+Their clocks were up to 38 ms apart at the start, and the cluster file declared `max_skew = "100ms"`. Random faults for 220 s were followed by a
+minute of overlapping ones. The last column is a rehearsal at `a6acc2c`, which had TLS but no clock estimates.
+
+| | One machine, seeds 311 to 314 | Five machines, seed 23 | Rehearsal, seed 21 |
+|---|---|---|---|
+| Load | 16 rounds, 3 to 8 nodes | 317 s | 367 s |
+| Ingress messages saved | 649,740 | 189,948 | 220,090 |
+| Deliveries to federates, on time | 4,206,075 | 1,408,551 | 1,617,756 |
+| Deliveries to federates, tardy | 671,892 | 307,409 | 406,586 |
+| Deliveries to sinks | 1,613,041 | 643,335 | 762,807 |
+| Repeats to sinks, with the same id | 2,077 | 20,353 | 16,767 |
+| Read by durable subscribers | 5,037,646 | 1,865,301 | 2,205,067 |
+| Read by cursor | 3,700,996 | 1,420,531 | 1,721,980 |
+| Clients killed | 788 | 575 | 686 |
+| Faults of nodes, disks and networks | 192, and cuts | 47 | 48 |
+
+| Fault on separate machines | Seed 23 | Rehearsal |
+|---|---|---|
+| Power loss on one node | 5 | 5 |
+| Power loss on all five | 9 | 10 |
+| Partition, both ways | 6 | 7 |
+| Partition, one way | 8 | 2 |
+| Pause of 3 s | 1 | 6 |
+| Slow disk (30 or 100 operations a second), once on all five | 7 | 7 |
+| Full disks on all five: once with a power loss, and otherwise with a sender paused for 13 s | 4 | 5 |
+| Old disk, once after a power loss on all | 3 | 3 |
+| Empty disk, once between two power losses on all | 3 | 2 |
+| Loss, reordering and duplicates on all links | 1 | 1 |
+
+Every node reported a full disk in both runs, and went on by itself. At `a6acc2c` the control with `fdatasync` doing nothing failed as it should, with 4,017 saved messages
+lost or forgotten after one power loss. Seeds 301 to 303 also passed on one machine at `803e86e`. One start on five machines came to nothing, because four
+nodes joined after tag 0 and were refused. No host was destroyed this time, and no clock was stepped.
+
+Using the product as an operator showed two faults in `status`, both fixed. It called a node safe to restart while its copy was recovering, even if the shard had no
+leader or was pinned there. And it said "waiting to hear from copy 1", though copies' numbers are shown nowhere.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
 - No run had direct writes that a power loss could drop, or a torn 4 KiB block. Only the simulated disk tears writes.
-- The two runs on separate machines are minutes long and lightly loaded, at about 4,000 deliveries a second.
+- The runs on separate machines are minutes long and lightly loaded, at 4,000 to 5,500 deliveries a second.
