@@ -104,27 +104,26 @@ The verifier caught only two of the twelve at their first seed. Most leave a his
 
 ## Figures
 
-A seed takes about 45 ms of CPU. 8,000 took 17 s with 20 jobs. The hunt used seeds 1 to 50,000. The aim was then 100,000 fresh ones, and only **60,000** were
-run, on a machine that was too busy for more:
+A seed takes about 45 ms of CPU. The hunt used seeds 1 to 50,000. The first fresh seeds still found bugs:
 
 | Seeds | Wrong answer or lost message | Other failures |
 |---|---|---|
 | 25,000, before the two fixes for clocks and causes | 0 | 3 from those two bugs, and 2 of the last two bugs |
 | 35,000, after them | 0 | 1 of the last two bugs |
+| **100,000** (5000001..5100000) at 3e593a0, after every fix, in 414 s | 0 | 0 |
 
-| Reached in those 60,000 | |
+| Reached in those 100,000 | |
 |---|---|
-| Simulated time | 51 hours |
-| Faults | 1,078,192 |
-| Disks empty, old, damaged (found and refilled) | 65,254; 38,968; 41,668 (4,176) |
-| Takeovers by the planned node, and by another | 665,644; 95,308 |
-| Entries committed, and written but never committed | 66.6 million; 125,480 |
-| Thinned entries read, and sent to a copy | 4.9 million; 500,180 |
-| Stragglers; quarantines; seeds that used the shelf | 77,519; 20,389; 15,317 |
-| Timeouts; tardy messages | 30.3 million; 11.3 million |
-| Overruns: recovering, frozen, capped, busy | 2,584,998; 185,489; 11,923; 0 |
-| Stops under way during faults: complete, suspended | 20,844; 6,327 |
-| Checked: deliveries, messages and frontiers on the wire, saved messages | 150 million; 50 and 40 million; 3.5 million |
+| Simulated time | 85 hours |
+| Disks empty; old; power lost on one node, and everywhere | 77,421; 78,322; 156,150 and 78,619 |
+| Takeovers by the planned node, and by another | 1,102,946; 159,665 |
+| Entries committed, and written but never committed | 107 million; 204,672 |
+| Thinned entries read, and sent to a copy | 8.1 million; 875,644 |
+| Stragglers; quarantines; seeds that used the shelf | 146,100; 33,336; 25,076 |
+| Timeouts; tardy messages | 40.9 million; 15.6 million |
+| Overruns: recovering, frozen, capped, busy | 5,157,049; 365,599; 24,782; 0 |
+| Stops under way during faults: complete, suspended | 35,065; 10,566 |
+| Checked: deliveries, messages and frontiers on the wire, saved messages | 231 million; 75 and 63 million; 5.9 million |
 
 ## What it does not reach
 

@@ -1,0 +1,52 @@
+# Three copies on one disk
+
+## The problem
+
+The port's first runs on 4 nodes with three copies had 25-53% of brake decisions on time. The same run with its logs in memory had 100%, so it was the disk.
+
+What one copy logs each second, from a parse of the log:
+
+| | MB/s |
+|---|---|
+| Messages emitted | 102 |
+| Messages accepted from other shards, mostly lidar | 43 |
+| Snapshots, every 4 MiB (12.6 of it is users' state) | 30 |
+| Deliveries to sinks | 7 |
+| Steps, and records' heads | 14 |
+| All | 196 |
+
+Three copies are 590 MB/s, and following the logs to verify them reads 200 more. Logs use direct I/O, so those reads reach the disk.
+
+## A wrong guess: short runs predict long ones
+
+On a quiet machine three runs of 10 s were 100% on time. Three of 60 s were 86%, 51% and 68%, with lags of up to 10 s.
+
+Four `dd` writers showed why. Writing new files, the virtual disk took 900-1,300 MB/s for about 17 GB, and then 170-400 MB/s for 18 s. Overwriting the same 6 GB, it kept 1,100-1,800 MB/s for the whole 40 s.
+A 60 s replay window is 35 GB of new space before the first segment is recycled.
+
+So the port's driver shortens the window until all copies hold 9 GB. This is a setting in the port's own file, made because it puts twelve busy logs on one disk. The runtime's default is still 60 s,
+and **with that default this run fails on this disk**.
+
+## What was tried
+
+`--nodes 4 --for 60s --verify`. Rows with the same letter ran alternately on one machine, and only those can be compared.
+
+| | Change | On time, % | p99.9, ms | Cores |
+|---|---|---|---|---|
+| | A 60 s window | 86.0, 51.5, 68.3 | 3,100, 10,200, 8,800 | 3.6, 3.2, 3.4 |
+| A | A 15 s window | 99.627, 99.998, 99.976 | 48, 20, 36 | 4.05, 3.92, 3.99 |
+| A | And bulk shards commit at most every 10 ms | 99.999, 99.999, 99.999 | 24, 26, 26 | 3.60, 3.52, 3.55 |
+| | And TLS (8bbcd0d) | 99.952, 99.524, 98.810 | 37, 52, 54 | 4.02, 4.07, 4.32 |
+| B | 2ee7440 | 99.960, 99.704, 95.986 | 36, 47, 79 | 4.18, 4.34, 4.43 |
+| B | And the verifier spreads its reads, and snapshots every 6 MiB | 99.991, 98.836, 98.105 | 31, 64, 69 | 4.07, 4.49, 4.51 |
+| | And clock estimates (3e593a0) | 99.614, 99.201, 99.448 | 55, 69, 60 | 4.26, 4.40, 4.32 |
+
+- **Spacing bulk commits** is a real gain. Billing made 1,600 of the port's 4,800 entries a second, for 0.2% of its bytes. At first it applied beside any shard with deadlines, and eight tests of small
+  federations failed on the 10 ms that it added. It now applies only where the planner expects such shards to keep the node busy.
+- **B shows no gain.** Both sides got worse from run to run as the host's load rose, by more than they differ. The change stays only because it asks less of the disk.
+- **Everything after A is worse than A**, and it is not known how much of that is TLS and how much is other hosts. They were never run side by side.
+
+## Not tried
+
+Packing snapshots (82 bytes of each 140 are not the user's state), leaving the payload out of a sink's record, compression, and feeding the verifier without a disk read.
+The bolder commit design would take most of these bytes off the path to the brakes.
