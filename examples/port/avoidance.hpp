@@ -3,6 +3,7 @@
 // From one machine's sensors to its brakes.
 
 #include <algorithm>
+#include <atomic>
 #include <tagwarden/federate.hpp>
 #include <tagwarden/sink.hpp>
 
@@ -137,14 +138,17 @@ struct Guard : tw::Federate {
 };
 
 /// The brakes themselves. They are on until the first command, and a command that comes too late puts them
-/// on.
+/// on. So does one that never comes, where the drive is pinned.
 struct Drive : tw::Sink {
   tw::Input<Brake> brake{this, "brake"};
-  std::uint16_t force_permille = 1'000;
+  std::atomic<std::uint16_t> force_permille = 1'000;  // The fail-safe has a thread of its own.
+
+  void fail_safe() { force_permille = 1'000; }
 
   void declare(tw::Deliveries& deliver) {
     deliver.on(brake, [this](const tw::Delivery<Brake>& command) {
-      force_permille = command.stale || command.tardy ? 1'000 : command->force_permille;
+      force_permille.store(command.stale || command.tardy ? 1'000 : command->force_permille,
+                           std::memory_order_relaxed);
     });
   }
 };

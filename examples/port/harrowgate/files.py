@@ -59,6 +59,7 @@ def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:
                    "phase": f"{zone.phase_ns}ns",
                    "lidar_phase": f"{zone.phase_ns + machine % 4 * TICK_NS}ns",
                    "radar_phase": f"{zone.phase_ns + machine % 2 * TICK_NS}ns",
+                   "command_period": f"{TICK_NS}ns" if pinned_nodes else "",
                    "node": node,
                    "lidar_node": lidar_node}
 
