@@ -228,8 +228,7 @@ void Host::drive_disk(Copy& copy) {
   for (std::size_t position = 0; position < storage::lane_count; ++position) {
     const auto lane = static_cast<storage::Lane>(position);
     if (!copy.runner.has_job(lane) || std::exchange(copy.busy.at(position), true)) continue;
-    const Duration takes =
-        timeline_.between(fastest_sync, slowest_sync) / (lane == storage::Lane::read ? reads_per_sync : 1);
+    const Duration takes = timeline_.between(fastest_sync, slowest_sync);
     schedule(timeline_.now() + takes, [this, &copy, lane, position] {
       copy.busy.at(position) = false;
       copy.runner.step(lane);

@@ -71,7 +71,6 @@ class Host {
   Duration clock_offset{};
   Duration fastest_sync = std::chrono::microseconds{150};
   Duration slowest_sync = std::chrono::microseconds{500};
-  int reads_per_sync = 1;  // How many take as long as one sync.
   storage::LogOptions log_options = storage::small_log_options();
 
  private:

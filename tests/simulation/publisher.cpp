@@ -59,6 +59,7 @@ void Publisher::note_saved(std::uint64_t through) {
                                "at {}, session {} was told {} saved, after {} saved and {} sent",
                                to_text(world_.now()), session_, through, saved_at_.size(), items_.size());
   }
+  if (through > saved_at_.size()) refused_at_.reset();
   saved_at_.resize(through, world_.now());
 }
 
@@ -75,8 +76,10 @@ void Publisher::note_refusal() {
 
 void Publisher::drop_unsaved() {
   world_.count("clients: gave up at a quota too small for a healthy shard");
-  for (protocol::PublishItem& item : std::span{items_}.subspan(saved_at_.size()))
+  for (protocol::PublishItem& item : std::span{items_}.subspan(saved_at_.size())) {
+    if (item.payload) dropped_.push_back(fingerprint(*item.payload));
     item = {.federate = port_, .progress = item.progress};
+  }
 }
 
 void Publisher::on_reply(const protocol::Reply& reply) {
@@ -105,6 +108,10 @@ void Publisher::check(const History& history) {
   std::multimap<std::uint64_t, Sent> by_content;
   for (const Sent& sent : history.channels[spec_.outputs[0].first_channel])
     by_content.emplace(sent.content, sent);
+  for (const std::uint64_t content : dropped_) {
+    if (by_content.contains(content))
+      world_.outcome.fail("P2 clients", "a message that session {} was refused is in the history", session_);
+  }
   std::optional<Tag> previous;
   for (std::uint64_t number = 1; number <= items_.size(); ++number) {
     const protocol::PublishItem& item = items_[number - 1];

@@ -32,6 +32,7 @@ class Publisher final : public Client {
   bool will_end_;
   std::optional<Index> refused_at_;  // The end of the log at its first refusal after the faults.
   bool hopeless_ = false;
+  std::vector<std::uint64_t> dropped_;  // Fingerprints of the messages that it gave up on.
   Tag floor_;
   std::vector<protocol::PublishItem> items_;
   std::size_t last_message_ = 0;

@@ -100,9 +100,6 @@ class Run {
     world_.say("the faults end");
     world_.troubled = false;
     faults_.mend_all();
-    // A read brings one tiny segment at most. At one for each sync, a few readers could not follow a busy
-    // shard.
-    for (NodeId node = 0; node < world_.nodes(); ++node) world_.cluster.host(node).reads_per_sync = 4;
     std::vector<Index> committed(world_.shards().size());
     const auto clients_satisfied = [&] {
       return std::ranges::all_of(
