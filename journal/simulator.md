@@ -67,14 +67,21 @@ Five changes were made to clear failures that seemed not to be the runtime's. A 
 | Allowance | What it let through | Now |
 |---|---|---|
 | A loop across shards can be slower than real time, so a stop has 30 s from the last progress, and 25 minutes in all. | Any federate that ran on kept any stop alive. | Only in a federation with such a loop, and only tags over 1 s late count as progress. |
-| Reads take a quarter of a sync. | It hid the fixed fetch size, and shortened the races that need a slow read. | A whole sync in `tests/recovery` and while faults go on; a quarter once they end. |
+| Reads take a quarter of a sync. | It hid the fixed fetch size, and shortened the races that need a slow read. | A whole sync throughout. |
 | A quota below what a healthy shard holds refuses ingress for ever, so a refused publisher gives up after the faults. | A log that never gave space back. | It gives up only if the log has trimmed all that it held at the first refusal, and is still at its quota. |
 | An overrun may last 45 ms longer where a handover is possible. | It bounded `capped`, which had no bound, but loosened the other causes with no sign of a handover. | The shard must be able to hand over, and its log must show 45 ms of silence that ended after the tag. |
 | A hold counts from when the maxwait was lowered. | **A federate that lowered it by 1 µs at each step hid 8 of 9 overruns in a freeze, from `verify` too.** | Only tags that the change made overdue are excused. After an outage, the simulator counts the wait under the earlier maxwait. |
 
 Reads of a whole sync were tried throughout, and seed 2023162 failed again. A trace showed readers in four places, and every fetch at its largest. A read ends
 with its segment of 8 KiB, so the disk could give about 22,000 entries a second, and each reader needed 9,000. That is the simulated
-disk's limit, since it writes any amount in one sync. Real segments are up to 4,096 times as large.
+disk's limit, since it writes any amount in one sync. Real segments are up to 4,096 times as large. Faster reads after the faults were kept for a while on that ground,
+but they also shortened every other seed's races, so they are gone, and a seed of that kind may fail again.
+
+A second review left three gaps open. In a federation with a ring of shards, any federate's progress renews a stop's patience. The test trusts the runtime's own count of
+stored bytes when it calls a quota too small. And after an outage, the P3 check allows the earlier maxwait and the largest clock shift.
+
+The first 100,000 seeds with whole-sync reads found one more bug (seed 6059798). A deposed leader told a durable subscriber a place that had since been acknowledged and
+trimmed, and the next leader refused that cursor. No message was lost. That answer now waits for a commit, as a session's does.
 
 With these in place, 55,000 fresh seeds gave 3 failures, all from the review's first idea of a loop: one that the planner finds among ports. Federates can
 also wait for each other through different ports, as slowly. Any ring of shards now counts, and those seeds pass.

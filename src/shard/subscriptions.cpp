@@ -42,8 +42,20 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
   if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
   Feed feed{.reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
-  reply(parts_.network, client, protocol::Subscribed{request.cursor.value_or(resume_at(feed))});
+  const protocol::Subscribed answer{request.cursor.value_or(resume_at(feed))};
+  const bool asks_its_place = durable != none && !request.cursor;
+  feed.answered = !asks_its_place;
   feeds_.insert_or_assign(client, std::move(feed));
+  if (!asks_its_place) return reply(parts_.network, client, answer);
+  // A deposed leader could give a place that has since been acknowledged and trimmed. Committing rules that
+  // out.
+  parts_.engine.note(history::SubscriberPosition{durable, place.cursor});
+  parts_.gate.after_commit([this, client, answer] {
+    const auto found = feeds_.find(client);
+    if (found == feeds_.end()) return;
+    found->second.answered = true;
+    reply(parts_.network, client, answer);
+  });
 }
 
 void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
@@ -112,6 +124,7 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
     }
     const auto current = next++;
     auto& [client, feed] = *current;
+    if (!feed.answered) continue;
     if (is_congested(client)) {
       wake = std::min(wake, now + congestion_retry);
       continue;

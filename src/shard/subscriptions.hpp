@@ -33,6 +33,7 @@ class Subscriptions {
     std::optional<Lenders> lenders;
     Duration speak_at = Duration::min();
     bool told_of_stop = false;
+    bool answered = true;  // It has been told where it starts.
   };
 
   /// Whether its next entry is one that only other copies may have.

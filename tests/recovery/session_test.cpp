@@ -21,5 +21,17 @@ TEST(Session, APublisherThatWasReplacedCannotComeBackEvenAfterAFailover) {
   EXPECT_TRUE(opens(2, true));
 }
 
+TEST(DurableSubscriber, ALeaderThatCannotCommitDoesNotSayWhereItResumes) {
+  Relay relay{3, "[subscriber.books]\nfrom = \"adder.sum\"\n"};
+  relay.run_until(100ms);
+  const auto is_told = [&] {
+    const auto reply = relay.ask(relay.find("adder").shard, protocol::Subscribe{.durable = "books"});
+    return std::holds_alternative<protocol::Subscribed>(reply.value());
+  };
+  EXPECT_TRUE(is_told());
+  relay.isolate(relay.home_of("adder"));
+  EXPECT_FALSE(is_told());
+}
+
 }  // namespace
 }  // namespace tw::recovery
