@@ -117,9 +117,14 @@ A seed takes about 45 ms of CPU. The hunt used seeds 1 to 50,000. The first fres
 |---|---|---|
 | 25,000, before the two fixes for clocks and causes | 0 | 3 from those two bugs, and 2 of the last two bugs |
 | 35,000, after them | 0 | 1 of the last two bugs |
-| **100,000** (5000001..5100000) at 3e593a0, after every fix, in 414 s | 0 | 0 |
+| 100,000 (5000001..5100000) at 3e593a0, with faster reads once faults end | 0 | 0 |
+| 100,000 (6000001..6100000), with whole-sync reads | 0 | 1: the durable subscriber's place, since fixed |
+| **100,000** (7000001..7100000) at 8385dbb, after every fix | 0 | **1, open** |
 
-| Reached in those 100,000 | |
+The open one is seed 7088226, a failure of liveness. Its follower does not catch up within 30 s with a shard that writes 16,000 entries a second, which looks like the kind described
+above but was not traced. A leader that sealed fewer, larger batches while earlier ones wait for the disk would probably cure it.
+
+| Reached in 5000001..5100000 | |
 |---|---|
 | Simulated time | 85 hours |
 | Disks empty; old; power lost on one node, and everywhere | 77,421; 78,322; 156,150 and 78,619 |
