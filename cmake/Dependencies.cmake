@@ -8,6 +8,7 @@ find_package(CLI11 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
+find_library(ZSTD_LIBRARY zstd REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 
 if(TAGWARDEN_TESTS)

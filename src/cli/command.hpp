@@ -21,6 +21,7 @@ void add_history(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_replay(CLI::App& app);
 void add_certify(CLI::App& app);
+void add_pack(CLI::App& app);
 void add_init(CLI::App& app);
 void add_node(CLI::App& app);
 void add_up(CLI::App& app);

@@ -19,6 +19,7 @@ int main(int argc, char** argv) {
   tw::cli::add_incidents(app);
   tw::cli::add_replay(app);
   tw::cli::add_certify(app);
+  tw::cli::add_pack(app);
   tw::cli::add_init(app);
   tw::cli::add_node(app);
   tw::cli::add_up(app);

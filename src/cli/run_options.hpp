@@ -11,12 +11,22 @@
 
 namespace tw::cli {
 
-inline void add_federation_options(CLI::App& command, std::filesystem::path& file,
-                                   std::filesystem::path& data) {
-  command.add_option("file", file, "The federation file")->required()->type_name("FILE");
+/// Returns the file's option.
+inline CLI::Option* add_federation_options(CLI::App& command, std::filesystem::path& file,
+                                           std::filesystem::path& data) {
   data = "tagwarden-data";
   command.add_option("--data", data, "The folder that holds a folder for each node [tagwarden-data]")
       ->type_name("DIR");
+  return command.add_option("file", file, "The federation file")->required()->type_name("FILE");
+}
+
+/// The command takes either the federation file or `other`.
+inline void allow_in_place_of(CLI::App& command, CLI::Option* file, CLI::Option* other) {
+  file->required(false)->excludes(other);
+  command.parse_complete_callback([file, other] {
+    if (file->empty() && other->empty())
+      throw CLI::RequiredError("a federation file or " + other->get_name());
+  });
 }
 
 inline void add_no_realtime_flag(CLI::App& command, bool& realtime) {

@@ -98,40 +98,34 @@ class DataFolder::Lock {
   storage::Descriptor descriptor_;
 };
 
-void DataFolder::create(const fs::path& path, const Plan& plan, const Identity& identity, NodeId node) {
-  make(path, plan, identity, node, Origin::created);
+void DataFolder::create(const fs::path& path, const Kit& kit, const Identity& identity) {
+  make(path, kit, identity, Origin::created);
 }
 
-void DataFolder::create_replacement(const fs::path& path, const Plan& plan, const Identity& identity,
-                                    NodeId node) {
-  make(path, plan, identity, node, Origin::empty);
+void DataFolder::create_replacement(const fs::path& path, const Kit& kit, const Identity& identity) {
+  make(path, kit, identity, Origin::empty);
 }
 
-void DataFolder::make(const fs::path& path, const Plan& plan, const Identity& identity, NodeId node,
-                      Origin origin) {
-  if (node >= plan.cluster.nodes.size()) throw Error("the plan has no node {}", node);
-  if (fingerprint(plan) != identity.plan_fingerprint) {
+void DataFolder::make(const fs::path& path, const Kit& kit, const Identity& identity, Origin origin) {
+  const NodePlan& part = kit.part;
+  if (part.plan_fingerprint != identity.plan_fingerprint) {
     throw Error("the plan is not the one that federation {} was created with", identity.text());
   }
   storage::make_directory(path);
   check_unused(path);
   const Lock lock{path};
   check_unused(path);
-  const auto disk = storage::open_disk(path);
 
-  Label label{identity, node, plan.cluster.nodes[node].name};
-  NodePlan node_plan{plan.name, plan.cluster};
-  for (const ShardSpec& shard : plan.shards) {
-    if (std::ranges::count(shard.copies, node, &WorkerAddress::node) == 0) continue;
+  Label label{identity, part.node, part.cluster.nodes[part.node].name};
+  for (const ShardSpec& shard : part.shards) {
     label.shards.push_back(shard.id);
-    node_plan.shards.push_back(shard);
     const fs::path directory = path / log_directory(shard.id);
     fs::remove_all(directory);
     if (origin == Origin::created) create_unstarted_log(directory);
   }
-  store(*disk, plan_file, plan, seed_of(identity, node));
-  store(*disk, node_plan_file, node_plan, seed_of(identity, node));
-  store(*disk, label_file, label, 0);
+  write_file(path / plan_file, *kit.whole);
+  store(path / node_plan_file, part, seed_of(identity, part.node));
+  store(path / label_file, label, 0);
 }
 
 DataFolder::DataFolder(const fs::path& path, const Expected& expected)

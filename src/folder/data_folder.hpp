@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "model/plan.hpp"
+#include "folder/pack.hpp"
 #include "replication/consensus.hpp"
 #include "storage/log_reader.hpp"
 #include "storage/open_log.hpp"
@@ -25,18 +25,8 @@ struct Identity {
   [[nodiscard]] std::string text() const;
 };
 
-/// Covers all of the plan but the nodes' hosts and ports, which may change, and the places in its files.
-std::uint64_t fingerprint(const Plan& plan);
-
 /// A new federation, with a random id.
-Identity new_identity(const Plan& plan, std::int64_t origin_ns);
-
-/// The part of the plan that one node needs.
-struct NodePlan {
-  std::string name;  // The federation's.
-  Cluster cluster;
-  std::vector<ShardSpec> shards;  // Those with a copy on this node, by id.
-};
+Identity new_identity(std::uint64_t plan_fingerprint, std::int64_t origin_ns);
 
 /// A node's data folder, read-only. It takes no lock, so the node may be running. Calls throw Error.
 class FolderView {
@@ -85,13 +75,11 @@ struct OpenedLog {
 /// A node's data folder, held by this process alone. Calls throw Error, and may wait for the disk.
 class DataFolder : public FolderView {
  public:
-  /// Makes `node`'s folder of a new federation. `path` is missing or empty. Make it where it will be used:
+  /// Makes a node's folder of a new federation. `path` is missing or empty. Make it where it will be used:
   /// a copy of it counts as a replacement.
-  static void create(const std::filesystem::path& path, const Plan& plan, const Identity& identity,
-                     NodeId node);
+  static void create(const std::filesystem::path& path, const Kit& kit, const Identity& identity);
   /// Makes an empty folder to stand in for one that an existing federation lost.
-  static void create_replacement(const std::filesystem::path& path, const Plan& plan,
-                                 const Identity& identity, NodeId node);
+  static void create_replacement(const std::filesystem::path& path, const Kit& kit, const Identity& identity);
 
   explicit DataFolder(const std::filesystem::path& path, const Expected& expected = {});
   DataFolder(DataFolder&&) noexcept;
@@ -110,7 +98,7 @@ class DataFolder : public FolderView {
 
  private:
   class Lock;
-  static void make(const std::filesystem::path& path, const Plan& plan, const Identity& identity, NodeId node,
+  static void make(const std::filesystem::path& path, const Kit& kit, const Identity& identity,
                    replication::Origin origin);
 
   std::unique_ptr<Lock> lock_;

@@ -31,7 +31,7 @@ Plan two_node_plan() {
 
 class Folder : public testing::Test {
  protected:
-  Folder() { DataFolder::create(north, plan, identity, 0); }
+  Folder() { DataFolder::create(north, Packer{plan}.kit_for(0), identity); }
 
   static Origin start(const fs::path& path, ShardId shard = 0) {
     return DataFolder{path}.open_log(shard).origin;
@@ -51,7 +51,7 @@ class Folder : public testing::Test {
   fs::path north = data / "north";
   fs::path south = data / "south";
   Plan plan = two_node_plan();
-  Identity identity = new_identity(plan, 1234);
+  Identity identity = new_identity(fingerprint(plan), 1234);
 };
 
 TEST_F(Folder, HoldsTheIdentityTheWholePlanAndTheNodesOwnShards) {
@@ -68,7 +68,8 @@ TEST_F(Folder, TheFingerprintIgnoresAddressesOnly) {
   plan.cluster.nodes[1].port = 99;
   EXPECT_EQ(fingerprint(plan), identity.plan_fingerprint);
   plan.shards[2].federates[0].name = "other";
-  EXPECT_THAT([&] { DataFolder::create(south, plan, identity, 1); }, refused("the plan is not the one"));
+  EXPECT_THAT([&] { DataFolder::create(south, Packer{plan}.kit_for(1), identity); },
+              refused("the plan is not the one"));
 }
 
 TEST_F(Folder, EachLogIsCreatedOnceEvenIfNothingWasWritten) {
@@ -92,7 +93,7 @@ TEST_F(Folder, MayBeMovedBeforeTheFirstStart) {
 }
 
 TEST_F(Folder, AReplacementIsEmptyUntilItHasJoinedATerm) {
-  DataFolder::create_replacement(south, plan, identity, 1);
+  DataFolder::create_replacement(south, Packer{plan}.kit_for(1), identity);
   EXPECT_EQ(start(south), Origin::empty);
   EXPECT_EQ(start(south), Origin::empty);
   join_a_term(south);
@@ -126,7 +127,7 @@ TEST_F(Folder, HasOneOwnerButAnyNumberOfReaders) {
 TEST_F(Folder, RefusesAnotherNodeOrFederation) {
   EXPECT_THAT([&] { DataFolder(north, {.node_name = "south"}); },
               refused("belongs to node north, not to south"));
-  EXPECT_THAT([&] { DataFolder(north, {.identity = new_identity(plan, 1234)}); },
+  EXPECT_THAT([&] { DataFolder(north, {.identity = new_identity(fingerprint(plan), 1234)}); },
               refused("another federation"));
 }
 
@@ -137,7 +138,7 @@ TEST_F(Folder, RefusesANewerFormat) {
 }
 
 TEST_F(Folder, RefusesADamagedOrMisplacedFile) {
-  DataFolder::create(south, plan, identity, 1);
+  DataFolder::create(south, Packer{plan}.kit_for(1), identity);
   fs::copy_file(south / node_plan_file, north / node_plan_file, fs::copy_options::overwrite_existing);
   EXPECT_THAT([&] { (void)FolderView{north}.load_node_plan(); }, refused("comes from another folder"));
   fs::resize_file(north / plan_file, 40);
@@ -145,27 +146,30 @@ TEST_F(Folder, RefusesADamagedOrMisplacedFile) {
 }
 
 TEST_F(Folder, IsNeverCreatedOverAnythingElse) {
-  EXPECT_THAT([&] { DataFolder::create(north, plan, identity, 0); },
+  EXPECT_THAT([&] { DataFolder::create(north, Packer{plan}.kit_for(0), identity); },
               refused("already holds the data of node north"));
 
   fs::create_directory(south);
   overwrite(south / "thesis.txt", "precious");
-  EXPECT_THAT([&] { DataFolder::create(south, plan, identity, 1); }, refused("it holds thesis.txt"));
+  EXPECT_THAT([&] { DataFolder::create(south, Packer{plan}.kit_for(1), identity); },
+              refused("it holds thesis.txt"));
   EXPECT_THAT([&] { DataFolder{south}; }, refused("is not a node's data folder"));
   EXPECT_THAT(storage::open_disk(south)->list(), ElementsAre("thesis.txt"));
-  EXPECT_THAT([&] { DataFolder::create(south / "thesis.txt", plan, identity, 1); }, refused("thesis.txt"));
+  EXPECT_THAT([&] { DataFolder::create(south / "thesis.txt", Packer{plan}.kit_for(1), identity); },
+              refused("thesis.txt"));
 }
 
 TEST_F(Folder, AnInterruptedCreationIsRepeatedButALogThatHasRunIsKept) {
   fs::remove(north / label_file);
-  DataFolder::create(north, plan, identity, 0);
+  DataFolder::create(north, Packer{plan}.kit_for(0), identity);
   join_a_term(north);
   fs::remove(north / label_file);
-  EXPECT_THAT([&] { DataFolder::create(north, plan, identity, 0); }, refused("it holds shard-0"));
+  EXPECT_THAT([&] { DataFolder::create(north, Packer{plan}.kit_for(0), identity); },
+              refused("it holds shard-0"));
 }
 
 TEST_F(Folder, IsFoundByItselfOrUnderAParent) {
-  DataFolder::create(data / "a-south", plan, identity, 1);
+  DataFolder::create(data / "a-south", Packer{plan}.kit_for(1), identity);
   overwrite(data / "cluster.toml", "");
   const auto folders = find_folders({data, north});
   ASSERT_EQ(folders.size(), 2);
@@ -173,7 +177,7 @@ TEST_F(Folder, IsFoundByItselfOrUnderAParent) {
   EXPECT_EQ(folders[1].node_name(), "south");
 
   EXPECT_THAT([&] { find_folders({scratch.path()}); }, refused("holds none"));
-  DataFolder::create(data / "stranger", plan, new_identity(plan, 5), 1);
+  DataFolder::create(data / "stranger", Packer{plan}.kit_for(1), new_identity(fingerprint(plan), 5));
   EXPECT_THAT([&] { find_folders({data}); }, refused("different federations"));
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "folder/data_folder.hpp"
+#include "folder/packed_file.hpp"
 #include "storage/sealed.hpp"
 
 namespace tw::folder {
@@ -29,22 +30,6 @@ struct Label {
 /// Ties a file's checksum to its folder, so that one from another folder is not taken for it.
 inline std::uint64_t seed_of(const Identity& identity, NodeId node) {
   return storage::checksum(to_bytes(identity), node);
-}
-
-template <class T>
-void store(storage::Disk& disk, const char* name, const T& value, std::uint64_t seed) {
-  storage::write_atomically(disk, name, storage::seal(to_bytes(value), seed));
-}
-
-template <class T>
-T load(const std::filesystem::path& directory, const char* name, std::uint64_t seed) {
-  const auto disk = storage::open_disk(directory);
-  const std::string path = disk->describe(name);
-  const auto file = disk->open(name, storage::Access::read, storage::Caching::cached);
-  if (!file) throw Error("{} is missing", path);
-  auto value = storage::unseal<T>(storage::read_whole(*file), seed, path);
-  if (!value) throw Error("{} is damaged, or comes from another folder", path);
-  return std::move(*value);
 }
 
 }  // namespace tw::folder

@@ -16,7 +16,7 @@ Label load_label(const fs::path& path) {
                 : error                 ? error.message()
                                         : "it does not exist");
   }
-  return load<Label>(path, label_file, 0);
+  return load<Label>(path / label_file, 0);
 }
 
 std::vector<fs::path> folders_at(const fs::path& path) {
@@ -44,10 +44,10 @@ FolderView::FolderView(const fs::path& path) : path_(path) {
   shard_ids_ = std::move(label.shards);
 }
 
-Plan FolderView::load_plan() const { return load<Plan>(path_, plan_file, seed_of(identity_, node_)); }
+Plan FolderView::load_plan() const { return read_plan(path_, identity_.plan_fingerprint); }
 
 NodePlan FolderView::load_node_plan() const {
-  return load<NodePlan>(path_, node_plan_file, seed_of(identity_, node_));
+  return load<NodePlan>(path_ / node_plan_file, seed_of(identity_, node_));
 }
 
 fs::path FolderView::log_path(ShardId shard) const {

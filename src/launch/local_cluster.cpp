@@ -71,15 +71,17 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
   certify();
 
   const Duration ready = node::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size());
-  if (is_new_) identity_ = folder::new_identity(plan_, ready.count());
+  if (is_new_) identity_ = folder::new_identity(folder::fingerprint(plan_), ready.count());
   if (!is_new_)
     start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));
   for (const std::string& spec : options.faults) faults_.push_back(node::parse_fault(spec, start_, plan_));
 
   write_file(cluster_file(), config::cluster_file_text(plan_.cluster));
   fs::remove_all(releases());
-  for (NodeId node = 0; is_new_ && node < plan_.cluster.nodes.size(); ++node) {
-    folder::DataFolder::create(folder_of(node), plan_, identity_, node);
+  if (!is_new_) return;
+  const folder::Packer packer{plan_};
+  for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
+    folder::DataFolder::create(folder_of(node), packer.kit_for(node), identity_);
   }
 }
 
@@ -177,7 +179,7 @@ void LocalCluster::remember_suspension(std::optional<Time> tag) const {
 
 void LocalCluster::wipe(NodeId node) const {
   fs::remove_all(folder_of(node));
-  folder::DataFolder::create_replacement(folder_of(node), plan_, identity_, node);
+  folder::DataFolder::create_replacement(folder_of(node), folder::Packer{plan_}.kit_for(node), identity_);
 }
 
 }  // namespace tw::launch

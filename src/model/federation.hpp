@@ -2,6 +2,7 @@
 
 // A federation as its file describes it, with banks expanded and names resolved.
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,12 @@ struct FederateDecl {
   NodeId pin = none;
   std::uint32_t copies = 0;  // Zero: the cluster's default.
   Location location;
+
+  [[nodiscard]] Duration time_limit_or_default() const {
+    constexpr int costs = 100;
+    if (time_limit != Duration{}) return time_limit;
+    return std::max<Duration>(std::chrono::seconds{5}, std::min(cost, forever / costs) * costs);
+  }
 };
 
 struct Connection {

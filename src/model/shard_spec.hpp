@@ -58,7 +58,8 @@ struct FederateSpec {
   IngressSpec ingress;
   Duration deadline = forever;
   Duration command_period{};
-  std::uint32_t budget = none;  // The tightest one that names it, in Plan::budgets.
+  Duration time_limit = forever;  // For one call of its code.
+  std::uint32_t budget = none;    // The tightest one that names it, in Plan::budgets.
   bool complete = false;
 };
 

@@ -45,8 +45,10 @@ Containment::Guard::~Guard() {
   owner_.watches_.erase(watch_);
 }
 
-Containment::Containment(Legacy& legacy, std::span<const Duration> time_limits, bool realtime)
-    : legacy_(legacy), time_limits_(time_limits) {
+Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, bool realtime) : legacy_(legacy) {
+  for (const ShardSpec& shard : shards) {
+    for (const FederateSpec& federate : shard.federates) time_limits_[federate.id] = federate.time_limit;
+  }
   Trap::install(legacy);
   watchdog_ = std::jthread{[this, realtime](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "watchdog");

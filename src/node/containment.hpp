@@ -7,10 +7,12 @@
 
 #include <condition_variable>
 #include <list>
+#include <map>
 #include <mutex>
 #include <span>
 #include <thread>
 
+#include "model/shard_spec.hpp"
 #include "node/legacy.hpp"
 #include "node/trap.hpp"
 
@@ -39,8 +41,7 @@ class Containment {
     std::list<Watch>::iterator watch_;
   };
 
-  /// `time_limits` is by FederateId, and outlives this.
-  Containment(Legacy& legacy, std::span<const Duration> time_limits, bool realtime);
+  Containment(Legacy& legacy, std::span<const ShardSpec> shards, bool realtime);
 
   Legacy& legacy() { return legacy_; }
   /// The main thread calls this a few times a second.
@@ -61,11 +62,11 @@ class Containment {
   void keep_watch(const std::stop_token& stop);
   void look_at(Watch& watch);
   [[nodiscard]] Duration time_limit(std::uint64_t call) const {
-    return time_limits_[order::Calls::federate_of(call)];
+    return time_limits_.at(order::Calls::federate_of(call));
   }
 
   Legacy& legacy_;
-  std::span<const Duration> time_limits_;
+  std::map<FederateId, Duration> time_limits_;
   std::atomic<bool> heard_ = false;
   std::mutex mutex_;
   std::condition_variable_any sleeper_;

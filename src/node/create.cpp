@@ -4,6 +4,7 @@
 #include <set>
 
 #include "config/load.hpp"
+#include "node/fit.hpp"
 #include "node/setup.hpp"
 #include "node/system_clock.hpp"
 
@@ -12,13 +13,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-folder::Identity choose_identity(const InitOptions& options, const Plan& plan, bool all_here) {
+folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_fingerprint, bool all_here) {
   if (options.join.empty() && options.replace.empty()) {
     const Duration start_in = options.start_in.value_or(all_here ? Duration{2s} : 2min);
-    return folder::new_identity(plan, (wall_time() + start_in).count());
+    return folder::new_identity(plan_fingerprint, (wall_time() + start_in).count());
   }
   const folder::Identity identity = parse_ticket(options.join.empty() ? options.replace : options.join);
-  if (identity.plan_fingerprint != folder::fingerprint(plan)) {
+  if (identity.plan_fingerprint != plan_fingerprint) {
     throw Error(
         "these files give another plan than the ticket's. Use the same federation file, cluster file, "
         "module and version of tagwarden as when the federation was created");
@@ -30,6 +31,23 @@ folder::Identity choose_identity(const InitOptions& options, const Plan& plan, b
         "node, or create the federation again with a longer --start-in");
   }
   return identity;
+}
+
+std::vector<folder::Kit> gather_kits(const InitOptions& options, const Cluster& cluster,
+                                     const std::set<NodeId>& nodes) {
+  std::vector<folder::Kit> kits;
+  if (options.federation.empty()) {
+    for (const NodeId node : nodes) {
+      kits.push_back(folder::read_kit(options.pack, cluster.nodes[node].name));
+      require_fit(cluster, kits.back().part.cluster);
+      kits.back().whole = kits.front().whole;
+    }
+    return kits;
+  }
+  const Plan plan = config::prepare(options.federation, cluster).plan;
+  const folder::Packer packer{plan};
+  for (const NodeId node : nodes) kits.push_back(packer.kit_for(node));
+  return kits;
 }
 
 }  // namespace
@@ -63,12 +81,13 @@ folder::Identity init(const InitOptions& options) {
     }
   }
 
-  const Plan plan = config::prepare(options.federation, cluster).plan;
-  const folder::Identity identity = choose_identity(options, plan, nodes.size() == cluster.nodes.size());
+  const std::vector<folder::Kit> kits = gather_kits(options, cluster, nodes);
+  const folder::Identity identity =
+      choose_identity(options, kits.front().part.plan_fingerprint, nodes.size() == cluster.nodes.size());
   const auto create =
       options.replace.empty() ? folder::DataFolder::create : folder::DataFolder::create_replacement;
   std::filesystem::create_directories(options.data);
-  for (const NodeId node : nodes) create(options.data / cluster.nodes[node].name, plan, identity, node);
+  for (const folder::Kit& kit : kits) create(options.data / cluster.nodes[kit.part.node].name, kit, identity);
   return identity;
 }
 

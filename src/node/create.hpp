@@ -17,7 +17,8 @@ folder::Identity parse_ticket(const std::string& ticket);
 
 /// The command line of `tagwarden init`.
 struct InitOptions {
-  std::filesystem::path federation;
+  std::filesystem::path federation;  // Empty: the parts are taken from `pack`.
+  std::filesystem::path pack;
   std::filesystem::path cluster;
   std::filesystem::path data;
   std::vector<std::string> names;  // Empty: every node.

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "config/load.hpp"
+#include "module/load.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::node {
@@ -64,6 +65,19 @@ void compare_names(const Federation& federation, const Plan& plan, Findings& fin
   if (findings.lines.empty()) findings.add("the federates are in another order");
 }
 
+void compare_type(const abi::TypeInfo& now, const abi::TypeInfo& before, Findings& findings) {
+  const std::string whose = "the type " + now.name;
+  findings.compare(now.kind, before.kind, "kind", whose);
+  findings.compare(now.has_fail_safe, before.has_fail_safe, "fail-safe", whose);
+  findings.compare(now.state_version, before.state_version, "state version", whose);
+  findings.compare(now.params, before.params, "parameters", whose);
+  findings.compare(now.inputs, before.inputs, "inputs", whose);
+  findings.compare(now.outputs, before.outputs, "outputs", whose);
+  findings.compare(now.actions, before.actions, "actions", whose);
+  findings.compare(now.timers, before.timers, "timers", whose);
+  findings.compare(now.reactions, before.reactions, "reactions", whose);
+}
+
 void compare_types(const Federation& federation, const Plan& plan, Findings& findings) {
   std::set<std::uint32_t> compared;
   for (FederateId id = 0; id < plan.placements.size(); ++id) {
@@ -73,16 +87,7 @@ void compare_types(const Federation& federation, const Plan& plan, Findings& fin
     if (now.name != before.name) {
       findings.add("{} is now of type {}, and was of type {}", federate.name, now.name, before.name);
     } else if (compared.insert(federate.type).second) {
-      const std::string whose = "the type " + now.name;
-      findings.compare(now.kind, before.kind, "kind", whose);
-      findings.compare(now.has_fail_safe, before.has_fail_safe, "fail-safe", whose);
-      findings.compare(now.state_version, before.state_version, "state version", whose);
-      findings.compare(now.params, before.params, "parameters", whose);
-      findings.compare(now.inputs, before.inputs, "inputs", whose);
-      findings.compare(now.outputs, before.outputs, "outputs", whose);
-      findings.compare(now.actions, before.actions, "actions", whose);
-      findings.compare(now.timers, before.timers, "timers", whose);
-      findings.compare(now.reactions, before.reactions, "reactions", whose);
+      compare_type(now, before, findings);
     }
   }
 }
@@ -155,12 +160,6 @@ void compare_wiring(const Federation& federation, const Plan& plan, Findings& fi
   for (const auto& [name, source] : subscribers) findings.add("the subscriber {} is gone", name);
 }
 
-Duration time_limit_of(const FederateDecl& federate) {
-  constexpr int costs = 100;
-  if (federate.time_limit != Duration{}) return federate.time_limit;
-  return std::max<Duration>(std::chrono::seconds{5}, std::min(federate.cost, forever / costs) * costs);
-}
-
 void require_none(const std::vector<std::string>& differences, const std::string& what) {
   if (differences.empty()) return;
   throw Error("{} no longer fits the stored federation:\n  {}\nUndo the change, or use a new data folder.",
@@ -178,9 +177,8 @@ std::vector<std::string> differences(const Federation& federation, const Plan& p
   return findings.lines;
 }
 
-std::vector<std::string> differences(const Cluster& cluster, const Plan& plan) {
+std::vector<std::string> differences(const Cluster& cluster, const Cluster& before) {
   Findings findings;
-  const Cluster& before = plan.cluster;
   if (cluster.nodes.size() != before.nodes.size()) {
     findings.add("it has {} nodes, and had {}", cluster.nodes.size(), before.nodes.size());
     return findings.lines;
@@ -199,14 +197,41 @@ std::vector<std::string> differences(const Cluster& cluster, const Plan& plan) {
   return findings.lines;
 }
 
+std::vector<std::string> differences(const abi::Catalog& catalog, std::span<const ShardSpec> shards) {
+  Findings findings;
+  std::set<std::string_view> compared;
+  for (const ShardSpec& shard : shards) {
+    for (const abi::TypeInfo& before : shard.types) {
+      // A port without a driver has a type of its own making.
+      if (before.name.starts_with("ingress ") || !compared.insert(before.name).second) continue;
+      if (const abi::Type* now = catalog.find(before.name)) {
+        compare_type(now->info(), before, findings);
+      } else {
+        findings.add("the type {} is gone", before.name);
+      }
+    }
+  }
+  return findings.lines;
+}
+
+void require_fit(const Cluster& cluster, const Cluster& before) {
+  require_none(differences(cluster, before), "the cluster");
+}
+
+abi::Catalog load_fitting_module(const std::filesystem::path& file, std::span<const ShardSpec> shards) {
+  abi::Catalog catalog = module::load(std::filesystem::absolute(file));
+  require_none(differences(catalog, shards), file.string());
+  return catalog;
+}
+
 Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan) {
-  require_none(differences(cluster, plan), "the cluster");
+  require_fit(cluster, plan.cluster);
   config::LoadedFederation loaded = config::load_federation(file, cluster);
   if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
   require_none(differences(*loaded.federation, plan), file.string() + " or its module");
   Code code{std::move(loaded.catalog)};
   for (const FederateDecl& federate : loaded.federation->federates)
-    code.time_limits.push_back(time_limit_of(federate));
+    code.time_limits.push_back(federate.time_limit_or_default());
   return code;
 }
 

@@ -77,7 +77,7 @@ class Fit : public testing::Test {
 TEST_F(Fit, CommentsAndAddressesMayChange) {
   EXPECT_THAT(after_edit("[[connect]]", "# Moved down a line.\n[[connect]]"), IsEmpty());
   cluster_.nodes[1].host = "moved";
-  EXPECT_THAT(differences(cluster_, plan_), IsEmpty());
+  EXPECT_THAT(differences(cluster_, plan_.cluster), IsEmpty());
 }
 
 TEST_F(Fit, AnEditIsNamed) {
@@ -100,9 +100,9 @@ TEST_F(Fit, AChangedModuleIsNamed) {
 }
 
 TEST_F(Fit, AChangedClusterIsNamed) {
-  EXPECT_THAT(differences(config::local_cluster(4), plan_), ElementsAre("it has 4 nodes, and had 3"));
+  EXPECT_THAT(differences(config::local_cluster(4), plan_.cluster), ElementsAre("it has 4 nodes, and had 3"));
   cluster_.nodes[1].name = "quay";
-  EXPECT_THAT(differences(cluster_, plan_), ElementsAre("node 1 is quay, and was node1"));
+  EXPECT_THAT(differences(cluster_, plan_.cluster), ElementsAre("node 1 is quay, and was node1"));
 }
 
 }  // namespace

@@ -39,6 +39,16 @@ std::string choose_host(const Options& options, const NodeSpec& self) {
       self.name, host, options.cluster.string());
 }
 
+std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
+  std::vector<Fault> faults;
+  for (const std::string& spec : options.faults) {
+    faults.push_back(parse_fault(spec, options.resume_at.value_or(Time{}), plan));
+    if (faults.back().by_signal())
+      throw Error("the fault \"{}\" is one that only `tagwarden up` can cause", spec);
+  }
+  return faults;
+}
+
 }  // namespace
 
 NodeId find_node(const Cluster& cluster, const std::string& name) {
@@ -51,18 +61,19 @@ Setup::Setup(const Options& options)
     : station(locate(options)),
       folder(lock_folder(options)),
       listen_host(choose_host(options, station.cluster.nodes[station.node])) {
-  {
-    Plan plan = folder.load_plan();
-    Code code = load_fitting(options.federation, station.cluster, plan);
+  folder::NodePlan part = folder.load_node_plan();
+  shards = std::move(part.shards);
+  if (options.federation.empty()) {
+    require_fit(station.cluster, part.cluster);
+    catalog = load_fitting_module(options.module, shards);
+  } else {
+    Code code = load_fitting(options.federation, station.cluster, folder.load_plan());
     catalog = std::move(code.catalog);
-    time_limits = std::move(code.time_limits);
-    for (const std::string& spec : options.faults) {
-      faults.push_back(parse_fault(spec, options.resume_at.value_or(Time{}), plan));
-      if (faults.back().by_signal())
-        throw Error("the fault \"{}\" is one that only `tagwarden up` can cause", spec);
+    for (ShardSpec& shard : shards) {
+      for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];
     }
-    for (const ShardId id : folder.shard_ids()) shards.push_back(std::move(plan.shards.at(id)));
   }
+  if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());
   ::malloc_trim(0);  // The rest of the federation is not needed again.
 
   const folder::Identity& identity = folder.identity();

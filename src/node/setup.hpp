@@ -21,8 +21,7 @@ struct Setup {
   folder::DataFolder folder;
   std::string listen_host;
   abi::Catalog catalog;
-  std::vector<Duration> time_limits;  // By FederateId.
-  std::vector<ShardSpec> shards;      // Those with a copy on this node.
+  std::vector<ShardSpec> shards;  // Those with a copy on this node.
   std::vector<Fault> faults;
 };
 

@@ -46,6 +46,7 @@ class Wiring {
                      .ingress = federate.ingress,
                      .deadline = federate.deadline,
                      .command_period = federate.command_period,
+                     .time_limit = federate.time_limit_or_default(),
                      .complete = federate.complete};
     }
     for (std::uint32_t budget = 0; budget < plan_.budgets.size(); ++budget) {

@@ -39,9 +39,9 @@ class Stored : public testing::Test {
     ASSERT_TRUE(cluster.stop_at({end}, end + 5s));
     plan_ = cluster.plan();
     data_.emplace();
-    const folder::Identity identity = folder::new_identity(plan_, 0);
+    const folder::Identity identity = folder::new_identity(folder::fingerprint(plan_), 0);
     for (NodeId node = 0; node < nodes; ++node)
-      folder::DataFolder::create(folder_of(node), plan_, identity, node);
+      folder::DataFolder::create(folder_of(node), folder::Packer{plan_}.kit_for(node), identity);
     logs_.clear();
     for (const ShardSpec& shard : plan_.shards) {
       logs_.push_back(cluster.history(shard.id));

@@ -1,5 +1,6 @@
 tagwarden_module(counting module/counting.cpp)
 tagwarden_tests(process tw_launch)
 target_compile_definitions(process_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
-                                                COUNTING_MODULE="$<TARGET_FILE:counting>")
-add_dependencies(process_test tagwarden counting)
+                                                COUNTING_MODULE="$<TARGET_FILE:counting>"
+                                                OTHER_MODULE="$<TARGET_FILE:hello>")
+add_dependencies(process_test tagwarden counting hello)

@@ -107,6 +107,30 @@ TEST_F(Nodes, FoldersMadeOnSeveralHostsAreOneFederation) {
   expect_refusal(command("init", 1, {"--join=" + ticket}), "another plan");
 }
 
+TEST_F(Nodes, RunFromTheirPartsOfAPackWithoutTheFederationFile) {
+  plan_cluster(3);
+  ASSERT_EQ(start({"pack", "counting.toml", "--cluster=cluster.toml", "--out=pack"}).exit_code(), 0);
+  fs::remove(folder_ / "counting.toml");
+  const Arguments init{"init", "--pack=pack", "--cluster=cluster.toml", "--data=all", "--start-in=300ms"};
+  fs::rename(folder_ / "pack/node1.part", folder_ / "aside");
+  expect_refusal(init, "node1.part is missing");
+  fs::copy(folder_ / "pack/node2.part", folder_ / "pack/node1.part");
+  expect_refusal(init, "the part of another node");
+  fs::rename(folder_ / "aside", folder_ / "pack/node1.part");
+  ASSERT_EQ(start(init).exit_code(), 0);
+
+  const auto node = [](NodeId number, const std::string& module) -> Arguments {
+    return {"node",       "--module=" + module, "--cluster=cluster.toml",
+            "--data=all", "--no-realtime",      fmt::format("--name=node{}", number)};
+  };
+  expect_refusal(node(0, OTHER_MODULE), "the type Adder is gone");
+  for (NodeId number = 0; number < 3; ++number) {
+    fs::remove(view(number).path() / "plan");  // Nothing but a client's question needs it.
+    start(node(number, COUNTING_MODULE));
+  }
+  await_progress();
+}
+
 TEST_F(Nodes, StartInAnyOrderAndExitAtTheAgreedStop) {
   create(3);
   std::vector<Program*> nodes;

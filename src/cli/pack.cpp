@@ -1,0 +1,29 @@
+#include "folder/pack.hpp"
+
+#include "cli/command.hpp"
+#include "config/load.hpp"
+
+namespace tw::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path federation;
+  std::filesystem::path cluster;
+  std::filesystem::path out;
+};
+
+}  // namespace
+
+void add_pack(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("pack", "Plan a federation once, and write each node's part of it");
+  command.add_option("file", options->federation, "The federation file")->required()->type_name("FILE");
+  command.add_option("--cluster", options->cluster, "The cluster file")->required()->type_name("FILE");
+  command.add_option("--out", options->out, "The folder to write to")->required()->type_name("DIR");
+  command.callback([options] {
+    const Plan plan = config::prepare(options->federation, config::read_cluster(options->cluster)).plan;
+    folder::Packer{plan}.write(options->out);
+  });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,52 @@
+#pragma once
+
+// A plan cut up for its nodes, so that only one host has to make it, and no node has to read all of it.
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "model/plan.hpp"
+
+namespace tw::folder {
+
+/// The part of the plan that one node needs.
+struct NodePlan {
+  std::string name;  // The federation's.
+  std::uint64_t plan_fingerprint = 0;
+  NodeId node = 0;
+  Cluster cluster;
+  std::vector<ShardSpec> shards;  // Those with a copy on this node, by id.
+};
+
+/// All that a node's folder is made from.
+struct Kit {
+  NodePlan part;
+  SharedBytes whole;  // The file of the whole plan, which a node reads only when a client asks for a name.
+};
+
+/// Covers all of the plan but what may change: hosts, ports, time limits and the places in its files.
+std::uint64_t fingerprint(const Plan& plan);
+
+class Packer {
+ public:
+  /// `plan` outlives this.
+  explicit Packer(const Plan& plan);
+
+  [[nodiscard]] Kit kit_for(NodeId node) const;
+  /// Writes the whole plan, and a part for each node, into a folder that is created if need be.
+  void write(const std::filesystem::path& pack) const;
+
+ private:
+  const Plan& plan_;
+  std::uint64_t fingerprint_;
+  SharedBytes whole_;
+  std::vector<std::vector<ShardId>> shards_of_;
+};
+
+// These read a folder that a Packer wrote, and throw Error.
+
+Kit read_kit(const std::filesystem::path& pack, const std::string& node_name);
+Plan read_plan(const std::filesystem::path& pack, std::uint64_t plan_fingerprint);
+
+}  // namespace tw::folder
