@@ -3,6 +3,7 @@
 #include "audit/verifier.hpp"
 #include "base/error.hpp"
 #include "config/load.hpp"
+#include "shard/envelope.hpp"
 
 namespace tw::sim {
 namespace {
@@ -149,6 +150,11 @@ std::optional<NodeId> Cluster::leader_of(ShardId shard) const {
 }
 
 void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
+  if (out_of_reach) {
+    ByteView rest = frame;
+    const shard::Envelope envelope = shard::Envelope::unpack(rest);
+    if (envelope.between_shards() && envelope.to == out_of_reach) return;
+  }
   if (wiretap) wiretap(frame);
   fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
     host(to.node).post(to.worker,

@@ -107,6 +107,7 @@ class Cluster : private Surroundings {
   shard::ReplicaOptions options;  // For the nodes that start from now on.
   Happenings happenings;
   std::function<void(ByteView frame)> wiretap;  // Sees each frame that a worker sends to another.
+  std::optional<ShardId> out_of_reach;          // Whatever other shards send it is lost.
 
  private:
   class Witness;

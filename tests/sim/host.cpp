@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 /// Work is free here, but a thread that never rests must still let time pass.
 constexpr Duration turn = 2us;
 constexpr Duration full_disk_retry = 20ms;
+constexpr Duration longest_lie = 40ms;
 
 }  // namespace
 
@@ -64,6 +65,15 @@ Host::Host(NodeId id, const Plan& plan, const abi::Catalog& catalog, Timeline& t
 }
 
 Host::~Host() = default;
+
+template <class Event>
+void Host::schedule(Time time, Event event) {
+  timeline_.at(time, [this, life = life_, event = std::move(event)] {
+    if (life != life_) return;
+    if (paused_) return held_.push_back(event);
+    event();
+  });
+}
 
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
@@ -201,14 +211,6 @@ Time Host::all_awake_by() const {
   return time;
 }
 
-void Host::schedule(Time time, std::function<void()> event) {
-  timeline_.at(time, [this, life = life_, event = std::move(event)] {
-    if (life != life_) return;
-    if (paused_) return held_.push_back(event);
-    event();
-  });
-}
-
 void Host::wake(Thread& thread, Time time) {
   if (time >= thread.next_turn) return;
   thread.next_turn = time;
@@ -228,7 +230,8 @@ void Host::drive_disk(Copy& copy) {
   for (std::size_t position = 0; position < storage::lane_count; ++position) {
     const auto lane = static_cast<storage::Lane>(position);
     if (!copy.runner.has_job(lane) || std::exchange(copy.busy.at(position), true)) continue;
-    const Duration takes = timeline_.between(fastest_sync, slowest_sync);
+    const bool lies = probe != nullptr && probe->syncs_lie;
+    const Duration takes = timeline_.between(fastest_sync, lies ? longest_lie : slowest_sync);
     schedule(timeline_.now() + takes, [this, &copy, lane, position] {
       copy.busy.at(position) = false;
       copy.runner.step(lane);

@@ -79,7 +79,8 @@ class Host {
   struct Process;
 
   /// Runs `event` at that time, unless the process has ended; while it is paused, once it resumes.
-  void schedule(Time time, std::function<void()> event);
+  template <class Event>
+  void schedule(Time time, Event event);
   void open(ShardId shard);
   void set_aside(ShardId shard);
   /// Lets some of the disk jobs in progress get part of the way.

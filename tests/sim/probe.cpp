@@ -10,7 +10,7 @@ class ProbedLog final : public storage::Log {
 
   void poll() override {
     log_->poll();
-    for (reported_ = std::max(reported_, first() - 1); reported_ < synced(); ++reported_)
+    for (reported_ = std::max(reported_, first() - 1); reported_ < log_->synced(); ++reported_)
       probe_.synced(node_, shard_, reported_ + 1, term_at(reported_ + 1));
   }
   std::optional<storage::Entry> read(Index index) override {
@@ -36,7 +36,7 @@ class ProbedLog final : public storage::Log {
   void save_ballot(const storage::Ballot& ballot) override { log_->save_ballot(ballot); }
   [[nodiscard]] Index first() const override { return log_->first(); }
   [[nodiscard]] Index last() const override { return log_->last(); }
-  [[nodiscard]] Index synced() const override { return log_->synced(); }
+  [[nodiscard]] Index synced() const override { return probe_.syncs_lie ? last() : log_->synced(); }
   [[nodiscard]] Term term_at(Index index) const override { return log_->term_at(index); }
   [[nodiscard]] Index needed_from() const override { return log_->needed_from(); }
   [[nodiscard]] const storage::Ballot& ballot() const override { return log_->ballot(); }

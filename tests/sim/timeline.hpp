@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <queue>
 #include <random>
+#include <utility>
+#include <vector>
 
 #include "tagwarden/time.hpp"
 
@@ -16,14 +18,24 @@ class Timeline {
   [[nodiscard]] Time now() const { return now_; }
 
   /// Events at one instant run in the order they were added.
-  void at(Time time, std::function<void()> event) { events_.emplace(std::max(time, now_), std::move(event)); }
+  void at(Time time, std::function<void()> event) {
+    if (free_slots_.empty()) {
+      free_slots_.push_back(slots_.size());
+      slots_.emplace_back();
+    }
+    slots_[free_slots_.back()] = std::move(event);
+    queue_.push({std::max(time, now_), ++added_, free_slots_.back()});
+    free_slots_.pop_back();
+  }
   void after(Duration delay, std::function<void()> event) { at(later_by(now_, delay), std::move(event)); }
 
   void run_until(Time end) {
-    while (!events_.empty() && events_.begin()->first <= end) {
-      const auto event = events_.extract(events_.begin());
-      now_ = event.key();
-      event.mapped()();
+    while (!queue_.empty() && queue_.top().time <= end) {
+      const Due due = queue_.top();
+      queue_.pop();
+      now_ = due.time;
+      free_slots_.push_back(due.slot);
+      std::exchange(slots_[due.slot], nullptr)();
     }
     now_ = std::max(now_, end);
   }
@@ -37,9 +49,21 @@ class Timeline {
   }
 
  private:
+  struct Due {
+    Time time{};
+    std::uint64_t number = 0;
+    std::size_t slot = 0;
+    bool operator>(const Due& other) const {
+      return time != other.time ? time > other.time : number > other.number;
+    }
+  };
+
   std::mt19937_64 random_;
   Time now_;
-  std::multimap<Time, std::function<void()>> events_;
+  std::priority_queue<Due, std::vector<Due>, std::greater<>> queue_;
+  std::uint64_t added_ = 0;
+  std::vector<std::function<void()>> slots_;
+  std::vector<std::size_t> free_slots_;
 };
 
 }  // namespace tw::sim

@@ -15,3 +15,11 @@ else()
 endif()
 add_test(NAME simulation.seeds COMMAND tagwarden-sim --seeds 1..${seeds} --jobs ${cores})
 set_tests_properties(simulation.seeds PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+
+# Recovery then contradicts what was let out, and each witness must notice.
+if(NOT TAGWARDEN_SANITIZE)
+  add_test(NAME simulation.contradictions
+           COMMAND tagwarden-sim --seeds 1..5000 --jobs ${cores} --cpu-seconds 1 --lying-disks --expect release "P2 clients"
+                   "P5 wire" "P5 frontiers" "P5 sinks" "P5 subscribers")
+  set_tests_properties(simulation.contradictions PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+endif()

@@ -21,11 +21,8 @@ class AttachedInstance final : public abi::Instance {
   void react(const abi::Turn& turn, abi::Effects& effects) override {
     inner_->react(turn, effects);
     throw_if_failing();
-    if (Tag& furthest = devices_.furthest[id_]; turn.tag > furthest) {
-      furthest = turn.tag;
-      const Time now = devices_.timeline->now();
-      if (turn.tag.time + 1s < now) devices_.backlog_shrank_at = now;
-    }
+    Tag& furthest = devices_.furthest[id_];
+    furthest = std::max(furthest, turn.tag);
     if (in_lull(turn.tag)) effects.writes.clear();
   }
   void on_tardy(const abi::TardyEvent& event, abi::Effects& effects) const override {

@@ -26,7 +26,6 @@ struct Devices {
   std::map<Delivery, Time> deliveries;  // When each first came.
   std::uint64_t repeated_deliveries = 0;
   std::map<FederateId, Tag> furthest;
-  Time backlog_shrank_at{};      // When a federate last ran a long overdue tag for the first time.
   std::set<FederateId> failing;  // Their code throws for now.
   std::set<FederateId> have_thrown;
 };

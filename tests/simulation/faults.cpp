@@ -217,6 +217,25 @@ void Faults::mend_all() {
   for (NodeId node = 0; node < world_.nodes(); ++node) mend(node);
 }
 
+void Faults::long_outage() {
+  first_fault_ = std::min(first_fault_, world_.now());
+  mend_all();
+  const ShardSpec& sender = world_.shards()[world_.dice.below(world_.shards().size())];
+  // Most nodes hold a copy of every shard, so losing nodes would seldom leave a sender running alone.
+  if (!sender.outbound.empty() && !world_.dice.one_in(4)) {
+    world_.cluster.out_of_reach = sender.outbound[world_.dice.below(sender.outbound.size())].to;
+    world_.say("shard {} is out of reach for long", *world_.cluster.out_of_reach);
+    world_.count("faults: long outage of a receiver");
+  } else {
+    const NodeId node = any_node();
+    world_.say("node {} is down for long", node);
+    world_.count("faults: long outage of a node");
+    kill(node);
+  }
+  world_.cluster.run_for(world_.dice.pick({1500ms, 1500ms, 4000ms, 12000ms}));
+  world_.cluster.out_of_reach.reset();
+}
+
 void Faults::stop_and_restart() {
   first_fault_ = std::min(first_fault_, world_.now());
   const Time limit = world_.now() + 300ms;

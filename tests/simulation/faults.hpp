@@ -23,12 +23,15 @@ class Faults {
   /// One fault or one repair. Time may pass.
   void inject();
   void mend_all();
+  /// Takes a receiver or one copy away for seconds, so that backlogs build up.
+  void long_outage();
   /// Stops the federation, or tries to while faults go on, and starts it again later.
   void stop_and_restart();
   /// Fails the run if a copy has halted with no fault to explain it.
   void check_halts();
 
   [[nodiscard]] const std::vector<Alibis>& alibis() const { return alibis_; }
+  [[nodiscard]] const DiskFaults& disks() const { return disks_; }
   [[nodiscard]] Time first_fault() const { return first_fault_; }
 
  private:

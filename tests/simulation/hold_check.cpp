@@ -1,7 +1,8 @@
 #include "simulation/hold_check.hpp"
 
+#include <ranges>
+
 #include "audit/listing.hpp"
-#include "history/haste.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -14,7 +15,7 @@ constexpr Duration longest_handover = std::chrono::milliseconds{45};
 class HoldCheck {
  public:
   HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
-      : world_(world), faults_(faults), shard_(shard), hastes_(shard.federates.size()) {
+      : world_(world), faults_(faults), shard_(shard), waits_(shard.federates.size()) {
     for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
   }
 
@@ -29,17 +30,16 @@ class HoldCheck {
     if (after_silence_) silence_ended_ = clock_;
   }
   void operator()(const history::MaxwaitChange& change) {
-    Duration& maxwait = maxwaits_[change.federate];
-    if (change.maxwait < maxwait) hastes_[change.federate].lower(last_tag_, maxwait, clock_);
-    maxwait = change.maxwait;
+    maxwaits_[change.federate] = change.maxwait;
+    note_wait(change.federate);
   }
 
   void operator()(const history::Bearing& bearing) {
-    longest_shift_ = std::max(longest_shift_, bearing.shift);
+    if (bearing.shift != shift_) set_shift(bearing.shift);
   }
 
   void operator()(const history::Resume& /*resume*/) {
-    longest_shift_ = {};
+    set_shift({});
     recovered_ = clock_;
     if (written_->time > Time{} && written_->time < faults_.first_fault())
       world_.outcome.fail("takeover", "shard {} changed leader at {} with no fault", shard_.id,
@@ -54,7 +54,6 @@ class HoldCheck {
   void operator()(const history::Gap& /*gap*/) { stop_ = forever; }
 
   void operator()(const history::Step& step) {
-    last_tag_ = step.tag;
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
     fail(step.federate, step.tag,
          fmt::format("when its clock really read {}", to_text(written_->local_time)));
@@ -78,10 +77,8 @@ class HoldCheck {
                              : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
                                                                                       : Time::min();
     // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
-    const Duration shift = shard_.federates[overrun.federate].maxwait.share_of(longest_shift_);
-    const Time back = std::max(recovered_, thawed);
-    Time limit = std::max({clock_ - overrun.held, later_by(back, shifted(maxwaits_[overrun.federate], shift)),
-                           hastes_[overrun.federate].excuses_until({back})});
+    Time limit = wait_ends(overrun.federate, std::max({recovered_, thawed, overrun.tag.time}));
+    limit = std::max(limit, clock_ - overrun.held);
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
         clock_ <= later_by(limit, history::hold_tolerance))
@@ -91,6 +88,33 @@ class HoldCheck {
   }
 
  private:
+  /// A federate's maxwait, with its shift, from some local time on.
+  struct Wait {
+    Time since{};
+    Duration length{};
+  };
+
+  void note_wait(std::uint32_t federate) {
+    const Duration share = shard_.federates[federate].maxwait.share_of(shift_);
+    waits_[federate].push_back({clock_, shifted(maxwaits_[federate], share)});
+  }
+
+  void set_shift(Duration shift) {
+    shift_ = shift;
+    for (std::uint32_t federate = 0; federate < waits_.size(); ++federate) note_wait(federate);
+  }
+
+  /// The last moment at which the maxwait then in force, counted from `start`, had not run out.
+  [[nodiscard]] Time wait_ends(std::uint32_t federate, Time start) const {
+    Time replaced = forever;
+    for (const Wait& wait : waits_[federate] | std::views::reverse) {
+      const Time end = later_by(start, wait.length);
+      if (end >= wait.since) return std::min(end, replaced);
+      replaced = wait.since;
+    }
+    return start;
+  }
+
   void fail(std::uint32_t federate, Tag tag, const std::string& what) {
     world_.outcome.fail("P3 true time", "{} ran {} at {} on node {} (shard {}, entry {}), {}",
                         shard_.federates[federate].name, to_text(tag), to_text(clock_), written_->author,
@@ -101,14 +125,13 @@ class HoldCheck {
   const Faults& faults_;
   const ShardSpec& shard_;
   std::vector<Duration> maxwaits_;
-  std::vector<history::Haste> hastes_;
-  Tag last_tag_;
+  std::vector<std::vector<Wait>> waits_;
   const Written* written_ = nullptr;
   Time clock_{};
   Time recovered_{};
   bool after_silence_ = false;
   Time silence_ended_ = Time::min();
-  Duration longest_shift_{};  // Under this leader.
+  Duration shift_{};
   Time stop_ = forever;
 };
 

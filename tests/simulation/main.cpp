@@ -9,6 +9,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 #include <thread>
 
 #include "base/error.hpp"
@@ -28,6 +29,8 @@ struct Options {
   std::uint64_t most_failures = 10;
   rlim_t cpu_seconds = 300;
   Detail detail;
+  bool lying_disks = false;
+  std::set<std::string> expected;  // Checkers that must fail.
 };
 
 struct Job {
@@ -42,7 +45,8 @@ pid_t launch(const Job& job, const Options& options) {
   if (child > 0) return child;
   const rlimit cpu_seconds{options.cpu_seconds, options.cpu_seconds + 1};
   ::setrlimit(RLIMIT_CPU, &cpu_seconds);
-  fmt::print(job.outcome.get(), "{}", nlohmann::json(run_seed(job.seed, options.detail)).dump());
+  const Disks disks = options.lying_disks ? Disks::lying : Disks::honest;
+  fmt::print(job.outcome.get(), "{}", nlohmann::json(run_seed(job.seed, options.detail, disks)).dump());
   std::exit(0);
 }
 
@@ -59,7 +63,11 @@ int explore(const Options& options) {
   std::map<std::string, std::uint64_t> counts;
   std::uint64_t started = 0;
   std::uint64_t failed = 0;
-  const auto more = [&] { return started <= options.last - options.first && failed < options.most_failures; };
+  std::set<std::string> awaited = options.expected;
+  const auto more = [&] {
+    return started <= options.last - options.first &&
+           (options.expected.empty() ? failed < options.most_failures : !awaited.empty());
+  };
   while (more() || !jobs.empty()) {
     if (more() && jobs.size() < options.jobs) {
       Job job{options.first + started++};
@@ -72,13 +80,17 @@ int explore(const Options& options) {
     if (!done) continue;
     const Outcome outcome = collect(done.mapped(), status);
     for (const auto& [what, count] : outcome.counts) counts[what] += count;
-    for (const Failure& failure : outcome.failures)
-      fmt::print("seed {} fails [{}] {}\n", done.mapped().seed, failure.checker, failure.text);
+    for (const Failure& failure : outcome.failures) {
+      if (options.expected.empty() || awaited.erase(failure.checker) > 0)
+        fmt::print("seed {} fails [{}] {}\n", done.mapped().seed, failure.checker, failure.text);
+    }
     failed += outcome.failures.empty() ? 0 : 1;
   }
   for (const auto& [what, count] : counts) fmt::print("{:>14}  {}\n", count, what);
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;
   fmt::print("{} seeds in {:.1f} s, {} failed\n", started, took.count(), failed);
+  for (const std::string& checker : awaited) fmt::print("[{}] never failed\n", checker);
+  if (!options.expected.empty()) return awaited.empty() ? 0 : 1;
   if (failed > 0) fmt::print("To see one again: tagwarden-sim --seeds SEED --verbose\n");
   return failed > 0 ? 1 : 0;
 }
@@ -105,6 +117,9 @@ int run(int count, char** arguments) {
       ->capture_default_str();
   app.add_flag("--verbose", options.detail.story, "Print the federation, each fault and each takeover");
   app.add_flag("--history", options.detail.history, "Print the committed records");
+  app.add_flag("--lying-disks", options.lying_disks,
+               "Call entries synced too early, to see the checkers fail");
+  app.add_option("--expect", options.expected, "Succeed as soon as each of these checkers has failed");
   CLI11_PARSE(app, count, arguments);
   read_seeds(seeds, options);
   if (options.detail.story || options.detail.history) options.jobs = 1;

@@ -1,5 +1,7 @@
 #include "simulation/publisher.hpp"
 
+#include "simulation/room_check.hpp"
+
 namespace tw::simulation {
 
 using namespace std::chrono_literals;
@@ -70,8 +72,11 @@ void Publisher::note_refusal() {
   const storage::Log* log = leader ? world_.cluster.host(*leader).log(shard()) : nullptr;
   if (world_.troubled || log == nullptr) return;
   if (!refused_at_) refused_at_ = log->last();
+  // The runtime's own count of bytes is under test, so the disk is read instead.
+  storage::SimDisk& disk = world_.cluster.host(*leader).volumes().at(shard()).disk;
+  const std::optional<Held> held = held_on(disk);
   hopeless_ =
-      log->first() > *refused_at_ && log->stored_bytes() >= world_.scenario.federation.retention.quota_bytes;
+      held && held->first > *refused_at_ && held->bytes >= world_.scenario.federation.retention.quota_bytes;
 }
 
 void Publisher::drop_unsaved() {

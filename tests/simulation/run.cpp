@@ -4,6 +4,8 @@
 #include "simulation/history_checks.hpp"
 #include "simulation/hold_check.hpp"
 #include "simulation/operator.hpp"
+#include "simulation/room_check.hpp"
+#include "simulation/stop_patience.hpp"
 #include "simulation/wiretap.hpp"
 
 namespace tw::simulation {
@@ -11,12 +13,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// For each stage of getting back to health, in simulated time.
-constexpr Duration patience = 30s;
-
 class Run {
  public:
-  Run(std::uint64_t seed, Detail detail) : detail_(detail), world_(seed, detail.story) {
+  Run(std::uint64_t seed, Detail detail, Disks disks) : detail_(detail), world_(seed, detail.story) {
+    chronicle_.syncs_lie = disks == Disks::lying;
     if (detail.story) fmt::print("{}", describe(world_.scenario));
   }
 
@@ -54,6 +54,10 @@ class Run {
     random_federation::Dice& dice = world_.dice;
     // A busy federation gets fewer bursts, so that seeds cost about the same. A few go on for longer.
     const std::uint64_t scale = dice.one_in(16) ? 4 : 1;
+    // Few federations have a bulk shard that feeds another, so those have more long outages.
+    const bool bulk_sender = std::ranges::any_of(
+        world_.shards(), [](const ShardSpec& shard) { return !shard.realtime && !shard.outbound.empty(); });
+    bool long_outage = dice.one_in(bulk_sender ? 3 : 20);
     pass(dice.pick({0ms, 3ms, 120ms, 120ms, 120ms, 200ms}));
     for (std::uint64_t burst = 0; burst < 8 * scale && chronicle_.entries_written() < 800 * scale; ++burst) {
       if (dice.one_in(16)) faults_.stop_and_restart();
@@ -63,6 +67,7 @@ class Run {
         pass(dice.pick({0us, 200us, 500us, 1000us, 3000us, 10000us, 50000us}));
       }
       pass(dice.pick({0ms, 10ms, 60ms, 60ms, 150ms, 300ms, 700ms}));
+      if (std::exchange(long_outage, false)) faults_.long_outage();
       if (!dice.one_in(4)) faults_.mend_all();
       if (dice.one_in(2)) tend(world_);
       pass(dice.pick({1ms, 5ms, 30ms, 80ms, 150ms, 300ms}));
@@ -82,19 +87,6 @@ class Run {
     return false;
   }
 
-  /// Whether some shards wait for each other in a ring. A path with as many links as there are shards has
-  /// one.
-  [[nodiscard]] bool has_loop_across_shards() const {
-    std::set<ShardId> ends;
-    for (const ShardSpec& shard : world_.shards()) ends.insert(shard.id);
-    for (std::size_t links = 0; links < world_.shards().size(); ++links) {
-      for (const ShardId from : std::exchange(ends, {})) {
-        for (const OutboundLinkSpec& link : world_.shards()[from].outbound) ends.insert(link.to);
-      }
-    }
-    return !ends.empty();
-  }
-
   /// Returns whether the federation got well and then stopped.
   bool recover() {
     world_.say("the faults end");
@@ -109,15 +101,12 @@ class Run {
         !await("not every client was served", [&] { return tend(world_), clients_satisfied(); }))
       return false;
 
-    const Time start = world_.now();
-    const bool loops = has_loop_across_shards();
+    StopPatience stop_patience{world_};
     const Stop made = stop(world_, [&] {
       // A copy whose replay met the failing code quarantines the federate whenever it comes to lead.
       if (!world_.devices.have_thrown.empty()) tend(world_);
       pass(10ms);
-      // A busy loop across shards can be slower than real time, and is given longer while it gets on.
-      const Time progress = loops ? world_.devices.backlog_shrank_at : start;
-      return world_.now() < std::min(std::max(start, progress) + patience, start + 50 * patience);
+      return stop_patience.lasts();
     });
     if (!made.complete) return give_up("the federation did not stop");
     for (const ShardSpec& shard : world_.shards()) committed[shard.id] = chronicle_.last_safe(shard.id);
@@ -129,6 +118,7 @@ class Run {
     if (detail_.history) print_histories(world_, histories);
     check_histories(world_, histories, stopped);
     wiretap_.check(histories);
+    if (stopped) check_room(world_, faults_);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     for (const ShardSpec& shard : world_.shards()) {
       check_holds(world_, faults_, shard, histories[shard.id]);
@@ -154,9 +144,9 @@ class Run {
 
 }  // namespace
 
-Outcome run_seed(std::uint64_t seed, Detail detail) {
+Outcome run_seed(std::uint64_t seed, Detail detail, Disks disks) {
   try {
-    return Run{seed, detail}.run();
+    return Run{seed, detail, disks}.run();
   } catch (const std::exception& error) {
     return {.failures = {{"exception", error.what()}}};
   }

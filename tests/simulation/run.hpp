@@ -9,8 +9,11 @@ struct Detail {
   bool history = false;  // Every committed record.
 };
 
+/// Lying disks call an entry synced before it is. That breaks the promises, and so tests the checkers.
+enum class Disks : std::uint8_t { honest, lying };
+
 /// Runs a random federation under random faults, ends the faults, stops it, and checks every promise. All of
 /// it follows from the seed. The details go to the standard output.
-Outcome run_seed(std::uint64_t seed, Detail detail = {});
+Outcome run_seed(std::uint64_t seed, Detail detail = {}, Disks disks = Disks::honest);
 
 }  // namespace tw::simulation

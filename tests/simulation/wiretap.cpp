@@ -77,6 +77,22 @@ void Wiretap::check_receipts(const ShardSpec& shard, const History& history) {
   }
 }
 
+void Wiretap::count_backlogs(const std::vector<History>& histories) {
+  std::set<std::string> reached;
+  for (const Claim& claim : claims_) {
+    if (!claim.content) continue;
+    const Duration waited = claim.time - std::min(claim.time, histories[claim.shard].safe_at(claim.through));
+    for (const Duration least :
+         {std::chrono::seconds{1}, std::chrono::seconds{3}, std::chrono::seconds{10}}) {
+      if (waited < least) break;
+      reached.insert(fmt::format("reached: seeds where a {} shard sent a backlog over {} old",
+                                 world_.shards()[claim.shard].realtime ? "realtime" : "bulk",
+                                 to_text(least)));
+    }
+  }
+  for (const std::string& what : reached) world_.count(what);
+}
+
 void Wiretap::check(const std::vector<History>& histories) {
   for (const Claim& claim : claims_) check(claim, histories[claim.shard]);
   for (const ShardSpec& shard : world_.shards()) check_receipts(shard, histories[shard.id]);
@@ -84,6 +100,7 @@ void Wiretap::check(const std::vector<History>& histories) {
       std::ranges::count_if(claims_, [](const Claim& claim) { return claim.content.has_value(); });
   world_.count("checked: messages on the wire", messages);
   world_.count("checked: frontiers on the wire", claims_.size() - messages);
+  count_backlogs(histories);
   world_.count("checked: acknowledgements on the wire", receipts_.size());
 }
 

@@ -28,6 +28,7 @@ class Wiretap {
 
   void hear(ByteView frame);
   void check(const Claim& claim, const History& history);
+  void count_backlogs(const std::vector<History>& histories);
   void check_receipts(const ShardSpec& shard, const History& history);
 
   World& world_;
