@@ -1,0 +1,132 @@
+"""Runs each shape on a local cluster with a fresh seed, and checks every answer."""
+
+import argparse
+import json
+import os
+import platform
+import secrets
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from harrowgate.driver import number_from
+from harrowgate.processes import BUILD
+
+from .interfaces import GROUPS
+from .ours import Failure, run_shape
+from .shapes import SHAPES
+from .tables import RUN, Table, growth, plain
+from .trial import Figures, Trial
+
+
+def parser_for(command: str, about: str | None, seconds: int, epilog: str = "") -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog=f"./dev bench {command}".strip(), description=about, epilog=epilog,
+                                     allow_abbrev=False, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("--seed", type=number_from(int, 0, 2**63 - 1), default=secrets.randbits(32), metavar="N",
+        help="[fresh]")
+    add("--seconds", type=number_from(float, 0.5, 600), default=seconds, metavar="N",
+        help=f"of each run; from 4 on, the first 2 are checked but not timed [{seconds}]")
+    add("--data", type=Path, default=BUILD, metavar="DIR", help="where logs go until their run ends [build]")
+    add("--json", type=Path, metavar="FILE", help="write every run's figures")
+    return parser
+
+
+def one_of(names: list[str]) -> Callable[[str], str]:
+    def read(text: str) -> str:
+        if text not in names:
+            raise argparse.ArgumentTypeError(f"expected one of {', '.join(names)}, not {text!r}")
+        return text
+    return read
+
+
+def record(options: argparse.Namespace, runs: Iterator[Figures]) -> list[Figures]:
+    """The file is written before each run and at the end, so that a wrong path or Ctrl-C wastes none."""
+    done: list[Figures] = []
+    whole = {"seed": options.seed, "cores": len(os.sched_getaffinity(0)), "machine": platform.machine(),
+             "load_before": os.getloadavg()[0], "runs": done}
+    while True:
+        if options.json:
+            options.json.write_text(json.dumps(whole, indent=1) + "\n")
+        if (run := next(runs, None)) is None:
+            return done
+        done.append(run)
+
+
+def shapes(arguments: list[str]) -> bool:
+    parser = parser_for("", __doc__, 6, "\n".join([
+        "shapes:", *(f"  {name:9} {shape.about} [{shape.size}]" for name, shape in SHAPES.items()),
+        "", "other commands, each with a --help:", "  ./dev bench interfaces | peers | plot"]))
+    add = parser.add_argument
+    add("shapes", nargs="*", type=one_of(list(SHAPES)), metavar="SHAPE", help="[all]")
+    add("--size", type=number_from(int, 1, 200_000), metavar="N", help="[the shape's]")
+    add("--scaling", action="store_true", help="run a tenth of the size too, and compare")
+    add("--verify", action="store_true", help="also check every message against the promises")
+    for name, most in (("nodes", 256), ("copies", 3), ("threads", 16)):
+        add(f"--{name}", type=number_from(int, 1, most), metavar="N", help="[the shape's]")
+    options = parser.parse_args(arguments)
+    names = options.shapes or list(SHAPES)
+    for name in names:
+        if (options.size or 0) > SHAPES[name].most:
+            parser.error(f"the size of {name} is at most {SHAPES[name].most}")
+    cluster = {key: value for key in ("nodes", "copies", "threads") if (value := getattr(options, key))}
+    trial = Trial(options.seed, options.seconds, options.data, options.verify)
+
+    def run_all() -> Iterator[Figures]:
+        print(f"seed {trial.seed}\n")
+        table = Table(RUN)
+        for name in names:
+            size = options.size or SHAPES[name].size
+            for each in [-(-size // 10), size] if options.scaling else [size]:
+                table.add(run := run_shape(name, each, trial, cluster))
+                yield run
+
+    runs = record(options, run_all())
+    if options.scaling:
+        keys = ["cores", "peak_rss_mib", "packets_per_second", "bytes_per_second"]
+        print("", *(growth(small["shape"], small, large, keys) for small,
+                    large in zip(runs[::2], runs[1::2])),
+              sep="\n")
+    return not any(run["failure"] for run in runs)
+
+
+def interfaces(arguments: list[str]) -> bool:
+    parser = parser_for("interfaces", "Times each command on a small input and on one ten times as large.", 3)
+    parser.add_argument("groups", nargs="*", type=one_of(list(GROUPS)), metavar="GROUP",
+                        help=f"{', '.join(GROUPS)} [all]")
+    parser.add_argument("--scale", type=number_from(float, 0.001, 5), default=1, metavar="X",
+                        help="of inputs [1]")
+    options = parser.parse_args(arguments)
+    trial = Trial(options.seed, options.seconds, options.data)
+
+    def run_all() -> Iterator[Figures]:
+        table = Table([("interface", 9, plain("interface")), ("size", 8, plain("size")),
+                       ("seconds", 7, plain("seconds", ".3f")), ("CPU s", 6, plain("cpu_seconds", ".2f")),
+                       ("MiB", 5, plain("peak_rss_mib", ".0f"))])
+        for name in options.groups or GROUPS:
+            measure, large = GROUPS[name]
+            small = max(1, round(large * options.scale / 10))
+            for size in (small, 10 * small):
+                for run in measure(size, trial):
+                    table.add(run)
+                    yield run
+
+    pairs: dict[str, list[Figures]] = {}
+    for run in record(options, run_all()):
+        pairs.setdefault(run["interface"], []).append(run)
+    print("", *(growth(name, pair[0], pair[1], ["seconds", "peak_rss_mib"]) for name, pair in pairs.items()),
+          sep="\n")
+    return True
+
+
+def main(arguments: list[str]) -> int:
+    commands = {"interfaces": interfaces}
+    try:
+        if arguments and arguments[0] in commands:
+            return 0 if commands[arguments[0]](arguments[1:]) else 1
+        return 0 if shapes(arguments) else 1
+    except (Failure, OSError) as error:
+        print(f"bench: {error}", file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        return 130

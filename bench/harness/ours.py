@@ -1,0 +1,98 @@
+"""Runs a shape on a local Tagwarden cluster."""
+
+import contextlib
+import dataclasses
+import io
+import json
+import string
+import subprocess
+from pathlib import Path
+
+from harrowgate import driver
+from harrowgate.files import write_table
+from harrowgate.processes import EXIT_SUSPENDED, start
+
+from .board import Board
+from .shapes import SHAPES, Workload
+from .trial import MS, Figures, Loopback, Trial
+
+TEMPLATES = Path(__file__).resolve().parent.parent / "shapes"
+PORT_MACHINES = 3000
+FROM_REPORT = ("federates", "nodes", "copies", "messages_per_second", "cores", "peak_rss_mib",
+               "ready_seconds",
+               "timeouts", "tardy", "hold_overruns", "data_bytes", "progress_bytes", "copy_bytes")
+
+
+class Failure(Exception):
+    """A run gave no figures. The text names the cause."""
+
+
+def write_federation(workload: Workload, trial: Trial, folder: Path) -> tuple[Path, Board]:
+    sheet = workload.sheet
+    board = Board(folder / "board", sheet, trial)
+    for name, rows in workload.tables.items():
+        write_table(folder / name, rows)
+    text = "".join((TEMPLATES / f"{name}.toml.in").read_text() for name in ("common", workload.template))
+    path = folder / "federation.toml"
+    path.write_text(string.Template(text).substitute(
+        dataclasses.asdict(sheet) | workload.values, seed=trial.seed, board=json.dumps(str(board.path)),
+        within=f"{sheet.within_ms}ms", period=f"{sheet.period_ns}ns"))
+    return path, board
+
+
+def run_workload(workload: Workload, trial: Trial) -> Figures:
+    with trial.folders() as (logs, scratch):
+        federation, board = write_federation(workload, trial, scratch)
+        report_file = scratch / "report.json"
+        loopback = Loopback()
+        with start("up", federation, f"--data={logs}", f"--report={report_file}", f"--for={trial.end_ns}ns",
+                   f"--nodes={workload.nodes}", f"--copies={workload.copies}",
+                   f"--threads={workload.threads}",
+                   f"--stop-timeout={trial.patience_seconds}s",
+                   *(f"--fault={fault}" for fault in workload.faults),
+                   *["--verify"] * trial.verify, *["--no-realtime"] * (not trial.realtime),
+                   stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as up:
+            try:
+                errors = up.communicate()[1].strip()[-1000:]
+            finally:
+                up.kill()
+        if not report_file.exists() or not (text := report_file.read_text()):
+            raise Failure(errors)
+        score = board.score()
+        failure = (f"{score['wrong']} answers were wrong" if score["wrong"] else
+                   "it fell too far behind to stop in time" if up.returncode == EXIT_SUSPENDED else
+                   errors if up.returncode else
+                   f"{score['missing']} answers never came" if score["missing"] else "")
+        return figures(json.loads(text), score, loopback.rates(trial.seconds), failure)
+
+
+def run_port(machines: int, trial: Trial, cluster: dict[str, int]) -> Figures:
+    """Its answers are checked by the verifier and against the ledger's own totals."""
+    with trial.folders() as (logs, _), contextlib.redirect_stdout(io.StringIO()):
+        loopback = Loopback()
+        code, report = driver.run([
+            f"--scale={max(0.001, machines / PORT_MACHINES)}", f"--seed={trial.seed}", f"--data={logs}",
+            f"--for={trial.end_ns // MS}ms", "--verify", *(f"--{key}={value}" for key,
+                                                           value in cluster.items())])
+        if not report:
+            raise Failure("the port did not run")
+        return figures(report, report["budgets"]["avoid"] | {"wrong": report["verify"]["violations"]},
+                       loopback.rates(trial.seconds), f"its driver exited with {code}" if code else "")
+
+
+def figures(report: Figures, score: Figures, network: Figures, failure: str) -> Figures:
+    return score | {key: report[key] for key in FROM_REPORT} | network | {"failure": failure}
+
+
+def run_shape(name: str, size: int, trial: Trial, cluster: dict[str, int]) -> Figures:
+    """`cluster` may replace the shape's own nodes, copies and threads."""
+    lay_out = SHAPES[name].workload
+    if lay_out:
+        workload = lay_out(size, trial)
+        run = run_workload(dataclasses.replace(
+            workload, nodes=cluster.get("nodes", workload.nodes), copies=cluster.get("copies",
+                                                                                     workload.copies),
+            threads=cluster.get("threads", workload.threads)), trial)
+    else:
+        run = run_port(size, trial, cluster)
+    return {"shape": name, "size": size, "seed": trial.seed, "seconds": trial.seconds} | run
