@@ -15,13 +15,14 @@ namespace {
 
 using Kind = Fault::Kind;
 
-constexpr std::array<std::pair<const char*, Kind>, 7> kinds{{{"pause", Kind::pause},
+constexpr std::array<std::pair<const char*, Kind>, 8> kinds{{{"pause", Kind::pause},
                                                              {"kill", Kind::kill},
                                                              {"wipe", Kind::wipe},
                                                              {"cut", Kind::cut},
                                                              {"delay", Kind::delay},
                                                              {"loss", Kind::loss},
-                                                             {"skew", Kind::skew}}};
+                                                             {"skew", Kind::skew},
+                                                             {"drift", Kind::drift}}};
 constexpr Duration longest = std::chrono::days{3650};
 
 /// The `key=value` parts of a spec. Each is taken once, so that what is left over is a mistake.
@@ -73,14 +74,22 @@ Duration take_duration(Fields& fields, const std::string& key, Duration least = 
   return duration;
 }
 
+std::optional<double> parse_amount(const std::string& text, std::string_view unit, double least,
+                                   double most) {
+  double amount = 0;
+  const bool read = text.ends_with(unit) &&
+                    boost::conversion::try_lexical_convert(text.substr(0, text.size() - unit.size()), amount);
+  return read && amount >= least && amount <= most ? std::optional{amount} : std::nullopt;
+}
+
 double parse_percentage(const std::string& text) {
-  double percent = 0;
-  if (!text.ends_with('%') ||
-      !boost::conversion::try_lexical_convert(text.substr(0, text.size() - 1), percent) ||
-      !(percent >= 0 && percent <= 100)) {
-    throw Error("loss= takes a share from 0% to 100%, such as 1%");
-  }
-  return percent / 100;
+  if (const auto percent = parse_amount(text, "%", 0, 100)) return *percent / 100;
+  throw Error("loss= takes a share from 0% to 100%, such as 1%");
+}
+
+double parse_drift(const std::string& text) {
+  if (const auto parts = parse_amount(text, "ppm", -1000, 1000)) return *parts / 1e6;
+  throw Error("drift= takes a rate from -1000ppm to 1000ppm, such as 100ppm");
 }
 
 NodeId parse_node(const std::string& text, const Cluster& cluster) {
@@ -115,10 +124,12 @@ Fault read_fault(Fields fields, Time start, const Plan& plan) {
     const auto* const named =
         std::ranges::find_if(kinds, [&](const auto& kind) { return fields.has(kind.first); });
     if (named == kinds.end())
-      throw Error("it needs one of pause=, kill=, wipe=, cut=, delay=, loss= and skew=");
+      throw Error("it needs one of pause=, kill=, wipe=, cut=, delay=, loss=, skew= and drift=");
     fault.kind = named->second;
     if (fault.kind == Kind::loss) {
       fault.loss = parse_percentage(fields.take("loss"));
+    } else if (fault.kind == Kind::drift) {
+      fault.drift = parse_drift(fields.take("drift"));
     } else if (fault.kind == Kind::delay || fault.kind == Kind::skew) {
       fault.amount = take_duration(fields, named->first, fault.kind == Kind::skew ? -longest : Duration{});
     } else {
@@ -141,14 +152,18 @@ Fault parse_fault(std::string_view spec, Time start, const Plan& plan) {
 }
 
 Conditions conditions_at(std::span<const Fault> faults, NodeId node, Time time) {
-  Conditions conditions;
+  Conditions conditions{.skew = {.as_of = time}};
   for (const Fault& fault : faults) {
-    if (!fault.hits(node) || fault.until <= time) continue;
+    if (!fault.hits(node)) continue;
+    conditions.skew.drifted +=
+        std::chrono::round<Duration>(fault.drift * (std::clamp(time, fault.from, fault.until) - fault.from));
+    if (fault.until <= time) continue;
     conditions.until = std::min(conditions.until, time < fault.from ? fault.from : fault.until);
     if (!fault.active_at(time)) continue;
     if (fault.kind == Kind::cut) conditions.cut = true;
     if (fault.kind == Kind::delay) conditions.delay += fault.amount;
-    if (fault.kind == Kind::skew) conditions.skew += fault.amount;
+    if (fault.kind == Kind::skew) conditions.skew.step += fault.amount;
+    conditions.skew.drift += fault.drift;
     conditions.loss += (1 - conditions.loss) * fault.loss;
   }
   return conditions;

@@ -8,11 +8,12 @@
 #include <vector>
 
 #include "model/plan.hpp"
+#include "node/system_clock.hpp"
 
 namespace tw::node {
 
 struct Fault {
-  enum class Kind : std::uint8_t { pause, kill, wipe, cut, delay, loss, skew, lag };
+  enum class Kind : std::uint8_t { pause, kill, wipe, cut, delay, loss, skew, drift, lag };
 
   Kind kind = Kind::pause;
   Time from{};
@@ -20,6 +21,7 @@ struct Fault {
   NodeId node = none;           // `none` is every node.
   Duration amount{};            // Of a delay, skew or lag.
   double loss = 0;              // From 0 to 1.
+  double drift = 0;             // The share by which the clocks run fast.
   std::vector<Placement> late;  // The federates of a lag.
 
   [[nodiscard]] bool hits(NodeId other) const { return node == none || node == other; }
@@ -36,7 +38,7 @@ struct Conditions {
   bool cut = false;
   Duration delay{};
   double loss = 0;
-  Duration skew{};
+  Skew skew;
   Time until = forever;  // When the next fault starts or ends.
 };
 

@@ -53,6 +53,7 @@ TEST(Fault, AMistakeIsNamed) {
       {"at=1s,at=2s,node=1,kill=1s", "at= twice"},
       {"at=1s,node=1,loss=0.5", "such as 1%"},
       {"at=1s,node=1,loss=nan%", "such as 1%"},
+      {"at=1s,node=1,drift=1%", "such as 100ppm"},
       {"at=1s,node=1,delay=-1ms", "less than 0s"},
       {"at=forever,node=1,cut=1s", "ten years"},
       {"at=1,node=1,cut=1s", "units"},
@@ -68,11 +69,20 @@ TEST(Fault, OverlappingOnesAddUp) {
   EXPECT_EQ(conditions_at(faults, 1, -1s).until, 1s);
   const Conditions busiest = conditions_at(faults, 1, 3s);
   EXPECT_EQ(busiest.delay, 3ms);
-  EXPECT_EQ(busiest.skew, -2ms);
+  EXPECT_EQ(busiest.skew.step, -2ms);
   EXPECT_FALSE(busiest.cut);
   EXPECT_EQ(busiest.until, 4s);
   EXPECT_EQ(conditions_at(faults, 1, 5s).delay, 1ms);
   EXPECT_EQ(conditions_at(faults, 1, 5s).until, forever);
+}
+
+TEST(Fault, WhatAClockHasDriftedStaysWhenTheDriftEnds) {
+  const std::vector<Fault> faults{parse("at=1s,node=1,drift=-100ppm,for=10s")};
+  EXPECT_EQ(conditions_at(faults, 1, 0s).skew.drifted, 0ms);
+  EXPECT_DOUBLE_EQ(conditions_at(faults, 1, 1s).skew.drift, -1e-4);
+  EXPECT_EQ(conditions_at(faults, 1, 20s).skew.drifted, -1ms);
+  EXPECT_EQ(conditions_at(faults, 1, 20s).skew.drift, 0);
+  EXPECT_EQ(conditions_at(faults, 0, 20s).skew.drifted, 0ms);
 }
 
 class Shim : public testing::Test, public shard::Network {

@@ -82,7 +82,7 @@ Setup::Setup(const Options& options)
   station.origin = Duration{identity.origin_ns};
   station.now = [this] {
     const Time now = wall_time() - station.origin;
-    return now + conditions_at(faults, station.node, now).skew;
+    return now + conditions_at(faults, station.node, now).skew.step;
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
 }

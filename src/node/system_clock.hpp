@@ -15,21 +15,34 @@ inline Duration read_clock(clockid_t clock) {
 /// Since the Unix epoch.
 inline Duration wall_time() { return read_clock(CLOCK_REALTIME); }
 
+/// What rehearsed faults do to the clocks. As with a poor crystal, the steady clock drifts too.
+struct Skew {
+  Duration step{};
+  Time as_of{};
+  Duration drifted{};  // By then.
+  double drift = 0;    // From then on.
+};
+
 /// The machine's clocks, with whatever skew a rehearsed fault adds.
 class SystemClock final : public Clock {
  public:
   explicit SystemClock(Duration origin) : origin_(origin) {}
 
-  Time local() override { return unskewed() + skew_; }
-  Duration monotonic() override { return read_clock(CLOCK_MONOTONIC); }
+  Time local() override { return unskewed() + skew_.step + drifted(); }
+  Duration monotonic() override { return read_clock(CLOCK_MONOTONIC) + drifted(); }
   Duration busy() override { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
   [[nodiscard]] Time unskewed() const { return wall_time() - origin_; }
-  void set_skew(Duration skew) { skew_ = skew; }
+  void set_skew(const Skew& skew) { skew_ = skew; }
 
  private:
+  [[nodiscard]] Duration drifted() const {
+    if (skew_.drift == 0) return skew_.drifted;
+    return skew_.drifted + std::chrono::round<Duration>(skew_.drift * (unskewed() - skew_.as_of));
+  }
+
   Duration origin_;
-  Duration skew_{};
+  Skew skew_;
 };
 
 }  // namespace tw::node
