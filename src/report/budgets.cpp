@@ -1,15 +1,11 @@
 #include "report/budgets.hpp"
 
-#include <cmath>
-
 #include "report/blindness.hpp"
 #include "report/bystanders.hpp"
 #include "report/lags.hpp"
 
 namespace tw::report {
 namespace {
-
-double milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>{duration}.count(); }
 
 /// Answers `contains` for ascending times in constant time each.
 class SpanWalker {
@@ -60,32 +56,21 @@ class Figures {
   }
 
   [[nodiscard]] nlohmann::ordered_json to_json() const {
-    return {{"within_ms", milliseconds(within_)},
-            {"owed", owed_},
-            {"on_time", on_time_},
-            {"informed", informed_},
-            {"missing", owed_ - released_},
-            {"p50_ms", quantile(0.5)},
-            {"p99_ms", quantile(0.99)},
-            {"p999_ms", quantile(0.999)},
-            {"max_ms", quantile(1)},
-            {"longest_gap_ms", milliseconds(longest_gap_)},
-            {"bystander_owed", bystander_owed_},
-            {"bystander_on_time", bystander_on_time_}};
+    nlohmann::ordered_json json{{"within_ms", milliseconds(within_)},
+                                {"owed", owed_},
+                                {"on_time", on_time_},
+                                {"informed", informed_},
+                                {"missing", owed_ - released_}};
+    json.update(quantiles(lags_));
+    json["longest_gap_ms"] = milliseconds(longest_gap_);
+    json["bystander_owed"] = bystander_owed_;
+    json["bystander_on_time"] = bystander_on_time_;
+    return json;
   }
 
  private:
   void close_gap(Time from, Time until) {
     if (from != forever) longest_gap_ = std::max(longest_gap_, until - from);
-  }
-
-  /// Of the lags of what was released; null if nothing was.
-  [[nodiscard]] nlohmann::ordered_json quantile(double share) const {
-    if (released_ == 0) return nullptr;
-    const auto rank = static_cast<std::uint64_t>(std::ceil(share * static_cast<double>(released_)));
-    LagCode code = 0;
-    for (std::uint64_t seen = lags_[0]; seen < rank;) seen += lags_[++code];
-    return milliseconds(to_lag(code));
   }
 
   Duration within_;

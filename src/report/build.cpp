@@ -18,8 +18,7 @@ constexpr Duration warm_up = std::chrono::seconds{2};
 struct Totals {
   std::uint64_t messages = 0;
   Lateness lateness;
-  std::uint64_t overruns = 0;
-  std::map<std::string, std::uint64_t> overruns_by_cause;
+  Holds holds;
 };
 
 /// Of the slices that start in [from, until).
@@ -30,10 +29,7 @@ Totals totals(const std::vector<Tally>& tallies, Time from, Time until) {
       if (start < from || start >= until) continue;
       sum.messages += slice.messages;
       for (const auto& [feed, lateness] : slice.late_feeds) sum.lateness.add(lateness);
-      for (const auto& [cause, count] : slice.overruns) {
-        sum.overruns += count;
-        sum.overruns_by_cause[std::string{audit::to_text(cause)}] += count;
-      }
+      sum.holds.add(slice.holds);
     }
   }
   return sum;
@@ -92,13 +88,13 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
       {"ready_seconds", seconds(run.ready_after)},
       {"timeouts", counted.lateness.timeouts},
       {"tardy", counted.lateness.tardy},
-      {"hold_overruns", counted.overruns},
-      {"hold_overruns_by_cause", counted.overruns_by_cause},
+      {"hold_overruns", counted.holds.overrun_count()},
+      {"holds", report::to_json(counted.holds)},
       {"warm_up",
        {{"seconds", seconds(measured.first - run.started)},
         {"timeouts", left_out.lateness.timeouts},
         {"tardy", left_out.lateness.tardy},
-        {"hold_overruns", left_out.overruns}}},
+        {"hold_overruns", left_out.holds.overrun_count()}}},
       {"data_bytes", run.data_bytes},
       {"progress_bytes", run.progress_bytes},
       {"copy_bytes", run.copy_bytes},

@@ -1,6 +1,8 @@
 #include "report/lags.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "report/releases.hpp"
 
@@ -23,6 +25,23 @@ LagCode to_code(Duration lag) {
 
 Duration to_lag(LagCode code) {
   return code <= fine_codes ? code * release_grain : fine_limit + (code - fine_codes) * coarse_grain;
+}
+
+double milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>{duration}.count(); }
+
+nlohmann::ordered_json quantiles(const std::vector<std::uint64_t>& counts) {
+  const std::uint64_t total = std::reduce(counts.begin(), counts.end());
+  const auto quantile = [&](double share) -> nlohmann::ordered_json {
+    if (total == 0) return nullptr;
+    const auto rank = static_cast<std::uint64_t>(std::ceil(share * static_cast<double>(total)));
+    LagCode code = 0;
+    for (std::uint64_t seen = counts[0]; seen < rank;) seen += counts[++code];
+    return milliseconds(to_lag(code));
+  };
+  return {{"p50_ms", quantile(0.5)},
+          {"p99_ms", quantile(0.99)},
+          {"p999_ms", quantile(0.999)},
+          {"max_ms", quantile(1)}};
 }
 
 Lags::Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateId, Time>& ended,

@@ -97,7 +97,25 @@ TEST_F(Report, BlamesTheSenderUnlessTheReceiverStalled) {
               HasSubstr(R"([{"cause":"late sender","node":0,"node_name":"n0","timeouts":1,"tardy":1,)"));
   logs[1].insert_after<Timeout>(0, {Stall{12ms, 25ms}, Overrun{fusion, {10ms}, 6ms, OverrunCause::frozen}});
   EXPECT_THAT(report()["incidents"].dump(), HasSubstr(R"([{"cause":"stalled","node":1,)"));
-  EXPECT_EQ(report()["hold_overruns_by_cause"].dump(), R"({"frozen":1})");
+  EXPECT_EQ(report()["holds"]["overruns"].dump(), R"({"frozen":{"count":1,"max_ms":6.0}})");
+}
+
+TEST_F(Report, MeasuresHoldsFromTheShiftedMaxwaitAndLeavesOutEventsThatCameLate) {
+  plan.shards[1].federates[fusion].maxwait.leeway = 5ms;
+  HoldMeter meter{plan.shards[1]};
+  meter.set_maxwait(fusion, 20ms);
+  meter.set_shift(2ms);
+  Holds holds;
+  for (const Time clock : {21ms, 23ms, 26ms, 90ms}) {
+    meter.set_clock(clock);
+    meter.count(Step{fusion, {0ms}}, holds);
+  }
+  meter.count(Overrun{fusion, {0ms}, 68ms, OverrunCause::capped}, holds);
+  meter.count(Step{fusion, {0ms}}, holds);
+  EXPECT_EQ(to_json(holds).dump(),
+            R"({"timed_steps":5,"past_maxwait":3,"late_events":1,"p50_ms":4.0,"p99_ms":68.0,"p999_ms":68.0,)"
+            R"("max_ms":68.0,"histogram":[{"up_to_ms":1,"steps":1},{"up_to_ms":5,"steps":1},)"
+            R"({"up_to_ms":100,"steps":1}],"overruns":{"capped":{"count":1,"max_ms":68.0}}})");
 }
 
 TEST_F(Report, BlamesTheOldLeaderForAFailover) {

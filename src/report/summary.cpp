@@ -36,13 +36,22 @@ std::string budget_line(const std::string& name, const Json& budget) {
   return line + '\n';
 }
 
+std::string holds_line(const Json& holds) {
+  if (count(holds, "past_maxwait") == 0) return {};
+  return fmt::format(
+      "  {} of {} timed steps were held past their maxwait: by p50 {:g} ms, p99 {:g} ms, max {:g} ms\n",
+      count(holds, "past_maxwait"), count(holds, "timed_steps"), number(holds, "p50_ms"),
+      number(holds, "p99_ms"), number(holds, "max_ms"));
+}
+
 std::string lateness_lines(const Json& report) {
   std::string text =
       fmt::format("{} timeouts, {} tardy messages, {} hold overruns", count(report, "timeouts"),
                   count(report, "tardy"), count(report, "hold_overruns"));
-  for (const auto& [cause, overruns] : report.at("hold_overruns_by_cause").items())
-    text += fmt::format(" ({} {})", overruns.get<std::uint64_t>(), cause);
-  text += '\n';
+  for (const auto& [cause, overruns] : report.at("holds").at("overruns").items())
+    text +=
+        fmt::format(" ({} {}, at most {:g} ms)", count(overruns, "count"), cause, number(overruns, "max_ms"));
+  text += '\n' + holds_line(report.at("holds"));
   const Json& incidents = report.at("incidents");
   for (std::size_t shown = 0; shown < std::min(incidents.size(), incidents_shown); ++shown) {
     text += fmt::format("  {}\n", describe_incident(incidents[shown]));

@@ -21,27 +21,37 @@ void TallyReader::feed(const storage::Entry& entry) {
   history::scan_records(
       records,
       Overloaded{
-          [&](const history::Step& step) { last_step_ = step.tag.time; },
+          [&](const history::ClockReading& reading) { holds_.set_clock(reading.now); },
+          [&](const history::Step& step) {
+            last_step_ = step.tag.time;
+            holds_.count(step, slice(last_step_).holds);
+          },
+          [&](const history::MaxwaitChange& change) { holds_.set_maxwait(change.federate, change.maxwait); },
           [&](const history::Emit& emit) { count(emit); },
           [&](const history::Arrive& arrive) { count(arrive); },
           [&](const history::Timeout& timeout) { count_timeout(timeout); },
           [&](const history::Tardy& tardy) { count_tardy(tardy); },
-          [&](const history::Bearing& bearing) { bearing_ = bearing; },
+          [&](const history::Bearing& bearing) {
+            bearing_ = bearing;
+            holds_.set_shift(bearing.shift);
+          },
           [&](const history::Passage& passage) { passage_ = passage; },
           [&](const history::Stall& stall) {
             const NodeId node =
                 tally_.takeovers.empty() ? wiring_.spec().copies.front().node : tally_.takeovers.back().node;
             tally_.stalls.emplace_back(node, Span{stall.from, stall.until});
           },
-          [&](const history::Overrun& overrun) { ++slice(overrun.tag.time).overruns[overrun.cause]; },
+          [&](const history::Overrun& overrun) { holds_.count(overrun, slice(overrun.tag.time).holds); },
           [&](const history::EndOfStream& end) {
             tally_.ended[wiring_.federate(end.federate).id] = last_step_;
           },
           [&](const history::Snapshot& snapshot) {
+            holds_.set_maxwait(snapshot.federate, snapshot.maxwait);
             if (snapshot.ended)
               tally_.ended.try_emplace(wiring_.federate(snapshot.federate).id, snapshot.floor.time);
           },
           [&](const history::Resume& resume) {
+            holds_.set_shift({});
             tally_.takeovers.push_back(
                 {sealed, resume.node, resume.started, follows ? sealed_before : sealed, entry.index == 1});
           },

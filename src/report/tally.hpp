@@ -8,6 +8,7 @@
 #include "audit/graph.hpp"
 #include "audit/wiring.hpp"
 #include "history/batch.hpp"
+#include "report/holds.hpp"
 #include "report/spans.hpp"
 #include "storage/log.hpp"
 
@@ -55,7 +56,7 @@ struct Lateness {
 
 struct Slice {
   std::uint64_t messages = 0;
-  std::map<history::OverrunCause, std::uint64_t> overruns;
+  Holds holds;
   std::map<Feed, Lateness> late_feeds;
 };
 
@@ -79,7 +80,8 @@ struct Tally {
 
 class TallyReader {
  public:
-  TallyReader(const audit::Graph& graph, const ShardSpec& shard) : graph_(graph), wiring_(shard) {}
+  TallyReader(const audit::Graph& graph, const ShardSpec& shard)
+      : graph_(graph), wiring_(shard), holds_(shard) {}
 
   void feed(const storage::Entry& entry);
   [[nodiscard]] Tally take() { return std::move(tally_); }
@@ -92,6 +94,7 @@ class TallyReader {
 
   const audit::Graph& graph_;
   audit::Wiring wiring_;
+  HoldMeter holds_;
   Tally tally_;
   Index last_ = 0;
   Time last_sealed_{};
