@@ -9,6 +9,11 @@
 namespace tw::plan {
 namespace {
 
+/// A margin is a whole number of these parts of a hop, and at most one hop.
+constexpr int margin_steps = 8;
+/// Margins take no more than this part of any federate's latest start.
+constexpr int margins_part = 3;
+
 void check_budgets(const Topology& topology, const Slack& slack, Findings& findings) {
   for (const PhaseId phase : tightest_phases(topology, slack)) {
     if (phase == none || slack.latest(phase) >= Duration{}) continue;
@@ -69,6 +74,32 @@ std::vector<PhaseId> tightest_phases(const Topology& topology, const Slack& slac
   return tightest;
 }
 
+Slack slack_with_margins(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks) {
+  constexpr auto limits = Slack::Limits::budgets_and_waits;
+  const Slack bare{topology, plan, ranks, limits};
+  const auto least_start = [&](PhaseId phase) {
+    const Duration latest = bare.latest(phase);
+    const Duration least = latest - std::max(latest, Duration{}) / margins_part;
+    // An explicit maxwait that fitted must still fit.
+    const Duration wait = explicit_timeout(topology, topology.owner(phase));
+    return wait <= latest ? std::max(least, wait) : least;
+  };
+
+  const Duration step = plan.cluster.hop / margin_steps;
+  std::vector<Duration> margins(topology.federation.budgets.size(), step * margin_steps);
+  while (true) {
+    Slack slack{topology, plan, ranks, limits, margins};
+    std::vector<Duration> narrower = margins;
+    for (PhaseId phase = 0; phase < topology.phases(); ++phase) {
+      const std::uint32_t budget = slack.budget(phase);
+      if (budget != none && slack.latest(phase) < least_start(phase))
+        narrower[budget] = std::max(margins[budget] - step, Duration{});
+    }
+    if (narrower == margins) return slack;
+    margins = std::move(narrower);
+  }
+}
+
 std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
                                      std::span<const std::uint32_t> ranks, Findings& findings) {
   const Slack budgeted{topology, plan, ranks, Slack::Limits::budgets};
@@ -76,7 +107,7 @@ std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
   for (const Connection& wire : topology.federation.connections)
     check_cascade(topology, plan, wire, findings);
 
-  const Slack slack{topology, plan, ranks, Slack::Limits::budgets_and_waits};
+  const Slack slack = slack_with_margins(topology, plan, ranks);
   std::vector<Maxwait> maxwaits;
   for (FederateId id = 0; id < topology.size(); ++id) {
     const auto& federate = topology.federate(id);

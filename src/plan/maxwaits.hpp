@@ -9,6 +9,10 @@ namespace tw::plan {
 /// everywhere.
 std::vector<PhaseId> tightest_phases(const Topology& topology, const Slack& slack);
 
+/// The latest starts that become the `auto` maxwaits. A timeout has only the gap to the next maxwait in which
+/// to arrive, so each budget spends some of its slack on a margin for each hop.
+Slack slack_with_margins(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks);
+
 /// Each federate's maxwait, with `auto` derived. Reports budgets that cannot be met, `auto` under no budget,
 /// and explicit maxwaits that are sure to cascade or to break a budget.
 std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,

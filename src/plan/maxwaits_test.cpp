@@ -33,8 +33,20 @@ std::vector<Duration> maxwaits(const Plan& plan) {
 
 TEST(Maxwaits, SlackIsSharedAndOnlyHopsBetweenShardsCost) {
   const Sketch sketch = chain(4, 100ms);
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(79ms, 83ms, 87ms, 91ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(67ms, 75ms, 83ms, 91ms));
   EXPECT_THAT(maxwaits(sketch.plan(1)), ElementsAre(91ms, 91ms, 91ms, 91ms));
+}
+
+TEST(Maxwaits, MarginsTakeAThirdOfTheSlackAtMost) {
+  EXPECT_THAT(maxwaits(chain(3, 29ms).plan(2)), ElementsAre(8ms, 14ms, 20ms));
+  EXPECT_THAT(maxwaits(chain(3, 17ms).plan(2)), ElementsAre(0ms, 4ms, 8ms));
+}
+
+TEST(Maxwaits, MarginsLeaveRoomForAnExplicitWaitThatFitsItsBudget) {
+  Sketch sketch = chain(4, 100ms);
+  sketch.federates[1].auto_maxwait = false;
+  sketch.set_maxwait(1, 81ms);
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(76ms, 81ms, 86ms, 91ms));
 }
 
 TEST(Maxwaits, CostsTakeSlackAndDelaysGiveIt) {
@@ -42,7 +54,7 @@ TEST(Maxwaits, CostsTakeSlackAndDelaysGiveIt) {
   sketch.connections[0].delay.after = 20ms;
   sketch.federates[1].cost = 500us;
   sketch.federates[2].cost = 1ms;
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(101500us, 85500us, 90ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(93500us, 81500us, 90ms));
 }
 
 TEST(Maxwaits, TightestBudgetWins) {
@@ -50,7 +62,7 @@ TEST(Maxwaits, TightestBudgetWins) {
   sketch.add_budget("loose", 500ms, {1});
   sketch.add_budget("middle", 40ms, {1});
   const Plan plan = sketch.plan(2);
-  EXPECT_THAT(maxwaits(plan), ElementsAre(27ms, 31ms, 91ms));
+  EXPECT_THAT(maxwaits(plan), ElementsAre(23ms, 31ms, 91ms));
   EXPECT_EQ(spec_of(plan, 0).budget, none);
   EXPECT_EQ(spec_of(plan, 1).budget, 2);
 }
@@ -61,9 +73,9 @@ TEST(Maxwaits, ExplicitWaitIsKeptAndLimitsThoseBefore) {
   sketch.set_maxwait(3, 10ms);
   EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(0ms, 2ms, 6ms, 10ms));
   sketch.set_maxwait(3, forever);
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(79ms, 83ms, 87ms, forever));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(67ms, 75ms, 83ms, forever));
   sketch.connections[2].absent_after = 50ms;
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(38ms, 42ms, 46ms, forever));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(26ms, 34ms, 42ms, forever));
 }
 
 TEST(Maxwaits, BudgetThatCannotBeMetIsRefusedWithPathAndSum) {
@@ -100,10 +112,10 @@ TEST(Maxwaits, EqualExplicitWaitsCascadeOnlyAcrossShards) {
 TEST(Maxwaits, PathGoesRoundACycleAtMostOnce) {
   Sketch sketch = chain(3, 100ms);
   sketch.connect(2, 0, {.microstep = true});
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(83ms, 87ms, 91ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(75ms, 83ms, 91ms));
   sketch.budgets[0].federates = {0};
   sketch.connections.back().delay = {.after = 200ms};
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(91ms, 287ms, 291ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(91ms, 283ms, 291ms));
 }
 
 TEST(Maxwaits, HubWaitsForRepliesAsLongAsItsBudgetAllows) {
@@ -114,7 +126,7 @@ TEST(Maxwaits, HubWaitsForRepliesAsLongAsItsBudgetAllows) {
   sketch.connect(worker, hub).input = 1;
   sketch.federates[hub].auto_maxwait = sketch.federates[worker].auto_maxwait = true;
   sketch.add_budget("answer", 40ms, {hub});
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(31ms, 27ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(31ms, 23500us));
 }
 
 TEST(Maxwaits, LongRingWithTooLittleDelayEnds) {
@@ -127,11 +139,10 @@ TEST(Maxwaits, LongRingWithTooLittleDelayEnds) {
 TEST(Summary, ExplainsEachMaxwaitAndTheCriticalPath) {
   const Sketch sketch = chain(2, 40ms);
   const Summary summary = summarize(sketch, sketch.plan(2));
-  EXPECT_THAT(
-      summary_text(summary),
-      HasSubstr("  stage (1): 27ms\n"
-                "    budget 'end' of 40ms, less 1 hop of 4ms + final commit 4ms + reserve 5ms = 13ms\n"
-                "    stage[0] -> stage[1]\n"));
+  EXPECT_THAT(summary_text(summary), HasSubstr("  stage (1): 23ms\n"
+                                               "    budget 'end' of 40ms, less 1 hop of 4ms + a margin of "
+                                               "4ms for each + final commit 4ms + reserve 5ms = 17ms\n"
+                                               "    stage[0] -> stage[1]\n"));
   EXPECT_THAT(summary_text(summary), HasSubstr("end (40ms): 27ms of slack"));
   EXPECT_THAT(summary_json(summary), HasSubstr("\"slack_ms\": 27.0"));
   EXPECT_EQ(summary.between_nodes.messages, 100);

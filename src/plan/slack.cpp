@@ -33,9 +33,15 @@ Duration transit(const Topology& topology, const Plan& plan, const Connection& w
          (crosses_shards(plan, wire) ? bounded(plan.cluster.hop) : Duration{});
 }
 
-Slack::Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits)
-    : topology_(topology), plan_(plan), limits_(limits), bounds_(topology.phases()) {
+Slack::Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits,
+             std::vector<Duration> margins)
+    : topology_(topology),
+      plan_(plan),
+      limits_(limits),
+      margins_(std::move(margins)),
+      bounds_(topology.phases()) {
   const std::vector<Budget>& budgets = topology.federation.budgets;
+  margins_.resize(budgets.size());
   for (std::uint32_t budget = 0; budget < budgets.size(); ++budget) {
     const Duration usable =
         bounded(budgets[budget].within) - bounded(plan.cluster.reserve) - bounded(plan.cluster.hop);
@@ -58,7 +64,8 @@ Slack::Bound Slack::through(ConnectionId id) const {
   const PhaseId receiver = topology_.receiving_phase(wire);
   const bool waited = limits_ == Limits::budgets_and_waits && explicit_wait(wire) < latest(receiver);
   const Duration arrival = waited ? explicit_wait(wire) : latest(receiver);
-  return {.latest = bounded(arrival + bounded(wire.delay.after) - transit(topology_, plan_, wire)),
+  const Duration margin = crosses_shards(plan_, wire) ? bounded(margins_[budget(receiver)]) : Duration{};
+  return {.latest = bounded(arrival + bounded(wire.delay.after) - transit(topology_, plan_, wire) - margin),
           .budget = budget(receiver),
           .next = receiver,
           .wire = id,
@@ -110,7 +117,7 @@ PhaseId Slack::waiting_phase(FederateId id) const {
 }
 
 Slack::Path Slack::path(PhaseId phase) const {
-  Path path{.federates = {topology_.owner(phase)}};
+  Path path{.federates = {topology_.owner(phase)}, .margin = margins_[budget(phase)]};
   for (std::size_t step = 0; bounds_[phase].next != none && step < bounds_.size(); ++step) {
     const Bound& bound = bounds_[phase];
     phase = bound.next;
@@ -141,9 +148,12 @@ std::string Slack::names(const Path& path) const {
 std::string Slack::sum(const Path& path) const {
   const Cluster& cluster = plan_.cluster;
   Duration total = bounded(path.costs) - bounded(path.delays);
-  for (std::uint32_t hop = 0; hop < path.hops; ++hop) total = bounded(total + bounded(cluster.hop));
+  for (std::uint32_t hop = 0; hop < path.hops; ++hop)
+    total = bounded(total + bounded(cluster.hop) + bounded(path.margin));
   std::string text =
       fmt::format("{} hop{} of {}", path.hops, path.hops == 1 ? "" : "s", to_text(cluster.hop));
+  if (path.hops > 0 && path.margin != Duration{})
+    text += fmt::format(" + a margin of {} for each", to_text(path.margin));
   if (path.costs != Duration{}) text += fmt::format(" + costs {}", to_text(path.costs));
   if (path.budget != none) {
     total += bounded(cluster.hop) + bounded(cluster.reserve);

@@ -23,12 +23,15 @@ class Slack {
     std::uint32_t budget = none;        // Or else the limit is an explicit wait.
     Duration limit{};
     std::uint32_t hops = 0;
+    Duration margin{};  // Of each hop.
     Duration costs{};
     Duration delays{};
   };
 
   /// Of the plan it reads only the cluster and the placements. All arguments must outlive it.
-  Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits);
+  /// `margins`, if given, has what each hop gets on top of its cost, for each budget.
+  Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits,
+        std::vector<Duration> margins = {});
 
   /// `forever` under no budget. Negative if even starting at the tag is too late.
   [[nodiscard]] Duration latest(PhaseId phase) const { return bounds_[phase].latest; }
@@ -61,6 +64,7 @@ class Slack {
   const Topology& topology_;
   const Plan& plan_;
   Limits limits_;
+  std::vector<Duration> margins_;
   std::vector<Bound> bounds_;
 };
 

@@ -122,7 +122,7 @@ Summary summarize(const Federation& federation, const Plan& plan) {
       .name = plan.name, .federates = topology.size(), .connections = federation.connections.size()};
   add_shards_and_nodes(plan, traffic, summary);
   add_rates(topology, plan, traffic, summary);
-  add_maxwaits(topology, plan, {topology, plan, ranks, Slack::Limits::budgets_and_waits}, summary);
+  add_maxwaits(topology, plan, slack_with_margins(topology, plan, ranks), summary);
   add_budgets(topology, {topology, plan, ranks, Slack::Limits::budgets}, summary);
   return summary;
 }
