@@ -65,6 +65,12 @@ Findings Verifier::finish(bool stop_completed) {
   return findings;
 }
 
+Findings Verifier::finish_alone(ShardId shard, bool stop_completed) {
+  Findings findings{.shards = std::vector<Coverage>(shards_.size())};
+  shards_[shard]->finish(stop_completed, findings);
+  return findings;
+}
+
 void Verifier::finish_link(const ShardSpec& receiver, const InboundLinkSpec& inbound, bool stop_completed,
                            Findings& findings) {
   const std::uint64_t on_the_way = link(inbound.from, receiver.id)->finish(findings);

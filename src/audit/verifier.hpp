@@ -28,6 +28,8 @@ class Verifier {
   /// `stop_completed`: the run ended in a stop that every shard finished, so nothing through its tag may
   /// wait.
   Findings finish(bool stop_completed);
+  /// In its place, for a shard whose neighbours' histories are elsewhere: all but the check of its links.
+  Findings finish_alone(ShardId shard, bool stop_completed);
 
  private:
   LinkCheck* link(ShardId from, ShardId to);

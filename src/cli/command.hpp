@@ -24,6 +24,8 @@ void add_certify(CLI::App& app);
 void add_pack(CLI::App& app);
 void add_init(CLI::App& app);
 void add_node(CLI::App& app);
+void add_sum_up(CLI::App& app);
+void add_merge(CLI::App& app);
 void add_up(CLI::App& app);
 
 }  // namespace tw::cli

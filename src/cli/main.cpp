@@ -22,6 +22,8 @@ int main(int argc, char** argv) {
   tw::cli::add_pack(app);
   tw::cli::add_init(app);
   tw::cli::add_node(app);
+  tw::cli::add_sum_up(app);
+  tw::cli::add_merge(app);
   tw::cli::add_up(app);
 
   try {

@@ -1,6 +1,7 @@
 #include "node/node.hpp"
 
 #include "cli/run_options.hpp"
+#include "gather/usage.hpp"
 
 namespace tw::cli {
 
@@ -27,6 +28,8 @@ void add_node(CLI::App& app) {
                       "With --resume-at, after a suspended stop: its tag, for the shards that missed it");
   add_no_realtime_flag(command, options->realtime);
   command.add_flag("--quiet", options->quiet, "Log only warnings and errors");
+  CLI::Option* measure = command.add_flag("--measure", options->measure,
+                                          "Record release times and resources in the folder, for sum-up");
 
   const std::string group = "For rehearsals and supervisors";
   command.add_option("--fault", options->faults, "A cut, delay, loss or skew, as for up")
@@ -35,6 +38,7 @@ void add_node(CLI::App& app) {
       ->group(group);
   command.add_option("--releases", options->releases, "Record when budgeted work is released")
       ->type_name("DIR")
+      ->excludes(measure)
       ->group(group);
   command.add_option("--status-fd", options->status_fd, "Report to the parent process, and die with it")
       ->type_name("FD")
@@ -42,6 +46,7 @@ void add_node(CLI::App& app) {
 
   command.callback([options] {
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";
+    if (options->measure) options->releases = gather::releases_in(options->data / options->name);
     if (const int code = node::run(*options)) throw CLI::RuntimeError(code);
   });
 }

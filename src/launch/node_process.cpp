@@ -5,9 +5,8 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include <fstream>
-
 #include "base/error.hpp"
+#include "node/meter.hpp"
 #include "node/system_clock.hpp"
 
 namespace tw::launch {
@@ -103,14 +102,7 @@ void NodeProcess::read() {
   bulletins_.async_read_some(boost::asio::buffer(space.data(), space.size()), on_read);
 }
 
-/// Not from wait4, whose figure starts at the parent's own.
-void NodeProcess::note_peak_rss() {
-  std::ifstream status{fmt::format("/proc/{}/status", pid_)};
-  std::string word;
-  while (status >> word && word != "VmHWM:") continue;
-  if (std::uint64_t kibibytes = 0; status >> kibibytes)
-    peak_rss_bytes_ = std::max(peak_rss_bytes_, kibibytes << 10U);
-}
+void NodeProcess::note_peak_rss() { peak_rss_bytes_ = std::max(peak_rss_bytes_, node::peak_rss_bytes(pid_)); }
 
 void NodeProcess::reap() {
   bulletins_.close();

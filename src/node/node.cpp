@@ -18,6 +18,7 @@
 #include "node/fail_safes.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
+#include "node/meter.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
 
@@ -59,6 +60,7 @@ class Node final : Overseer {
   void memory_suspect(Duration delay) override;
 
   const Options& options_;
+  Duration began_ = wall_time();
   net::EventLoop loop_;
   net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
   Setup setup_;
@@ -70,6 +72,7 @@ class Node final : Overseer {
   std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
+  std::optional<Meter> meter_;
 
   std::size_t ready_workers_ = 0;
   std::size_t running_workers_ = 0;
@@ -96,12 +99,14 @@ Node::Node(const Options& options, Legacy& legacy)
               spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
                            to_text(outcome.tag));
               tell(outcome);
+              if (meter_) meter_->stopped(outcome);
               stay_down();
               quit();
             });
           }) {}
 
 std::optional<int> Node::run() {
+  if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);
   open_shards();
   for (auto& [number, worker] : workers_) {
     for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
@@ -224,6 +229,7 @@ void Node::tell_counters() {
   shard::Counters total;
   for (const auto& [number, worker] : workers_) add(total, worker.counters());
   tell(total);
+  if (meter_) meter_->tick(total);
 }
 
 void Node::coordinate_stop(std::optional<Tag> at) {
@@ -270,6 +276,7 @@ void Node::worker_ready() {
     spdlog::info("ready on {}:{} with copies of {} shards; the federation's ticket is {}", setup_.listen_host,
                  self_.port, worker_of_.size(), to_ticket(setup_.folder.identity()));
     tell(Ready{});
+    if (meter_) meter_->ready();
   });
 }
 

@@ -21,6 +21,7 @@ struct Options {
   bool vouch = false;
   bool realtime = true;
   bool quiet = false;
+  bool measure = false;  // Note in the folder what the process uses.
   std::optional<Time> stop_at;
   std::optional<Time> resume_at;
   std::optional<Time> stopped_at;

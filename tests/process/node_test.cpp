@@ -1,4 +1,5 @@
 #include <boost/algorithm/string/trim.hpp>
+#include <nlohmann/json.hpp>
 
 #include "config/load.hpp"
 #include "folder/data_folder.hpp"
@@ -129,6 +130,43 @@ TEST_F(Nodes, RunFromTheirPartsOfAPackWithoutTheFederationFile) {
     start(node(number, COUNTING_MODULE));
   }
   await_progress();
+}
+
+TEST_F(Nodes, SumUpTheirOwnHistoriesForOneCheckedReport) {
+  create(4);
+  std::vector<Program*> nodes;
+  for (NodeId node = 0; node < 4; ++node) nodes.push_back(&run(node, {"--measure"}));
+  for (const Program* node : nodes) node->await_text("ready on");
+  await_progress();
+  expect_refusal({"sum-up", "all/node0", "--out=early"}, "in use");
+  ASSERT_EQ(start({"stop", "--cluster=cluster.toml"}).exit_code(), 0);
+  for (NodeId node = 0; node < 4; ++node) {
+    ASSERT_EQ(nodes[node]->exit_code(), 0);
+    ASSERT_EQ(start({"sum-up", fmt::format("all/node{}", node), fmt::format("--out=s{}", node)}).exit_code(),
+              0);
+  }
+  Program& verify = start({"verify", "all", "--stopped", "--json"});
+  ASSERT_EQ(verify.exit_code(), 0);
+  const auto checked = nlohmann::json::parse(verify.out()).at("messages_checked");
+
+  const auto merge = [&](Arguments summaries) {
+    summaries.insert(summaries.end(), {"--pack=all/node0", "--report=report.json"});
+    summaries.insert(summaries.begin(), "merge");
+    EXPECT_EQ(start(summaries).exit_code(), 0);
+    return nlohmann::json::parse(read_text(folder_ / "report.json"));
+  };
+  const nlohmann::json whole = merge({"s0", "s1", "s2", "s3"});
+  EXPECT_EQ(whole["verify"]["messages_checked"], checked);
+  EXPECT_EQ(whole["stop_completed"], true);
+  EXPECT_GT(whole["budgets"]["print"]["owed"], 0);
+  EXPECT_EQ(whole["budgets"]["print"]["missing"], 0);
+  EXPECT_EQ(whole["machines"]["each"].size(), 4);
+
+  const nlohmann::json partial = merge({"s0", "s1", "s3"});
+  EXPECT_EQ(partial["verify"]["messages_checked"], checked);
+  EXPECT_EQ(partial["machines"]["missing"], nlohmann::json::array({"node2"}));
+  expect_refusal({"merge", "s0", "s0", "--pack=all/node0"}, "two summaries of node0");
+  expect_refusal({"merge", "cluster.toml", "--pack=all/node0"}, "cluster.toml is damaged");
 }
 
 TEST_F(Nodes, StartInAnyOrderAndExitAtTheAgreedStop) {

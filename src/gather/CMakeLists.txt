@@ -1,0 +1,1 @@
+tagwarden_library(gather USES tw_report)

@@ -1,0 +1,103 @@
+#include "gather/digests.hpp"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "audit/fingerprint.hpp"
+#include "base/overloaded.hpp"
+#include "history/batch.hpp"
+
+namespace tw::gather {
+namespace {
+
+// Copies end within a few entries of each other, unless one was down.
+constexpr std::size_t latest_marks = 16;
+constexpr Index mark_every = 1024;
+
+void compare_ends(ShardId from, ShardId to, audit::Bundle sent, audit::Bundle received, bool stop_completed,
+                  audit::Findings& findings) {
+  if (sent.count == received.count && sent.sum == received.sum) return;
+  if (sent.count > received.count && !stop_completed) {
+    findings.pending += sent.count - received.count;
+    findings.shards[to].messages_unchecked += received.count;
+    return;
+  }
+  findings.violations.add(
+      {audit::Promise::delivery, to, 0,
+       fmt::format("the {} messages that arrived from shard {} are not the {} that it emitted",
+                   received.count, from, sent.count)});
+}
+
+}  // namespace
+
+DigestReader::DigestReader(const ShardSpec& shard)
+    : wiring_(shard),
+      digests_{std::vector<audit::Bundle>(shard.outbound.size()),
+               std::vector<audit::Bundle>(shard.inbound.size())} {}
+
+void DigestReader::feed(const storage::Entry& entry) {
+  const Mark before = latest_.empty() ? Mark{} : latest_.back();
+  digests_.whole = digests_.whole && !entry.thin && entry.index == before.index + 1;
+  if (!digests_.whole) return;
+  latest_.push_back(
+      {entry.index, entry.term, audit::fingerprint(audit::fingerprint(*entry.payload), {}, before.digest)});
+  if (latest_.size() > latest_marks) {
+    if (latest_.front().index % mark_every == 0) digests_.marks.push_back(latest_.front());
+    latest_.pop_front();
+  }
+
+  const auto add = [&](std::vector<audit::Bundle>& links, const auto& message) {
+    for (const audit::LinkSlot& slot : wiring_.route(message.channel).links)
+      links[slot.link].add(
+          {1, audit::fingerprint(audit::fingerprint(message.payload), message.tag, slot.position)});
+  };
+  ByteView records = *entry.payload;
+  history::take_header(records);
+  const auto is_own = [&](Channel channel) { return wiring_.route(channel).writer != none; };
+  history::scan_records(records, Overloaded{[&](const history::Emit& emit) {
+                                              if (is_own(emit.channel)) add(digests_.sent, emit);
+                                            },
+                                            [&](const history::Arrive& arrive) {
+                                              if (!is_own(arrive.channel)) add(digests_.received, arrive);
+                                            }});
+}
+
+Digests DigestReader::take() {
+  digests_.marks.insert(digests_.marks.end(), latest_.begin(), latest_.end());
+  return std::move(digests_);
+}
+
+void compare_copies(ShardId shard, const Digests& one, const Digests& other, const std::string& whose,
+                    audit::Findings& findings) {
+  for (const Mark& mark : one.marks) {
+    const auto same = std::ranges::lower_bound(other.marks, mark.index, {}, &Mark::index);
+    if (same == other.marks.end() || same->index != mark.index) continue;
+    if (same->term != mark.term || same->digest == mark.digest) continue;
+    return findings.violations.add({audit::Promise::content, shard, mark.index,
+                                    fmt::format("the copies on {} differ here or earlier", whose)});
+  }
+}
+
+void compare_links(const Plan& plan, std::span<const Digests* const> shards, bool stop_completed,
+                   audit::Findings& findings) {
+  const auto usable = [&](ShardId shard) { return shards[shard] != nullptr && shards[shard]->whole; };
+  std::map<std::pair<ShardId, ShardId>, audit::Bundle> sent;
+  for (const ShardSpec& shard : plan.shards) {
+    for (std::size_t link = 0; usable(shard.id) && link < shard.outbound.size(); ++link)
+      sent[{shard.id, shard.outbound[link].to}] = shards[shard.id]->sent.at(link);
+  }
+  for (const ShardSpec& shard : plan.shards) {
+    for (std::size_t link = 0; usable(shard.id) && link < shard.inbound.size(); ++link) {
+      const ShardId from = shard.inbound[link].from;
+      const audit::Bundle received = shards[shard.id]->received.at(link);
+      if (usable(from)) {
+        compare_ends(from, shard.id, sent.at({from, shard.id}), received, stop_completed, findings);
+      } else {
+        findings.shards[shard.id].messages_unchecked += received.count;
+      }
+    }
+  }
+}
+
+}  // namespace tw::gather

@@ -1,0 +1,53 @@
+#pragma once
+
+// What `verify` checks between logs, for logs that are on different hosts: each is reduced to digests there,
+// and the digests are compared anywhere.
+
+#include <deque>
+#include <span>
+
+#include "audit/findings.hpp"
+#include "audit/link_check.hpp"
+#include "audit/wiring.hpp"
+#include "model/plan.hpp"
+#include "storage/log.hpp"
+
+namespace tw::gather {
+
+/// Covers every entry of a log through one.
+struct Mark {
+  Index index = 0;
+  Term term = 0;
+  std::uint64_t digest = 0;
+};
+
+struct Digests {
+  std::vector<audit::Bundle> sent;  // In the order of the shard's links.
+  std::vector<audit::Bundle> received;
+  std::vector<Mark> marks;  // Ascending: one now and then, and the last few.
+  bool whole = true;        // No entry was trimmed. Otherwise the rest is of no use.
+};
+
+class DigestReader {
+ public:
+  explicit DigestReader(const ShardSpec& shard);
+
+  void feed(const storage::Entry& entry);
+  [[nodiscard]] Digests take();
+
+ private:
+  audit::Wiring wiring_;
+  Digests digests_;
+  std::deque<Mark> latest_;
+};
+
+/// P5: two copies of a shard have the same history up to any entry whose term they agree on.
+void compare_copies(ShardId shard, const Digests& one, const Digests& other, const std::string& whose,
+                    audit::Findings& findings);
+
+/// P2: what arrived on each link is what was sent. `shards` has null for one with no history at hand.
+/// Without a completed stop messages may be on their way, and then that link's are counted as unchecked.
+void compare_links(const Plan& plan, std::span<const Digests* const> shards, bool stop_completed,
+                   audit::Findings& findings);
+
+}  // namespace tw::gather

@@ -1,0 +1,168 @@
+#include "gather/merge.hpp"
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "report/build.hpp"
+
+namespace tw::gather {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::ordered_json;
+
+class ScratchFolder {
+ public:
+  ScratchFolder() : path_(fs::temp_directory_path() / "tagwarden-XXXXXX") {
+    if (::mkdtemp(path_.data()) == nullptr) throw Error("cannot create {}: {}", path_, std::strerror(errno));
+  }
+  ~ScratchFolder() {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+  }
+  ScratchFolder(const ScratchFolder&) = delete;
+  ScratchFolder& operator=(const ScratchFolder&) = delete;
+
+  [[nodiscard]] fs::path path() const { return path_; }
+
+ private:
+  std::string path_;
+};
+
+void check_and_sort(const Plan& plan, std::vector<Summary>& summaries) {
+  std::ranges::sort(summaries, {}, &Summary::node);
+  for (const Summary& summary : summaries) {
+    if (summary.identity != summaries.front().identity)
+      throw Error("the summaries are of different federations");
+  }
+  const auto twice = std::ranges::adjacent_find(summaries, {}, &Summary::node);
+  if (twice != summaries.end())
+    throw Error("there are two summaries of {}", plan.cluster.nodes.at(twice->node).name);
+}
+
+report::RunRecord record_run(const std::vector<Summary>& summaries, const MergeOptions& options) {
+  Reading last{.time = Time::min()};
+  const auto rank = [](const Reading& reading) {
+    return std::pair{reading.stopped != forever, reading.time};
+  };
+  for (const Summary& summary : summaries) {
+    if (!summary.readings.empty() && rank(summary.readings.back()) > rank(last))
+      last = summary.readings.back();
+  }
+  if (last.time == Time::min()) throw Error("none of these nodes ran with --measure");
+  const Time end = std::min(last.stopped, last.time);
+  report::RunRecord run{.started = options.from,
+                        .stopped = std::max(options.from, std::min(end, options.until.value_or(end))),
+                        .stop_completed = last.stop_completed,
+                        .faults = options.faults};
+  for (const Summary& summary : summaries) {
+    const Usage usage = usage_within(summary.readings, {run.started, run.stopped});
+    run.ready_after = std::max(run.ready_after, usage.ready_after);
+    run.cores += usage.cores();
+    run.peak_rss_bytes += usage.peak_rss_bytes;
+    run.data_bytes += usage.used.data_bytes;
+    run.progress_bytes += usage.used.progress_bytes;
+    run.copy_bytes += usage.used.copy_bytes;
+  }
+  return run;
+}
+
+/// By shard; null where no copy has an entry. The others are compared with it.
+std::vector<CopySummary*> choose_copies(const Plan& plan, std::vector<Summary>& summaries,
+                                        audit::Findings& findings) {
+  std::vector<std::vector<std::pair<NodeId, CopySummary*>>> copies(plan.shards.size());
+  for (Summary& summary : summaries) {
+    findings.violations.add(summary.damage);
+    for (CopySummary& copy : summary.copies) {
+      if (copy.last > 0) copies.at(copy.shard).emplace_back(summary.node, &copy);
+    }
+  }
+  std::vector<CopySummary*> chosen(copies.size());
+  for (ShardId shard = 0; shard < copies.size(); ++shard) {
+    if (copies[shard].empty()) continue;
+    const auto [holder, best] = std::ranges::max(copies[shard], {}, [](const auto& copy) {
+      return std::tuple{copy.second->last_term, copy.second->last, copy.second->digests.whole};
+    });
+    chosen[shard] = best;
+    for (const auto& [node, copy] : copies[shard]) {
+      const auto& nodes = plan.cluster.nodes;
+      compare_copies(shard, best->digests, copy->digests,
+                     fmt::format("{} and {}", nodes.at(holder).name, nodes.at(node).name), findings);
+    }
+  }
+  return chosen;
+}
+
+Json machines(const Plan& plan, const std::vector<Summary>& summaries, const report::RunRecord& run) {
+  Json each = Json::object();
+  for (const Summary& summary : summaries) {
+    each[plan.cluster.nodes.at(summary.node).name] =
+        to_json(usage_within(summary.readings, {run.started, run.stopped}));
+  }
+  Json json{{"missing", Json::array()}};
+  for (const NodeSpec& node : plan.cluster.nodes) {
+    if (!each.contains(node.name)) json["missing"].push_back(node.name);
+  }
+  for (const auto& [key, example] : each.front().items()) {
+    std::vector<std::pair<double, std::string>> values;
+    for (const auto& [name, figures] : each.items()) values.emplace_back(figures.at(key), name);
+    std::ranges::sort(values);
+    json["median"][key] = values[values.size() / 2].first;
+    json["most"][key] = values.back().first;
+    json["most_at"][key] = values.back().second;
+  }
+  json["each"] = std::move(each);
+  return json;
+}
+
+}  // namespace
+
+Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions& options) {
+  check_and_sort(plan, summaries);
+  report::RunRecord run = record_run(summaries, options);
+
+  audit::Findings findings{.shards = std::vector<audit::Coverage>(plan.shards.size())};
+  std::vector<report::Tally> tallies(plan.shards.size());
+  std::vector<const Digests*> digests(plan.shards.size());
+  for (CopySummary* copy : choose_copies(plan, summaries, findings)) {
+    if (copy == nullptr) continue;
+    tallies[copy->shard] = std::move(copy->tally);
+    digests[copy->shard] = &copy->digests;
+    findings.shards[copy->shard] = copy->coverage;
+    findings.violations.add(copy->violations);
+    findings.pending += copy->pending;
+  }
+  compare_links(plan, digests, run.stop_completed, findings);
+
+  const ScratchFolder scratch;
+  run.releases = scratch.path();
+  report::ReleaseWriter releases{run.releases};
+  for (Summary& summary : summaries)
+    std::exchange(summary.releases, {}).visit([&](const report::Release& sample) {
+      releases.record(sample);
+    });
+
+  Json json = report::build(plan, audit::Graph{plan}, tallies, run, std::move(findings));
+  json["stop_completed"] = run.stop_completed;
+  json["machines"] = machines(plan, summaries, run);
+  return json;
+}
+
+std::string describe_machines(const Json& report) {
+  const Json& machines = report.at("machines");
+  std::string text = fmt::format("{:<24} {:>12} {:>12}\n", "of one node", "median", "most");
+  for (const auto& [key, median] : machines.at("median").items()) {
+    text += fmt::format("{:<24} {:>12.2f} {:>12.2f} {}\n", key, median.get<double>(),
+                        machines.at("most").at(key).get<double>(),
+                        machines.at("most_at").at(key).get<std::string>());
+  }
+  if (const Json& missing = machines.at("missing"); !missing.empty()) {
+    text += fmt::format("{} nodes have no summary, such as {}; what they released counts as missed\n",
+                        missing.size(), missing.front().get<std::string>());
+  }
+  if (!report.at("stop_completed").get<bool>())
+    text += "no node saw a completed stop, so links with messages on their way were not compared\n";
+  return text;
+}
+
+}  // namespace tw::gather

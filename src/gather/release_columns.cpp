@@ -1,0 +1,40 @@
+#include "gather/release_columns.hpp"
+
+#include <numeric>
+
+#include "tagwarden/codec.hpp"
+
+namespace tw::gather {
+
+ReleaseColumns ReleaseColumns::read(const std::filesystem::path& folder) {
+  ReleaseColumns columns;
+  report::Release last{.shard = none};
+  report::read_releases(folder, [&](const report::Release& sample) {
+    if (sample.shard != last.shard || sample.tag != last.tag || sample.released != last.released) {
+      columns.shards.push_back(sample.shard);
+      columns.tag_steps.push_back(sample.tag - last.tag);
+      columns.lags.push_back(sample.released - sample.tag);
+      columns.counts.push_back(0);
+      last = sample;
+    }
+    ++columns.counts.back();
+    columns.federates.push_back(sample.federate);
+  });
+  return columns;
+}
+
+void ReleaseColumns::visit(const std::function<void(const report::Release&)>& visit) const {
+  const std::size_t moments = shards.size();
+  if (tag_steps.size() != moments || lags.size() != moments || counts.size() != moments ||
+      std::accumulate(counts.begin(), counts.end(), std::size_t{0}) != federates.size())
+    throw DecodeError("the release samples are incomplete");
+  Time tag{};
+  auto federate = federates.begin();
+  for (std::size_t moment = 0; moment < moments; ++moment) {
+    tag += tag_steps[moment];
+    for (std::uint32_t sample = 0; sample < counts[moment]; ++sample)
+      visit({shards[moment], *federate++, tag, tag + lags[moment]});
+  }
+}
+
+}  // namespace tw::gather
