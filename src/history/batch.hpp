@@ -3,13 +3,14 @@
 // A batch is the payload of one log entry: a run of records in the order things happened. Messages between
 // shards use the same encoding.
 //
-// Each record starts with a varint: its kind in the low three bits, an id above them.
+// Each record starts with a varint: its kind in the low three bits, an id above them. A federate or
+// a channel is given by its distance from the last one.
 
 #include <cstdint>
 #include <utility>
 
 #include "history/notes.hpp"
-#include "history/varint.hpp"
+#include "history/packed.hpp"
 
 namespace tw::history {
 
@@ -21,7 +22,7 @@ enum class Kind : std::uint8_t {
   emit,     // id: channel. Then a varint size and the payload. It belongs to the last step.
   arrive,   // The same for a message accepted from another shard, at the sender's tag.
   effect,   // id: the input, doubled, plus 1 if tardy. Then a varint federate, size and payload: for a sink.
-  note,     // id: position in Note. Then 4 bytes of size and the encoded note.
+  note,     // id: position in Note. Then a varint size and the packed note.
 };
 
 inline constexpr Duration clock_grain = std::chrono::microseconds{100};
@@ -38,17 +39,22 @@ inline BatchHeader take_header(ByteView& batch) {
   return from_bytes<BatchHeader>(take(batch, batch_header_bytes));
 }
 
+/// What the next record is written against. A tick goes through federates and channels in order, so most
+/// ids take a few bits. Every `at` starts afresh, so runs can be joined.
+struct Backdrop {
+  Tag tag = Tag::never();
+  std::uint32_t federate = 0;
+  std::uint32_t channel = 0;
+};
+
 /// Builds a run of records.
 class Writer {
  public:
-  void clock(Time now) {
-    head(Kind::clock, 0);
-    encode(bytes_, now);
-  }
+  void clock(Time now) { stamp(Kind::clock, 0, now); }
 
   void step(std::uint32_t federate, Tag tag, bool second_phase, std::size_t consumed) {
     at(tag);
-    head(second_phase ? Kind::replies : Kind::step, federate, consumed);
+    out_.number(head(second_phase ? Kind::replies : Kind::step, move(last_.federate, federate)), consumed);
   }
 
   void emit(std::uint32_t channel, Tag tag, ByteView payload) { message(Kind::emit, channel, tag, payload); }
@@ -58,25 +64,22 @@ class Writer {
 
   void effect(std::uint32_t federate, std::uint32_t input, bool tardy, Tag tag, ByteView payload) {
     at(tag);
-    head(Kind::effect, std::uint64_t{input} * 2 + (tardy ? 1 : 0), federate, payload.size());
-    append(bytes_, payload);
+    out_.number(head(Kind::effect, std::uint64_t{input} * 2 + (tardy ? 1 : 0)),
+                move(last_.federate, federate), payload.size());
+    out_.bytes(payload);
   }
 
   template <class Alternative>
   void note(const Alternative& note) {
     constexpr std::size_t position = boost::mp11::mp_find<Note, Alternative>::value;
     static_assert(position < std::variant_size_v<Note>);
-    head(Kind::note, position);
-    encode(bytes_, std::uint32_t{0});
-    const std::size_t start = bytes_.size();
-    encode(bytes_, note);
-    const auto size = static_cast<std::uint32_t>(bytes_.size() - start);
-    std::memcpy(&bytes_[start - sizeof size], &size, sizeof size);
+    out_.number(head(Kind::note, position));
+    out_.sized([&] { put_packed(out_, note); });
   }
 
-  [[nodiscard]] bool empty() const { return bytes_.empty(); }
-  [[nodiscard]] std::size_t size() const { return bytes_.size(); }
-  [[nodiscard]] ByteView view() const { return bytes_; }
+  [[nodiscard]] bool empty() const { return size() == 0; }
+  [[nodiscard]] std::size_t size() const { return out_.size(); }
+  [[nodiscard]] ByteView view() const { return out_.view(); }
 
   /// Tells one run from the next.
   [[nodiscard]] std::uint64_t run() const { return run_; }
@@ -84,8 +87,8 @@ class Writer {
   /// Starts a new run, keeping the memory.
   void clear() {
     ++run_;
-    bytes_.clear();
-    tag_ = Tag::never();
+    out_.clear();
+    last_ = {};
   }
 
   /// The records so far, as a batch for a log. Starts a new run.
@@ -93,36 +96,40 @@ class Writer {
     Bytes batch;
     batch.reserve(batch_header_bytes + size());
     encode(batch, header);
-    append(batch, bytes_);
+    append(batch, view());
     clear();
     return batch;
   }
 
  private:
-  template <class... Numbers>
-  void head(Kind kind, std::uint64_t id, Numbers... more) {
-    std::uint8_t* end = grow(bytes_, (1 + sizeof...(more)) * max_varint_bytes);
-    end = put_varint(end, id << 3U | static_cast<std::uint8_t>(kind));
-    ((end = put_varint(end, more)), ...);
-    bytes_.resize(static_cast<std::size_t>(end - bytes_.data()));
+  static std::uint64_t head(Kind kind, std::uint64_t id) {
+    return id << 3U | static_cast<std::uint8_t>(kind);
+  }
+
+  static std::uint64_t move(std::uint32_t& last, std::uint32_t id) {
+    return zigzag(static_cast<std::int32_t>(id - std::exchange(last, id)));
+  }
+
+  void stamp(Kind kind, std::uint64_t id, Time time) {
+    out_.number(head(kind, id));
+    out_.bytes({reinterpret_cast<const std::uint8_t*>(&time), sizeof time});
   }
 
   void at(Tag tag) {
-    if (tag == tag_) return;
-    tag_ = tag;
-    head(Kind::at, tag.microstep);
-    encode(bytes_, tag.time);
+    if (tag == last_.tag) return;
+    last_ = {tag};
+    stamp(Kind::at, tag.microstep, tag.time);
   }
 
   void message(Kind kind, std::uint32_t channel, Tag tag, ByteView payload) {
     at(tag);
-    head(kind, channel, payload.size());
-    append(bytes_, payload);
+    out_.number(head(kind, move(last_.channel, channel)), payload.size());
+    out_.bytes(payload);
   }
 
-  Bytes bytes_;
+  Scribe out_;
   std::uint64_t run_ = 1;
-  Tag tag_ = Tag::never();
+  Backdrop last_;
 };
 
 struct ClockReading {
@@ -172,19 +179,20 @@ class Reader {
     const auto kind = static_cast<Kind>(head & 7U);
     switch (kind) {
       case Kind::at:
-        tag_.microstep = id;
-        return decode(in_, tag_.time);
+        last_ = {Tag{from_bytes<Time>(take(in_, sizeof(Time))), id}};
+        return;
       case Kind::clock:
         return offer(visit, ClockReading{from_bytes<Time>(take(in_, sizeof(Time)))});
       case Kind::step:
       case Kind::replies:
-        return offer(visit, Step{id, tag_, kind == Kind::replies, number()});
+        return offer(visit, Step{move(last_.federate, id), last_.tag, kind == Kind::replies, number()});
       case Kind::emit:
-        return offer(visit, Emit{id, tag_, payload()});
+        return offer(visit, Emit{move(last_.channel, id), last_.tag, payload()});
       case Kind::arrive:
-        return offer(visit, Arrive{id, tag_, payload()});
+        return offer(visit, Arrive{move(last_.channel, id), last_.tag, payload()});
       case Kind::effect:
-        return offer(visit, Effect{number(), id / 2, id % 2 == 1, tag_, payload()});
+        return offer(visit,
+                     Effect{move(last_.federate, number()), id / 2, id % 2 == 1, last_.tag, payload()});
       case Kind::note:
         return note(id, visit);
     }
@@ -200,18 +208,21 @@ class Reader {
   void note(std::size_t position, Visitor& visit) {
     if (position >= std::variant_size_v<Note>)
       throw DecodeError("unknown record " + std::to_string(position));
-    const ByteView body = take(in_, from_bytes<std::uint32_t>(take(in_, sizeof(std::uint32_t))));
+    const ByteView body = payload();
     boost::mp11::mp_with_index<std::variant_size_v<Note>>(position, [&](auto held) {
       using Alternative = std::variant_alternative_t<held, Note>;
-      if constexpr (std::is_invocable_v<Visitor&, const Alternative&>) visit(from_bytes<Alternative>(body));
+      if constexpr (std::is_invocable_v<Visitor&, const Alternative&>) visit(from_packed<Alternative>(body));
     });
   }
 
+  static std::uint32_t move(std::uint32_t& last, std::uint32_t distance) {
+    return last += static_cast<std::uint32_t>(unzigzag(distance));
+  }
   std::uint32_t number() { return static_cast<std::uint32_t>(take_varint(in_)); }
   ByteView payload() { return take(in_, take_varint(in_)); }
 
   ByteView in_;
-  Tag tag_ = Tag::never();
+  Backdrop last_;
 };
 
 template <class Visitor>

@@ -10,10 +10,16 @@ std::size_t backlog_bytes(const Member& member) {
   return bytes;
 }
 
-history::Snapshot take_snapshot(State& state, std::uint32_t federate) {
+history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::Snapshot spent) {
   const Member& member = state.members[federate];
-  history::Snapshot snapshot{
-      .federate = federate, .floor = member.floor, .maxwait = member.maxwait, .ended = member.ended};
+  spent.next_ticks.clear();
+  spent.state.clear();
+  history::Snapshot snapshot{.federate = federate,
+                             .floor = member.floor,
+                             .maxwait = member.maxwait,
+                             .ended = member.ended,
+                             .next_ticks = std::move(spent.next_ticks),
+                             .state = std::move(spent.state)};
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   for (const auto& [tag, action] : member.actions)
@@ -24,6 +30,7 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate) {
     for (; range != member.timeouts.end() && range->input == position; ++range) {
       snapshot.inputs.push_back({position, range->from, range->until});
     }
+    if (member.inputs[position].queue.empty()) continue;
     for (auto& [tag, payload] : member.inputs[position].queue.before(Tag::never())) {
       if (snapshot.inputs.size() == earlier) snapshot.inputs.push_back({position});
       snapshot.inputs.back().queue.push_back({tag, std::move(payload)});

@@ -13,8 +13,8 @@ struct SaveFailed : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// Throws SaveFailed if the user's code fails.
-history::Snapshot take_snapshot(State& state, std::uint32_t federate);
+/// Throws SaveFailed if the user's code fails. An earlier snapshot may be given for its memory.
+history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::Snapshot spent = {});
 
 /// Wakes a dormant federate. If its code refuses the state, it is marked broken.
 void restore(State& state, const history::Snapshot& snapshot);

@@ -88,10 +88,10 @@ void Snapshotter::write(std::uint32_t federate) {
   Index& last_snapshot = parts_.tables.last_snapshots[federate];
   if (member.health == order::Health::sound && order::backlog_bytes(member) <= max_snapshot_backlog) {
     try {
-      const history::Snapshot snapshot = order::take_snapshot(parts_.state, federate);
-      if (snapshot.state.size() > max_state_bytes)
+      snapshot_ = order::take_snapshot(parts_.state, federate, std::move(snapshot_));
+      if (snapshot_.state.size() > max_state_bytes)
         throw order::SaveFailed("it is larger than the limit of 64 MiB");
-      parts_.engine.note(snapshot);
+      parts_.engine.note(snapshot_);
       last_snapshot = parts_.gate.open_index();
       return;
     } catch (const order::SaveFailed& failure) {
@@ -104,6 +104,7 @@ void Snapshotter::write(std::uint32_t federate) {
 
 void Snapshotter::finish() {
   stage_ = Stage::committing;
+  snapshot_ = {};
   round_.index = parts_.gate.open_index();
   parts_.engine.note(round_.done);
   parts_.gate.after_commit([this] {

@@ -30,6 +30,7 @@ class Snapshotter {
   Duration interval_;
   Stage stage_ = Stage::idle;
   Round round_;
+  history::Snapshot snapshot_;  // The last one written, for its memory.
   std::uint32_t written_ = 0;
   Duration started_at_;
   Duration spread_{};

@@ -1,7 +1,10 @@
 #include "storage/sealed.hpp"
 
-#define XXH_INLINE_ALL
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same function, in the widest vectors that the processor has.
+#else
 #include <xxhash.h>
+#endif
 
 namespace tw::storage {
 namespace {
