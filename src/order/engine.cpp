@@ -208,6 +208,7 @@ bool Engine::stop_at(Tag tag) {
   if (state_.stop && state_.stop->time < now()) waits_.excuse(history::OverrunCause::recovering, forever);
   note(history::StopAt{tag});
   state_.stop = tag;
+  stop_checked_at_.reset();
   agenda_.set();
   return true;
 }
@@ -252,6 +253,12 @@ Tag Engine::oldest_event() const {
   Tag oldest = Tag::never();
   for (const Member& member : state_.members) oldest = std::min(oldest, member.next_event());
   return oldest;
+}
+
+bool Engine::reached_stop() const {
+  if (!state_.stop || now() <= state_.stop->time) return false;
+  if (std::exchange(stop_checked_at_, activity_) != activity_) reached_stop_ = oldest_event() > *state_.stop;
+  return reached_stop_;
 }
 
 std::vector<Blocked> Engine::blocked(std::size_t most) const {

@@ -59,6 +59,8 @@ class Engine {
   [[nodiscard]] Tag furthest() const { return furthest_; }
   /// The earliest tag that any federate has yet to run.
   [[nodiscard]] Tag oldest_event() const;
+  /// The clock and every federate are past the stop.
+  [[nodiscard]] bool reached_stop() const;
   /// Up to `most` of the waits, the oldest first.
   [[nodiscard]] std::vector<Blocked> blocked(std::size_t most) const;
   /// Steps, arrivals and promises so far, leaving out those beyond a stop.
@@ -106,6 +108,9 @@ class Engine {
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;
+  // `oldest_event` visits every federate, so `reached_stop` asks again only when its answer may have changed.
+  mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.
+  mutable bool reached_stop_ = false;
   std::vector<std::pair<std::uint32_t, std::uint16_t>> skipping_timers_;
 };
 

@@ -13,6 +13,11 @@ constexpr Duration slice = 1ms;
 constexpr int runs_per_slice = 4'096;
 constexpr std::size_t batch_bytes = std::size_t{1} << 20U;
 
+// A commit costs much the same whatever its size. So for each batch that is still uncommitted, the next stays
+// open a little longer.
+constexpr Duration spacing_per_uncommitted = 250us;
+constexpr Index most_spacings = 4;
+
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
 constexpr std::size_t waits_in_status = 8;
 
@@ -114,13 +119,15 @@ void Leader::work(Time heard) {
   } else if (!held_since_) {
     held_since_ = start;
   }
-  snapshot_at_ = may_log() ? snapshotter_.poll(reached_stop(), monotonic()) : forever;
+  snapshot_at_ = may_log() ? snapshotter_.poll(engine_.reached_stop(), monotonic()) : forever;
   seal();
 }
 
 Duration Leader::next_seal_at() {
   const std::size_t waiting = gate_.batch().size();
-  return waiting == 0 || waiting >= batch_bytes ? Duration::min() : sealed_at_ + seat_.spec.commit_spacing;
+  if (waiting == 0 || waiting >= batch_bytes) return Duration::min();
+  const auto ahead = static_cast<int>(std::min(gate_.sealed() - gate_.released(), most_spacings));
+  return sealed_at_ + std::max(seat_.spec.commit_spacing, ahead * spacing_per_uncommitted);
 }
 
 void Leader::seal() {
@@ -147,8 +154,7 @@ Duration Leader::release() {
   const Duration now = monotonic();
   Duration wake = forever;
   if (serving() && !failure_) {
-    const auto stopped_after =
-        reached_stop() && sealed_activity_ == engine_.activity() ? std::optional{last_active_} : std::nullopt;
+    const auto stopped_after = sealed_through_stop() ? std::optional{last_active_} : std::nullopt;
     wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now, stopped_after)});
   }
   if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news())) {
@@ -227,9 +233,8 @@ void Leader::on_client_closed(ClientId client) {
   subscriptions_.forget(client);
 }
 
-bool Leader::reached_stop() const {
-  const std::optional<Tag>& stop = parts_.state.stop;
-  return stop && engine_.now() > stop->time && engine_.oldest_event() > *stop;
+bool Leader::sealed_through_stop() const {
+  return sealed_activity_ == engine_.activity() && engine_.reached_stop();
 }
 
 void Leader::describe(protocol::ShardStatus& status) const {
@@ -237,7 +242,7 @@ void Leader::describe(protocol::ShardStatus& status) const {
   status.now = seat_.clock.local();
   status.furthest = engine_.furthest();
   status.stop = parts_.state.stop;
-  status.drained = reached_stop() && sealed_activity_ == engine_.activity() &&
+  status.drained = sealed_through_stop() &&
                    snapshotter_.covers_everything() && parts_.tables.sinks_done >= last_active_ &&
                    links_.exports().delivered(last_active_) && subscriptions_.sent(last_active_);
   status.activity = (epoch_ << 32U) + engine_.activity();

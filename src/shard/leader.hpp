@@ -74,7 +74,7 @@ class Leader {
   void stop_at(Tag tag);
   [[nodiscard]] bool may_log() const;
   [[nodiscard]] std::optional<std::string> no_room() const;
-  [[nodiscard]] bool reached_stop() const;
+  [[nodiscard]] bool sealed_through_stop() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
   Duration next_seal_at();
   void seal();

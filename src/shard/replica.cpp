@@ -92,7 +92,7 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   const Duration now = monotonic();
   consensus_->receive(copy, message, now);
   if (consensus_->leader() == copy) heard_leader_at_ = now;
-  if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_)) step_down();
+  step_down_if_deposed();
 }
 
 void Replica::on_peer_connected(WorkerAddress peer) {
@@ -130,7 +130,7 @@ void Replica::on_client_closed(ClientId client) {
 
 Duration Replica::poll_consensus() {
   const Duration wake = consensus_->poll(monotonic());
-  if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_)) step_down();
+  step_down_if_deposed();
   return wake;
 }
 
@@ -265,6 +265,10 @@ bool Replica::take_over() {
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
   return true;
+}
+
+void Replica::step_down_if_deposed() {
+  if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_)) step_down();
 }
 
 void Replica::step_down() {

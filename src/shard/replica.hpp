@@ -43,6 +43,7 @@ class Replica {
   [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
   void send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body);
   Duration poll_consensus();
+  void step_down_if_deposed();
   void allow_for_slow_call(Duration lasted);
   /// Returns whether it stopped only to let other work run.
   bool replay_through(Index last);

@@ -9,7 +9,7 @@
 namespace tw::sequential {
 namespace {
 
-Bytes essence_of(order::State& state, std::uint32_t federate) {
+Bytes snapshot_bytes(order::State& state, std::uint32_t federate) {
   return to_bytes(order::take_snapshot(state, federate));
 }
 
@@ -158,7 +158,7 @@ void Host::restart(bool from_snapshots, Time now) {
       throw Error("{}: {}", spec.name, replayed->broken[federate].reason);
     // A stamped port's silence is not logged. The ceiling stands for it.
     if (spec_.types[spec.type].kind == abi::Kind::ingress && !spec.ingress.client_tags) continue;
-    if (essence_of(*replayed, federate) != essence_of(*state_, federate))
+    if (snapshot_bytes(*replayed, federate) != snapshot_bytes(*state_, federate))
       throw Error("{} is not the same after a replay", spec.name);
   }
   back_since_ = now;

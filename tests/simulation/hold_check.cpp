@@ -11,6 +11,8 @@ using history::OverrunCause;
 
 /// One that fails is given up after an election timeout.
 constexpr Duration longest_handover = std::chrono::milliseconds{45};
+/// While earlier batches are uncommitted.
+constexpr Duration longest_open = std::chrono::milliseconds{1} + history::clock_grain;
 
 class HoldCheck {
  public:
@@ -21,7 +23,7 @@ class HoldCheck {
 
   void feed(const Written& written) {
     after_silence_ = written_ != nullptr && written.time - written_->time >= longest_handover;
-    written_ = &written;
+    previous_ = std::exchange(written_, &written);
     history::scan_batch(*written.entry.payload, *this);
   }
 
@@ -54,7 +56,9 @@ class HoldCheck {
   void operator()(const history::Gap& /*gap*/) { stop_ = forever; }
 
   void operator()(const history::Step& step) {
-    if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
+    if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain ||
+        waited_in_open_batch())
+      return;
     fail(step.federate, step.tag,
          fmt::format("when its clock really read {}", to_text(written_->local_time)));
   }
@@ -69,9 +73,7 @@ class HoldCheck {
     }
     // A leader that is still here after a handover has logged nothing for the whole of it.
     const bool may_hand_over =
-        shard_.copies.size() > 1 && !shard_.pinned &&
-        (written_->author != shard_.copies[0].node || alibis.may_hand_over_from <= written_->time) &&
-        later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
+        can_hand_over() && later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
     const Time cause_ended = overrun.cause == OverrunCause::recovering                ? recovered_
                              : overrun.cause == OverrunCause::frozen                  ? thawed
                              : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
@@ -93,6 +95,29 @@ class HoldCheck {
     Time since{};
     Duration length{};
   };
+
+  /// A batch is written when its steps run, except that it may stay open just after the one before. Only a
+  /// freeze or a handover keeps it open for longer.
+  [[nodiscard]] bool waited_in_open_batch() const {
+    if (previous_ == nullptr || previous_->entry.term != written_->entry.term) return false;
+    const Duration open_for = written_->time - previous_->time;
+    if (open_for <= longest_open)
+      return written_->local_time <= clock_ + history::clock_grain + open_for || frozen_meanwhile();
+    const bool ran_early = clock_ <= previous_->local_time + longest_open;
+    return ran_early && (frozen_meanwhile() || (after_silence_ && can_hand_over()));
+  }
+
+  [[nodiscard]] bool frozen_meanwhile() const {
+    return std::ranges::any_of(faults_.alibis()[written_->author].freezes, [&](const Alibis::Freeze& freeze) {
+      return freeze.time >= previous_->time && freeze.time <= written_->time;
+    });
+  }
+
+  [[nodiscard]] bool can_hand_over() const {
+    return shard_.copies.size() > 1 && !shard_.pinned &&
+           (written_->author != shard_.copies[0].node ||
+            faults_.alibis()[written_->author].may_hand_over_from <= written_->time);
+  }
 
   void note_wait(std::uint32_t federate) {
     const Duration share = shard_.federates[federate].maxwait.share_of(shift_);
@@ -127,6 +152,7 @@ class HoldCheck {
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
   const Written* written_ = nullptr;
+  const Written* previous_ = nullptr;
   Time clock_{};
   Time recovered_{};
   bool after_silence_ = false;
