@@ -18,13 +18,15 @@ void ContentCheck::on(const history::Emit& emit) {
     scene_.flag(Promise::content, "{} emitted at {}, after its end of stream", scene_.name(writer),
                 to_text(emit.tag));
   }
-  ascend(emit.channel, emit.tag);
+  ascend(last_tags_[emit.channel], emit.channel, emit.tag);
 }
 
-void ContentCheck::on(const history::Arrive& arrive) {
+void ContentCheck::on(const history::Arrive& arrive, bool overtaken) {
   if (scene_.wiring.route(arrive.channel).writer != none)
     throw DecodeError("a message arrives on one of the shard's own channels");
-  ascend(arrive.channel, arrive.tag);
+  std::optional<Tag>& last = last_tags_[arrive.channel];
+  ascend(overtaken ? last_overtaken_[arrive.channel] : last, arrive.channel, arrive.tag);
+  last = std::max(last, std::optional{arrive.tag});
 }
 
 void ContentCheck::on(const history::EndOfStream& end) {
@@ -32,8 +34,7 @@ void ContentCheck::on(const history::EndOfStream& end) {
   silent_from_[end.federate] = stepping ? step_->tag.next() : earliest_tag;
 }
 
-void ContentCheck::ascend(Channel channel, Tag tag) {
-  std::optional<Tag>& last = last_tags_[channel];
+void ContentCheck::ascend(std::optional<Tag>& last, Channel channel, Tag tag) {
   if (last >= tag) {
     scene_.flag(Promise::content, "{} carries {} after that tag or a later one",
                 scene_.wiring.spec().channel_name(channel), to_text(tag));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,7 +16,7 @@ class ContentCheck {
 
   void on(const history::Step& step) { step_ = step; }
   void on(const history::Emit& emit);
-  void on(const history::Arrive& arrive);
+  void on(const history::Arrive& arrive, bool overtaken);
   void on(const history::EndOfStream& end);
   /// Entries were skipped.
   void interrupt() { step_.reset(); }
@@ -23,11 +24,12 @@ class ContentCheck {
   [[nodiscard]] std::optional<Tag> last_tag(Channel channel) const { return last_tags_[channel]; }
 
  private:
-  void ascend(Channel channel, Tag tag);
+  void ascend(std::optional<Tag>& last, Channel channel, Tag tag);
 
   Scene& scene_;
   std::vector<std::optional<Tag>> last_tags_;
-  std::vector<Tag> silent_from_;  // For each federate.
+  std::map<Channel, std::optional<Tag>> last_overtaken_;  // Those ascend among themselves.
+  std::vector<Tag> silent_from_;                          // For each federate.
   std::optional<history::Step> step_;
 };
 

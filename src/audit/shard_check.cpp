@@ -45,7 +45,10 @@ void ShardCheck::start_over(Index entry) {
   tables_known_ = false;
   content_.interrupt();
   hold_.interrupt();
-  for (Inbound& in : inbound_) in.position.reset();
+  for (Inbound& in : inbound_) {
+    in.position.reset();
+    in.lacking = true;  // It may be, until a checkpoint or its next Overtaken record.
+  }
   for (Outbound& out : outbound_) out.link->sender_starts_at(entry);
 }
 
@@ -63,7 +66,8 @@ void ShardCheck::leave_unchecked(std::uint64_t messages) {
 void ShardCheck::settle() {
   if (const Route* route = std::exchange(undecided_.route, nullptr)) {
     for (const Receiver& to : route->receivers)
-      deliver(to, {to.delay.apply(undecided_.tag), undecided_.fingerprint, undecided_.arrived, to.input});
+      deliver(to, {to.delay.apply(undecided_.tag), undecided_.fingerprint, undecided_.arrived, to.input},
+              undecided_.overtaken);
   }
   for (const history::Tardy& stray : verdicts_) {
     if (!judged(stray.federate) || delivery_.tardy_at_last(stray)) continue;
@@ -74,7 +78,7 @@ void ShardCheck::settle() {
   delivery_.settle_effects();
 }
 
-void ShardCheck::deliver(const Receiver& to, Delivery message) {
+void ShardCheck::deliver(const Receiver& to, Delivery message, bool overtaken) {
   const auto own = std::ranges::stable_partition(verdicts_, [&](const history::Tardy& verdict) {
     return verdict.federate != to.federate || verdict.input != to.input || verdict.intended != message.tag;
   });
@@ -82,7 +86,7 @@ void ShardCheck::deliver(const Receiver& to, Delivery message) {
     ++coverage_.messages_checked;
     const bool closed = tardy_.closed(to, message.tag);
     message.postponed = closed && own.empty() && quarantined_[to.federate];
-    tardy_.on(to, message.tag, !own.empty() || message.postponed);
+    tardy_.on(to, message.tag, !own.empty() || message.postponed, overtaken);
     if (!own.empty()) {
       delivery_.tardy(to, message, own);
     } else if (message.postponed) {
@@ -116,8 +120,9 @@ void ShardCheck::on(const history::Emit& emit) {
 
 void ShardCheck::on(const history::Arrive& arrive) {
   settle();
-  content_.on(arrive);
-  undecided_ = {&scene_.wiring.route(arrive.channel), arrive.tag, fingerprint(arrive.payload), scene_.clock};
+  content_.on(arrive, overtaken_arrive_);
+  undecided_ = {&scene_.wiring.route(arrive.channel), arrive.tag, fingerprint(arrive.payload), scene_.clock,
+                overtaken_arrive_};
   const LinkSlot& slot = undecided_.route->links.front();
   inbound_[slot.link].bundle.add({1, fingerprint(undecided_.fingerprint, arrive.tag, slot.position)});
 }
@@ -173,8 +178,15 @@ void ShardCheck::on(const history::Release& release) {
   quarantined_[Wiring::known(release.federate, quarantined_.size())] = false;
 }
 
+void ShardCheck::on(const history::Overtaken& overtaken) {
+  inbound_[Wiring::known(overtaken.link, inbound_.size())].lacking = !overtaken.ranges.empty();
+  overtaken_arrive_ = overtaken.arriving;
+}
+
 void ShardCheck::on(const history::LinkPosition& position) {
   Inbound& in = inbound_[Wiring::known(position.link, inbound_.size())];
+  overtaken_arrive_ = false;
+  if (in.lacking) return;
   const Bundle bundle = std::exchange(in.bundle, {});
   if (!in.position) {
     leave_unchecked(bundle.count);
@@ -204,6 +216,8 @@ void ShardCheck::on(const history::Checkpoint& checkpoint) {
   if (checkpoint.inbound.size() != inbound_.size())
     throw DecodeError("a checkpoint has the wrong number of links");
   order_.restore(checkpoint);
+  for (Inbound& in : inbound_) in.lacking = false;
+  for (const history::Overtaken& overtaken : checkpoint.overtaken) on(overtaken);
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
     if (!inbound_[link].position) on(history::LinkPosition{link, checkpoint.inbound[link]});
   }
@@ -216,6 +230,10 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
   settle();
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
     if (inbound_[link].bundle.count == 0) continue;
+    if (inbound_[link].lacking) {
+      leave_unchecked(inbound_[link].bundle.count);
+      continue;
+    }
     scene_.flag(Promise::delivery,
                 "{} arrivals from shard {} have no link position, so they would come again",
                 inbound_[link].bundle.count, scene_.wiring.spec().inbound[link].from);

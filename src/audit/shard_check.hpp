@@ -34,6 +34,7 @@ class ShardCheck {
     LinkCheck* link = nullptr;
     std::optional<Index> position;  // Unknown where the history has been trimmed.
     Bundle bundle;
+    bool lacking = false;  // Its bundle is compared once the overtaken messages have come too.
   };
 
   struct Outbound {
@@ -47,6 +48,7 @@ class ShardCheck {
     Tag tag;
     std::uint64_t fingerprint = 0;
     Time arrived{};
+    bool overtaken = false;
   };
 
   void start_over(Index entry);
@@ -69,11 +71,12 @@ class ShardCheck {
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);
   void on(const history::LinkPosition& position);
+  void on(const history::Overtaken& overtaken);
   void on(const history::Snapshot& snapshot);
   void on(const history::Checkpoint& checkpoint);
 
   void settle();
-  void deliver(const Receiver& to, Delivery message);
+  void deliver(const Receiver& to, Delivery message, bool overtaken);
   bool judged(std::uint32_t federate);
   void leave_unchecked(std::uint64_t messages);
 
@@ -89,6 +92,7 @@ class ShardCheck {
   std::vector<bool> quarantined_;
   std::vector<std::uint8_t> state_known_;  // For each federate.
   bool tables_known_ = true;
+  bool overtaken_arrive_ = false;
   Undecided undecided_;
   std::vector<history::Tardy> verdicts_;
   Coverage coverage_;

@@ -33,9 +33,12 @@ void TardyCheck::on_consumed(std::uint32_t federate, const Delivery& message) {
               to_text(message.tag));
 }
 
-void TardyCheck::on(const Receiver& to, Tag tag, bool tardy) {
+void TardyCheck::on(const Receiver& to, Tag tag, bool tardy, bool overtaken) {
   Input& input = inputs_[to.id];
-  if (tardy && tag < input.unheard_from) {
+  if (overtaken && !tardy) {
+    scene_.flag(Promise::order, "the message for {} at {} was overtaken, though it was not tardy",
+                scene_.name(to), to_text(tag));
+  } else if (tardy && !overtaken && tag < input.unheard_from) {
     scene_.flag(Promise::tardiness, "{} called a message for {} tardy, but had seen that tag before",
                 scene_.name(to), to_text(tag));
   } else if (tardy && !closed(to, tag)) {

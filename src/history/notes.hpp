@@ -126,6 +126,21 @@ struct LinkPosition {
   Index index = 0;
 };
 
+/// Some of a log's entries.
+struct Range {
+  Index after = 0;
+  Index through = 0;
+};
+using Ranges = std::vector<Range>;
+
+/// From the next LinkPosition on, the link lacks the sender's messages in these ranges, on the channels that
+/// may be overtaken. Each of them will be tardy.
+struct Overtaken {
+  std::uint32_t link = 0;
+  Ranges ranges;
+  bool arriving = false;  // The arrivals up to that LinkPosition are some that it lacked.
+};
+
 /// A client's messages are saved through this number.
 struct Session {
   std::string name;
@@ -207,6 +222,7 @@ struct Checkpoint {
   std::vector<Gap> gaps;
   std::vector<Quarantine> quarantined;
   std::vector<std::uint64_t> loop_messages;  // So far on each channel in a loop, in channel order.
+  std::vector<Overtaken> overtaken;          // For the links that lack anything.
 };
 
 /// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).
@@ -228,6 +244,6 @@ struct SinksDone {
 using Note =
     std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
                  StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
-                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall>;
+                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken>;
 
 }  // namespace tw::history

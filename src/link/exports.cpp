@@ -9,11 +9,35 @@ namespace tw::link {
 namespace {
 
 constexpr std::size_t backlog_bytes_per_poll = 512 * std::size_t{1024};
+/// A link that is no more entries behind than this, as after a failover, is served like live work.
+constexpr Index short_backlog = 256;
+constexpr Duration mark_spacing = std::chrono::milliseconds{20};
+constexpr std::size_t most_marks = 256;
+
+/// Adds its size to `bytes`. Nothing if those are already `most`, or the entry has to be fetched first.
+std::optional<storage::Entry> read(storage::Log& log, std::optional<Index> index, std::size_t& bytes,
+                                   std::size_t most) {
+  if (!index || bytes >= most) return std::nullopt;
+  invariant(*index >= log.first(), "an entry that a receiver needs was trimmed");
+  std::optional<storage::Entry> entry = log.read(*index);
+  if (entry) bytes += entry->payload->size();
+  return entry;
+}
+
+Time sealed_at(const storage::Entry& entry) {
+  ByteView batch = *entry.payload;
+  return history::take_header(batch).sealed;
+}
 
 }  // namespace
 
-Exports::Exports(const ShardSpec& shard, Epoch epoch, std::vector<history::Receipt>& receipts, Wire& wire)
-    : shard_(shard), first_route_(shard.own_channels() + 1), released_(epoch - 1) {
+Exports::Exports(const ShardSpec& shard, Epoch epoch, Time newest, std::vector<history::Receipt>& receipts,
+                 Wire& wire)
+    : shard_(shard),
+      first_route_(shard.own_channels() + 1),
+      released_(epoch - 1),
+      newest_(newest),
+      marks_{{released_, newest}} {
   links_.reserve(shard.outbound.size());
   for (std::size_t link = 0; link < shard.outbound.size(); ++link) {
     links_.emplace_back(shard.outbound[link], epoch, receipts[link], wire);
@@ -35,16 +59,30 @@ Outbound* Exports::find(ShardId to) {
   return found == links_.end() ? nullptr : &*found;
 }
 
+void Exports::add_message(Index index, ByteView batch, std::optional<Time>& newest, Route route,
+                          const history::Emit& emit) {
+  Outbound& link = links_[route.link];
+  if (link.is_stale(route.position, emit.tag)) [[unlikely]] {
+    if (!newest) newest = newest_in(batch);
+    if (link.is_stale(route.position, {*newest})) link.defer(index, index);
+  }
+  link.add_message(index, route.position, emit.tag, emit.payload);
+}
+
 void Exports::release(Index index, ByteView batch) {
   released_ = index;
   if (links_.empty()) return;
+  std::optional<Time> newest;
   history::scan_batch(batch, [&](const history::Emit& emit) {
     for (const Route route : routes(emit.channel)) {
       Outbound& link = links_[route.link];
       link.note_message(index);
-      if (link.live()) link.add_message(route.position, emit.tag, emit.payload);
+      newest_ = std::max(newest_, emit.tag.time);
+      if (link.live()) add_message(index, batch, newest, route, emit);
     }
   });
+  if (newest_ - mark_spacing >= marks_.back().newest) marks_.push_back({index, newest_});
+  if (marks_.size() > most_marks) marks_.pop_front();
   for (Outbound& link : links_) {
     if (link.live()) link.finish_entry(index);
   }
@@ -64,35 +102,75 @@ void Exports::release(const order::News& news) {
   }
 }
 
-bool Exports::serve_backlog(std::uint32_t position, storage::Log& log) {
+Time Exports::newest_in(ByteView batch) const {
+  Time newest = Time::min();
+  history::scan_batch(batch, [&](const history::Emit& emit) {
+    if (!routes(emit.channel).empty()) newest = std::max(newest, emit.tag.time);
+  });
+  return newest;
+}
+
+void Exports::leap(Outbound& link, Index index) {
+  const Arrears& arrears = link.arrears();
+  if (!arrears.defers(index) || !arrears.covers_all()) return;
+  const auto fresh = std::ranges::lower_bound(marks_, arrears.closed_before(), {}, &Mark::newest);
+  if (fresh == marks_.begin() || std::prev(fresh)->index <= index) return;
+  link.defer(index, std::prev(fresh)->index);
+  link.finish_entry(std::prev(fresh)->index);
+}
+
+std::size_t Exports::serve_backlog(std::uint32_t position, storage::Log& log, std::size_t most) {
   Outbound& link = links_[position];
   std::size_t bytes = 0;
-  while (const std::optional<Index> index = link.wanted(released_)) {
-    if (bytes >= backlog_bytes_per_poll) return true;
-    invariant(*index >= log.first(), "an entry that a receiver needs was trimmed");
-    const std::optional<storage::Entry> entry = log.read(*index);
-    if (!entry) break;
-    ByteView records = *entry->payload;
-    const Time sealed = history::take_header(records).sealed;
+  while (const std::optional<storage::Entry> entry = read(log, link.wanted(released_), bytes, most)) {
     bool dated = false;
-    history::scan_records(records, [&](const history::Emit& emit) {
+    std::optional<Time> newest;
+    history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
       for (const Route route : routes(emit.channel)) {
         if (route.link != position) continue;
-        if (!std::exchange(dated, true)) link.backdate(*index, sealed);
-        link.add_message(route.position, emit.tag, emit.payload);
+        if (!std::exchange(dated, true)) link.backdate(entry->index, sealed_at(*entry));
+        add_message(entry->index, *entry->payload, newest, route, emit);
       }
     });
-    link.finish_entry(*index);
-    bytes += entry->payload->size();
+    link.finish_entry(entry->index);
+    leap(link, entry->index);
   }
-  return false;
+  return bytes;
+}
+
+std::size_t Exports::repay(std::uint32_t position, storage::Log& log, std::size_t most, Duration now) {
+  Outbound& link = links_[position];
+  std::size_t bytes = 0;
+  while (const std::optional<storage::Entry> entry = read(log, link.owed(), bytes, most)) {
+    const Time sealed = sealed_at(*entry);
+    history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
+      for (const Route route : routes(emit.channel)) {
+        if (route.link == position)
+          link.repay_message(entry->index, sealed, route.position, emit.tag, emit.payload);
+      }
+    });
+    link.finish_repaying(entry->index, now);
+  }
+  return bytes;
+}
+
+bool Exports::catch_up(storage::Log& log, Duration now) {
+  std::size_t bytes = 0;
+  for (std::size_t left = links_.size(); left > 0 && bytes < backlog_bytes_per_poll; --left) {
+    const auto position = static_cast<std::uint32_t>(++turn_ % links_.size());
+    bytes += serve_backlog(position, log, backlog_bytes_per_poll);
+    bytes += repay(position, log, backlog_bytes_per_poll, now);
+  }
+  return bytes > 0;
 }
 
 Duration Exports::poll(storage::Log& log, order::Frontiers& frontiers, Duration now) {
   Duration wake = forever;
   for (std::uint32_t position = 0; position < links_.size(); ++position) {
     Outbound& link = links_[position];
-    if (serve_backlog(position, log)) wake = now;
+    const bool is_short = link.wanted(released_).value_or(0) + short_backlog > released_;
+    if (is_short && serve_backlog(position, log, backlog_bytes_per_poll) >= backlog_bytes_per_poll)
+      wake = now;
     wake = std::min(wake, link.flush(released_, now));
     if (link.check_caught_up(released_)) {
       frontiers.repeat_for(link.spec());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "link/outbound.hpp"
@@ -12,7 +13,9 @@ namespace tw::link {
 /// entry, and one that is behind reads the log for itself.
 class Exports {
  public:
-  Exports(const ShardSpec& shard, Epoch epoch, std::vector<history::Receipt>& receipts, Wire& wire);
+  /// No message of an earlier leader is tagged after `newest`.
+  Exports(const ShardSpec& shard, Epoch epoch, Time newest, std::vector<history::Receipt>& receipts,
+          Wire& wire);
 
   /// Null if there is no link to that shard.
   Outbound* find(ShardId to);
@@ -22,8 +25,10 @@ class Exports {
   /// Frontiers that rest on the entries released so far.
   void release(const order::News& news);
 
-  /// Serves backlogs and sends. Returns when to call it again.
+  /// Serves short backlogs, and sends. Returns when to call it again.
   Duration poll(storage::Log& log, order::Frontiers& frontiers, Duration now);
+  /// Serves a little of the long backlogs and the overtaken entries. Returns whether it did anything.
+  bool catch_up(storage::Log& log, Duration now);
 
   [[nodiscard]] bool delivered(Index index) const;
   [[nodiscard]] bool has_absent_receiver(Duration now) const;
@@ -34,18 +39,34 @@ class Exports {
     std::uint32_t position = 0;
   };
 
+  /// No message up to that entry is tagged after `newest`.
+  struct Mark {
+    Index index = 0;
+    Time newest{};
+  };
+
   [[nodiscard]] std::span<const Route> routes(Channel channel) const {
     return std::span{routes_}.subspan(first_route_[channel],
                                       first_route_[channel + 1] - first_route_[channel]);
   }
-  /// Returns true if it stopped only to let other work run.
-  bool serve_backlog(std::uint32_t link, storage::Log& log);
+  /// `newest` is the entry's, once it has been needed.
+  void add_message(Index index, ByteView batch, std::optional<Time>& newest, Route route,
+                   const history::Emit& emit);
+  [[nodiscard]] Time newest_in(ByteView batch) const;
+  /// Defers, unread, the entries after `index` that are known to be stale.
+  void leap(Outbound& link, Index index);
+  /// These two return the bytes that they have read: at least `most` if there may be more to do.
+  std::size_t serve_backlog(std::uint32_t link, storage::Log& log, std::size_t most);
+  std::size_t repay(std::uint32_t link, storage::Log& log, std::size_t most, Duration now);
 
   const ShardSpec& shard_;
   std::vector<Outbound> links_;
   std::vector<Route> routes_;
   std::vector<std::uint32_t> first_route_;
   Index released_;
+  Time newest_;
+  std::deque<Mark> marks_;  // Of the last few seconds.
+  std::size_t turn_ = 0;    // The link that last had spare time.
 };
 
 }  // namespace tw::link

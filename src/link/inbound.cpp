@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
+#include "order/overtaking.hpp"
 
 namespace tw::link {
 namespace {
@@ -18,15 +19,41 @@ constexpr std::uint64_t ack_bytes = 512 * std::uint64_t{1024};
 }  // namespace
 
 Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position,
-                 order::Engine& engine, Wire& wire)
+                 history::Ranges& overtaken, order::Engine& engine, Wire& wire)
     : spec_(shard.inbound[link]),
       link_(link),
       position_(position),
+      overtaken_(overtaken),
       engine_(engine),
       wire_(wire),
+      overtakable_(spec_.imports.size()),
       session_{epoch, 0},
       through_(position) {
+  for (Channel channel = 0; channel < overtakable_.size(); ++channel)
+    overtakable_[channel] = order::goes_on_without(engine.state(), spec_.first_channel + channel);
+  if (!overtaken_.empty()) tell_readers(true);
   start_over(Duration::min());
+}
+
+void Inbound::tell_readers(bool overtaken) {
+  for (Channel channel = 0; channel < overtakable_.size(); ++channel) {
+    if (overtakable_[channel]) engine_.frontiers().set_overtaken(spec_.first_channel + channel, overtaken);
+  }
+}
+
+void Inbound::set_overtaken(const history::Ranges& ranges) {
+  if (ranges.empty() != overtaken_.empty()) tell_readers(!ranges.empty());
+  overtaken_ = ranges;
+}
+
+// It may rest on work that is not committed: so does whatever this leader logs because of it.
+Time Inbound::closed_before() const {
+  Time closed = forever;
+  for (Channel channel = 0; channel < overtakable_.size(); ++channel) {
+    if (overtakable_[channel])
+      closed = std::min(closed, order::closed_before(engine_.state(), spec_.first_channel + channel));
+  }
+  return closed == forever ? Time::min() : closed - long_outage;
 }
 
 void Inbound::start_over(Duration now) {
@@ -53,7 +80,10 @@ void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView message
 
 void Inbound::check(const Parcel& parcel, ByteView messages) const {
   const std::size_t channels = spec_.imports.size();
-  if (!messages.empty() && parcel.through <= position_) throw DecodeError("a parcel repeats old messages");
+  if (parcel.repays ? overtaken_.empty() || !parcel.overtaken
+                    : !messages.empty() && parcel.through <= position_)
+    throw DecodeError("a parcel repeats old messages");
+  if (parcel.overtaken) check_ranges(*parcel.overtaken, std::max(position_, parcel.through));
   for (const FrontierRun& run : parcel.frontiers) {
     if (std::size_t{run.first} + run.count > channels)
       throw DecodeError("a frontier is for no channel of the link");
@@ -61,11 +91,19 @@ void Inbound::check(const Parcel& parcel, ByteView messages) const {
   history::scan_records(messages, [&](const history::Arrive& message) {
     if (message.channel >= channels) throw DecodeError("a message is for no channel of the link");
     if (message.tag < Tag{} || message.tag >= Tag::never()) throw DecodeError("a message has no valid tag");
+    if (parcel.repays &&
+        message.tag.time >= order::closed_before(engine_.state(), spec_.first_channel + message.channel))
+      throw DecodeError("a message was overtaken, though its tag was still open");
   });
 }
 
 void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage passage) {
-  if (!messages.empty()) {
+  if (parcel.overtaken) {
+    engine_.note(history::Overtaken{link_, *parcel.overtaken, parcel.repays});
+    set_overtaken(*parcel.overtaken);
+  }
+  if (parcel.repays) repayment_ = Repayment::accepted;
+  if (!messages.empty() || parcel.overtaken) {
     const auto arrive = [&](const history::Arrive& message) {
       engine_.arrive(spec_.first_channel + message.channel, message.tag, message.payload);
     };
@@ -76,7 +114,7 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
     engine_.set_passage(passage);
     history::scan_records(messages, Overloaded{arrive, backdate});
     engine_.set_passage(std::nullopt);
-    position_ = parcel.through;
+    position_ = std::max(position_, parcel.through);
     engine_.note(history::LinkPosition{link_, position_});
   }
   for (const FrontierRun& run : parcel.frontiers) {
@@ -99,10 +137,13 @@ void Inbound::receive(const Hello& hello, Duration now) {
 }
 
 void Inbound::receive(const Ahead& ahead) {
-  if (ahead.position > position_) {
+  history::Range lost{position_, ahead.receipt.position};
+  if (lost.through <= lost.after && !overtaken_.empty())
+    lost = {overtaken_.front().after, ahead.receipt.clear};
+  if (lost.through > lost.after) {
     wire_.found_behind(
         fmt::format("it had acknowledged entries {} to {} of shard {}, and no longer has their messages",
-                    position_ + 1, ahead.position, spec_.from));
+                    lost.after + 1, lost.through, spec_.from));
   } else if (ahead.receiver > session_.receiver) {
     wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them",
                                    spec_.from, session_.receiver, ahead.receiver));
@@ -118,33 +159,48 @@ void Inbound::reconnected(WorkerAddress peer, Duration now) {
 void Inbound::sealed(Index index) {
   if (!std::exchange(unsealed_, false)) return;
   if (pending_.empty() || pending_.back().index != index) pending_.push_back({index});
-  pending_.back().ack = {session_, {position_, through_}, bytes_};
+  pending_.back().ack = {
+      session_, {position_, overtaken_.empty() ? through_ : overtaken_.front().after}, bytes_};
+  pending_.back().repaid |= repayment_ == Repayment::accepted;
+}
+
+bool Inbound::invite_repayment() {
+  if (repayment_ != Repayment::committed) return false;
+  repayment_ = Repayment::invited;
+  return true;
+}
+
+Duration Inbound::subscribe(Duration now) {
+  if (now < subscribe_at_) return subscribe_at_;
+  Subscribe request{session_, position_, through_, overtaken_, {}, closed_before()};
+  if (overtakable_.any()) boost::to_block_range(overtakable_, std::back_inserter(request.overtakable));
+  for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.from, request);
+  subscribe_at_ = now + retry_;
+  retry_ = std::min(2 * retry_, keepalive);
+  return subscribe_at_;
 }
 
 Duration Inbound::poll(Index committed, bool stopping, Duration now) {
   for (; !pending_.empty() && pending_.front().index <= committed; pending_.pop_front()) {
     committed_ = pending_.front().ack;
+    if (pending_.front().repaid) repayment_ = Repayment::committed;
   }
   Ack ack = committed_;
-  if (held_) ack.bytes = acknowledged_.session == session_ ? acknowledged_.bytes : 0;
+  if (held_ && overtaken_.empty()) ack.bytes = acknowledged_.session == session_ ? acknowledged_.bytes : 0;
   if (sender_ && now >= heard_at_ + silence_limit) start_over(now);
-  if (!sender_) {
-    if (now >= subscribe_at_) {
-      for (const WorkerAddress copy : spec_.copies)
-        wire_.send(copy, spec_.from, Subscribe{session_, position_, through_});
-      subscribe_at_ = now + retry_;
-      retry_ = std::min(2 * retry_, keepalive);
-    }
-    return subscribe_at_;
-  }
+  if (!sender_) return subscribe(now);
   if (committed_.session != session_) return heard_at_ + silence_limit;
   const auto due = [&] {
-    if (acknowledged_.session != session_ || ack.bytes - acknowledged_.bytes >= ack_bytes) return now;
+    if (acknowledged_.session != session_ || ack.bytes - acknowledged_.bytes >= ack_bytes ||
+        repayment_ == Repayment::invited)
+      return now;
     if (ack.bytes == acknowledged_.bytes) return acknowledged_at_ + keepalive;
     return stopping ? now : acknowledged_at_ + ack_delay;
   };
   if (now >= due()) {
+    ack.closed_before = closed_before();
     wire_.send(*sender_, spec_.from, ack);
+    if (repayment_ != Repayment::accepted) repayment_ = Repayment::none;
     acknowledged_ = ack;
     acknowledged_at_ = now;
   }

@@ -12,9 +12,9 @@ namespace tw::link {
 /// them.
 class Inbound {
  public:
-  /// `position` is this link's entry in the shard's tables.
-  Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position, order::Engine& engine,
-          Wire& wire);
+  /// `position` and `overtaken` are this link's entries in the shard's tables.
+  Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position,
+          history::Ranges& overtaken, order::Engine& engine, Wire& wire);
 
   /// Throws DecodeError if the parcel does not fit the link, and is then unchanged.
   void receive(WorkerAddress from, const Parcel& parcel, ByteView messages, const history::Passage& passage,
@@ -24,7 +24,8 @@ class Inbound {
   /// Frames to or from that worker may have been lost.
   void reconnected(WorkerAddress peer, Duration now);
 
-  /// Stops opening the sender's window, so that its backlog stays with it.
+  /// Stops opening the sender's window, so that its backlog stays with it. Not while messages are overtaken,
+  /// since those can hold a frontier back.
   void hold_back(bool held) { held_ = held; }
 
   /// All that it has accepted so far is in the log up to `index`.
@@ -32,23 +33,33 @@ class Inbound {
   /// Subscribes and acknowledges. Returns when to call it again. A stop waits for acknowledgements, so with
   /// `stopping` they are not saved up.
   Duration poll(Index committed, bool stopping, Duration now);
+  /// The shard has time to spare, so the next poll asks for more overtaken messages without the usual delay.
+  /// Returns whether that changes anything.
+  bool invite_repayment();
 
  private:
   struct Pending {
     Index index = 0;
     Ack ack;
+    bool repaid = false;
   };
 
   void check(const Parcel& parcel, ByteView messages) const;
   void accept(const Parcel& parcel, ByteView messages, history::Passage passage);
+  void set_overtaken(const history::Ranges& ranges);
+  void tell_readers(bool overtaken);
+  [[nodiscard]] Time closed_before() const;
   void start_over(Duration now);
+  Duration subscribe(Duration now);
 
   const InboundLinkSpec& spec_;
   std::uint32_t link_;
   Index& position_;
+  history::Ranges& overtaken_;
   order::Engine& engine_;
   Wire& wire_;
 
+  boost::dynamic_bitset<std::uint8_t> overtakable_;
   SessionId session_;
   std::optional<WorkerAddress> sender_;  // Set once the session's first parcel has come.
   Epoch sender_epoch_ = 0;
@@ -57,6 +68,8 @@ class Inbound {
   std::uint64_t bytes_ = 0;
   bool unsealed_ = false;
   bool held_ = false;
+  /// How far the last portion of overtaken messages has got.
+  enum class Repayment : std::uint8_t { none, accepted, committed, invited } repayment_ = Repayment::none;
   std::deque<Pending> pending_;
   Ack committed_;
   Ack acknowledged_;

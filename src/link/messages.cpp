@@ -7,6 +7,25 @@ namespace tw::link {
 using history::append_varint;
 using history::take_varint;
 
+namespace {
+
+// These share a number with the count of loop reports, so they cost an ordinary parcel nothing.
+constexpr std::uint64_t has_ranges = 1;
+constexpr std::uint64_t repays = 2;
+constexpr std::uint64_t one_report = 4;
+
+}  // namespace
+
+void check_ranges(const history::Ranges& ranges, Index through) {
+  Index end = 0;
+  for (const history::Range range : ranges) {
+    if (range.after < end || range.through <= range.after || range.through > through)
+      throw DecodeError("a link's ranges of overtaken entries are out of order");
+    end = range.through;
+  }
+  if (ranges.size() > most_ranges) throw DecodeError("a link has too many ranges of overtaken entries");
+}
+
 void pack(Bytes& out, const Parcel& parcel) {
   for (const std::uint64_t number : {parcel.session.receiver, parcel.session.attempt, parcel.sender,
                                      parcel.serial, parcel.through, parcel.frontiers.size()}) {
@@ -20,7 +39,9 @@ void pack(Bytes& out, const Parcel& parcel) {
     append_varint(out, run.frontier.microstep);
     end = run.first + run.count;
   }
-  append_varint(out, parcel.loop_reports.size());
+  append_varint(out, parcel.loop_reports.size() * one_report + (parcel.overtaken ? has_ranges : 0) +
+                         (parcel.repays ? repays : 0));
+  if (parcel.overtaken) encode(out, *parcel.overtaken);
   for (const order::LoopReport& report : parcel.loop_reports) encode(out, report);
 }
 
@@ -34,7 +55,10 @@ Parcel unpack_parcel(ByteView& in) {
     end = run.first + run.count;
     parcel.frontiers.push_back(run);
   }
-  for (std::uint64_t reports = take_varint(in); reports > 0; --reports)
+  const std::uint64_t rest = take_varint(in);
+  if ((rest & has_ranges) != 0) decode(in, parcel.overtaken.emplace());
+  parcel.repays = (rest & repays) != 0;
+  for (std::uint64_t reports = rest / one_report; reports > 0; --reports)
     decode(in, parcel.loop_reports.emplace_back());
   return parcel;
 }

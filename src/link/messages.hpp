@@ -5,6 +5,9 @@
 //
 // The receiver drives it: it subscribes from its position, and subscribes again whenever anything is lost or
 // either side has a new leader. So the network may lose, double and reorder frames.
+//
+// After an outage, fresh messages overtake those that the receiver has timed out long ago. The receiver then
+// has the link up to its position, less a set of ranges, which the sender repays in its spare time.
 
 #include <functional>
 #include <variant>
@@ -32,17 +35,21 @@ struct Subscribe {
   SessionId session;
   Index position = 0;  // The last entry whose messages the receiver has.
   Index seen = 0;      // The furthest entry that it has heard of.
+  history::Ranges overtaken;
+  Bytes overtakable;                 // A bit for each channel. The others always keep their order.
+  Time closed_before = Time::min();  // Messages before this on those channels may be overtaken.
 };
 
 struct Ack {
   SessionId session;
   history::Receipt receipt;
   std::uint64_t bytes = 0;  // Of this session's messages, committed.
+  Time closed_before = Time::min();
 };
 
 /// The sender knows that the receiver once had more than it now claims.
 struct Ahead {
-  Index position = 0;
+  history::Receipt receipt;
   Epoch receiver = 0;
 };
 
@@ -61,10 +68,19 @@ struct Parcel {
   SessionId session;
   Epoch sender = 0;
   std::uint64_t serial = 0;  // From 1 in each session.
-  Index through = 0;         // With this, the receiver has all of the link's messages up to that entry.
+  Index through = 0;         // With this, the receiver has all of the link's messages up to that entry,
+  std::optional<history::Ranges> overtaken;  // but for these. Unset if they are as before.
+  bool repays = false;                       // Its messages are some that were overtaken.
   std::vector<FrontierRun> frontiers;
   std::vector<order::LoopReport> loop_reports;
 };
+
+/// A message that is less than this behind what its readers have closed keeps its turn.
+inline constexpr Duration long_outage = std::chrono::milliseconds{50};
+inline constexpr std::size_t most_ranges = 32;
+
+/// Throws DecodeError unless the ranges are few, ascend, and end by that entry.
+void check_ranges(const history::Ranges& ranges, Index through);
 
 /// Parcels are most of a quiet link's traffic, so they are packed more tightly than other messages.
 void pack(Bytes& out, const Parcel& parcel);

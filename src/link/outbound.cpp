@@ -43,19 +43,24 @@ Outbound::Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& 
       hello_retry_(first_hello_retry) {}
 
 void Outbound::receive(WorkerAddress from, const Subscribe& subscribe, Duration now) {
+  check_ranges(subscribe.overtaken, subscribe.seen);
   if (subscribe.seen > furthest_sent_) {
     return wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them",
                                           spec_.to, furthest_sent_ + 1, subscribe.seen));
   }
-  if (subscribe.position < receipt_.position || subscribe.session.receiver < session_.receiver) {
-    return wire_.send(from, spec_.to, Ahead{receipt_.position, session_.receiver});
+  const bool lost_repayment =
+      !subscribe.overtaken.empty() && subscribe.overtaken.front().after < receipt_.clear;
+  if (subscribe.position < receipt_.position || lost_repayment ||
+      subscribe.session.receiver < session_.receiver) {
+    return wire_.send(from, spec_.to, Ahead{receipt_, session_.receiver});
   }
   if (subscribe.session <= session_) return;
   receiver_ = from;
   session_ = subscribe.session;
   live_ = false;
-  serial_ = bytes_sent_ = bytes_acknowledged_ = 0;
+  serial_ = bytes_sent_ = bytes_acknowledged_ = bytes_at_repayment_ = 0;
   through_ = std::max(subscribe.position, receipt_.clear);
+  arrears_ = Arrears{subscribe, spec_.channels.size()};
   messages_.clear();
   frontiers_.clear();
   loop_reports_.clear();
@@ -66,7 +71,35 @@ void Outbound::receive(const Ack& ack, Duration now) {
   if (ack.session != session_ || ack.receipt.clear > furthest_sent_ || ack.bytes > bytes_sent_) return;
   receipt_ = {std::max(receipt_.position, ack.receipt.position), std::max(receipt_.clear, ack.receipt.clear)};
   bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
+  arrears_.close_before(ack.closed_before);
   heard_at_ = now;
+}
+
+void Outbound::defer(Index first, Index through) {
+  // The end of a range may have no message, but must stay in the log until the receiver has been told so.
+  if (arrears_.defer(first, through)) last_message_ = std::max(last_message_, through);
+}
+
+std::optional<Index> Outbound::owed() const {
+  if (arrears_.empty() || bytes_acknowledged_ < bytes_at_repayment_) return std::nullopt;
+  return arrears_.next();
+}
+
+void Outbound::repay_message(Index index, Time ready, std::uint32_t position, Tag tag, ByteView payload) {
+  if (!arrears_.covers(position)) return;
+  // A message that was stale when it was logged is the sender's fault, however long it has waited since.
+  const Time date = index >= epoch_ && ready - tag.time < long_outage ? ready : forever;
+  history::Writer& portion = arrears_.portion();
+  if (std::exchange(repayment_dated_, date) != date || portion.empty()) portion.clock(date);
+  portion.arrive(position, tag, payload);
+}
+
+void Outbound::finish_repaying(Index index, Duration now) {
+  // Whatever has been added goes first, and with it the ranges as they were.
+  if (has_news()) send_parcel(now);
+  if (!arrears_.repaid(index)) return;
+  send({session_, epoch_, ++serial_, through_, arrears_.take_change(), true}, arrears_.portion(), now);
+  bytes_at_repayment_ = bytes_sent_;
 }
 
 std::optional<Index> Outbound::wanted(Index released) const {
@@ -84,8 +117,7 @@ Duration Outbound::flush(Index released, Duration now) {
   // What the receiver has committed may be trimmed, so never go back to it.
   through_ = std::max(through_, receipt_.clear);
   if (receiver_) {
-    if (!messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() || now >= speak_at_)
-      send_parcel(now);
+    if (has_news() || now >= speak_at_) send_parcel(now);
   } else if (now >= speak_at_) {
     for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.to, Hello{epoch_});
     speak_at_ = now + hello_retry_;
@@ -94,14 +126,29 @@ Duration Outbound::flush(Index released, Duration now) {
   return speak_at_;
 }
 
+bool Outbound::has_news() const {
+  return !messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() || arrears_.changed();
+}
+
+void Outbound::send(const Parcel& parcel, history::Writer& messages, Duration now) {
+  wire_.send(*receiver_, spec_.to, parcel, messages.view());
+  furthest_sent_ = std::max(furthest_sent_, through_);
+  bytes_sent_ += messages.size();
+  speak_at_ = now + keepalive;
+  messages.clear();
+}
+
 void Outbound::send_parcel(Duration now) {
   join_runs(frontiers_);
-  Parcel parcel{session_, epoch_, ++serial_, through_, std::move(frontiers_), std::move(loop_reports_)};
-  wire_.send(*receiver_, spec_.to, parcel, messages_.view());
-  furthest_sent_ = std::max(furthest_sent_, through_);
-  bytes_sent_ += messages_.size();
-  speak_at_ = now + keepalive;
-  messages_.clear();
+  Parcel parcel{session_,
+                epoch_,
+                ++serial_,
+                through_,
+                arrears_.take_change(),
+                false,
+                std::move(frontiers_),
+                std::move(loop_reports_)};
+  send(parcel, messages_, now);
   frontiers_ = std::move(parcel.frontiers);
   frontiers_.clear();
   loop_reports_ = {};

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "history/batch.hpp"
-#include "link/messages.hpp"
+#include "link/arrears.hpp"
 
 namespace tw::link {
 
@@ -14,6 +14,7 @@ class Outbound {
   /// `receipt` is this link's entry in the shard's tables.
   Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& receipt, Wire& wire);
 
+  /// Throws DecodeError.
   void receive(WorkerAddress from, const Subscribe& subscribe, Duration now);
   void receive(const Ack& ack, Duration now);
 
@@ -26,7 +27,17 @@ class Outbound {
 
   /// The entry being released has a message for this link, whether or not it can take it now.
   void note_message(Index index) { last_message_ = index; }
-  void add_message(std::uint32_t position, Tag tag, ByteView payload) {
+  /// Whether the receiver would let fresher messages overtake this one.
+  [[nodiscard]] bool is_stale(std::uint32_t position, Tag tag) const {
+    return tag.time < arrears_.closed_before() && arrears_.covers(position);
+  }
+  /// Leaves the entries from `first` to `through` for later, as far as their channels may be overtaken.
+  void defer(Index first, Index through);
+  void add_message(Index index, std::uint32_t position, Tag tag, ByteView payload) {
+    if (arrears_.covers(position)) {
+      if (arrears_.defers(index)) return;
+      arrears_.end_range();
+    }
     messages_.arrive(position, tag, payload);
   }
   /// The messages that follow come from the log, and would have left at that time had the link been up. The
@@ -38,6 +49,14 @@ class Outbound {
   void add_loop_report(const order::LoopReport& report) { loop_reports_.push_back(report); }
   /// All of that entry's messages have been added.
   void finish_entry(Index index) { through_ = index; }
+
+  /// The overtaken entry that it is ready to send. One portion at a time is on its way, so the receiver sets
+  /// the pace.
+  [[nodiscard]] std::optional<Index> owed() const;
+  [[nodiscard]] const Arrears& arrears() const { return arrears_; }
+  /// Takes that entry's messages, with the time when they were ready to leave.
+  void repay_message(Index index, Time ready, std::uint32_t position, Tag tag, ByteView payload);
+  void finish_repaying(Index index, Duration now);
 
   /// Sends what was added, or a sign of life. Returns when to call it again.
   Duration flush(Index released, Duration now);
@@ -51,7 +70,9 @@ class Outbound {
   [[nodiscard]] const OutboundLinkSpec& spec() const { return spec_; }
 
  private:
+  [[nodiscard]] bool has_news() const;
   void send_parcel(Duration now);
+  void send(const Parcel& parcel, history::Writer& messages, Duration now);
   [[nodiscard]] std::uint64_t in_flight() const {
     return bytes_sent_ + messages_.size() - bytes_acknowledged_;
   }
@@ -70,10 +91,13 @@ class Outbound {
   Index last_message_;   // No later released entry has a message for this link.
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t bytes_acknowledged_ = 0;
+  std::uint64_t bytes_at_repayment_ = 0;  // Sent, up to the end of the last portion.
+  Time repayment_dated_ = Time::min();
   Duration speak_at_ = Duration::min();
   Duration heard_at_ = Duration::min();
   Duration hello_retry_;
 
+  Arrears arrears_;
   history::Writer messages_;
   std::vector<FrontierRun> frontiers_;
   std::vector<order::LoopReport> loop_reports_;

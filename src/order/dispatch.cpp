@@ -28,11 +28,12 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
     agenda_[reader.federate] = true;
     if (message.tag >= input.known) [[likely]] {
       input.known = message.tag.next();
-    } else if (message.tag < state_.members[reader.federate].closed_until(input) &&
-               deliver_tardy(reader.federate, input, message)) {
-      continue;
+      input.queue.push(message, state_.shelf);
+    } else if (message.tag >= state_.members[reader.federate].closed_until(input)) {
+      input.queue.push(message, state_.shelf);
+    } else if (!deliver_tardy(reader.federate, input, message)) {
+      input.queue.insert(message, state_.shelf);
     }
-    input.queue.push(message, state_.shelf);
   }
 }
 

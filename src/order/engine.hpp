@@ -38,12 +38,16 @@ class Engine {
   /// All that reached this host by `heard` has been passed in. Only deadlines up to then can time out, so a
   /// host that was paused does not blame a sender for what sits in its own socket.
   bool run(Time heard);
+  /// Ticks up to this time have been let through. It is behind the clock while the shard catches up.
+  [[nodiscard]] Time horizon() const { return horizon_; }
   /// When `run` next has work, if nothing arrives.
   [[nodiscard]] Time next_wake() { return std::min(wakes_.next(), waits_.next_deadline()); }
 
-  /// A message from another shard. Each must come once, and in its channel's order.
+  /// A message from another shard. Each must come once, and in its channel's order unless it is sure to
+  /// be tardy (see overtaking.hpp).
   void arrive(Channel channel, Tag tag, ByteView payload);
   Frontiers& frontiers() { return frontiers_; }
+  [[nodiscard]] const State& state() const { return state_; }
 
   /// The first tag that an ingress port can still take; Tag::never() once its stream has ended.
   [[nodiscard]] Tag next_ingress_tag(std::uint32_t federate) const;

@@ -38,6 +38,9 @@ Frontiers::Outlook Frontiers::outlook(const Member& member, std::size_t output) 
       unprompted = std::min(unprompted, effect_of(input.queue.next_tag()));
       Tag& bound = loop != none && input.loop == loop ? prompted : unprompted;
       bound = std::min(bound, effect_of(input.known));
+      // The handler of an overtaken message may yet schedule an action, just past what is closed.
+      if (input.overtaken && (triggers.tardy_inputs & abi::bit(input.port)) != 0) [[unlikely]]
+        unprompted = std::min(unprompted, member.closed_until(input).next());
     }
   }
   return {std::max(floor, unprompted), std::max(floor, std::min(unprompted, prompted))};
@@ -71,6 +74,13 @@ void Frontiers::advance(Channel channel, Tag frontier) {
     const Tag known = reader.delay.apply(frontier);
     if (known <= reader.input->known) continue;
     reader.input->known = known;
+    agenda_[reader.federate] = true;
+  }
+}
+
+void Frontiers::set_overtaken(Channel channel, bool overtaken) {
+  for (const Reader& reader : state_.channels[channel].readers) {
+    reader.input->overtaken = overtaken;
     agenda_[reader.federate] = true;
   }
 }

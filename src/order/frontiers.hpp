@@ -31,6 +31,9 @@ class Frontiers {
   /// Nothing more comes on the channel before `frontier`.
   void advance(Channel channel, Tag frontier);
 
+  /// Says whether messages that were overtaken on that channel are still to come.
+  void set_overtaken(Channel channel, bool overtaken);
+
   void count_message(ChannelState& channel) {
     ++channel.messages;
     if (channel.loop != none) stale_loops_.set(channel.loop);

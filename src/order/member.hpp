@@ -24,6 +24,7 @@ struct Input {
   std::uint32_t slot = 0;
   std::uint16_t port = 0;
   bool reply = false;
+  bool overtaken = false;  // Tardy messages from before `known` may be still to come.
   Channel channel = 0;
   std::uint32_t loop = none;  // Of the sender's port.
   Duration absent_after = forever;

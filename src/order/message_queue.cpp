@@ -57,6 +57,46 @@ void MessageQueue::push_behind(const Message& message, Shelf& shelf) {
   pack(tail, message);
 }
 
+bool MessageQueue::insert_before_later(Bytes& packed, std::size_t offset, const Message& message) {
+  while (offset < packed.size() && unpack(packed, offset).tag < message.tag)
+    offset += packed_size(unpack(packed, offset));
+  if (offset == packed.size()) return false;
+  const auto end = static_cast<std::ptrdiff_t>(packed.size());
+  pack(packed, message);
+  std::rotate(packed.begin() + static_cast<std::ptrdiff_t>(offset), packed.begin() + end, packed.end());
+  return true;
+}
+
+void MessageQueue::insert(const Message& message, Shelf& shelf) {
+  if (insert_before_later(head_, front_, message)) {
+    next_tag_ = front().tag;
+    return;
+  }
+  if (!backlog_) return push(message, shelf);
+  Bytes& tail = backlog_->tail;
+  auto& portions = backlog_->portions;
+  if (portions.empty() || (!tail.empty() && unpack(tail, 0).tag < message.tag)) {
+    if (!insert_before_later(tail, 0, message)) push_behind(message, shelf);
+    return;
+  }
+  auto portion = std::ranges::upper_bound(portions, message.tag, std::less{}, &Backlog::Portion::first);
+  if (portion != portions.begin()) --portion;
+  Bytes packed = backlog_->take(*portion);
+  if (!insert_before_later(packed, 0, message)) pack(packed, message);
+  // A long run of these would otherwise copy an ever larger portion.
+  if (packed.size() >= 2 * shelf.portion_bytes() && packed_size(unpack(packed, 0)) < packed.size()) {
+    std::size_t middle = 0;
+    for (std::size_t next = packed_size(unpack(packed, 0));
+         middle < packed.size() / 2 && next < packed.size(); next += packed_size(unpack(packed, next)))
+      middle = next;
+    Bytes upper = copy_of(ByteView{packed}.subspan(middle));
+    packed.resize(middle);
+    const Tag first = unpack(upper, 0).tag;
+    portion = std::prev(portions.insert(std::next(portion), backlog_->shelve(std::move(upper), first)));
+  }
+  *portion = backlog_->shelve(std::move(packed), std::min(portion->first, message.tag));
+}
+
 void MessageQueue::move_on() {
   while (front_ == head_.size() && backlog_) {
     front_ = 0;

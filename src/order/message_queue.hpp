@@ -34,6 +34,9 @@ class MessageQueue {
     pack(head_, message);
   }
 
+  /// Like `push`, for a message that later ones may have overtaken.
+  void insert(const Message& message, Shelf& shelf);
+
   void pop() {
     front_ += packed_size(front());
     settle();
@@ -75,6 +78,8 @@ class MessageQueue {
             {packed.data() + offset + sizeof header, header.size}};
   }
 
+  /// Puts it before the first later message from `offset` on. Returns false if there is none.
+  static bool insert_before_later(Bytes& packed, std::size_t offset, const Message& message);
   static bool erase(Bytes& packed, std::size_t offset, Tag tag);
 
   void settle() {

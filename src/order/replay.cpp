@@ -90,8 +90,12 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   for (const Reader& reader : state.readers) {
     if (state_.members[reader.federate].health == Health::dormant) continue;
     const Tag due = reader.delay.apply(tag);
-    reader.input->queue.push({due, now_, payload}, state_.shelf);
-    reader.input->known = std::max(reader.input->known, due.next());
+    if (due < reader.input->known) [[unlikely]] {
+      reader.input->queue.insert({due, now_, payload}, state_.shelf);
+    } else {
+      reader.input->queue.push({due, now_, payload}, state_.shelf);
+      reader.input->known = due.next();
+    }
   }
 }
 

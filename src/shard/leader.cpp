@@ -9,9 +9,15 @@ namespace {
 using namespace std::chrono_literals;
 
 // One call of `work` ends at the first of these, so that sockets are read and heartbeats sent in time.
-constexpr Duration slice = 1ms;
+constexpr Duration live_slice = 1ms;
 constexpr int runs_per_slice = 4'096;
 constexpr std::size_t batch_bytes = std::size_t{1} << 20U;
+
+// A shard that is this far behind the clock meets no deadline anyway, so it runs in its worker's spare time.
+// It goes at the pace of its commits, or it would flood the disks and workers of its other copies.
+constexpr Duration far_behind = 250ms;
+constexpr Duration catch_up_slice = 500us;
+constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
 
 // A commit costs much the same whatever its size. So for each batch that is still uncommitted, the next stays
 // open a little longer.
@@ -106,16 +112,28 @@ void Leader::apply_quota() {
   links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
 }
 
+void Leader::run_federates(Time heard, Time start, Duration slice) {
+  clock_log_.update();
+  const std::size_t full = gate_.batch().size() + batch_bytes;
+  for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
+    if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
+  }
+  far_behind_ = has_work_ && engine_.horizon() < engine_.now() - far_behind;
+}
+
+bool Leader::catch_up(Time heard) {
+  const bool runs = far_behind_ && may_log() && !held_by_quota_ && !held_since_ &&
+                    gate_.uncommitted_bytes() < catch_up_uncommitted_bytes;
+  if (runs) run_federates(heard, read_clock(), catch_up_slice);
+  return (serving() && !failure_ && links_.catch_up(monotonic())) || runs;
+}
+
 void Leader::work(Time heard) {
   const Time start = read_clock();
   if (may_log() && !held_by_quota_) {
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
-    clock_log_.update();
-    const std::size_t full = gate_.batch().size() + batch_bytes;
-    for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
-      if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
-    }
+    if (!far_behind_) run_federates(heard, start, live_slice);
   } else if (!held_since_) {
     held_since_ = start;
   }
@@ -161,7 +179,7 @@ Duration Leader::release() {
     wake = std::min(wake, next_seal_at());
   }
   if (!may_log()) return until(wake, now);
-  if (held_by_quota_) return until(std::min(wake, snapshot_at_), now);
+  if (held_by_quota_ || (far_behind_ && !held_since_)) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
 
   Time next = engine_.next_wake();
@@ -242,9 +260,9 @@ void Leader::describe(protocol::ShardStatus& status) const {
   status.now = seat_.clock.local();
   status.furthest = engine_.furthest();
   status.stop = parts_.state.stop;
-  status.drained = sealed_through_stop() &&
-                   snapshotter_.covers_everything() && parts_.tables.sinks_done >= last_active_ &&
-                   links_.exports().delivered(last_active_) && subscriptions_.sent(last_active_);
+  status.drained = sealed_through_stop() && snapshotter_.covers_everything() &&
+                   parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
+                   subscriptions_.sent(last_active_);
   status.activity = (epoch_ << 32U) + engine_.activity();
   for (const order::Blocked& blocked : engine_.blocked(waits_in_status)) {
     status.waits.push_back({seat_.spec.federates[blocked.federate].name, blocked.event,

@@ -52,6 +52,9 @@ class Leader {
 
   /// Runs federates for a moment, and proposes what they did.
   void work(Time heard);
+  /// Does a little of what can wait for live work: ticks that are long overdue, and the links' backlogs.
+  /// Returns whether it did anything.
+  bool catch_up(Time heard);
   /// Lets out what is committed. Returns how long it can wait.
   Duration release();
 
@@ -76,6 +79,7 @@ class Leader {
   [[nodiscard]] std::optional<std::string> no_room() const;
   [[nodiscard]] bool sealed_through_stop() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
+  void run_federates(Time heard, Time start, Duration slice);
   Duration next_seal_at();
   void seal();
 
@@ -96,6 +100,7 @@ class Leader {
   Duration lost_;
   std::optional<Time> held_since_;
   bool has_work_ = true;
+  bool far_behind_ = false;
   Duration snapshot_at_ = forever;
   Duration sealed_at_ = Duration::min();
   std::uint64_t sealed_activity_ = 0;

@@ -3,6 +3,16 @@
 #include "base/overloaded.hpp"
 
 namespace tw::shard {
+namespace {
+
+/// Nothing that the shard has emitted is tagged later.
+Time furthest_floor(const order::State& state) {
+  Time furthest{};
+  for (const order::Member& member : state.members) furthest = std::max(furthest, member.floor.time);
+  return furthest;
+}
+
+}  // namespace
 
 Links::Links(const LeaderParts& parts, link::Epoch epoch, const ClockLog& clocks, Counters& counters,
              std::function<void(std::string)> halt)
@@ -10,11 +20,11 @@ Links::Links(const LeaderParts& parts, link::Epoch epoch, const ClockLog& clocks
       clocks_(clocks),
       counters_(counters),
       halt_(std::move(halt)),
-      exports_(parts.spec, epoch, parts.tables.outbound, *this) {
+      exports_(parts.spec, epoch, furthest_floor(parts.state), parts.tables.outbound, *this) {
   link::Wire& wire = *this;
   for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
     inbound_.try_emplace(parts.spec.inbound[link].from, parts.spec, link, epoch, parts.tables.inbound[link],
-                         parts.engine, wire);
+                         parts.tables.overtaken[link], parts.engine, wire);
   }
 }
 
@@ -71,6 +81,12 @@ Duration Links::poll(Duration now) {
     wake = std::min(wake, link.poll(parts_.gate.released(), stopping, now));
   }
   return wake;
+}
+
+bool Links::catch_up(Duration now) {
+  bool worked = exports_.catch_up(parts_.log, now);
+  for (auto& [shard, link] : inbound_) worked |= link.invite_repayment();
+  return worked;
 }
 
 void Links::send(WorkerAddress to, ShardId shard, const link::Control& control) {

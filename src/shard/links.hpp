@@ -25,6 +25,8 @@ class Links final : private link::Wire {
   void hold_back_beyond(Tag tag);
   /// Returns when to call it again.
   Duration poll(Duration now);
+  /// Does a little of what can wait for live work. Returns whether it did anything, and so needs a poll.
+  bool catch_up(Duration now);
 
   link::Exports& exports() { return exports_; }
   [[nodiscard]] const link::Exports& exports() const { return exports_; }

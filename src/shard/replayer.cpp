@@ -57,6 +57,7 @@ void Replayer::feed(const storage::Entry& entry) {
         knows_gaps_ = true;
       },
       [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position.index; },
+      [&](const history::Overtaken& lack) { tables_.overtaken.at(lack.link) = lack.ranges; },
       [&](const history::Session& session) { tables_.apply(session); },
       [&](const history::SubscriberPosition& position) {
         tables_.subscribers.at(position.subscriber) = position.cursor;

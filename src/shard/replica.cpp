@@ -234,8 +234,16 @@ bool Replica::has_joined() const {
   return !halted_ && role != replication::Role::recovering && role != replication::Role::halted;
 }
 
+bool Replica::catch_up(Time heard) {
+  if (!leader_) return stand_by();
+  const Duration began = monotonic();
+  const bool worked = leader_->catch_up(heard);
+  allow_for_slow_call(monotonic() - began);
+  return worked;
+}
+
 bool Replica::stand_by() {
-  if (halted_ || leader_ || consensus_->leading()) return false;
+  if (halted_ || consensus_->leading()) return false;
   // A takeover that was cut short has replayed entries that may never be committed.
   if (std::exchange(replayed_ahead_, false)) replayer_.reset();
   const Duration now = monotonic();

@@ -26,8 +26,8 @@ class Replica {
 
   /// The work that deadlines depend on. Returns how long it can wait.
   Duration poll(Time heard);
-  /// Replays a little as a follower. Returns whether there is more.
-  bool stand_by();
+  /// A little of the work that can wait for that. Returns whether there may be more.
+  bool catch_up(Time heard);
 
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);
@@ -42,6 +42,8 @@ class Replica {
   Duration monotonic() { return clock_.source().monotonic(); }
   [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
   void send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body);
+  /// Replays a little as a follower. Returns whether there is more.
+  bool stand_by();
   Duration poll_consensus();
   void step_down_if_deposed();
   void allow_for_slow_call(Duration lasted);

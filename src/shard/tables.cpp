@@ -6,12 +6,16 @@ namespace tw::shard {
 
 Tables::Tables(const ShardSpec& spec)
     : inbound(spec.inbound.size()),
+      overtaken(spec.inbound.size()),
       outbound(spec.outbound.size()),
       subscribers(spec.subscribers.size()),
       last_snapshots(spec.federates.size()) {}
 
 void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.inbound = inbound;
+  for (std::uint32_t link = 0; link < overtaken.size(); ++link) {
+    if (!overtaken[link].empty()) checkpoint.overtaken.push_back({link, overtaken[link]});
+  }
   checkpoint.outbound = outbound;
   for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
   checkpoint.subscribers = subscribers;
@@ -24,6 +28,8 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
     throw Error("a checkpoint in the log does not fit the shard's plan");
   }
   inbound = checkpoint.inbound;
+  overtaken.assign(inbound.size(), {});
+  for (const history::Overtaken& lack : checkpoint.overtaken) overtaken.at(lack.link) = lack.ranges;
   outbound = checkpoint.outbound;
   sessions.clear();
   for (const history::Session& session : checkpoint.sessions) apply(session);

@@ -19,6 +19,7 @@ struct Tables {
   void apply(const history::Session& session);
 
   std::vector<Index> inbound;
+  std::vector<history::Ranges> overtaken;  // For each inbound link.
   std::vector<history::Receipt> outbound;
   std::map<std::string, history::Session> sessions;
   std::vector<history::Cursor> subscribers;

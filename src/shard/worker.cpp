@@ -68,14 +68,13 @@ Duration Worker::poll() {
   }
   Duration sleep = std::chrono::seconds{1};
   for (auto& [shard, replica] : replicas_) sleep = std::min(sleep, replica->poll(heard_));
-  // Followers replay in the time that leaders leave, and now and then even if they leave none.
-  constexpr unsigned polls_per_turn = 8;
-  if (sleep > Duration{} || ++busy_polls_ % polls_per_turn == 0) {
-    const Duration start = clock_.source().monotonic();
+  if (const Duration start = clock_.source().monotonic(); spare_time_.available(sleep > Duration{}, start)) {
     for (auto& [shard, replica] : replicas_) {
-      if (replica->stand_by()) sleep = {};
+      if (replica->catch_up(heard_)) sleep = {};
     }
-    sleep = std::max(Duration{}, sleep - (clock_.source().monotonic() - start));
+    const Duration end = clock_.source().monotonic();
+    spare_time_.used(start, end);
+    sleep = std::max(Duration{}, sleep - (end - start));
   }
   // The owner reads its sockets after this, so the next poll has heard everything up to now.
   heard_ = clock_.will_sleep(sleep);

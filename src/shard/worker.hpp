@@ -11,6 +11,7 @@
 #include "shard/beacon_network.hpp"
 #include "shard/environment.hpp"
 #include "shard/host_clock.hpp"
+#include "shard/spare_time.hpp"
 #include "storage/log.hpp"
 
 namespace tw::shard {
@@ -84,7 +85,7 @@ class Worker {
   Shelf& shelf_;
   HostClock clock_;
   Time heard_ = Time::min();
-  unsigned busy_polls_ = 0;
+  SpareTime spare_time_;
   bool far_off_ = false;
   BeaconNetwork network_;
   Observer& observer_;

@@ -66,6 +66,12 @@ void check_sinks(World& world, const std::vector<History>& histories, bool stopp
 void check_notes(World& world, const ShardSpec& shard, const History& history) {
   std::uint64_t timeouts = 0;
   std::uint64_t tardies = 0;
+  std::uint64_t overtaken = 0;
+  bool overtaken_arrive = false;
+  std::map<std::uint32_t, std::size_t> open_ranges;  // By link.
+  const auto count_if_lacking = [&](const char* what) {
+    world.count(what, std::ranges::any_of(open_ranges, [](auto link) { return link.second > 0; }) ? 1 : 0);
+  };
   const Overloaded visit{
       [&](const history::Quarantine& note) {
         const FederateSpec& federate = shard.federates[note.federate];
@@ -75,9 +81,19 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
       },
       [&](const history::Timeout&) { ++timeouts; },
       [&](const history::Tardy&) { ++tardies; },
+      [&](const history::Overtaken& note) {
+        overtaken_arrive = note.arriving;
+        const bool opens = std::exchange(open_ranges[note.link], note.ranges.size()) < note.ranges.size();
+        world.count("overtaking: ranges", opens ? 1 : 0);
+        world.count("overtaking: ranges beside another", opens && note.ranges.size() > 1 ? 1 : 0);
+      },
+      [&](const history::Arrive&) { overtaken += overtaken_arrive ? 1 : 0; },
+      [&](const history::LinkPosition&) { overtaken_arrive = false; },
+      [&](const history::Checkpoint&) { count_if_lacking("overtaking: checkpoints with a range"); },
       [&](const history::Skip&) { world.count("reached: timers that skipped"); },
       [&](const history::Gap&) { world.count("reached: gaps after a stop"); },
       [&](const history::Resume& resume) {
+        count_if_lacking("overtaking: takeovers with a range");
         world.count(resume.node == shard.copies[0].node ? "reached: takeovers by the planned node"
                                                         : "reached: takeovers by another node");
       },
@@ -88,6 +104,7 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
   for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
   world.count("reached: timeouts", timeouts);
   world.count("reached: tardy messages", tardies);
+  world.count("overtaking: messages overtaken", overtaken);
 }
 
 }  // namespace
