@@ -37,6 +37,9 @@ Tcp::socket moved_to(EventLoop& loop, Tcp::socket socket) {
   moved.non_blocking(true, ignored);
   moved.set_option(Tcp::no_delay{true}, ignored);
   moved.set_option(Tcp::socket::keep_alive{true}, ignored);
+  // TCP_RTO_MIN_US and TCP_DELACK_MAX_US, from Linux 6.15. Both are rounded up to two of the kernel's ticks.
+  set_tcp_option(moved, 45, 5000);
+  set_tcp_option(moved, 46, 5000);
   set_tcp_option(moved, TCP_KEEPIDLE, 30);
   set_tcp_option(moved, TCP_KEEPINTVL, 5);
   return moved;
