@@ -21,8 +21,6 @@ constexpr std::size_t most_opened_for_client = std::size_t{128} << 10U;
 constexpr std::size_t unread_answers_bytes = std::size_t{8} << 20U;
 constexpr Duration unread_answers_pause = std::chrono::milliseconds{10};
 
-constexpr const char* lapsed = "its certificate has expired or been withdrawn";
-
 void set_tcp_option(Tcp::socket& socket, int option, int value) {
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
 }
@@ -37,9 +35,6 @@ Tcp::socket moved_to(EventLoop& loop, Tcp::socket socket) {
   moved.non_blocking(true, ignored);
   moved.set_option(Tcp::no_delay{true}, ignored);
   moved.set_option(Tcp::socket::keep_alive{true}, ignored);
-  // TCP_RTO_MIN_US and TCP_DELACK_MAX_US, from Linux 6.15. Both are rounded up to two of the kernel's ticks.
-  set_tcp_option(moved, 45, 5000);
-  set_tcp_option(moved, 46, 5000);
   set_tcp_option(moved, TCP_KEEPIDLE, 30);
   set_tcp_option(moved, TCP_KEEPINTVL, 5);
   return moved;
@@ -62,12 +57,6 @@ bool Connection::send(ByteView head, const SharedBytes& body) {
   queue_.push(head, body);
   flush_later();
   return true;
-}
-
-void Connection::take_over(SendQueue queue) {
-  invariant(queue_.size() == 0, "a connection takes over a queue only when its own is empty");
-  queue_ = std::move(queue);
-  flush_later();
 }
 
 void give_up_after(Tcp::socket& socket, Duration silence) {
@@ -108,7 +97,7 @@ void Connection::flush() {
   flush_due_ = false;
   trust::Session* session = stream_.session.get();
   if (closed_) return;
-  if (session != nullptr && session->lapsed()) return fail(lapsed);
+  if (has_lapsed()) return fail(lapsed);
   while (unsent() > 0) {
     ErrorCode error;
     if (session == nullptr) {
@@ -169,7 +158,7 @@ void Connection::read() {
 
 void Connection::on_read(ErrorCode error, std::size_t bytes) {
   if (closed_) return;
-  if (stream_.session && stream_.session->lapsed()) return report_closed(lapsed, true);
+  if (has_lapsed()) return report_closed(lapsed, true);
   if (!failure_.empty()) return report_closed(failure_, false);
   if (error == asio::error::eof) return report_closed("it closed the connection", false);
   if (error) return report_closed(error.message(), false);

@@ -46,17 +46,18 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
     std::function<void()> unencrypted;
   };
 
+  static constexpr const char* lapsed = "its certificate has expired or been withdrawn";
+
   Connection(EventLoop& loop, Stream stream, Handlers handlers);
   static std::shared_ptr<Connection> open(EventLoop& loop, Stream stream, Handlers handlers);
 
   /// Queues a frame for the end of the round. False if too much is waiting already.
   bool send(ByteView head, const SharedBytes& body = nullptr);
-  /// Sends frames that were queued before there was a connection. Nothing else may be waiting.
-  void take_over(SendQueue queue);
   [[nodiscard]] std::size_t unsent() const { return queue_.size() + sealed_bytes(); }
   [[nodiscard]] bool is_secured() const { return stream_.peer() != nullptr; }
+  [[nodiscard]] bool has_lapsed() const { return stream_.session && stream_.session->lapsed(); }
   [[nodiscard]] bool needs_renewal() const {
-    return stream_.session && (stream_.session->outdated() || stream_.session->lapsed());
+    return has_lapsed() || (stream_.session && stream_.session->outdated());
   }
 
   void set_limit(std::size_t max_frame_bytes) { stream_.reader.set_limit(max_frame_bytes); }

@@ -8,6 +8,7 @@ EventLoop::EventLoop() : keep_running_(io_.get_executor()), alarm_(io_) {}
 
 void EventLoop::receive() {
   ++round_;
+  round_began_ = monotonic();
   for (const auto& member : std::exchange(to_resume_, {})) member->resume();
   io_.poll();
 }

@@ -14,6 +14,8 @@ namespace tw::net {
 namespace asio = boost::asio;
 using ErrorCode = boost::system::error_code;
 
+inline Duration monotonic() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
 /// One thread's sockets and timers. The thread repeats a round: `receive`, its own work, `flush`, `sleep`.
 /// Only `post` and `wake` may be called from other threads.
 class EventLoop {
@@ -47,6 +49,8 @@ class EventLoop {
   void resume_next_round(std::shared_ptr<Member> member) { to_resume_.push_back(std::move(member)); }
 
   [[nodiscard]] std::uint64_t round() const { return round_; }
+  /// All that had arrived by this `monotonic` time has been handled.
+  [[nodiscard]] Duration round_began() const { return round_began_; }
   asio::io_context& io() { return io_; }
 
  private:
@@ -57,6 +61,7 @@ class EventLoop {
   bool alarm_moved_ = false;
   std::atomic<bool> waking_ = false;
   std::uint64_t round_ = 0;
+  Duration round_began_{};
   std::vector<std::shared_ptr<Member>> to_flush_;
   std::vector<std::shared_ptr<Member>> to_resume_;
 };

@@ -6,7 +6,6 @@
 
 #include "base/text.hpp"
 #include "net/loopback.hpp"
-#include "shard/environment.hpp"
 
 namespace tw::net {
 namespace {
@@ -23,9 +22,10 @@ constexpr Duration most_clock_error = 5s;
 
 }  // namespace
 
-PeerLink::PeerLink(EventLoop& loop, const Station& station, Receiver& receiver, WorkerAddress self,
-                   WorkerAddress peer)
+PeerLink::PeerLink(EventLoop& loop, Exchange& exchange, const Station& station, Receiver& receiver,
+                   WorkerAddress self, WorkerAddress peer)
     : loop_(loop),
+      exchange_(exchange),
       station_(station),
       receiver_(receiver),
       self_(self),
@@ -42,15 +42,22 @@ PeerLink::~PeerLink() {
   lifeline_->cut = true;
 }
 
-void PeerLink::send(ByteView head, const SharedBytes& body) {
+void PeerLink::send(Flow flow, ByteView head, const SharedBytes& body) {
   if (connection_) {
-    connection_->send(head, body);
+    connection_->send(flow, head, body);
     return;
   }
   wanted_ = true;
   if (phase_ == Phase::idle) call();
   // Once a call has failed, frames would only grow stale here. Their senders hear when the peer is back.
-  if (!failing_since_ && waiting_.size() <= max_unsent_bytes) waiting_.push(head, body);
+  if (failing_since_ || waiting_bytes_ > max_unsent_bytes) return;
+  waiting_.push_back({flow, copy_of(head), body});
+  waiting_bytes_ += sizeof(Waiting) + head.size() + (body ? body->size() : 0);
+}
+
+std::vector<PeerLink::Waiting> PeerLink::take_waiting() {
+  waiting_bytes_ = 0;
+  return std::exchange(waiting_, {});
 }
 
 void PeerLink::keep_connected() {
@@ -113,8 +120,8 @@ void PeerLink::on_secured(Dialer::Outcome outcome) {
 void PeerLink::greet(Stream stream) {
   begin_attempt(std::move(stream));
   greeted_at_ = station_.now();
-  attempt_->send(to_bytes(protocol::Hello{.federation = station_.federation,
-                                          .purpose = protocol::PeerPurpose{station_.plan, self_, peer_}}));
+  attempt_->greet(to_bytes(protocol::Hello{.federation = station_.federation,
+                                           .purpose = protocol::PeerPurpose{station_.plan, self_, peer_}}));
 }
 
 void PeerLink::answer(Stream stream) {
@@ -123,23 +130,29 @@ void PeerLink::answer(Stream stream) {
   end_attempt();
   phase_ = Phase::answering;
   begin_attempt(std::move(stream));
-  attempt_->send(to_bytes(protocol::HelloReply{station_.welcome()}));
+  attempt_->greet(to_bytes(protocol::HelloReply{station_.welcome()}));
 }
 
 void PeerLink::begin_attempt(Stream stream) {
   const std::uint64_t number = ++attempt_number_;
-  const auto on_frame = [this, number](ByteView frame) {
-    if (number == attempt_number_) return on_greeting(frame);
-    deliver(station_, receiver_, peer_, frame);
-  };
   const auto on_closed = [this, number](const std::string& reason, bool fault) {
     if (connection_ && number == connection_number_) return lose(reason, fault);
     if (number != attempt_number_) return;
     const bool alien = fault && !station_.credentials;
     fail_attempt(alien ? "the program at that address is not a Tagwarden node" : reason, fault);
   };
-  give_up_after(stream.socket, 4 * patience());
-  attempt_ = Connection::open(loop_, std::move(stream), {on_frame, on_closed});
+  const auto on_obstructed = [this] {
+    station_.warn(
+        fmt::format("datagrams do not get to {} and back, so it is reached over TCP, where a lost packet "
+                    "can cost 200 ms; open the nodes' ports for UDP too",
+                    station_.describe(peer_.node)));
+  };
+  Conduit::Handlers handlers{.greeting = [this](ByteView frame) { on_greeting(frame); },
+                             .frame = [this](ByteView frame) { deliver(station_, receiver_, peer_, frame); },
+                             .closed = on_closed,
+                             .obstructed = on_obstructed};
+  attempt_ =
+      std::make_shared<Conduit>(loop_, exchange_, std::move(stream), 4 * patience(), std::move(handlers));
   await_answer();
 }
 
@@ -152,7 +165,7 @@ void PeerLink::await_answer() {
 void PeerLink::on_greeting(ByteView frame) {
   if (phase_ == Phase::greeting) {
     if (const auto objection = objection_to(frame)) return fail_attempt(*objection, true);
-    attempt_->send({});
+    attempt_->greet({});
   }
   establish();
 }
@@ -192,10 +205,8 @@ void PeerLink::establish() {
   connection_ = std::exchange(attempt_, nullptr);
   connection_number_ = attempt_number_;
   end_attempt();
-  connection_->set_limit(shard::max_peer_frame_bytes);
-  connection_->flush();
-  SendQueue waiting = std::exchange(waiting_, {});
-  if (connection_->unsent() == 0) connection_->take_over(std::move(waiting));
+  connection_->start();
+  for (const Waiting& frame : take_waiting()) connection_->send(frame.flow, frame.head, frame.body);
   backoff_ = {};
   failing_since_.reset();
   if (!std::exchange(last_failure_, {}).empty()) {
@@ -233,7 +244,7 @@ void PeerLink::fail_attempt(const std::string& reason, bool refusal) {
   const bool ours = phase_ != Phase::answering;
   end_attempt();
   if (connection_) return watch_certificates();
-  if (std::exchange(waiting_, {}).size() > 0) wanted_ = true;
+  if (!take_waiting().empty()) wanted_ = true;
   if (ours) {
     failing_since_ = failing_since_.value_or(called_at_);
     const bool lasting = std::chrono::steady_clock::now() - *failing_since_ > quiet_failures;

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <random>
 
+#include "net/conduit.hpp"
 #include "net/dialer.hpp"
 #include "net/station.hpp"
 
@@ -18,14 +19,14 @@ namespace tw::net {
 
 class PeerLink {
  public:
-  PeerLink(EventLoop& loop, const Station& station, Receiver& receiver, WorkerAddress self,
-           WorkerAddress peer);
+  PeerLink(EventLoop& loop, Exchange& exchange, const Station& station, Receiver& receiver,
+           WorkerAddress self, WorkerAddress peer);
   ~PeerLink();
   PeerLink(const PeerLink&) = delete;
   PeerLink& operator=(const PeerLink&) = delete;
 
   /// The frame waits while a call is under way. It is dropped if the call fails or the queue is full.
-  void send(ByteView head, const SharedBytes& body);
+  void send(Flow flow, ByteView head, const SharedBytes& body);
   /// Connects now and after every loss, whether or not there is anything to send.
   void keep_connected();
   /// Takes a call from the peer, whose Hello has been checked.
@@ -38,6 +39,12 @@ class PeerLink {
   struct Lifeline {
     std::mutex mutex;
     bool cut = false;
+  };
+
+  struct Waiting {
+    Flow flow = 0;
+    Bytes head;
+    SharedBytes body;
   };
 
   void call();
@@ -53,6 +60,7 @@ class PeerLink {
 
   void begin_attempt(Stream stream);
   void await_answer();
+  std::vector<Waiting> take_waiting();
   void end_attempt();
   void fail_attempt(const std::string& reason, bool refusal);
   void rest(Duration pause);
@@ -61,21 +69,23 @@ class PeerLink {
   [[nodiscard]] Duration patience() const;
 
   EventLoop& loop_;
+  Exchange& exchange_;
   const Station& station_;
   Receiver& receiver_;
   WorkerAddress self_;
   WorkerAddress peer_;
-  std::shared_ptr<Connection> connection_;
-  std::uint64_t connection_number_ = 0;   // That of the attempt which made it.
-  std::shared_ptr<Connection> replaced_;  // Left for the peer to close, once it has changed over.
-  SendQueue waiting_;
+  std::shared_ptr<Conduit> connection_;
+  std::uint64_t connection_number_ = 0;  // That of the attempt which made it.
+  std::shared_ptr<Conduit> replaced_;    // Left for the peer to close, once it has changed over.
+  std::vector<Waiting> waiting_;
+  std::size_t waiting_bytes_ = 0;
   bool wanted_ = false;
   bool kept_ = false;
 
   // The call that is being made or answered.
   Phase phase_ = Phase::idle;
   std::uint64_t attempt_number_ = 0;  // Handlers of an earlier attempt find it changed, and do nothing.
-  std::shared_ptr<Connection> attempt_;
+  std::shared_ptr<Conduit> attempt_;
   std::shared_ptr<Lifeline> lifeline_ = std::make_shared<Lifeline>();
   Tcp::resolver resolver_;
   Tcp::socket socket_;

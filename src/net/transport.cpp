@@ -2,11 +2,13 @@
 
 namespace tw::net {
 
-Transport::Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver)
+Transport::Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver,
+                     FlowOf flow_of)
     : loop_(loop),
       station_(station),
       self_{station.node, worker},
       receiver_(receiver),
+      flow_of_(flow_of),
       clients_(loop, station) {}
 
 void Transport::add_neighbour(Transport& neighbour) {
@@ -32,7 +34,7 @@ void Transport::answer_client(ShardId shard, Stream stream, std::shared_ptr<cons
 
 void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
   if (to.node != self_.node) {
-    if (to.node < station_.cluster.nodes.size()) link_to(to).send(head, body);
+    if (to.node < station_.cluster.nodes.size()) link_to(to).send(flow_of_(head), head, body);
     return;
   }
   const auto neighbour = neighbours_.find(to.worker);
@@ -43,16 +45,25 @@ void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
   if (body) append(frames, *body);
 }
 
-void Transport::flush() {
-  loop_.flush();
+Duration Transport::flush() {
   for (auto& [worker, neighbour] : neighbours_) {
     if (!neighbour.frames.empty())
       neighbour.transport->post_frames(self_, std::exchange(neighbour.frames, {}));
   }
+  const Duration now = monotonic();
+  Duration due = forever;
+  for (Conduit* conduit : exchange_.conduits) due = std::min(due, conduit->pump(now));
+  loop_.flush();
+  return due == forever ? forever : std::max(due, now) - now;
+}
+
+void Transport::impair(const Impairment& impairment) {
+  exchange_.impairment = impairment;
+  for (Conduit* conduit : exchange_.conduits) conduit->review_limit();
 }
 
 PeerLink& Transport::link_to(WorkerAddress peer) {
-  return links_.try_emplace(peer, loop_, station_, receiver_, self_, peer).first->second;
+  return links_.try_emplace(peer, loop_, exchange_, station_, receiver_, self_, peer).first->second;
 }
 
 void Transport::post_frames(WorkerAddress from, Bytes frames) {

@@ -12,7 +12,11 @@ namespace tw::net {
 /// Calls come from the loop's thread, or before it starts, unless they say otherwise.
 class Transport final : public shard::Network {
  public:
-  Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver);
+  /// Says which frames to another node must keep their order, from a frame's head.
+  using FlowOf = Flow (*)(ByteView head);
+
+  Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver,
+            FlowOf flow_of);
 
   /// Makes a worker of the same node reachable, through memory. That may be this one.
   void add_neighbour(Transport& neighbour);
@@ -27,8 +31,10 @@ class Transport final : public shard::Network {
   void send(shard::ClientId to, ByteView frame) override { clients_.send(to, frame); }
   [[nodiscard]] std::size_t unsent(shard::ClientId to) const override { return clients_.unsent(to); }
 
-  /// Ends the round: everything sent in it leaves.
-  void flush();
+  /// Ends the round: everything sent in it leaves. Returns how soon there must be another.
+  Duration flush();
+
+  void impair(const Impairment& impairment);
 
  private:
   struct Neighbour {
@@ -43,6 +49,8 @@ class Transport final : public shard::Network {
   const Station& station_;
   WorkerAddress self_;
   Receiver& receiver_;
+  FlowOf flow_of_;
+  Exchange exchange_;
   ClientTable clients_;
   std::map<WorkerAddress, PeerLink> links_;
   std::map<std::uint32_t, Neighbour> neighbours_;

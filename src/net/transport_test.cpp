@@ -24,6 +24,8 @@ ByteView view(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }
 
+Flow one_flow(ByteView /*head*/) { return 0; }
+
 /// A node with one worker, which writes down what happens to it.
 struct TestNode : Receiver {
   explicit TestNode(NodeId id, std::uint16_t port = 0)
@@ -69,7 +71,7 @@ struct TestNode : Receiver {
   std::vector<std::string> warnings;
   Station station;
   EventLoop loop;
-  Transport transport{loop, station, 0, *this};
+  Transport transport{loop, station, 0, *this, one_flow};
   Listener listener;
 };
 
@@ -286,7 +288,7 @@ TEST_F(Network, AClientThatDoesNotReadIsDisconnected) {
 }
 
 TEST_F(Network, WorkersOfOneNodeTalkThroughMemory) {
-  Transport second{node(0).loop, node(0).station, 1, node(0)};
+  Transport second{node(0).loop, node(0).station, 1, node(0), one_flow};
   second.add_neighbour(node(0).transport);
   second.add_neighbour(second);
   second.send(WorkerAddress{0, 0}, view("a"), std::make_shared<Bytes>(1, 'b'));

@@ -1,25 +1,19 @@
 #pragma once
 
-#include <deque>
-#include <random>
 #include <set>
 
-#include "node/fault.hpp"
 #include "shard/environment.hpp"
 
 namespace tw::node {
 
-/// Stands between a worker and its transport, and cuts, delays or loses frames to and from other nodes.
-/// With no fault in force it passes everything through.
+/// Stands between a worker and its transport, and drops frames to and from other nodes during a cut.
+/// Delay and loss are rehearsed on packets, below the transport's own retries.
 class FaultShim final : public shard::Network {
  public:
-  FaultShim(shard::Network& transport, NodeId node, std::uint64_t seed)
-      : transport_(transport), node_(node), random_(seed) {}
+  FaultShim(shard::Network& transport, NodeId node) : transport_(transport), node_(node) {}
 
   /// Returns the peers whose frames were dropped, if this ends a cut.
-  std::set<WorkerAddress> set_conditions(const Conditions& conditions);
-  /// Tells the time, and sends the delayed frames that are due. Returns when the next one is.
-  Time advance(Time now);
+  std::set<WorkerAddress> set_cut(bool cut);
   /// Whether a frame that has arrived gets through.
   bool admits(WorkerAddress from);
 
@@ -28,23 +22,10 @@ class FaultShim final : public shard::Network {
   [[nodiscard]] std::size_t unsent(shard::ClientId to) const override { return transport_.unsent(to); }
 
  private:
-  struct Delayed {
-    Time due{};
-    WorkerAddress to;
-    Bytes head;
-    SharedBytes body;
-
-    [[nodiscard]] std::size_t size() const { return head.size() + (body ? body->size() : 0); }
-  };
-
   shard::Network& transport_;
   NodeId node_;
-  std::mt19937_64 random_;
-  Conditions conditions_;
+  bool cut_ = false;
   std::set<WorkerAddress> cut_off_;
-  std::deque<Delayed> delayed_;
-  std::size_t unstamped_ = 0;  // The last so many were sent since `advance`, and `due` is only their delay.
-  std::size_t delayed_bytes_ = 0;
 };
 
 }  // namespace tw::node

@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 Fault parse(std::string_view spec, Time start = {}) {
   Plan plan{.cluster = {.nodes = {{"a"}, {"b"}, {"c"}}}, .shards = {{}}};
@@ -96,34 +95,16 @@ class Shim : public testing::Test, public shard::Network {
   static constexpr WorkerAddress neighbour{0, 1};
   static constexpr WorkerAddress remote{1, 1};
   std::vector<int> sent_;
-  FaultShim shim_{*this, 0, 1};
+  FaultShim shim_{*this, 0};
 };
 
 TEST_F(Shim, ACutSparesTheNodeItselfAndSaysWhomItCutOff) {
-  shim_.set_conditions({.cut = true});
+  shim_.set_cut(true);
   shim_.send(remote, Bytes{1}, nullptr);
   shim_.send(neighbour, Bytes{2}, nullptr);
   EXPECT_FALSE(shim_.admits({2, 0}));
   EXPECT_THAT(sent_, ElementsAre(2));
-  EXPECT_THAT(shim_.set_conditions({}), ElementsAre(remote, WorkerAddress{2, 0}));
-}
-
-TEST_F(Shim, ADelayKeepsTheOrderEvenAsItEnds) {
-  shim_.set_conditions({.delay = 5ms});
-  shim_.send(remote, Bytes{1}, nullptr);
-  EXPECT_EQ(shim_.advance(10ms), 15ms);
-  shim_.set_conditions({});
-  shim_.send(remote, Bytes{2}, nullptr);
-  shim_.advance(14ms);
-  EXPECT_THAT(sent_, IsEmpty());
-  EXPECT_EQ(shim_.advance(15ms), forever);
-  EXPECT_THAT(sent_, ElementsAre(1, 2));
-}
-
-TEST_F(Shim, LossDropsItsShare) {
-  shim_.set_conditions({.loss = 0.1});
-  for (int i = 0; i < 10'000; ++i) shim_.send(remote, Bytes{1}, nullptr);
-  EXPECT_NEAR(static_cast<double>(sent_.size()), 9'000, 150);
+  EXPECT_THAT(shim_.set_cut(false), ElementsAre(remote, WorkerAddress{2, 0}));
 }
 
 TEST(PriorityGovernor, DemotesAWorkerThatNeverSleepsUntilItHasTimeToSpare) {

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/text.hpp"
+#include "net/flow.hpp"
 #include "node/logging.hpp"
 #include "node/priority.hpp"
 #include "skew/text.hpp"
@@ -30,8 +31,8 @@ void name_thread(const std::string& name) { ::pthread_setname_np(::pthread_self(
 WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t number)
     : around_(surroundings),
       self_{around_.station.node, number},
-      transport_(loop_, around_.station, number, *this),
-      shim_(transport_, self_.node, fresh_seed()),
+      transport_(loop_, around_.station, number, *this, net::flow_of),
+      shim_(transport_, self_.node),
       clock_(around_.station.origin),
       shelf_(storage::open_shelf(around_.folder.path())),
       worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, shim_,
@@ -188,7 +189,7 @@ void WorkerThread::loop() {
     heed_verdicts();
     const Duration polled = clock_.monotonic();
     const Duration until_fault = rehearse_faults();
-    transport_.flush();
+    const Duration until_packet = transport_.flush();
     if (retiring_ && worker_->retired()) return;
 
     if (polled - published > 100ms) {
@@ -196,7 +197,7 @@ void WorkerThread::loop() {
       published = polled;
     }
     const Duration flushed = clock_.monotonic();
-    const Duration sleep = std::min(rest, until_fault) - (flushed - polled);
+    const Duration sleep = std::min({rest, until_fault, until_packet}) - (flushed - polled);
     loop_.sleep(sleep);
     const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
     if (realtime_ && governor.account(worked, woke - flushed) != raised) {
@@ -210,18 +211,14 @@ void WorkerThread::loop() {
 Duration WorkerThread::rehearse_faults() {
   if (around_.faults.empty()) return forever;
   const Time now = clock_.unskewed();
-  bool changed = false;
-  if (now >= conditions_until_) {
-    const Conditions conditions = conditions_at(around_.faults, self_.node, now);
-    conditions_until_ = conditions.until;
-    clock_.set_skew(conditions.skew);
-    set_lags(now);
-    for (const WorkerAddress peer : shim_.set_conditions(conditions)) worker_->on_peer_connected(peer);
-    changed = true;
-  }
-  const Time next = std::min(conditions_until_, shim_.advance(now));
-  if (changed) return {};
-  return next == forever ? forever : next - now;
+  if (now < conditions_until_) return conditions_until_ == forever ? forever : conditions_until_ - now;
+  const Conditions conditions = conditions_at(around_.faults, self_.node, now);
+  conditions_until_ = conditions.until;
+  clock_.set_skew(conditions.skew);
+  set_lags(now);
+  transport_.impair({.delay = conditions.delay, .loss = conditions.loss});
+  for (const WorkerAddress peer : shim_.set_cut(conditions.cut)) worker_->on_peer_connected(peer);
+  return {};
 }
 
 void WorkerThread::set_lags(Time now) {

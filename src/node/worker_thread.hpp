@@ -7,6 +7,7 @@
 #include "folder/data_folder.hpp"
 #include "net/transport.hpp"
 #include "node/containment.hpp"
+#include "node/fault.hpp"
 #include "node/fault_shim.hpp"
 #include "node/node.hpp"
 #include "node/system_clock.hpp"

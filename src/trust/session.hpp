@@ -38,6 +38,7 @@ class Session {
   Bytes outgoing;
 
  private:
+  friend class PacketCipher;
   struct Wiring;
 
   bool shake_hands();

@@ -1,0 +1,130 @@
+#include "net/datagram_socket.hpp"
+
+#include <netinet/udp.h>
+
+namespace tw::net {
+namespace {
+
+constexpr int wanted_buffer_bytes = 2 << 20;
+constexpr std::size_t reads_at_once = 8;
+constexpr std::size_t read_bytes = std::size_t{64} << 10U;
+constexpr std::size_t v4_header_bytes = 28;
+constexpr std::size_t v6_header_bytes = 48;
+
+/// Room for the one control message that gives the size of a burst's datagrams.
+struct Control {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> bytes{};
+};
+
+std::size_t size_of_each(msghdr& message, std::size_t bytes) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) return bytes;
+  int each = 0;
+  std::memcpy(&each, CMSG_DATA(control), sizeof each);
+  return each;
+}
+
+}  // namespace
+
+DatagramSocket::DatagramSocket(EventLoop& loop, const Tcp::socket& twin) : socket_(loop.io()) {
+  try {
+    const Tcp::endpoint local = twin.local_endpoint();
+    const Tcp::endpoint remote = twin.remote_endpoint();
+    v6_ = local.address().is_v6();
+    socket_.open(v6_ ? Udp::v6() : Udp::v4());
+    socket_.set_option(Udp::socket::reuse_address{true});
+    // Past the system's limit only with privilege.
+    if (!set(SOL_SOCKET, SO_RCVBUFFORCE, wanted_buffer_bytes))
+      set(SOL_SOCKET, SO_RCVBUF, wanted_buffer_bytes);
+    if (!set(SOL_SOCKET, SO_SNDBUFFORCE, wanted_buffer_bytes))
+      set(SOL_SOCKET, SO_SNDBUF, wanted_buffer_bytes);
+    set(SOL_UDP, UDP_GRO, 1);
+    set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+    if (v6_) set(IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
+    socket_.bind({local.address(), local.port()});
+    socket_.connect({remote.address(), remote.port()});
+  } catch (const boost::system::system_error&) {
+    close();
+  }
+}
+
+bool DatagramSocket::set(int level, int option, int value) {
+  return ::setsockopt(socket_.native_handle(), level, option, &value, sizeof value) == 0;
+}
+
+void DatagramSocket::close() {
+  ErrorCode ignored;
+  socket_.close(ignored);
+}
+
+std::size_t DatagramSocket::largest() {
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (::getsockopt(socket_.native_handle(), v6_ ? IPPROTO_IPV6 : IPPROTO_IP, v6_ ? IPV6_MTU : IP_MTU, &mtu,
+                   &size) != 0)
+    return 0;
+  return std::min(max_burst_bytes, mtu - (v6_ ? v6_header_bytes : v4_header_bytes));
+}
+
+/// Asio reports half of the kernel's figure, which leaves the other half for its bookkeeping.
+std::size_t DatagramSocket::capacity() const {
+  Udp::socket::receive_buffer_size size{wanted_buffer_bytes};
+  ErrorCode ignored;
+  socket_.get_option(size, ignored);
+  return size.value();
+}
+
+DatagramSocket::Outcome DatagramSocket::send(ByteView burst, std::size_t each) {
+  int error = kernel_splits_ ? send_once(burst, each) : 0;
+  // Before Linux 6.11 a burst is refused on a device that cannot compute checksums, and under IPsec.
+  if (error == EIO) kernel_splits_ = false;
+  while (!kernel_splits_ && !burst.empty())
+    error = send_once(take(burst, std::min(each, burst.size())), each);
+  if (error == EMSGSIZE || error == EINVAL) return Outcome::too_large;
+  return error == EAGAIN && kernel_splits_ ? Outcome::no_room : Outcome::gone;  // Any other is a loss.
+}
+
+int DatagramSocket::send_once(ByteView burst, std::size_t each) {
+  iovec piece{const_cast<std::uint8_t*>(burst.data()), burst.size()};  // NOLINT(*-const-cast): only read.
+  msghdr message{.msg_iov = &piece, .msg_iovlen = 1};
+  Control control;
+  if (burst.size() > each) {
+    const auto size = static_cast<std::uint16_t>(each);
+    message.msg_control = control.bytes.data();
+    message.msg_controllen = CMSG_SPACE(sizeof size);
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof size);
+    header->cmsg_level = SOL_UDP;
+    header->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(header), &size, sizeof size);
+  }
+  return ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT) < 0 ? errno : 0;
+}
+
+bool DatagramSocket::receive(Bytes& space, const std::function<void(std::span<std::uint8_t>)>& on_datagram) {
+  space.resize(reads_at_once * read_bytes);
+  std::array<mmsghdr, reads_at_once> reads{};
+  std::array<iovec, reads_at_once> pieces{};
+  std::array<Control, reads_at_once> controls;
+  for (std::size_t i = 0; i < reads_at_once; ++i) {
+    pieces[i] = {&space[i * read_bytes], read_bytes};
+    reads[i].msg_hdr = {.msg_iov = &pieces[i],
+                        .msg_iovlen = 1,
+                        .msg_control = controls[i].bytes.data(),
+                        .msg_controllen = controls[i].bytes.size()};
+  }
+  const int count = ::recvmmsg(socket_.native_handle(), reads.data(), reads_at_once, MSG_DONTWAIT, nullptr);
+  // Any other error is the network's report on something that was sent, and stands ahead of the datagrams.
+  if (count < 0) return errno != EAGAIN && is_open();
+  for (int i = 0; i < count; ++i) {
+    std::span<std::uint8_t> burst = std::span{space}.subspan(i * read_bytes, reads[i].msg_len);
+    const std::size_t each = size_of_each(reads[i].msg_hdr, burst.size());
+    for (std::size_t size = 0; !burst.empty(); burst = burst.subspan(size)) {
+      size = std::min(each, burst.size());
+      on_datagram(burst.first(size));
+    }
+  }
+  return count == reads_at_once;
+}
+
+}  // namespace tw::net
