@@ -17,7 +17,7 @@ constexpr unsigned sample_packets = 64;
 constexpr unsigned congestion_losses = 6;
 
 constexpr std::size_t least_lane_window = std::size_t{256} << 10U;
-constexpr Duration tolerable_queue = 3ms;
+constexpr Duration tolerable_queue = 2ms;
 /// The least round trip is forgotten after two of these, since the route may have changed.
 constexpr Duration era = 10s;
 
@@ -43,7 +43,7 @@ void PathGauge::watch_queue(Duration sample, Duration now) {
   judge_queue_at_ = now + std::max<Duration>(5ms, round_trip_.value_or(sample));
   const Duration queue = std::exchange(least_lately_, forever) - std::min(least_this_era_, least_last_era_);
   if (!std::exchange(lane_was_full_, false)) return;
-  lane_window_ = std::clamp(lane_window_ * (queue > tolerable_queue ? 3 : 5) / 4, least_lane_window,
+  lane_window_ = std::clamp(lane_window_ * (queue > tolerable_queue ? 6 : 9) / 8, least_lane_window,
                             std::max(least_lane_window, window_));
 }
 

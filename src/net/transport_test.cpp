@@ -326,6 +326,105 @@ TEST_F(SecureNetwork, FramesOfEverySizeArriveWholeAndInOrder) {
   EXPECT_TRUE(node(1).frames == sent);
 }
 
+TEST_F(SecureNetwork, RehearsedLossAndDelayLoseNoFrame) {
+  connect(0, 1);
+  for (const NodeId id : {0, 1}) node(id).transport.impair({.delay = 1ms, .loss = 0.2});
+  std::vector<std::string> sent;
+  for (int i = 0; i < 300; ++i) {
+    const std::string text = std::to_string(i) + std::string(3000, '.');
+    node(0).send(1, text);
+    sent.push_back("0.0: " + text);
+  }
+  run_until([&] { return node(1).frames.size() == sent.size(); });
+  EXPECT_TRUE(node(1).frames == sent);
+  EXPECT_THAT(node(0).events, ElementsAre("connected 1"));
+}
+
+/// Stands between node 0 and node 1. It passes on the TCP connection, and holds their UDP port.
+class Middleman {
+ public:
+  using Udp = asio::ip::udp;
+
+  explicit Middleman(std::uint16_t target) : target_(target) {
+    acceptor_.non_blocking(true);
+    udp_[0].bind({loopback_, port()});
+  }
+
+  [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+  /// Passes on what has come. `meddle` says which datagrams go on in place of each.
+  void relay(const std::function<std::vector<Bytes>(Bytes)>& meddle) {
+    if (!tcp_[0].is_open() && !accept()) return;
+    for (const int side : {0, 1}) {
+      Bytes bytes(tcp_[side].available());
+      if (!bytes.empty())
+        asio::write(tcp_[1 - side], asio::buffer(bytes, tcp_[side].read_some(asio::buffer(bytes))));
+      while (const std::size_t size = udp_[side].available()) {
+        bytes.resize(size);
+        udp_[side].receive(asio::buffer(bytes));
+        for (const Bytes& datagram : meddle(bytes))
+          udp_[1 - side].send_to(asio::buffer(datagram),
+                                 {loopback_, tcp_[1 - side].remote_endpoint().port()});
+      }
+    }
+  }
+
+ private:
+  bool accept() {
+    ErrorCode nobody;
+    acceptor_.accept(tcp_[0], nobody);
+    if (nobody) return false;
+    tcp_[1].connect({loopback_, target_});
+    udp_[1].bind({loopback_, tcp_[1].local_endpoint().port()});
+    return true;
+  }
+
+  std::uint16_t target_;
+  asio::ip::address loopback_ = asio::ip::address_v4::loopback();
+  asio::io_context io_;
+  Tcp::acceptor acceptor_{io_, {loopback_, 0}};
+  std::array<Tcp::socket, 2> tcp_{Tcp::socket{io_}, Tcp::socket{io_}};
+  std::array<Udp::socket, 2> udp_{Udp::socket{io_, Udp::v4()}, Udp::socket{io_, Udp::v4()}};
+};
+
+TEST_F(SecureNetwork, DatagramsHideTheirFramesAndForgedOrReplayedOnesChangeNothing) {
+  Middleman middleman{cluster_.nodes[1].port};
+  node(0).station.cluster.nodes[1].port = middleman.port();
+  const std::string secret(5000, 's');
+  std::vector<Bytes> recorded;
+  std::size_t carriers = 0;
+  const auto meddle = [&](const Bytes& datagram) {
+    EXPECT_TRUE(std::ranges::search(datagram, secret.substr(0, 8)).empty());
+    carriers += datagram.size() > secret.size() && datagram.size() < 2 * secret.size() ? 1 : 0;
+    Bytes forged = datagram;
+    forged[forged.size() / 2] ^= 1U;
+    recorded.push_back(datagram);
+    return std::vector{forged, Bytes{1}, datagram, datagram, recorded[recorded.size() / 2]};
+  };
+  std::size_t sent = 0;
+  while (carriers < 20 && !HasFailure()) {
+    node(0).send(1, secret);
+    ++sent;
+    run_until([&] {
+      middleman.relay(meddle);
+      return node(1).frames.size() >= sent;
+    });
+  }
+  EXPECT_TRUE(node(1).frames == std::vector(sent, "0.0: " + secret));
+  EXPECT_THAT(node(1).events, ElementsAre("connected 0"));
+}
+
+TEST_F(SecureNetwork, WhereDatagramsAreBlockedFramesStillArriveAndTheCauseIsNamed) {
+  Middleman middleman{cluster_.nodes[1].port};
+  node(0).station.cluster.nodes[1].port = middleman.port();
+  run_until([&] {
+    middleman.relay([](const Bytes& /*datagram*/) { return std::vector<Bytes>{}; });
+    node(0).send(1, "ping");
+    return !node(0).warnings.empty() && !node(1).frames.empty();
+  });
+  EXPECT_THAT(node(0).warnings, ElementsAre(AllOf(HasSubstr("node n1"), HasSubstr("ports for UDP"))));
+}
+
 TEST_F(SecureNetwork, ANodeWithAnothersCertificateIsNotSpokenTo) {
   certify(1, "n2");
   EXPECT_THAT(complaint(),

@@ -5,8 +5,9 @@
 
 #include "base/error.hpp"
 #include "storage/sim/scratch_directory.hpp"
+#include "tagwarden/codec.hpp"
 #include "trust/authority.hpp"
-#include "trust/session.hpp"
+#include "trust/packet_cipher.hpp"
 
 namespace tw::trust {
 namespace {
@@ -69,6 +70,51 @@ TEST_F(Trust, EachEndLearnsWhoTheOtherIsAndTheWireHidesTheBytes) {
   EXPECT_TRUE(std::ranges::search(call.caller.outgoing, Bytes(8, 'x')).empty());
   EXPECT_TRUE(std::ranges::search(call.recording, std::string_view{"gatehouse"}).empty());
   EXPECT_EQ(carry(call.caller, call.node), secret_);
+}
+
+Bytes sealed(PacketCipher& cipher, std::uint64_t number) {
+  Bytes packet = to_bytes(number);
+  packet.resize(packet.size() + 100 + PacketCipher::tag_bytes, 'x');
+  cipher.seal(packet);
+  return packet;
+}
+
+bool opens(PacketCipher& cipher, Bytes packet) {
+  const std::optional<ByteView> plain = cipher.open(packet);
+  return plain && std::ranges::equal(plain->subspan(PacketCipher::number_bytes), Bytes(100, 'x'));
+}
+
+TEST_F(Trust, APacketOpensOnlyUnchangedAndAtTheOtherEndOfItsOwnConnection) {
+  const Call call{load(quay_), load(quay_)};
+  const Call another{load(quay_), load(quay_)};
+  PacketCipher sender{call.caller};
+  PacketCipher receiver{call.node};
+  PacketCipher stranger{another.node};
+  const Bytes packet = sealed(sender, 5);
+  EXPECT_TRUE(std::ranges::search(packet, Bytes(8, 'x')).empty());
+  EXPECT_FALSE(opens(sender, packet));
+  EXPECT_FALSE(opens(stranger, packet));
+  for (std::size_t at = 0; at < packet.size(); ++at) {
+    Bytes changed = packet;
+    changed[at] ^= 0x40U;
+    EXPECT_FALSE(receiver.open(changed));
+    Bytes cut = copy_of(ByteView{packet}.first(at));
+    EXPECT_FALSE(receiver.open(cut));
+  }
+  EXPECT_TRUE(opens(receiver, packet));
+  EXPECT_TRUE(opens(sender, sealed(receiver, 5)));
+}
+
+TEST_F(Trust, PacketKeysChangeAsTheNumbersGrow) {
+  const Call call{load(quay_), load(quay_)};
+  PacketCipher sender{call.caller};
+  PacketCipher receiver{call.node};
+  for (std::uint64_t era = 1; era <= 3; ++era) {
+    const Bytes last = sealed(sender, era * PacketCipher::packets_per_key - 1);
+    EXPECT_TRUE(opens(receiver, last));
+    EXPECT_TRUE(opens(receiver, sealed(sender, era * PacketCipher::packets_per_key)));
+    EXPECT_FALSE(opens(receiver, last));
+  }
 }
 
 TEST_F(Trust, ARecordThatIsChangedOrSentAgainIsRefused) {

@@ -22,7 +22,9 @@ struct Target {
 
 std::span<const Target> targets();
 
-// These three run the code behind the decoder as well.
+// These run the code behind the decoder as well.
+void take_packets(ByteView input);
+std::vector<Bytes> sample_packets();
 void serve_requests(ByteView input);
 std::vector<Bytes> sample_requests();
 void answer_question(ByteView input);
