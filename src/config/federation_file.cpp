@@ -22,16 +22,23 @@ fs::path find_module(const std::string& name, const fs::path& folder) {
   throw Error("there is no file {}, nor {}", candidates[0].string(), candidates[1].string());
 }
 
+std::uint64_t as_size(const Value& size) {
+  if (!size.is_string())
+    throw Error("expected a size with its unit, such as \"16GiB\", not {}", quoted(size));
+  const std::uint64_t bytes = parse_size(as_text(size));
+  if (bytes == 0) throw Error("it must be more than zero");
+  return bytes;
+}
+
 Retention read_retention(const Section& section) {
   Retention retention;
-  section.allow({"replay_window", "quota"});
+  section.allow({"replay_window", "quota", "incidents", "incident_quota"});
   section.read("replay_window", retention.replay_window, as_wait);
-  section.read("quota", retention.quota_bytes, [](const Value& size) {
-    if (!size.is_string())
-      throw Error("expected a size with its unit, such as \"16GiB\", not {}", quoted(size));
-    const std::uint64_t bytes = parse_size(as_text(size));
-    if (bytes == 0) throw Error("it must be more than zero");
-    return bytes;
+  section.read("quota", retention.quota_bytes, as_size);
+  section.read("incidents", retention.incidents, as_wait);
+  section.read("incident_quota", retention.incident_quota_bytes, [](const Value& size) {
+    if (as_size(size) < std::uint64_t{1} << 20U) throw Error("it must be at least 1 MiB");
+    return as_size(size);
   });
   return retention;
 }

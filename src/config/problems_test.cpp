@@ -64,6 +64,7 @@ constexpr auto cases = std::to_array<Case>({
     {"subscriber.s.from = 'lidar.scan'", "reads one federate"},
     {"budget.b = { federates = 'hub', within = 'forever' }", "a finite duration"},
     {"apart = [{ each = ['lidar', 'lidar[0..1]'] }]", "2 of lidar cannot be paired with 3"},
+    {"retention.incident_quota = \"4KiB\"", "at least 1 MiB"},
     {"retention.quota = 5", "a size with its unit"},
 });
 

@@ -27,12 +27,18 @@ enum class Kind : std::uint8_t {
 
 inline constexpr Duration clock_grain = std::chrono::microseconds{100};
 
-/// Every batch in a log starts with this, in 16 bytes.
+/// Every batch in a log starts with this, in 24 bytes.
 struct BatchHeader {
   Time sealed{};    // The leader's local time.
   Index round = 0;  // The last entry with a RoundDone that was committed by then; 0 if there is none.
+  Index noted = 0;  // The last entry with a noteworthy record. It may be this one.
 };
-inline constexpr std::size_t batch_header_bytes = 16;
+inline constexpr std::size_t batch_header_bytes = 24;
+
+/// The records that incidents are made of, which are kept for longer than the rest.
+template <class Note>
+inline constexpr bool is_noteworthy =
+    boost::mp11::mp_contains<boost::mp11::mp_list<Timeout, Tardy, Overrun, Stall, Resume>, Note>::value;
 
 /// Returns the header, and moves `batch` on to its records.
 inline BatchHeader take_header(ByteView& batch) {
@@ -73,6 +79,7 @@ class Writer {
   void note(const Alternative& note) {
     constexpr std::size_t position = boost::mp11::mp_find<Note, Alternative>::value;
     static_assert(position < std::variant_size_v<Note>);
+    if constexpr (is_noteworthy<Alternative>) noteworthy_ = true;
     out_.number(head(Kind::note, position));
     out_.sized([&] { put_packed(out_, note); });
   }
@@ -80,6 +87,7 @@ class Writer {
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] std::size_t size() const { return out_.size(); }
   [[nodiscard]] ByteView view() const { return out_.view(); }
+  [[nodiscard]] bool noteworthy() const { return noteworthy_; }
 
   /// Tells one run from the next.
   [[nodiscard]] std::uint64_t run() const { return run_; }
@@ -88,6 +96,7 @@ class Writer {
   void clear() {
     ++run_;
     out_.clear();
+    noteworthy_ = false;
     last_ = {};
   }
 
@@ -129,6 +138,7 @@ class Writer {
 
   Scribe out_;
   std::uint64_t run_ = 1;
+  bool noteworthy_ = false;
   Backdrop last_;
 };
 

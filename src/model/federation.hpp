@@ -90,6 +90,8 @@ struct Subscriber {
 struct Retention {
   Duration replay_window = std::chrono::seconds{60};
   std::uint64_t quota_bytes = std::uint64_t{16} << 30U;  // For each copy of each shard.
+  Duration incidents = std::chrono::days{7};             // For timeout and tardy records.
+  std::uint64_t incident_quota_bytes = std::uint64_t{256} << 20U;
 };
 
 struct Federation {

@@ -7,7 +7,8 @@ namespace tw::shard {
 std::size_t CommitGate::seal(order::News news, Time now) {
   SharedBytes batch;
   if (!batch_.empty()) {
-    batch = std::make_shared<const Bytes>(batch_.seal({now, round_}));
+    if (batch_.noteworthy()) noted_ = open_index();
+    batch = std::make_shared<const Bytes>(batch_.seal({now, round_, noted_}));
     invariant(consensus_.propose(batch, needed_from_) == ++sealed_,
               "the log has an entry that its leader did not write");
   }

@@ -59,6 +59,7 @@ class CommitGate {
   Index sealed_;
   Index released_;
   Index round_ = 0;
+  Index noted_ = 0;  // A leader's first batch is noteworthy.
   Index needed_from_ = 1;
 };
 

@@ -80,7 +80,7 @@ storage::Thinner make_thinner(const ShardSpec& spec, const Round& round) {
     const history::BatchHeader header = history::take_header(records);
     history::Writer kept;
     history::scan_records(records, Sieve{*needs, entry.index, kept});
-    return kept.seal({header.sealed, std::max(header.round, needs->round)});
+    return kept.seal({header.sealed, std::max(header.round, needs->round), header.noted});
   };
 }
 

@@ -19,6 +19,7 @@ struct Progress {
   Index first = 1;
   Index synced = 0;
   std::uint64_t stored_bytes = 0;
+  std::uint64_t free_bytes = 0;
   bool disk_full = false;
   friend bool operator==(const Progress&, const Progress&) = default;
 };

@@ -127,6 +127,11 @@ class HostDisk final : public Disk {
 
   void sync_names() override { sync_directory(directory_); }
 
+  std::uint64_t free_bytes() override {
+    std::error_code unknown;  // Which reads as the largest number.
+    return fs::space(directory_, unknown).available;
+  }
+
  private:
   fs::path directory_;
 };

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <limits>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -57,6 +58,8 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
   /// Makes creations, renames and removals durable. Until then a power loss may undo any of them.
   virtual void sync_names() = 0;
+  /// What is left on its file system.
+  virtual std::uint64_t free_bytes() { return std::numeric_limits<std::uint64_t>::max(); }
 };
 
 /// A directory of the host's file system. Throws Error if it cannot be opened.

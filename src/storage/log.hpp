@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <optional>
 #include <string>
 
@@ -71,6 +72,8 @@ class Log {
 
   /// Bytes that the entries take on disk.
   [[nodiscard]] virtual std::uint64_t stored_bytes() const = 0;
+  /// What was left on the disk at a recent write.
+  [[nodiscard]] virtual std::uint64_t free_bytes() const { return std::numeric_limits<std::uint64_t>::max(); }
   /// The disk has no room. Nothing is lost: `synced` stands still until there is.
   [[nodiscard]] virtual bool disk_full() const = 0;
   /// Why this copy must stop, such as a failed sync or a damaged entry. `synced` never moves again.

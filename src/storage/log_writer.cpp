@@ -19,6 +19,9 @@ constexpr std::size_t max_retired_files = 16;
 constexpr std::uint64_t prewrite_below_group_blocks = 4;
 constexpr std::uint64_t averaged_groups = 16;
 
+constexpr std::uint64_t plenty_of_room = std::uint64_t{4} << 30U;
+constexpr std::uint64_t steps_between_measures = 16;
+
 }  // namespace
 
 LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& options)
@@ -53,7 +56,10 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
   state_.tail = tail();
   state_file_.save(state_);
   state_changed_ = false;
-  progress_ = {.first = state_.first, .synced = state_.tail.last, .stored_bytes = catalog_.stored_bytes()};
+  progress_ = {.first = state_.first,
+               .synced = state_.tail.last,
+               .stored_bytes = catalog_.stored_bytes(),
+               .free_bytes = disk.free_bytes()};
   reported_ = progress_;
 }
 
@@ -97,6 +103,7 @@ void LogWriter::step() {
     report();
     obey_orders();
   }
+  measure_room();
   ask_for_spare();
   thin_next();
   if (!waiting_for_room_ && !entries_.empty()) schedule(std::unique_lock{inbox_mutex_});
@@ -309,6 +316,12 @@ void LogWriter::retire(SegmentFile file) {
   const std::size_t like_the_log = catalog_.stored_bytes() / wanted_segment_bytes() + 1;
   const std::size_t keep = progress_.disk_full ? 0 : std::min(like_the_log, max_retired_files);
   background_.post(Lane::tidy, [this, file, keep] { janitor_.retire(file, keep); });
+}
+
+// It comes after the report that commits wait for, and is left out of most steps while there is plenty.
+void LogWriter::measure_room() {
+  if (progress_.free_bytes >= plenty_of_room && ++steps_ % steps_between_measures != 0) return;
+  progress_.free_bytes = disk_.free_bytes();
 }
 
 void LogWriter::report() {

@@ -73,6 +73,7 @@ class LogWriter {
   void ask_for_spare();
   void thin_next();
   void retire(SegmentFile file);
+  void measure_room();
   void report();
 
   Disk& disk_;
@@ -104,6 +105,7 @@ class LogWriter {
   std::uint64_t group_limit_;            // In bytes. A disk that was full may have room for only a little.
   std::uint64_t usual_group_bytes_ = 0;  // A moving average; zero before the first.
   bool waiting_for_room_ = false;
+  std::uint64_t steps_ = 0;
 
   Janitor janitor_;
   std::optional<Spare> spare_;

@@ -111,6 +111,7 @@ class DiskLog final : public Log {
     return durable_.ballots == ballots_ && durable_.cuts == cuts_;
   }
   [[nodiscard]] std::uint64_t stored_bytes() const override { return durable_.stored_bytes; }
+  [[nodiscard]] std::uint64_t free_bytes() const override { return durable_.free_bytes; }
   [[nodiscard]] bool disk_full() const override { return durable_.disk_full; }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return failure_; }
   [[nodiscard]] bool damaged() const override { return damaged_; }

@@ -42,6 +42,7 @@ class ProbedLog final : public storage::Log {
   [[nodiscard]] const storage::Ballot& ballot() const override { return log_->ballot(); }
   [[nodiscard]] bool settled() const override { return log_->settled(); }
   [[nodiscard]] std::uint64_t stored_bytes() const override { return log_->stored_bytes(); }
+  [[nodiscard]] std::uint64_t free_bytes() const override { return log_->free_bytes(); }
   [[nodiscard]] bool disk_full() const override { return log_->disk_full(); }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return log_->failure(); }
   [[nodiscard]] bool damaged() const override { return log_->damaged(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <optional>
@@ -28,6 +29,9 @@ class SimDisk final : public Disk {
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void sync_names() override;
+  std::uint64_t free_bytes() override {
+    return capacity_ == unlimited ? unlimited : capacity_ - std::min(capacity_, used_bytes());
+  }
 
   /// Keeps a seeded choice of the unsynced sectors, file sizes, creations, renames and removals, and drops
   /// the rest. Ends `stop_after` and `fail_syncs`.

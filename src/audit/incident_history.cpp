@@ -1,0 +1,47 @@
+#include "audit/incident_history.hpp"
+
+#include "base/text.hpp"
+#include "folder/incident_logs.hpp"
+
+namespace tw::audit {
+
+IncidentHistory::IncidentHistory(const std::vector<std::filesystem::path>& paths)
+    : logs_(paths, false), kept_(logs_.plan().shards.size()) {
+  for (const folder::FolderView& folder : folder::find_folders(paths)) {
+    origin_ = Duration{folder.identity().origin_ns};
+    for (const ShardId shard : folder.shard_ids()) {
+      const std::filesystem::path path = folder::incident_log_path(folder, shard);
+      if (!std::filesystem::exists(path)) continue;
+      try {
+        if (auto damage = kept_.at(shard).add(storage::LogReader{path}))
+          problems_.push_back(std::move(*damage));
+      } catch (const Error& error) {
+        problems_.emplace_back(error.what());
+      }
+    }
+  }
+}
+
+void IncidentHistory::pass_over(ShardId shard) {
+  logs_.pass_over(shard);
+  kept_[shard] = {};
+}
+
+std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& consume) {
+  const auto consumer_for = [&](ShardId shard) {
+    return [&consume, shard](const storage::Entry& entry) { consume(shard, entry); };
+  };
+  const Violations damage = logs_.finish(
+      [&](ShardId shard, const storage::Entry& entry) { kept_[shard].feed(entry, consumer_for(shard)); });
+  for (const Violation& violation : damage.first) problems_.push_back(violation.text);
+  for (ShardId shard = 0; shard < kept_.size(); ++shard) {
+    kept_[shard].finish(consumer_for(shard));
+    for (const auto [from, until] : kept_[shard].holes()) {
+      problems_.push_back(fmt::format("these folders lack some records of shard {} between {} and {}", shard,
+                                      to_text(from), to_text(until)));
+    }
+  }
+  return std::move(problems_);
+}
+
+}  // namespace tw::audit

@@ -1,0 +1,65 @@
+#include "audit/kept_incidents.hpp"
+
+#include <limits>
+
+namespace tw::audit {
+
+std::optional<std::string> KeptIncidents::add(storage::LogReader pages) {
+  std::optional<std::string> damage;
+  for (Index index = pages.first(); index <= pages.last(); ++index) {
+    try {
+      if (pages.position() != index) pages.seek(index);
+      auto page = from_bytes<history::IncidentPage>(*pages.next().value().payload);
+      for (history::Excerpt& excerpt : page.excerpts) {
+        history::Excerpt& known = excerpts_[excerpt.index];
+        if (!known.before) known = std::move(excerpt);
+      }
+    } catch (const storage::Trimmed&) {
+      index = std::max(index, pages.first() - 1);
+    } catch (const storage::Damaged& error) {
+      if (!damage) damage = error.what();
+    }
+  }
+  return damage;
+}
+
+void KeptIncidents::feed(const storage::Entry& entry, const Consumer& consume) {
+  if (pass_excerpts_through(entry.index, consume) != entry.index) pass(entry, consume);
+}
+
+void KeptIncidents::finish(const Consumer& consume) {
+  pass_excerpts_through(std::numeric_limits<Index>::max(), consume);
+}
+
+Index KeptIncidents::pass_excerpts_through(Index last, const Consumer& consume) {
+  while (!excerpts_.empty() && excerpts_.begin()->first <= last) {
+    auto [index, before, batch] = std::move(excerpts_.extract(excerpts_.begin()).mapped());
+    // A takeover is dated from the last entry of the leader before.
+    if (before && index > passed_ + 1) {
+      pass({.index = index - 1, .thin = true, .payload = std::make_shared<const Bytes>(to_bytes(*before))},
+           consume);
+    }
+    pass({.index = index, .payload = std::make_shared<const Bytes>(std::move(batch))}, consume);
+  }
+  return passed_;
+}
+
+void KeptIncidents::pass(const storage::Entry& entry, const Consumer& consume) {
+  ByteView records = *entry.payload;
+  const history::BatchHeader header = history::take_header(records);
+  const bool shown = header.noted == entry.index && !entry.thin;
+  if (shown) {
+    noted_ = header.noted;
+    last_whole_ = header.sealed;
+    in_hole_ = false;
+  } else if (noted_ > 0 && header.noted > noted_) {
+    noted_ = header.noted;
+    if (!std::exchange(in_hole_, true)) holes_.push_back({last_whole_});
+    holes_.back().until = header.sealed;
+  }
+  passed_ = entry.index;
+  // A thin entry may still have some records of a federate that was behind.
+  consume(entry);
+}
+
+}  // namespace tw::audit

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "history/excerpt.hpp"
+#include "storage/log_reader.hpp"
+
+namespace tw::audit {
+
+/// Splices what the copies' incident logs have kept of one shard into what is left of its log.
+class KeptIncidents {
+ public:
+  using Consumer = std::function<void(const storage::Entry&)>;
+
+  /// Records between these local times were kept by none of the copies at hand.
+  struct Hole {
+    Time from{};
+    Time until{};
+  };
+
+  /// Takes one copy's pages. Returns the first damage in them, which costs only the pages that it hides.
+  std::optional<std::string> add(storage::LogReader pages);
+
+  /// Give it the log's entries in order. It passes them on, with excerpts for those that are gone or thin.
+  void feed(const storage::Entry& entry, const Consumer& consume);
+  /// Passes on the excerpts past the log's end.
+  void finish(const Consumer& consume);
+
+  /// Those after the oldest record only: before that, records have expired.
+  [[nodiscard]] const std::vector<Hole>& holes() const { return holes_; }
+
+ private:
+  /// Returns the last of them.
+  Index pass_excerpts_through(Index last, const Consumer& consume);
+  void pass(const storage::Entry& entry, const Consumer& consume);
+
+  std::map<Index, history::Excerpt> excerpts_;
+  Index passed_ = 0;
+  Index noted_ = 0;  // The last noteworthy entry that was passed on or found missing.
+  Time last_whole_{};
+  bool in_hole_ = false;
+  std::vector<Hole> holes_;
+};
+
+}  // namespace tw::audit

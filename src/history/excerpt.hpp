@@ -1,0 +1,37 @@
+#pragma once
+
+// What is kept of an entry, for its timeouts and tardy messages, after the log has let go of it.
+
+#include <optional>
+#include <vector>
+
+#include "history/batch.hpp"
+
+namespace tw::history {
+
+struct Excerpt {
+  Index index = 0;
+  std::optional<BatchHeader> before;  // Of the entry before it, if this copy saw that.
+  Bytes batch;                        // With only the records that `excerpt_of` keeps.
+
+  /// No earlier entry from this one on is noteworthy.
+  [[nodiscard]] Index covers_from() const { return before ? std::min(before->noted + 1, index) : index; }
+};
+
+struct EntryRange {
+  Index first = 0;
+  Index last = 0;
+};
+
+/// One entry of a copy's incident log. The last also says how far that copy has got.
+struct IncidentPage {
+  Time written{};  // On that copy's clock.
+  Index through = 0;
+  std::vector<EntryRange> missing;  // Entries up to `through` that it never saw whole.
+  std::vector<Excerpt> excerpts;
+};
+
+/// The batch with only its noteworthy records, their clock readings and their evidence. Throws DecodeError.
+Bytes excerpt_of(ByteView batch);
+
+}  // namespace tw::history

@@ -1,0 +1,35 @@
+#include "node/incident_folder.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "folder/incident_logs.hpp"
+
+namespace tw::node {
+
+IncidentFolder::IncidentFolder(const folder::DataFolder& folder, const ShardSpec& spec,
+                               std::function<void()> wake)
+    : shard_(spec.id),
+      path_(folder::incident_log_path(folder, spec.id)),
+      options_(shard::incident_log_options(spec.retention, std::move(wake))) {
+  try {
+    open();
+  } catch (const storage::Damaged& damage) {
+    spdlog::warn("shard {}: {}. That incident log is set aside, for other copies to refill", shard_,
+                 damage.what());
+    start_afresh();
+  }
+}
+
+void IncidentFolder::open() { log_ = storage::open_log(path_, options_); }
+
+// Only the latest is left for inspection, so that they cannot fill the disk.
+void IncidentFolder::start_afresh() {
+  log_.reset();
+  const std::filesystem::path aside = std::filesystem::path{path_} += ".damaged";
+  std::error_code ignored;  // The rename then fails, and says why.
+  std::filesystem::remove_all(aside, ignored);
+  storage::open_disk(path_.parent_path())->rename(path_.filename(), aside.filename());
+  open();
+}
+
+}  // namespace tw::node
