@@ -23,6 +23,9 @@ TEST(MessageQueue, ActsLikeAnOrderedMapWhileItsMiddleIsShelved) {
       if (random() % 10 < (growing ? 7U : 1U)) {
         const Bytes& payload = model[{Time{step}}] = Bytes(random() % 100, static_cast<std::uint8_t>(step));
         queue.push({{Time{step}}, {}, payload}, shelf);
+      } else if (growing && random() % 2 == 0 && !model.contains(somewhere)) {
+        const Bytes& payload = model[somewhere] = Bytes(random() % 100, static_cast<std::uint8_t>(step));
+        queue.insert({somewhere, {}, payload}, shelf);
       } else if (random() % 3 == 0) {
         ASSERT_EQ(queue.remove(somewhere), model.erase(somewhere) == 1);
       } else if (!model.empty()) {

@@ -43,5 +43,18 @@ TEST(CommitSpacing, SpacedCommitsAreFewerAndLoseNothingInACrash) {
   EXPECT_LT(cluster.history(cluster.find("counter").shard).size(), 70U);
 }
 
+TEST(CommitSpacing, ALeaderSealsFewerBatchesWhileItsDiskIsBehind) {
+  const auto entries = [](Duration sync) {
+    const std::string file = R"(federate.counter = { type = "Counter", timers.tick.period = "50us" })";
+    sim::Cluster cluster{file, catalog_of<Counter>(), 1, 1};
+    cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = sync;
+    cluster.start_all();
+    EXPECT_TRUE(cluster.stop_at({100ms}));
+    return cluster.history(0).size();
+  };
+  EXPECT_GT(entries(5us), 1900U);  // Nothing waits when nothing is uncommitted.
+  EXPECT_LT(entries(3ms), 150U);
+}
+
 }  // namespace
 }  // namespace tw::recovery
