@@ -3,16 +3,16 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/text.hpp"
 
 namespace tw::plan {
 namespace {
 
-/// A margin is a whole number of these parts of a hop, and at most one hop.
-constexpr int margin_steps = 8;
-/// Margins take no more than this part of any federate's latest start.
-constexpr int margins_part = 3;
+/// The margins that a budget tries in turn, in eighths of a hop: between shards, and inside one.
+constexpr std::array<std::pair<int, int>, 7> margin_choices{
+    {{4, 4}, {4, 2}, {4, 0}, {3, 0}, {2, 0}, {1, 0}, {0, 0}}};
 
 void check_budgets(const Topology& topology, const Slack& slack, Findings& findings) {
   for (const PhaseId phase : tightest_phases(topology, slack)) {
@@ -79,24 +79,29 @@ Slack slack_with_margins(const Topology& topology, const Plan& plan, std::span<c
   const Slack bare{topology, plan, ranks, limits};
   const auto least_start = [&](PhaseId phase) {
     const Duration latest = bare.latest(phase);
-    const Duration least = latest - std::max(latest, Duration{}) / margins_part;
+    const Duration least = latest - std::max(latest, Duration{}) / 2;
     // An explicit maxwait that fitted must still fit.
     const Duration wait = explicit_timeout(topology, topology.owner(phase));
     return wait <= latest ? std::max(least, wait) : least;
   };
 
-  const Duration step = plan.cluster.hop / margin_steps;
-  std::vector<Duration> margins(topology.federation.budgets.size(), step * margin_steps);
+  const Duration eighth = plan.cluster.hop / 8;
+  std::vector<std::size_t> choices(topology.federation.budgets.size());
   while (true) {
-    Slack slack{topology, plan, ranks, limits, margins};
-    std::vector<Duration> narrower = margins;
+    std::vector<Margin> margins;
+    for (const std::size_t choice : choices) {
+      const auto [hop, local] = margin_choices.at(choice);
+      margins.push_back({hop * eighth, local * eighth});
+    }
+    Slack slack{topology, plan, ranks, limits, std::move(margins)};
+    std::vector<std::size_t> next = choices;
     for (PhaseId phase = 0; phase < topology.phases(); ++phase) {
       const std::uint32_t budget = slack.budget(phase);
       if (budget != none && slack.latest(phase) < least_start(phase))
-        narrower[budget] = std::max(margins[budget] - step, Duration{});
+        next[budget] = std::min(choices[budget] + 1, margin_choices.size() - 1);
     }
-    if (narrower == margins) return slack;
-    margins = std::move(narrower);
+    if (next == choices) return slack;
+    choices = std::move(next);
   }
 }
 

@@ -10,7 +10,7 @@ namespace tw::plan {
 std::vector<PhaseId> tightest_phases(const Topology& topology, const Slack& slack);
 
 /// The latest starts that become the `auto` maxwaits. A timeout has only the gap to the next maxwait in which
-/// to arrive, so each budget spends some of its slack on a margin for each hop.
+/// to arrive, so each budget spends up to half of its slack on margins.
 Slack slack_with_margins(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks);
 
 /// Each federate's maxwait, with `auto` derived. Reports budgets that cannot be met, `auto` under no budget,

@@ -31,14 +31,14 @@ std::vector<Duration> maxwaits(const Plan& plan) {
   return waits;
 }
 
-TEST(Maxwaits, SlackIsSharedAndOnlyHopsBetweenShardsCost) {
+TEST(Maxwaits, SlackIsSharedAndHopsBetweenShardsCostMost) {
   const Sketch sketch = chain(4, 100ms);
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(67ms, 75ms, 83ms, 91ms));
-  EXPECT_THAT(maxwaits(sketch.plan(1)), ElementsAre(91ms, 91ms, 91ms, 91ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(73ms, 79ms, 85ms, 91ms));
+  EXPECT_THAT(maxwaits(sketch.plan(1)), ElementsAre(85ms, 87ms, 89ms, 91ms));
 }
 
-TEST(Maxwaits, MarginsTakeAThirdOfTheSlackAtMost) {
-  EXPECT_THAT(maxwaits(chain(3, 29ms).plan(2)), ElementsAre(8ms, 14ms, 20ms));
+TEST(Maxwaits, MarginsTakeHalfOfTheSlackAtMost) {
+  EXPECT_THAT(maxwaits(chain(3, 21ms).plan(2)), ElementsAre(2ms, 7ms, 12ms));
   EXPECT_THAT(maxwaits(chain(3, 17ms).plan(2)), ElementsAre(0ms, 4ms, 8ms));
 }
 
@@ -54,7 +54,7 @@ TEST(Maxwaits, CostsTakeSlackAndDelaysGiveIt) {
   sketch.connections[0].delay.after = 20ms;
   sketch.federates[1].cost = 500us;
   sketch.federates[2].cost = 1ms;
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(93500us, 81500us, 90ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(97500us, 83500us, 90ms));
 }
 
 TEST(Maxwaits, TightestBudgetWins) {
@@ -62,7 +62,7 @@ TEST(Maxwaits, TightestBudgetWins) {
   sketch.add_budget("loose", 500ms, {1});
   sketch.add_budget("middle", 40ms, {1});
   const Plan plan = sketch.plan(2);
-  EXPECT_THAT(maxwaits(plan), ElementsAre(23ms, 31ms, 91ms));
+  EXPECT_THAT(maxwaits(plan), ElementsAre(25ms, 31ms, 91ms));
   EXPECT_EQ(spec_of(plan, 0).budget, none);
   EXPECT_EQ(spec_of(plan, 1).budget, 2);
 }
@@ -73,9 +73,9 @@ TEST(Maxwaits, ExplicitWaitIsKeptAndLimitsThoseBefore) {
   sketch.set_maxwait(3, 10ms);
   EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(0ms, 2ms, 6ms, 10ms));
   sketch.set_maxwait(3, forever);
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(67ms, 75ms, 83ms, forever));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(73ms, 79ms, 85ms, forever));
   sketch.connections[2].absent_after = 50ms;
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(26ms, 34ms, 42ms, forever));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(32ms, 38ms, 44ms, forever));
 }
 
 TEST(Maxwaits, BudgetThatCannotBeMetIsRefusedWithPathAndSum) {
@@ -112,10 +112,10 @@ TEST(Maxwaits, EqualExplicitWaitsCascadeOnlyAcrossShards) {
 TEST(Maxwaits, PathGoesRoundACycleAtMostOnce) {
   Sketch sketch = chain(3, 100ms);
   sketch.connect(2, 0, {.microstep = true});
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(75ms, 83ms, 91ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(79ms, 85ms, 91ms));
   sketch.budgets[0].federates = {0};
   sketch.connections.back().delay = {.after = 200ms};
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(91ms, 283ms, 291ms));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(91ms, 283ms, 289ms));
 }
 
 TEST(Maxwaits, HubWaitsForRepliesAsLongAsItsBudgetAllows) {
@@ -126,7 +126,7 @@ TEST(Maxwaits, HubWaitsForRepliesAsLongAsItsBudgetAllows) {
   sketch.connect(worker, hub).input = 1;
   sketch.federates[hub].auto_maxwait = sketch.federates[worker].auto_maxwait = true;
   sketch.add_budget("answer", 40ms, {hub});
-  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(31ms, 23500us));
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(31ms, 25ms));
 }
 
 TEST(Maxwaits, LongRingWithTooLittleDelayEnds) {
@@ -139,9 +139,9 @@ TEST(Maxwaits, LongRingWithTooLittleDelayEnds) {
 TEST(Summary, ExplainsEachMaxwaitAndTheCriticalPath) {
   const Sketch sketch = chain(2, 40ms);
   const Summary summary = summarize(sketch, sketch.plan(2));
-  EXPECT_THAT(summary_text(summary), HasSubstr("  stage (1): 23ms\n"
-                                               "    budget 'end' of 40ms, less 1 hop of 4ms + a margin of "
-                                               "4ms for each + final commit 4ms + reserve 5ms = 17ms\n"
+  EXPECT_THAT(summary_text(summary), HasSubstr("  stage (1): 25ms\n"
+                                               "    budget 'end' of 40ms, less 1 hop of 4ms + margins 2ms + "
+                                               "final commit 4ms + reserve 5ms = 15ms\n"
                                                "    stage[0] -> stage[1]\n"));
   EXPECT_THAT(summary_text(summary), HasSubstr("end (40ms): 27ms of slack"));
   EXPECT_THAT(summary_json(summary), HasSubstr("\"slack_ms\": 27.0"));

@@ -34,7 +34,7 @@ Duration transit(const Topology& topology, const Plan& plan, const Connection& w
 }
 
 Slack::Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits,
-             std::vector<Duration> margins)
+             std::vector<Margin> margins)
     : topology_(topology),
       plan_(plan),
       limits_(limits),
@@ -59,17 +59,22 @@ Duration Slack::explicit_wait(const Connection& wire) const {
   return std::min(wire.absent_after, receiver.auto_maxwait ? forever : receiver.maxwait.initial);
 }
 
+Duration Slack::margin(const Connection& wire) const {
+  const Margin& margin = margins_[budget(topology_.receiving_phase(wire))];
+  return bounded(crosses_shards(plan_, wire) ? margin.hop : margin.local);
+}
+
 Slack::Bound Slack::through(ConnectionId id) const {
   const Connection& wire = topology_.connection(id);
   const PhaseId receiver = topology_.receiving_phase(wire);
   const bool waited = limits_ == Limits::budgets_and_waits && explicit_wait(wire) < latest(receiver);
   const Duration arrival = waited ? explicit_wait(wire) : latest(receiver);
-  const Duration margin = crosses_shards(plan_, wire) ? bounded(margins_[budget(receiver)]) : Duration{};
-  return {.latest = bounded(arrival + bounded(wire.delay.after) - transit(topology_, plan_, wire) - margin),
-          .budget = budget(receiver),
-          .next = receiver,
-          .wire = id,
-          .waited = waited};
+  return {
+      .latest = bounded(arrival + bounded(wire.delay.after) - transit(topology_, plan_, wire) - margin(wire)),
+      .budget = budget(receiver),
+      .next = receiver,
+      .wire = id,
+      .waited = waited};
 }
 
 bool Slack::leads_back(PhaseId from, PhaseId to, const Components& components) const {
@@ -117,7 +122,7 @@ PhaseId Slack::waiting_phase(FederateId id) const {
 }
 
 Slack::Path Slack::path(PhaseId phase) const {
-  Path path{.federates = {topology_.owner(phase)}, .margin = margins_[budget(phase)]};
+  Path path{.federates = {topology_.owner(phase)}};
   for (std::size_t step = 0; bounds_[phase].next != none && step < bounds_.size(); ++step) {
     const Bound& bound = bounds_[phase];
     phase = bound.next;
@@ -126,6 +131,7 @@ Slack::Path Slack::path(PhaseId phase) const {
     path.federates.push_back(wire.to);
     path.hops += crosses_shards(plan_, wire) ? 1 : 0;
     path.costs = later_by(path.costs, topology_.federate(wire.from).cost);
+    path.margins = later_by(path.margins, margin(wire));
     path.delays = later_by(path.delays, wire.delay.after);
     if (bound.waited) {
       path.limit = explicit_wait(wire);
@@ -147,13 +153,11 @@ std::string Slack::names(const Path& path) const {
 
 std::string Slack::sum(const Path& path) const {
   const Cluster& cluster = plan_.cluster;
-  Duration total = bounded(path.costs) - bounded(path.delays);
-  for (std::uint32_t hop = 0; hop < path.hops; ++hop)
-    total = bounded(total + bounded(cluster.hop) + bounded(path.margin));
+  Duration total = bounded(path.costs) + bounded(path.margins) - bounded(path.delays);
+  for (std::uint32_t hop = 0; hop < path.hops; ++hop) total = bounded(total + bounded(cluster.hop));
   std::string text =
       fmt::format("{} hop{} of {}", path.hops, path.hops == 1 ? "" : "s", to_text(cluster.hop));
-  if (path.hops > 0 && path.margin != Duration{})
-    text += fmt::format(" + a margin of {} for each", to_text(path.margin));
+  if (path.margins != Duration{}) text += fmt::format(" + margins {}", to_text(path.margins));
   if (path.costs != Duration{}) text += fmt::format(" + costs {}", to_text(path.costs));
   if (path.budget != none) {
     total += bounded(cluster.hop) + bounded(cluster.reserve);

@@ -9,6 +9,12 @@ namespace tw::plan {
 /// shard.
 Duration transit(const Topology& topology, const Plan& plan, const Connection& wire);
 
+/// What a connection is given on top of its transit.
+struct Margin {
+  Duration hop{};
+  Duration local{};  // Inside a shard, whose one thread runs senders and receivers in turn.
+};
+
 /// For each phase, how long after a tag it may start and still let everything after it keep its budget.
 class Slack {
  public:
@@ -23,15 +29,15 @@ class Slack {
     std::uint32_t budget = none;        // Or else the limit is an explicit wait.
     Duration limit{};
     std::uint32_t hops = 0;
-    Duration margin{};  // Of each hop.
+    Duration margins{};
     Duration costs{};
     Duration delays{};
   };
 
   /// Of the plan it reads only the cluster and the placements. All arguments must outlive it.
-  /// `margins`, if given, has what each hop gets on top of its cost, for each budget.
+  /// `margins`, if given, has one for each budget.
   Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits,
-        std::vector<Duration> margins = {});
+        std::vector<Margin> margins = {});
 
   /// `forever` under no budget. Negative if even starting at the tag is too late.
   [[nodiscard]] Duration latest(PhaseId phase) const { return bounds_[phase].latest; }
@@ -57,6 +63,7 @@ class Slack {
   };
 
   [[nodiscard]] Duration explicit_wait(const Connection& wire) const;
+  [[nodiscard]] Duration margin(const Connection& wire) const;
   [[nodiscard]] Bound through(ConnectionId id) const;
   [[nodiscard]] bool leads_back(PhaseId from, PhaseId to, const Components& components) const;
   void propagate(std::span<const std::uint32_t> ranks);
@@ -64,7 +71,7 @@ class Slack {
   const Topology& topology_;
   const Plan& plan_;
   Limits limits_;
-  std::vector<Duration> margins_;
+  std::vector<Margin> margins_;
   std::vector<Bound> bounds_;
 };
 
