@@ -161,7 +161,9 @@ class Inquiry {
     note_bad_links(episodes);
     // A sender with inputs may only be passing on another's lateness, so those go last, upstream first.
     const auto may_be_victim = [](const Episode& episode) {
-      return !episode.feed.sources && commonest_verdict(episode.total) == Verdict::late_sender;
+      const Verdict verdict = commonest_verdict(episode.total);
+      return !episode.feed.sources &&
+             (verdict == Verdict::late_sender || verdict == Verdict::too_close_to_tell);
     };
     std::ranges::stable_sort(episodes, {}, [&](const Episode& episode) {
       return std::tuple{may_be_victim(episode), slice_of(episode.total.tags.first), episode.total.first_rank};
