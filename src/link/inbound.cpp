@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration first_retry = 10ms;
 /// Acknowledgements only free disk and open the sender's window, so they can wait.
 constexpr Duration ack_delay = 50ms;
+/// While parcels go the other way at least this often, acknowledgements share their packets.
+constexpr Duration wait_for_company = 20ms;
 constexpr std::uint64_t ack_bytes = 512 * std::uint64_t{1024};
 
 }  // namespace
@@ -181,6 +183,8 @@ Duration Inbound::subscribe(Duration now) {
 }
 
 Duration Inbound::poll(Index committed, bool stopping, Duration now) {
+  const bool company = std::exchange(company_, false);
+  if (company) company_at_ = now;
   for (; !pending_.empty() && pending_.front().index <= committed; pending_.pop_front()) {
     committed_ = pending_.front().ack;
     if (pending_.front().repaid) repayment_ = Repayment::committed;
@@ -194,8 +198,10 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
     if (acknowledged_.session != session_ || ack.bytes - acknowledged_.bytes >= ack_bytes ||
         repayment_ == Repayment::invited)
       return now;
-    if (ack.bytes == acknowledged_.bytes) return acknowledged_at_ + keepalive;
-    return stopping ? now : acknowledged_at_ + ack_delay;
+    const bool is_news = ack.bytes != acknowledged_.bytes;
+    if (is_news && stopping) return now;
+    const Duration wanted = acknowledged_at_ + (is_news ? ack_delay : keepalive);
+    return company ? wanted : std::max(wanted, company_at_ + wait_for_company);
   };
   if (now >= due()) {
     ack.closed_before = closed_before();

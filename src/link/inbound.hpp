@@ -28,6 +28,9 @@ class Inbound {
   /// since those can hold a frontier back.
   void hold_back(bool held) { held_ = held; }
 
+  /// A parcel is about to leave for the sender's shard.
+  void offer_company() { company_ = true; }
+
   /// All that it has accepted so far is in the log up to `index`.
   void sealed(Index index);
   /// Subscribes and acknowledges. Returns when to call it again. A stop waits for acknowledgements, so with
@@ -75,6 +78,8 @@ class Inbound {
   Ack acknowledged_;
   Duration heard_at_{};
   Duration acknowledged_at_{};
+  bool company_ = false;
+  Duration company_at_ = Duration::min();
   Duration subscribe_at_{};
   Duration retry_{};
 };

@@ -103,6 +103,7 @@ void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, By
   link::pack(frame_, parcel);
   counters_.progress_bytes += frame_.size();
   counters_.data_bytes += messages.size();
+  if (const auto back = inbound_.find(shard); back != inbound_.end()) back->second.offer_company();
   parts_.network.send(to, frame_,
                       messages.empty() ? nullptr : std::make_shared<const Bytes>(copy_of(messages)));
 }
