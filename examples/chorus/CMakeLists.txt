@@ -1,0 +1,1 @@
+tagwarden_module(chorus chorus.cpp)
