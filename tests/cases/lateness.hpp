@@ -8,12 +8,13 @@
 
 namespace tw::cases {
 
-/// A source and eleven stages under one budget. Each hop crosses to the next of four nodes.
+/// A source and eleven stages, under a budget that leaves little for margins.
+/// Each hop crosses to the next of four nodes.
 inline std::string chain() {
   std::string text = R"(
     federate.source = { type = "Source", pin = 0 }
     federate.stage = { type = "Stage", count = 11, maxwait = "auto", pin = { cycle = [1, 2, 3, 0] } }
-    budget.yard = { federates = "stage[10]", within = "100ms" }
+    budget.yard = { federates = "stage[10]", within = "70ms" }
     connect = [{ from = "source", to = "stage[0]" })";
   for (int stage = 0; stage < 10; ++stage)
     text += fmt::format(R"(, {{ from = "stage[{}]", to = "stage[{}]" }})", stage, stage + 1);
