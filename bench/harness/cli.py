@@ -14,7 +14,10 @@ from harrowgate.processes import BUILD
 
 from .interfaces import GROUPS
 from .ours import Failure, run_shape
+from .peers import DRIVERS
+from .plots import draw
 from .shapes import SHAPES
+from .side_by_side import CORES, SYSTEMS, WORKLOADS, compare, loads
 from .tables import RUN, Table, growth, plain
 from .trial import Figures, Trial
 
@@ -119,8 +122,60 @@ def interfaces(arguments: list[str]) -> bool:
     return True
 
 
+def peers(arguments: list[str]) -> bool:
+    parser = parser_for("peers", f"Runs the same workloads on each system, on the same {CORES} cores.", 5,
+                        "\n".join(["systems:", *(f"  {key:13} {each.title}" for key,
+                                                 each in SYSTEMS.items())]))
+    add = parser.add_argument
+    add("systems", nargs="*", type=one_of(list(SYSTEMS)), metavar="SYSTEM", help="[all that are built]")
+    add("--only", action="append", choices=WORKLOADS, help="this workload; repeatable [all]")
+    add("--size", type=number_from(int, 1, 200_000), metavar="N",
+        help="run a once, with N pipelines [search]")
+    add("--plots", type=Path, metavar="DIR", help="draw the results here")
+    options = parser.parse_args(arguments)
+    unbuilt = [key for key,
+               each in SYSTEMS.items() if each.peer and not (DRIVERS / each.peer.driver).exists()]
+    for key in set(unbuilt) & set(options.systems):
+        parser.error(f"the driver for {key} is not built; see bench/README.md")
+    systems = options.systems or [key for key in SYSTEMS if key not in unbuilt]
+    os.sched_setaffinity(0, cores := sorted(os.sched_getaffinity(0))[:CORES])
+    trial = Trial(options.seed, options.seconds, options.data, realtime=False, patience_seconds=1)
+    system = ("system", 27, plain("system"))
+
+    def run_all() -> Iterator[Figures]:
+        print(f"seed {trial.seed}, on {len(cores)} cores; not built: {', '.join(unbuilt) or 'none'}\n")
+        table = Table([system, *RUN, ("gap ms", 6, plain("longest_gap_ms", ".0f"))])
+        for run in compare(systems, options.only or WORKLOADS, options.size, trial):
+            table.add(run)
+            yield run
+
+    runs = record(options, run_all())
+    if best := list(loads(runs)):
+        print("\nThe largest loads that passed, with the worst cores, p99.9 and memory of their runs:\n")
+        table = Table([system, ("runs", 4, plain("runs")), *(column for column in RUN if column[0] in (
+            "size", "msgs/s", "p99.9", "cores", "us/msg", "MiB"))])
+        for run in best:
+            table.add(run)
+    if options.plots:
+        draw(runs, options.plots)
+    return not any(run["wrong"] for run in runs)
+
+
+def plot(arguments: list[str]) -> bool:
+    parser = argparse.ArgumentParser(prog="./dev bench plot",
+                                     description="Draws the JSON of ./dev bench peers.")
+    parser.add_argument("json", type=Path, metavar="FILE")
+    parser.add_argument("plots", type=Path, metavar="DIR")
+    options = parser.parse_args(arguments)
+    try:
+        draw(json.loads(options.json.read_text())["runs"], options.plots)
+    except (ValueError, KeyError, TypeError):
+        raise Failure(f"{options.json} was not written by ./dev bench peers") from None
+    return True
+
+
 def main(arguments: list[str]) -> int:
-    commands = {"interfaces": interfaces}
+    commands = {"interfaces": interfaces, "peers": peers, "plot": plot}
     try:
         if arguments and arguments[0] in commands:
             return 0 if commands[arguments[0]](arguments[1:]) else 1

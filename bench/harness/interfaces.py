@@ -98,7 +98,7 @@ def stored(count: int, trial: Trial) -> Iterator[Figures]:
                "peak_rss_mib": recovered["peak_rss_mib"]}
         yield timed("verify", count, output, "verify", logs, "--stopped")
         yield timed("replay", count, output, "replay", logs, f"--module={BUILD / 'lib' / 'shapes.so'}")
-        yield timed("history", count, output, "history", logs)
+        yield timed("history", count, output, "history", logs, "--kind=message", "--federate=relay[0]")
 
 
 # Each with its large size: machines of the port, lines, and pipelines.

@@ -55,7 +55,7 @@ struct Adder {
   std::uint32_t round = 0;
   std::uint32_t blind = 0;
 
-  static void add(Adder& sum, tw::Event<Sample> event) {
+  static void add(Adder& sum, const tw::Event<Sample>& event) {
     sum.value += intact(*event) ? event->value : ~event->value;
     sum.heard += event->heard;
     sum.round = event->round;
