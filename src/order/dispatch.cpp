@@ -25,6 +25,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   for (const Reader& reader : state.readers) {
     Input& input = *reader.input;
     const Message message{reader.delay.apply(tag), recorder_.logged_time(), payload};
+    if (reader.fan_in != nullptr) reader.fan_in->queued.fell(input, message.tag);
     agenda_[reader.federate] = true;
     if (message.tag >= input.known) [[likely]] {
       input.known = message.tag.next();

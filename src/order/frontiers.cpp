@@ -1,6 +1,8 @@
 #include "order/frontiers.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 namespace tw::order {
 
@@ -29,8 +31,11 @@ Frontiers::Outlook Frontiers::outlook(const Member& member, std::size_t output) 
     if (action != member.actions.end()) unprompted = std::min(unprompted, action->first);
   }
   Tag prompted = Tag::never();
-  if (triggers.inputs() != 0) {
-    const std::uint32_t loop = member.outputs[output].loop;
+  const std::uint32_t loop = member.outputs[output].loop;
+  if (member.fan_in && loop == none && triggers.tardy_inputs == 0 &&
+      std::cmp_equal(std::popcount(triggers.direct.inputs), member.type->info->inputs.size())) {
+    unprompted = std::min({unprompted, member.fan_in->queued.earliest(), member.fan_in->known.earliest()});
+  } else if (triggers.inputs() != 0) {
     for (const Input& input : member.inputs) {
       if ((triggers.inputs() & abi::bit(input.port)) == 0) continue;
       const bool direct = (triggers.direct.inputs & abi::bit(input.port)) != 0;

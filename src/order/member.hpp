@@ -12,6 +12,7 @@
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
 #include "model/triggers.hpp"
+#include "order/lower_bounds.hpp"
 #include "order/message_queue.hpp"
 
 namespace tw::order {
@@ -36,6 +37,17 @@ struct Input {
   [[nodiscard]] bool settled_before(Tag tag) const {
     return known >= tag || (timed_out_until > Tag{} && rhythm->next_from(known) >= tag);
   }
+};
+
+/// Spares a federate with many inputs a pass over all of them at each tag.
+struct FanIn {
+  static Tag next_tag_of(const Input& input) { return input.queue.next_tag(); }
+  static Tag known_of(const Input& input) { return input.known; }
+
+  explicit FanIn(std::span<Input> inputs) : queued(inputs), known(inputs) {}
+
+  LowerBounds<Input, next_tag_of> queued;  // It must be told of each message.
+  LowerBounds<Input, known_of> known;
 };
 
 struct TimedOut {
@@ -84,6 +96,7 @@ struct Member {
   Duration shift{};  // Added to that for this host's clock. Its code never sees this.
   Duration lag{};
   std::span<Input> inputs;
+  std::unique_ptr<FanIn> fan_in;  // Null if it has few.
   std::span<Timer> timers;
   std::span<Output> outputs;
   const MemberType* type = nullptr;
@@ -108,8 +121,21 @@ struct Member {
     if (open) return open_tag.tag;
     Tag next = actions.empty() ? Tag::never() : actions.begin()->first;
     for (const Timer& timer : timers) next = std::min(next, Tag{timer.next});
+    if (fan_in) return std::min(next, fan_in->queued.earliest());
     for (const Input& input : inputs) next = std::min(next, input.queue.next_tag());
     return next;
+  }
+
+  /// Visits in source order at least the inputs that have a message at `tag`, or have timed out.
+  void each_input_at(Tag tag, const auto& visit) const {
+    if (fan_in && timeouts.empty()) return fan_in->queued.each_through(tag, visit);
+    for (Input& input : inputs) visit(input);
+  }
+
+  /// Visits at least the inputs that are not known past `tag`.
+  void each_input_open_at(Tag tag, const auto& visit) const {
+    if (fan_in) return fan_in->known.each_through(tag, visit);
+    for (Input& input : inputs) visit(input);
   }
 
   /// What `input.known` must reach before the next phase of `event` can run.

@@ -90,6 +90,7 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   for (const Reader& reader : state.readers) {
     if (state_.members[reader.federate].health == Health::dormant) continue;
     const Tag due = reader.delay.apply(tag);
+    if (reader.fan_in != nullptr) reader.fan_in->queued.fell(*reader.input, due);
     if (due < reader.input->known) [[unlikely]] {
       reader.input->queue.insert({due, now_, payload}, state_.shelf);
     } else {

@@ -70,6 +70,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
       input.queue.push({message.tag, {}, message.payload}, state.shelf);
       input.known = std::max(input.known, message.tag.next());
     }
+    if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
   }
   if (!member.instance) return;
   const auto failure = state.attempt(snapshot.federate,

@@ -8,6 +8,8 @@
 namespace tw::order {
 namespace {
 
+constexpr std::size_t few_inputs = 16;
+
 /// The parts of a type on which the plan and the stored messages depend.
 Bytes interface_of(const abi::TypeInfo& type) {
   abi::TypeInfo interface = type;
@@ -88,6 +90,7 @@ void State::add_member(const FederateSpec& federate) {
                        .rhythm = &input.rhythm});
   }
   member.inputs = added_since(inputs_, first_input);
+  if (member.inputs.size() > few_inputs) member.fan_in = std::make_unique<FanIn>(member.inputs);
 
   const std::size_t first_timer = timers_.size();
   for (const TimerSpec& timer : federate.timers) timers_.push_back({timer.offset, timer.period});
@@ -117,7 +120,8 @@ void State::wire_channels() {
     for (std::size_t i = 0; i < members[federate].inputs.size(); ++i) {
       Input& input = members[federate].inputs[i];
       input.loop = channels[input.channel].loop;
-      readers_.push_back({&input, federate, spec.federates[federate].inputs[i].delay});
+      readers_.push_back(
+          {&input, federate, spec.federates[federate].inputs[i].delay, members[federate].fan_in.get()});
     }
   }
   std::sort(readers_.begin(), readers_.end(), [](const Reader& a, const Reader& b) {

@@ -13,6 +13,7 @@ struct Reader {
   Input* input = nullptr;
   std::uint32_t federate = 0;
   Delay delay;
+  FanIn* fan_in = nullptr;
 };
 
 struct ChannelState {

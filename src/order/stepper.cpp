@@ -15,8 +15,8 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
   effects_.clear();
 
   abi::Triggers fired;
-  for (Input& input : member.inputs) {
-    if (input.reply != member.open) continue;
+  member.each_input_at(tag, [&](Input& input) {
+    if (input.reply != member.open) return;
     if (input.queue.next_tag() == tag) {
       inputs_.push_back({input.port, false, input.slot, input.queue.front().payload});
       present_.push_back(&input);
@@ -24,7 +24,7 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
     } else if (member.timed_out(input, tag)) {
       inputs_.push_back({input.port, true, input.slot, {}});
     }
-  }
+  });
   if (member.open) {
     fired = {fired.inputs | member.open_tag.inputs, member.open_tag.timers, member.open_tag.actions};
   } else {
@@ -125,9 +125,9 @@ Time Stepper::first_arrival() const {
   if (turn_.second_phase) return member_->opened;
   Time first = turn_.fired.timers != 0 ? turn_.tag.time : forever;
   // A reply may be the event that starts the tag, so look past this phase's inputs.
-  for (const Input& input : member_->inputs) {
+  member_->each_input_at(turn_.tag, [&](const Input& input) {
     if (input.queue.next_tag() == turn_.tag) first = std::min(first, input.queue.front().arrived);
-  }
+  });
   const auto [begin, end] = member_->actions.equal_range(turn_.tag);
   for (auto action = begin; action != end; ++action) first = std::min(first, action->second.scheduled);
   return first;
