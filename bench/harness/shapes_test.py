@@ -33,6 +33,5 @@ class ShapesTest(unittest.TestCase):
         run = run_workload(dataclasses.replace(workload, values={"per_million": 0}), self.trial)
         self.assertEqual(run["failure"], "50 answers never came")
 
-        workload = SHAPES["burst"].workload(10, self.trial)
-        workload.tables["zones.csv"][0]["first"] = 1
+        workload = dataclasses.replace(SHAPES["jitter"].workload(1, self.trial), values={"fan_in": 7})
         self.assertRegex(run_workload(workload, self.trial)["failure"], r"\d+ answers were wrong")
