@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "model/loop_position.hpp"
 
 namespace tw::link {
 namespace {
@@ -95,8 +96,7 @@ void Exports::release(const order::News& news) {
     }
   }
   for (const order::LoopReport& report : news.loop_reports) {
-    const auto loop = std::ranges::find(shard_.loops, report.loop, &LoopSpec::id);
-    for (const ShardId shard : loop->other_shards) {
+    for (const ShardId shard : shard_.loops[loop_position(shard_, report.loop)].other_shards) {
       if (Outbound* link = find(shard); link != nullptr && link->live()) link->add_loop_report(report);
     }
   }

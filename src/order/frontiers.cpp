@@ -4,12 +4,16 @@
 #include <bit>
 #include <utility>
 
+#include "model/loop_position.hpp"
+
 namespace tw::order {
 
 Frontiers::Frontiers(State& state, Agenda& agenda)
-    : state_(state), agenda_(agenda), stale_loops_(state.spec.loops.size()), unreported_loops_(stale_loops_) {
-  loops_.reserve(state.spec.loops.size());
-  for (std::uint32_t loop = 0; loop < state.spec.loops.size(); ++loop) loops_.emplace_back(state, loop);
+    : state_(state),
+      agenda_(agenda),
+      loops_(Loop::all_of(state)),
+      stale_loops_(state.spec.loops.size()),
+      unreported_loops_(stale_loops_) {
   stale_loops_.set();
 }
 
@@ -95,11 +99,10 @@ void Frontiers::mark_moved(Channel channel) {
 }
 
 void Frontiers::hear(ShardId from, const LoopReport& report) {
-  for (std::size_t loop = 0; loop < loops_.size(); ++loop) {
-    if (loops_[loop].spec().id != report.loop) continue;
-    loops_[loop].hear(from, report);
-    stale_loops_.set(loop);
-  }
+  const std::uint32_t loop = loop_position(state_.spec, report.loop);
+  if (loop == none) return;
+  loops_[loop].hear(from, report);
+  stale_loops_.set(loop);
 }
 
 void Frontiers::solve_loops() {

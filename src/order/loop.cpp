@@ -1,33 +1,45 @@
 #include "order/loop.hpp"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
 
 namespace tw::order {
 
-Loop::Loop(const State& state, std::uint32_t position)
-    : spec_(&state.spec.loops[position]), shards_(spec_->other_shards) {
-  shards_.push_back(state.spec.id);
+Loop::Loop(const LoopSpec& spec, ShardId own) : spec_(&spec), shards_(spec.other_shards) {
+  shards_.push_back(own);
   std::sort(shards_.begin(), shards_.end());
-  self_ = position_of(state.spec.id);
+  self_ = position_of(own);
   reports_.resize(shards_.size());
+  const std::vector<std::uint64_t> zeros(shards_.size());
+  reports_[self_] = {spec.id, {}, zeros, zeros};
+}
+
+std::vector<Loop> Loop::all_of(const State& state) {
+  std::vector<Loop> loops;
+  loops.reserve(state.spec.loops.size());
+  for (const LoopSpec& spec : state.spec.loops) loops.push_back({spec, state.spec.id});
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const std::span<Output> outputs = state.members[federate].outputs;
     for (std::uint32_t output = 0; output < outputs.size(); ++output) {
-      if (outputs[output].loop == position) ports_.push_back({federate, output});
+      if (outputs[output].loop != none) loops[outputs[output].loop].ports_.push_back({federate, output});
     }
   }
-  const auto add = [&](std::vector<Crossing>& crossings, Channel channel, ShardId peer) {
-    if (state.channels[channel].loop != position) return;
-    if (const std::size_t shard = position_of(peer); shard < shards_.size())
-      crossings.push_back({channel, shard});
+  const auto add = [&](std::vector<Crossing> Loop::*crossings, Channel channel, ShardId peer) {
+    if (state.channels[channel].loop == none) return;
+    Loop& loop = loops[state.channels[channel].loop];
+    if (const std::size_t shard = loop.position_of(peer); shard < loop.shards_.size())
+      (loop.*crossings).push_back({channel, shard});
   };
   for (const OutboundLinkSpec& link : state.spec.outbound) {
-    for (const Channel channel : link.channels) add(outgoing_, channel, link.to);
+    for (const Channel channel : link.channels) add(&Loop::outgoing_, channel, link.to);
   }
   for (const InboundLinkSpec& link : state.spec.inbound) {
-    for (Channel i = 0; i < link.imports.size(); ++i) add(incoming_, link.first_channel + i, link.from);
+    for (Channel i = 0; i < link.imports.size(); ++i)
+      add(&Loop::incoming_, link.first_channel + i, link.from);
   }
-  update_own_report(state, {});
+  for (Loop& loop : loops) loop.update_own_report(state, {});
+  return loops;
 }
 
 std::size_t Loop::position_of(ShardId shard) const {
@@ -35,13 +47,18 @@ std::size_t Loop::position_of(ShardId shard) const {
 }
 
 bool Loop::update_own_report(const State& state, Tag earliest) {
-  const std::vector<std::uint64_t> zeros(shards_.size());
-  LoopReport report{spec_->id, earliest, zeros, zeros};
-  for (const Crossing& out : outgoing_) report.sent[out.shard] += state.channels[out.channel].messages;
-  for (const Crossing& in : incoming_) report.received[in.shard] += state.channels[in.channel].messages;
-  if (report == reports_[self_]) return false;
-  reports_[self_] = std::move(report);
-  return true;
+  LoopReport& report = *reports_[self_];
+  // Counts only grow, so they have changed exactly if their sum has.
+  const auto recount = [&](std::vector<std::uint64_t>& counts, const std::vector<Crossing>& crossings) {
+    const std::uint64_t before = std::reduce(counts.begin(), counts.end());
+    std::ranges::fill(counts, 0);
+    for (const Crossing& crossing : crossings)
+      counts[crossing.shard] += state.channels[crossing.channel].messages;
+    return std::reduce(counts.begin(), counts.end()) != before;
+  };
+  const bool sent = recount(report.sent, outgoing_);
+  const bool received = recount(report.received, incoming_);
+  return std::exchange(report.earliest, earliest) != earliest || sent || received;
 }
 
 void Loop::hear(ShardId from, const LoopReport& report) {

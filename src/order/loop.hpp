@@ -24,7 +24,8 @@ struct LoopReport {
 /// One shard's part in a loop.
 class Loop {
  public:
-  Loop(const State& state, std::uint32_t position);
+  /// In the order of the shard's spec.
+  static std::vector<Loop> all_of(const State& state);
 
   /// No member emits before this.
   [[nodiscard]] Tag bound() const { return bound_; }
@@ -51,6 +52,8 @@ class Loop {
     Channel channel = 0;
     std::size_t shard = 0;  // In `shards_`.
   };
+
+  Loop(const LoopSpec& spec, ShardId own);
 
   [[nodiscard]] std::size_t position_of(ShardId shard) const;
 

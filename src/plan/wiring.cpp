@@ -6,6 +6,8 @@
 #include <map>
 #include <tuple>
 
+#include "model/loop_position.hpp"
+
 namespace tw::plan {
 namespace {
 
@@ -107,10 +109,7 @@ class Wiring {
 
   /// The port's loop in the shard's own numbers, or `none` if the shard has no part in it.
   [[nodiscard]] std::uint32_t local_loop(const ShardSpec& shard, PortId port) const {
-    const std::uint32_t id = loops_.of_port[port];
-    const auto found = std::ranges::lower_bound(shard.loops, id, {}, &LoopSpec::id);
-    if (found == shard.loops.end() || found->id != id) return none;
-    return static_cast<std::uint32_t>(found - shard.loops.begin());
+    return loop_position(shard, loops_.of_port[port]);
   }
 
   void add_types_and_outputs(ShardSpec& shard) {
