@@ -70,8 +70,8 @@ def shapes(arguments: list[str]) -> bool:
     options = parser.parse_args(arguments)
     names = options.shapes or list(SHAPES)
     for name in names:
-        if (options.size or 0) > SHAPES[name].most:
-            parser.error(f"the size of {name} is at most {SHAPES[name].most}")
+        if options.size and options.size not in (sizes := SHAPES[name].sizes):
+            parser.error(f"the size of {name} is from {sizes[0]} to {sizes[-1]}")
     cluster = {key: value for key in ("nodes", "copies", "threads") if (value := getattr(options, key))}
     trial = Trial(options.seed, options.seconds, options.data, options.verify)
 
@@ -80,7 +80,7 @@ def shapes(arguments: list[str]) -> bool:
         table = Table(RUN)
         for name in names:
             size = options.size or SHAPES[name].size
-            for each in [-(-size // 10), size] if options.scaling else [size]:
+            for each in [max(SHAPES[name].sizes[0], size // 10), size] if options.scaling else [size]:
                 table.add(run := run_shape(name, each, trial, cluster))
                 yield run
 

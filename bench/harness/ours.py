@@ -71,7 +71,7 @@ def run_port(machines: int, trial: Trial, cluster: dict[str, int]) -> Figures:
     with trial.folders() as (logs, _), contextlib.redirect_stdout(io.StringIO()):
         loopback = Loopback()
         code, report = driver.run([
-            f"--scale={max(0.001, machines / PORT_MACHINES)}", f"--seed={trial.seed}", f"--data={logs}",
+            f"--scale={machines / PORT_MACHINES}", f"--seed={trial.seed}", f"--data={logs}",
             f"--for={trial.end_ns // MS}ms", "--verify", *(f"--{key}={value}" for key,
                                                            value in cluster.items())])
         if not report:

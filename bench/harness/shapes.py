@@ -60,7 +60,7 @@ def failover(count: int, trial: Trial, kind: str) -> Workload:
 
 def burst(machines: int, trial: Trial) -> Workload:
     """The hot zones are the largest, up to a quarter of all machines. They send all of the extra traffic."""
-    sizes = zone_sizes(max(machines, SMALLEST_ZONE), -(-machines // 15), random.Random(trial.seed))
+    sizes = zone_sizes(machines, -(-machines // 15), random.Random(trial.seed))
     sizes.sort(reverse=True)
     ends = list(itertools.accumulate(sizes))
     hot = next(end for end in ends if end >= machines / 4)
@@ -104,23 +104,25 @@ class Shape:
     size: int
     tiny: int
     workload: Callable[[int, Trial], Workload] | None  # The port has a driver of its own.
-    most: int = 200_000
+    sizes: range = range(1, 200_001)
 
 
 SHAPES = {
-    "port": Shape("the port, with SIZE machines", 3000, 12, None, 150_000),
-    "burst": Shape("SIZE machines, whose traffic triples in a few hot zones", 3000, 40, burst),
+    "port": Shape("the port, with SIZE machines", 3000, 12, None, range(4, 150_001)),
+    "burst": Shape("SIZE machines, whose traffic triples in a few hot zones", 3000, 40, burst,
+                   range(SMALLEST_ZONE, 200_001)),
     "jitter": Shape("SIZE mergers of 8 sensors at unrelated rates, with jittered tags", 500, 2,
                     lambda size, _: jitter(size, 8)),
     "hub": Shape("one merger of SIZE such sensors", 2000, 5, lambda size, _: jitter(1, size)),
     "silent": Shape("SIZE chains of 12, each behind 200 sources with data on 1% of ticks", 50, 1, silent),
     "cycles": Shape("SIZE rings over three nodes, with 1 to 3 microsteps a tick", 1000, 2, cycles),
-    "payloads": Shape("four cameras at 10 Hz, with pictures of up to SIZE KiB", 1024, 16, payloads, 1024),
+    "payloads": Shape("four cameras at 10 Hz, with pictures of up to SIZE KiB", 1024, 16, payloads,
+                      range(1, 1025)),
     "sites": Shape("SIZE groups of 9 sources over three sites, 20 ms of round trip apart", 300, 1, sites),
     "a": Shape("SIZE pipelines of source, relay, relay and sink, a node for each stage", 5000, 3,
                lambda size, _: pipelines(size, 2)),
     "b": Shape("one chain of SIZE hops, a node for each stage", 12, 3,
-               lambda size, _: pipelines(1, max(2, size - 1)), 22),
+               lambda size, _: pipelines(1, size - 1), range(3, 21)),
     "c": Shape("SIZE sources into one receiver", 200, 5, lambda size, _: fan_in(size, ALWAYS)),
     "c-sparse": Shape("the same, with data on 1% of ticks", 200, 50, lambda size,
                       _: fan_in(size, ONE_PERCENT)),
