@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
@@ -49,6 +50,9 @@ struct SubscriptionOptions {
   bool until_stop = false;
   /// The most that waits to be read, for each shard, before the rest is left on the node.
   std::size_t window_bytes = std::size_t{4} << 20U;
+  /// The `--data` of a `tagwarden up` on this host. Its report then takes the lag of these ports' federates
+  /// when `next` returns their messages, and not at the node.
+  std::filesystem::path timed_for;
 };
 
 /// Reads committed messages, each once and each port's in tag order, across any failure of nodes or of the

@@ -10,6 +10,7 @@
 
 #include "base/overloaded.hpp"
 #include "client/cursor_text.hpp"
+#include "history/releases.hpp"
 
 namespace tw::client {
 namespace {
@@ -50,6 +51,7 @@ class ShardSubscription final : public Subscription {
   ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, protocol::Ports ports)
       : hub_(std::move(hub)), options_(std::move(options)) {
     lay_out(std::move(ports));
+    if (!options_.timed_for.empty()) releases_.emplace(options_.timed_for / "releases" / "clients");
     if (!options_.cursor.empty()) {
       taken_ = parse_cursor(options_.cursor, fingerprint_, lanes_.size());
       for (std::size_t lane = 0; lane < lanes_.size(); ++lane) lanes_[lane].received = taken_[lane];
@@ -78,7 +80,9 @@ class ShardSubscription final : public Subscription {
     while (true) {
       while (!arrivals_.empty()) {
         Received message = take_arrival();
-        if (message.source != nullptr) return message;
+        if (message.source == nullptr) continue;
+        if (releases_) record_release(message);
+        return message;
       }
       if (failure_) throw ClientError(*failure_);
       if (ended_lanes_ == lanes_.size()) return std::nullopt;
@@ -125,6 +129,7 @@ class ShardSubscription final : public Subscription {
     for (protocol::PortEntry& port : ports.ports) {
       const auto position = static_cast<std::uint32_t>(sources_.size());
       if (!positions[port.shard].try_emplace(port.channel, position).second) continue;
+      writers_.push_back({port.shard, port.federate});
       sources_.push_back({std::move(port.name), position, {schemas, &(*schemas)[port.schema]}});
     }
     Bytes identity = to_bytes(std::array{hub_->topology().federation, hub_->topology().plan});
@@ -152,6 +157,12 @@ class ShardSubscription final : public Subscription {
     lane.queued_bytes -= arrival.bytes();
     if (lane.queued_bytes <= options_.window_bytes / 2) resume(lane);
     return std::move(arrival.message);
+  }
+
+  void record_release(const Received& message) {
+    const auto [shard, federate] = writers_[message.source->index];
+    const Time now = std::chrono::system_clock::now().time_since_epoch() - hub_->topology().origin;
+    releases_->record({shard, federate, message.tag.time, now});
   }
 
   void resume(Lane& lane) {
@@ -312,6 +323,8 @@ class ShardSubscription final : public Subscription {
   std::shared_ptr<Hub> hub_;
   const SubscriptionOptions options_;
   std::vector<Source> sources_;
+  std::vector<std::pair<ShardId, std::uint32_t>> writers_;  // By source: its shard and federate.
+  std::optional<history::ReleaseWriter> releases_;
   std::uint64_t fingerprint_ = 0;
   std::optional<Alarm> exit_alarm_;  // Set once the nodes are exiting.
 

@@ -136,9 +136,9 @@ Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions&
 
   const ScratchFolder scratch;
   run.releases = scratch.path();
-  report::ReleaseWriter releases{run.releases};
+  history::ReleaseWriter releases{run.releases};
   for (Summary& summary : summaries)
-    std::exchange(summary.releases, {}).visit([&](const report::Release& sample) {
+    std::exchange(summary.releases, {}).visit([&](const history::ReleaseSample& sample) {
       releases.record(sample);
     });
 

@@ -8,8 +8,8 @@ namespace tw::gather {
 
 ReleaseColumns ReleaseColumns::read(const std::filesystem::path& folder) {
   ReleaseColumns columns;
-  report::Release last{.shard = none};
-  report::read_releases(folder, [&](const report::Release& sample) {
+  history::ReleaseSample last{.shard = none};
+  history::read_releases(folder, [&](const history::ReleaseSample& sample) {
     if (sample.shard != last.shard || sample.tag != last.tag || sample.released != last.released) {
       columns.shards.push_back(sample.shard);
       columns.tag_steps.push_back(sample.tag - last.tag);
@@ -23,7 +23,7 @@ ReleaseColumns ReleaseColumns::read(const std::filesystem::path& folder) {
   return columns;
 }
 
-void ReleaseColumns::visit(const std::function<void(const report::Release&)>& visit) const {
+void ReleaseColumns::visit(const std::function<void(const history::ReleaseSample&)>& visit) const {
   const std::size_t moments = shards.size();
   if (tag_steps.size() != moments || lags.size() != moments || counts.size() != moments ||
       std::accumulate(counts.begin(), counts.end(), std::size_t{0}) != federates.size())

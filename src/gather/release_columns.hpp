@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "report/releases.hpp"
+#include "history/releases.hpp"
 
 namespace tw::gather {
 
@@ -19,7 +19,7 @@ struct ReleaseColumns {
 
   static ReleaseColumns read(const std::filesystem::path& folder);
   /// Throws DecodeError if the columns do not fit each other.
-  void visit(const std::function<void(const report::Release&)>& visit) const;
+  void visit(const std::function<void(const history::ReleaseSample&)>& visit) const;
 };
 
 }  // namespace tw::gather

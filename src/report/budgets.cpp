@@ -30,6 +30,7 @@ class Figures {
     SpanWalker blind{blind_spans};
     SpanWalker bystander{bystander_spans};
     Time missing_since = forever;
+    if (work.timed_by_client) timed_by_clients_ += work.lags.size();
     for (std::size_t position = 0; position < work.lags.size(); ++position) {
       const Time tick = (*work.ticks)[position];
       const LagCode lag = work.lags[position];
@@ -60,7 +61,8 @@ class Figures {
                                 {"owed", owed_},
                                 {"on_time", on_time_},
                                 {"informed", informed_},
-                                {"missing", owed_ - released_}};
+                                {"missing", owed_ - released_},
+                                {"timed_by_clients", timed_by_clients_}};
     json.update(quantiles(lags_));
     json["longest_gap_ms"] = milliseconds(longest_gap_);
     json["bystander_owed"] = bystander_owed_;
@@ -78,6 +80,7 @@ class Figures {
   std::vector<std::uint64_t> lags_;  // How many had each code.
   std::uint64_t owed_ = 0;
   std::uint64_t released_ = 0;
+  std::uint64_t timed_by_clients_ = 0;
   std::uint64_t on_time_ = 0;
   std::uint64_t informed_ = 0;
   std::uint64_t bystander_owed_ = 0;

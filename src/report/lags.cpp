@@ -4,10 +4,13 @@
 #include <cmath>
 #include <numeric>
 
-#include "report/releases.hpp"
+#include "history/releases.hpp"
 
 namespace tw::report {
 namespace {
+
+using history::release_grain;
+using history::ReleaseSample;
 
 constexpr Duration fine_limit = std::chrono::seconds{2};
 constexpr Duration coarse_grain = std::chrono::milliseconds{100};
@@ -59,9 +62,11 @@ Lags::Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateI
 
   std::map<std::pair<FederateId, Time>, LagCode> unscheduled;
   std::vector<std::size_t> next_tick(graph.size());
-  read_releases(releases, [&](const Release& release) {
+  const auto count = [&](bool by_client, const ReleaseSample& release) {
     const FederateId id = plan.shards.at(release.shard).federates.at(release.federate).id;
     OwedWork& work = work_[id];
+    if (work.timed_by_client && !by_client) return;
+    work.timed_by_client = by_client;
     if (work.ticks == nullptr || !measured.contains(release.tag)) return;
     const LagCode code = to_code(release.released - release.tag);
     if (unscheduled_ticks_.contains(id)) {
@@ -76,7 +81,9 @@ Lags::Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateI
     if (tick == ticks.size() || ticks[tick] != release.tag) return;
     work.lags[tick] = std::min(work.lags[tick], code);
     next_tick[id] = tick + 1;
-  });
+  };
+  history::read_releases(releases / "clients", [&](const ReleaseSample& release) { count(true, release); });
+  history::read_releases(releases, [&](const ReleaseSample& release) { count(false, release); });
   for (const auto& [key, code] : unscheduled) {
     unscheduled_ticks_[key.first].push_back(key.second);
     work_[key.first].lags.push_back(code);

@@ -28,6 +28,7 @@ nlohmann::ordered_json quantiles(const std::vector<std::uint64_t>& counts);
 struct OwedWork {
   const std::vector<Time>* ticks = nullptr;  // Null if the federate is in no budget.
   std::vector<LagCode> lags;                 // One for each tick.
+  bool timed_by_client = false;              // A subscriber's samples stand in place of the node's.
 };
 
 class Lags {

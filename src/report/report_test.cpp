@@ -7,12 +7,16 @@
 #include <csignal>
 
 #include "audit/fixtures/example_history.hpp"
+#include "history/releases.hpp"
 #include "report/blindness.hpp"
 #include "report/build.hpp"
-#include "report/releases.hpp"
 
 namespace tw::report {
 namespace {
+
+using history::read_releases;
+using history::release_grain;
+using history::ReleaseWriter;
 
 using namespace audit::example;
 using testing::HasSubstr;
@@ -49,7 +53,8 @@ TEST_F(Report, CountsLateAndMissingDecisionsAsMisses) {
   release(30ms, 3ms);
   EXPECT_EQ(
       avoid().dump(),
-      R"({"within_ms":20.0,"owed":4,"on_time":2,"informed":2,"missing":1,"p50_ms":3.0,"p99_ms":21.0,)"
+      R"({"within_ms":20.0,"owed":4,"on_time":2,"informed":2,"missing":1,"timed_by_clients":0,)"
+      R"("p50_ms":3.0,"p99_ms":21.0,)"
       R"("p999_ms":21.0,"max_ms":21.0,"longest_gap_ms":20.0,"bystander_owed":0,"bystander_on_time":0})");
   EXPECT_THAT(summary(report()), HasSubstr("4 owed, 50.000% on time, 50.000% informed"));
 }
@@ -58,6 +63,14 @@ TEST_F(Report, TakesTheFirstReleaseOfATag) {
   for (const Duration lag : {300ms, 4ms, 500ms}) release(0ms, lag);
   EXPECT_EQ(avoid()["on_time"], 1);
   EXPECT_EQ(avoid()["max_ms"], 4.0);
+}
+
+TEST_F(Report, CountsOnlyTheClientsSamplesOfAFederateThatItTimes) {
+  for (const Time tag : {0ms, 10ms, 20ms, 30ms}) release(tag, 1ms);
+  ReleaseWriter{run.releases / "clients"}.record({1, drive, 10ms, 13ms});
+  EXPECT_EQ(avoid()["timed_by_clients"], 4);
+  EXPECT_EQ(avoid()["missing"], 3);
+  EXPECT_EQ(avoid()["max_ms"], 3.0);
 }
 
 TEST_F(Report, NeverRoundsALateDecisionIntoTime) {
@@ -143,7 +156,7 @@ TEST_F(Report, FollowsATimeoutRoundALoopOnce) {
 TEST_F(Report, KeepsEverySampleOfAKilledProcess) {
   constexpr std::uint32_t samples = 600'000;  // Several blocks.
   const auto sample = [](std::uint32_t n) {
-    return report::Release{n / 5000 % 3, n * 7 % 3000, n / 100 * 10ms, n / 30 * release_grain};
+    return history::ReleaseSample{n / 5000 % 3, n * 7 % 3000, n / 100 * 10ms, n / 30 * release_grain};
   };
   const pid_t child = ::fork();
   if (child == 0) {
@@ -153,7 +166,8 @@ TEST_F(Report, KeepsEverySampleOfAKilledProcess) {
   }
   ::waitpid(child, nullptr, 0);
   std::uint32_t same = 0;
-  read_releases(run.releases, [&](const report::Release& got) { same += got == sample(same) ? 1 : 0; });
+  read_releases(run.releases,
+                [&](const history::ReleaseSample& got) { same += got == sample(same) ? 1 : 0; });
   EXPECT_EQ(same, samples);
 }
 

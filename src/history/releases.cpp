@@ -1,4 +1,4 @@
-#include "report/releases.hpp"
+#include "history/releases.hpp"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -13,7 +13,7 @@
 // A file is a row of blocks. Each starts with the number of its bytes in use, followed by varints: zero
 // introduces a Heading, and any other is one more than the zigzag distance from the previous federate.
 
-namespace tw::report {
+namespace tw::history {
 namespace {
 
 namespace ipc = boost::interprocess;
@@ -35,13 +35,13 @@ std::uint32_t unzigzag(std::uint32_t from, std::uint64_t distance) {
   return static_cast<std::uint32_t>(distance % 2 == 0 ? from + distance / 2 : from - (distance + 1) / 2);
 }
 
-void read_block(ByteView block, const std::function<void(const Release&)>& visit) {
+void read_block(ByteView block, const std::function<void(const ReleaseSample&)>& visit) {
   ByteView samples = block;
   const auto used = from_bytes<std::uint32_t>(take(samples, sizeof(std::uint32_t)));
   samples = take(samples, used);
-  Release release;
+  ReleaseSample release;
   while (!samples.empty()) {
-    if (const std::uint64_t code = history::take_varint(samples); code == 0) {
+    if (const std::uint64_t code = take_varint(samples); code == 0) {
       const auto heading = from_bytes<Heading>(take(samples, sizeof(Heading)));
       release = {static_cast<ShardId>(heading.shard), 0, heading.tag, heading.released};
     } else {
@@ -74,7 +74,7 @@ void ReleaseWriter::map_next_block() {
   used_ = 0;
 }
 
-void ReleaseWriter::record(const Release& release) {
+void ReleaseWriter::record(const ReleaseSample& release) {
   if (used_ + sample_room > block_bytes) map_next_block();
   auto* const count = static_cast<std::uint32_t*>(block_.get_address());
   auto* const samples = reinterpret_cast<std::uint8_t*>(count + 1);
@@ -90,19 +90,21 @@ void ReleaseWriter::record(const Release& release) {
     std::memcpy(end, &heading, sizeof heading);
     end += sizeof heading;
   }
-  end = history::put_varint(end, zigzag(last_.federate, release.federate) + 1);
+  end = put_varint(end, zigzag(last_.federate, release.federate) + 1);
   last_.federate = release.federate;
   used_ = static_cast<std::uint32_t>(end - samples);
   std::atomic_ref{*count}.store(used_, std::memory_order_release);
 }
 
-void read_releases(const std::filesystem::path& folder, const std::function<void(const Release&)>& visit) {
+void read_releases(const std::filesystem::path& folder,
+                   const std::function<void(const ReleaseSample&)>& visit) {
   if (!std::filesystem::exists(folder)) return;
   Bytes block(block_bytes);
   for (const auto& file : std::filesystem::directory_iterator{folder}) {
+    if (file.is_directory()) continue;
     std::ifstream in{file.path(), std::ios::binary};
     while (in.read(reinterpret_cast<char*>(block.data()), block_bytes)) read_block(block, visit);
   }
 }
 
-}  // namespace tw::report
+}  // namespace tw::history

@@ -10,17 +10,17 @@
 #include "base/ids.hpp"
 #include "tagwarden/time.hpp"
 
-namespace tw::report {
+namespace tw::history {
 
 /// Release times are rounded up to this.
 inline constexpr Duration release_grain = std::chrono::microseconds{50};
 
-struct Release {
+struct ReleaseSample {
   ShardId shard = 0;
   std::uint32_t federate = 0;  // In ShardSpec::federates.
   Time tag{};
   Time released{};
-  friend bool operator==(const Release&, const Release&) = default;
+  friend bool operator==(const ReleaseSample&, const ReleaseSample&) = default;
 };
 
 /// One thread's samples.
@@ -30,7 +30,7 @@ class ReleaseWriter {
   explicit ReleaseWriter(const std::filesystem::path& folder);
 
   /// For Observer::released. `release.released` is read from the true clock, without any injected skew.
-  void record(const Release& release);
+  void record(const ReleaseSample& release);
 
  private:
   void map_next_block();
@@ -39,10 +39,11 @@ class ReleaseWriter {
   boost::interprocess::mapped_region block_;
   std::uint64_t blocks_ = 0;
   std::uint32_t used_ = 0;
-  Release last_;
+  ReleaseSample last_;
 };
 
 /// Visits every sample in the folder, in no particular order. Throws DecodeError.
-void read_releases(const std::filesystem::path& folder, const std::function<void(const Release&)>& visit);
+void read_releases(const std::filesystem::path& folder,
+                   const std::function<void(const ReleaseSample&)>& visit);
 
-}  // namespace tw::report
+}  // namespace tw::history
