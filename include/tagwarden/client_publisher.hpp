@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -85,6 +86,10 @@ class Publisher {
   /// The same, but a full window gives no number instead of a wait.
   virtual std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) = 0;
 
+  /// Runs `sends`, and holds back what is sent meanwhile, so that it leaves in as few packets as may be. A
+  /// call that has to wait lets it go early.
+  virtual void together(const std::function<void()>& sends) = 0;
+
   /// `tag` is for a port where the client tags.
   template <class T>
   std::uint64_t publish(const Port<T>& port, const std::type_identity_t<T>& value,
@@ -110,6 +115,11 @@ class Publisher {
   /// How many numbers earlier publishers of this session saved on the port's shard. For a session with one
   /// port, this is where a restarted program goes on.
   virtual std::uint64_t saved_earlier(const RawPort& port) = 0;
+
+  /// For each port, the first tag that it can still take, or Tag::never() if its stream has ended. A program
+  /// that tags its own messages goes on from there after a restart. What it has sent and is not yet saved
+  /// may be counted or not.
+  virtual std::vector<Tag> progress(std::span<const RawPort> ports) = 0;
 
   /// Flushes, then has the federation forget the session, so that its name starts afresh.
   virtual void close_session() = 0;

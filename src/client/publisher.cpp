@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "base/overloaded.hpp"
 #include "base/text.hpp"
@@ -69,6 +70,10 @@ struct Lane {
   std::uint64_t reporting = no_number;  // The first number whose callback is running.
   std::uint64_t progress = 0;           // Changes whenever a waiting caller should be patient again.
   std::string temporary_refusal;
+  std::optional<protocol::GetProgress> question;  // Asked again on each connection, until it is answered.
+  bool asked = false;
+  std::map<std::uint32_t, Tag> answer;  // By federate.
+  bool gathered = false;                // It has items that `together` holds back.
 };
 
 class SessionPublisher final : public Publisher {
@@ -149,6 +154,36 @@ class SessionPublisher final : public Publisher {
     return *lane->outbox.saved_earlier();
   }
 
+  std::vector<Tag> progress(std::span<const RawPort> ports) override {
+    const std::scoped_lock one_at_a_time(asking_);
+    std::unique_lock lock(mutex_);
+    // A question that timed out is still under way, and its answer must not be taken for this one's.
+    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+    std::map<Lane*, std::set<std::uint32_t>> wanted;
+    for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
+    for (const auto& [lane, federates] : wanted) {
+      lane->question = {{federates.begin(), federates.end()}};
+      post_pump(*lane);
+    }
+    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+    std::vector<Tag> tags;
+    for (const RawPort& port : ports) tags.push_back(route_of(port).lane->answer.at(route_of(port).federate));
+    return tags;
+  }
+
+  void together(const std::function<void()>& sends) override {
+    const auto let_go = [](SessionPublisher* self) {
+      const std::scoped_lock lock(self->mutex_);
+      --self->gathering_;
+      self->send_gathered();
+    };
+    std::unique_lock lock(mutex_);
+    ++gathering_;
+    lock.unlock();
+    const std::unique_ptr<SessionPublisher, decltype(let_go)> guard(this, let_go);
+    sends();
+  }
+
   void close_session() override {
     flush();
     std::unique_lock lock(mutex_);
@@ -186,8 +221,24 @@ class SessionPublisher final : public Publisher {
     }
     route.lane->outbox.add(++numbered_, item);
     if (item.payload) spare_payload_ = std::move(*item.payload);
-    if (!std::exchange(route.lane->pump_posted, true)) post([this, lane = route.lane] { pump(*lane); });
+    if (gathering_ == 0) {
+      post_pump(*route.lane);
+    } else if (!std::exchange(route.lane->gathered, true)) {
+      gathered_.push_back(route.lane);
+    }
     return numbered_;
+  }
+
+  void post_pump(Lane& lane) {
+    if (!std::exchange(lane.pump_posted, true)) post([this, &lane] { pump(lane); });
+  }
+
+  void send_gathered() {
+    for (Lane* const lane : gathered_) {
+      lane->gathered = false;
+      post_pump(*lane);
+    }
+    gathered_.clear();
   }
 
   void begin_closing() {
@@ -229,6 +280,7 @@ class SessionPublisher final : public Publisher {
   template <class Blocker>
   void wait(std::unique_lock<std::mutex>& lock, Blocker blocker) {
     while (Lane* const lane = blocker()) {
+      send_gathered();
       if (lane->dead()) std::rethrow_exception(lane->failure);
       const std::uint64_t before = lane->progress;
       if (changed_.wait_until(lock, instant_in(hub_->options().timeout),
@@ -255,7 +307,7 @@ class SessionPublisher final : public Publisher {
                                           session_, holder_, lane.outbox.saved_earlier().has_value()});
                                   },
                               .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
-                              .lost = [&lane] { lane.open = false; }});
+                              .lost = [&lane] { lane.open = lane.asked = false; }});
     return lane;
   }
 
@@ -266,10 +318,18 @@ class SessionPublisher final : public Publisher {
       const std::scoped_lock lock(mutex_);
       std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened.saved); },
                             [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
+                            [&](const protocol::PortProgress& told) { on_progress(lane, told.tags); },
                             [&](const protocol::SessionClosed&) { lane.closed = true; }, [](const auto&) {}},
                  reply);
     }
     pump(lane);
+  }
+
+  static void on_progress(Lane& lane, const std::vector<Tag>& tags) {
+    if (!std::exchange(lane.asked, false) || tags.size() != lane.question->federates.size())
+      throw DecodeError("progress came that was not asked for");
+    for (std::size_t i = 0; i < tags.size(); ++i) lane.answer[lane.question->federates[i]] = tags[i];
+    lane.question.reset();
   }
 
   void on_opened(Lane& lane, std::uint64_t saved) {
@@ -327,6 +387,8 @@ class SessionPublisher final : public Publisher {
     Connection* const connection = lane.open && !closing_ ? lane.link->leader() : nullptr;
     while (connection != nullptr && lane.outbox.take_frame(connection->outgoing())) {
     }
+    if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
+      connection->send(protocol::Request{*lane.question});
     if (moved) lane.reporting = *oldest;
     lock.unlock();
 
@@ -350,6 +412,7 @@ class SessionPublisher final : public Publisher {
   std::vector<Receipt> receipts_;
   std::uint64_t last_skipped_ = 0;
 
+  std::mutex asking_;
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::map<ShardId, Lane> lanes_;
@@ -357,6 +420,8 @@ class SessionPublisher final : public Publisher {
   std::map<std::string, std::uint32_t> handles_;
   std::uint64_t numbered_ = 0;
   Bytes spare_payload_;
+  int gathering_ = 0;  // Calls of `together` that are under way.
+  std::vector<Lane*> gathered_;
   std::exception_ptr failure_;
   bool closing_ = false;
 };

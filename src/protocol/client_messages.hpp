@@ -71,8 +71,13 @@ struct Release {
   std::uint32_t federate = 0;
 };
 
-using Request =
-    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release>;
+/// Asks how far some ingress ports have got, within an open session. The answer waits for a commit.
+struct GetProgress {
+  std::vector<std::uint32_t> federates;
+};
+
+using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
+                             Release, GetProgress>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -158,7 +163,11 @@ struct ShardStatus {
   std::vector<history::Quarantine> quarantined;
 };
 
+struct PortProgress {
+  std::vector<Tag> tags;  // For each port that was asked about, the first that it can still take.
+};
+
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
-                           Acknowledged, ShardStatus>;
+                           Acknowledged, ShardStatus, PortProgress>;
 
 }  // namespace tw::protocol

@@ -62,15 +62,22 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
   return nullptr;
 }
 
+std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
+                                                      const protocol::Permit& permit) const {
+  if (federate >= parts_.spec.federates.size()) return "there is no such port in this shard";
+  const FederateSpec& port = parts_.spec.federates[federate];
+  if (parts_.spec.types[port.type].kind != abi::Kind::ingress)
+    return fmt::format("{} is not an ingress port", port.name);
+  if (!permit.ports.has(federate)) return fmt::format("{} may not publish to {}", permit.holder, port.name);
+  return std::nullopt;
+}
+
 std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& item,
                                                  const protocol::Permit& permit) const {
   if (!item.payload && !item.progress) return std::nullopt;
-  if (item.federate >= parts_.spec.federates.size()) return "there is no such port in this shard";
+  if (auto fault = fault_in_port(item.federate, permit)) return fault;
   const FederateSpec& port = parts_.spec.federates[item.federate];
   const abi::TypeInfo& type = parts_.spec.types[port.type];
-  if (type.kind != abi::Kind::ingress) return fmt::format("{} is not an ingress port", port.name);
-  if (!permit.ports.has(item.federate))
-    return fmt::format("{} may not publish to {}", permit.holder, port.name);
   const bool promises = item.progress && *item.progress != Tag::never();
   if (!port.ingress.client_tags && (item.tag || promises)) {
     return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
@@ -127,6 +134,24 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
   if (!refusal) return;
   connection->refused = true;
   parts_.reply_after_commit(client, std::move(*refusal));
+}
+
+void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& request,
+                                const protocol::Permit& permit) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  if (request.federates.size() > parts_.spec.federates.size())
+    return parts_.reply_after_commit(client,
+                                     protocol::Refused{.reason = "the shard has fewer ports than that"});
+  protocol::PortProgress answer;
+  for (const std::uint32_t federate : request.federates) {
+    if (auto fault = fault_in_port(federate, permit))
+      return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
+    answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
+  }
+  // Only a commit shows that this leader has not been deposed.
+  parts_.engine.note(parts_.tables.sessions.at(connection->session));
+  parts_.reply_after_commit(client, std::move(answer));
 }
 
 void IngressDesk::close(ClientId client) {

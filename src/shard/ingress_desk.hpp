@@ -20,6 +20,7 @@ class IngressDesk {
   /// `no_room` says why the shard can save nothing more just now, if that is so.
   void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                const std::optional<std::string>& no_room);
+  void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
   void close(ClientId client);
   void forget(ClientId client);
 
@@ -32,6 +33,8 @@ class IngressDesk {
   /// Null, with a refusal sent, if the client holds no session.
   Connection* connection_of(ClientId client);
 
+  [[nodiscard]] std::optional<std::string> fault_in_port(std::uint32_t federate,
+                                                         const protocol::Permit& permit) const;
   [[nodiscard]] std::optional<std::string> fault_in(const protocol::PublishItem& item,
                                                     const protocol::Permit& permit) const;
   void record(const history::Session& session);

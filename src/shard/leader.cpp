@@ -218,6 +218,7 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
       Overloaded{
           [&](const protocol::OpenSession& open) { ingress_.open(client, open); },
           [&](const protocol::Publish& publish) { ingress_.publish(client, publish, permit, no_room()); },
+          [&](const protocol::GetProgress& asked) { ingress_.tell_progress(client, asked, permit); },
           [&](const protocol::CloseSession&) { ingress_.close(client); },
           [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
           [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },

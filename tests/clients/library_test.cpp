@@ -38,6 +38,27 @@ TEST_F(Library, ARestartedPublisherGoesOnOrReplays) {
   expect_balances(*subscription, 1, 31);
 }
 
+TEST_F(Library, ARestartedPublisherLearnsHowFarItsPortsHaveGot) {
+  launch(1);
+  Client client = connect();
+  const auto first = client.publisher({.session = "meter", .window_bytes = 1});
+  const auto meter = first->port<Charge>("meter");
+  first->together([&] {
+    // The window holds one message, so each of these has to let the one before it go.
+    for (std::int64_t amount = 1; amount <= 3; ++amount) first->publish(meter, {amount}, Tag{amount * 1ms});
+    first->advance(meter, Tag{5h});
+  });
+  first->flush();
+  kill_node(0);
+  run_node(0);
+
+  const auto second = client.publisher({.session = "meter"});
+  const std::vector<RawPort> ports = second->raw_ports("meter");
+  EXPECT_THAT(second->progress(ports), ElementsAre(Tag{5h}));
+  second->wait_saved(second->end_stream(ports[0]));
+  EXPECT_THAT(second->progress(ports), ElementsAre(Tag::never()));
+}
+
 TEST_F(Library, CursorsAndDurableNamesResumeExactly) {
   launch(1);
   Client client = connect();
