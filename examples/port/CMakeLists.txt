@@ -1,4 +1,6 @@
 tagwarden_module(port module.cpp)
+add_executable(port_gateway gateway/main.cpp gateway/uplink.cpp)
+target_link_libraries(port_gateway PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
 tagwarden_tests(port Tagwarden::sdk)
 
 if(TAGWARDEN_TESTS)

@@ -101,9 +101,11 @@ struct Pose : tw::Federate {
   tw::Output<Fix> fix{this, "fix"};
   tw::Output<Move> move{this, "move"};
 
-  static State initial(const Params& params, const tw::Self& self) {
-    return {Shuttle::of(params.seed, self.index),
-            {static_cast<std::int32_t>(self.index % 200) * 24'000,
+  static State initial(const Params& params, const tw::Self& self) { return of_machine(params, self.index); }
+
+  static State of_machine(const Params& params, std::uint32_t machine) {
+    return {Shuttle::of(params.seed, machine),
+            {static_cast<std::int32_t>(machine % 200) * 24'000,
              static_cast<std::int32_t>(params.zone) * 9'000, 4'200}};
   }
 

@@ -12,9 +12,10 @@ from pathlib import Path
 from typing import Any
 
 from .files import write_federation
+from .gateways import Gateways, summary
 from .home import Home, Refusal, Settings
 from .layout import Layout, lay_out
-from .processes import BUILD, EXIT_SUSPENDED, TAGWARDEN, Clients, run_cluster
+from .processes import BUILD, ENDS_WITH_US, EXIT_SUSPENDED, GATEWAY, TAGWARDEN, Clients, run_cluster
 from .statements import check_statements
 
 
@@ -40,22 +41,24 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
     add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
     add("--pinned", action="store_true", default=None, help="pin sensors and drives to their nodes")
-    add("--gateways", type=number_from(int, 0, 1000), metavar="N", help="not supported yet")
+    add("--gateways", type=number_from(int, 0, 1000), metavar="N",
+        help="move sensors and drives out into N client processes [0]")
     add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
     add("--fault", action="append", default=[], metavar="SPEC",
         help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
     add("--verify", action="store_true", help="check every message, and every ledger statement")
     add("--report", type=Path, metavar="FILE", help="write the run's figures as JSON")
     options = parser.parse_args(arguments)
-    if options.gateways:
-        parser.error("--gateways is not supported yet: sensors and drives run inside the nodes")
+    if options.gateways and options.pinned:
+        parser.error("--pinned keeps sensors and drives on their nodes, and --gateways moves them out")
     return options
 
 
 def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any],
                  suspended: bool) -> list[str]:
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
-                               functools.partial(clients.gate_events_by, report["started_ns"]), suspended)
+                               functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
+                               works_while_stopped="gateways" in report)
     if verdict.problems and home.was_suspended.exists():
         print("port: an earlier run was suspended. A shard that missed its stop has since caught up through "
               "a gap that the others left out, so the seed no longer fixes the totals.", file=sys.stderr)
@@ -75,19 +78,26 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     settings = home.settle({name: value for name, value in asked.items() if value is not None})
     layout = lay_out(settings.scale, settings.seed, settings.unaligned)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
-                                  min(settings.copies, settings.nodes))
+                                  min(settings.copies, settings.nodes), settings.gateways > 0)
+    gateways = Gateways(home, layout, settings.gateways, options.fault)
     report_file = home.next_report()
     code, clients = run_cluster(home, layout, [
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
         f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
-        *(["--verify"] if options.verify else [])])
+        *(["--verify"] if options.verify else [])], lambda: gateways.start([*ENDS_WITH_US, GATEWAY]))
 
-    failures = clients.finish() if clients else []
+    at_gateways, failures = gateways.finish()
+    failures += clients.finish() if clients else []
     text = report_file.read_text() if report_file.exists() else ""
     report: dict[str, Any] = json.loads(text or "{}")
     if not report and not clients:
         report_file.unlink(missing_ok=True)
+    if report and settings.gateways:
+        report["gateways"] = at_gateways
+        print(summary(at_gateways))
+        if report["budgets"]["avoid"]["timed_by_clients"] != report["budgets"]["avoid"]["owed"]:
+            failures.append("some drives never got a command, so their figures are the nodes'")
     if report and clients and options.verify:
         failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED)
     if code == EXIT_SUSPENDED:

@@ -40,3 +40,16 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(code, 1)
         self.assertIn("ledger: statement 1 at 1 s", errors)
         self.assertGreater(report["verify"]["violations"], 0)
+
+    def test_gateways_keep_the_ledger_exact_across_a_kill_and_a_rerun(self) -> None:
+        code, errors, report = self.run_port(
+            "--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned", "--for", "2500ms",
+            "--fault", "at=1s,node=1,kill=500ms", "--fault", "at=0s,federates=lidar[0..1],delay=1s")
+        self.assertEqual(code, 0, errors)
+        self.assertEqual(report["budgets"]["avoid"]["timed_by_clients"], report["budgets"]["avoid"]["owed"])
+        self.assertGreater(report["tardy"], 0)
+
+        code, errors, report = self.run_port("--for", "2s")
+        self.assertEqual(code, 0, errors)
+        self.assertGreaterEqual(report["ledger"]["checked"], 3)
+        self.assertGreater(report["ledger"]["moves"], 0)

@@ -23,7 +23,8 @@ def replay_window_s(layout: Layout, copies: int) -> int:
     return max(5, min(DEFAULT_WINDOW_S, HISTORY_BYTES // rate))
 
 
-def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, copies: int = 1) -> Path:
+def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, copies: int = 1,
+                     gateways: bool = False) -> Path:
     """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
     folder.mkdir(parents=True, exist_ok=True)
     write_table(folder / "machines.csv", list(machine_rows(layout, pinned_nodes)))
@@ -38,9 +39,10 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, cop
         {"tally": number, "slot": slot, "account": account}
         for number, tally in enumerate(layout.tallies) for slot, account in enumerate(tally.accounts)])
     path = folder / "federation.toml"
+    vehicles = TEMPLATE.parent / "vehicles" / ("in_gateways.toml" if gateways else "in_nodes.toml")
     path.write_text(string.Template(TEMPLATE.read_text()).substitute(
         seed=layout.seed, yard_stages=len(layout.zones) // 2 * CHAIN_LENGTH, accounts=layout.accounts,
-        window=replay_window_s(layout, copies)))
+        window=replay_window_s(layout, copies), vehicles=vehicles.read_text()))
     return path
 
 

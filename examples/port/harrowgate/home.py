@@ -25,6 +25,7 @@ class Settings:
     copies: int = 3
     unaligned: bool = False
     pinned: bool = False
+    gateways: int = 0
 
 
 class Home:
@@ -47,7 +48,7 @@ class Home:
             settings = Settings(**asked)
             self._settings.write_text(json.dumps(dataclasses.asdict(settings)))
             return settings
-        stored = json.loads(self._settings.read_text())
+        stored = dataclasses.asdict(Settings(**json.loads(self._settings.read_text())))
         for name, value in asked.items():
             if value != stored[name]:
                 raise Refusal(f"{self.data} holds a port with {name} {stored[name]}, not {value}: "

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -18,13 +19,15 @@ from .layout import Layout
 
 BUILD = Path(os.environ.get("TAGWARDEN_BUILD") or Path(__file__).resolve().parents[3] / "build")
 TAGWARDEN = BUILD / "bin" / "tagwarden"
+GATEWAY = BUILD / "bin" / "port_gateway"
+ENDS_WITH_US = ["setpriv", "--pdeathsig=TERM"]
 EXIT_SUSPENDED = 2
 GATE_PERIOD_NS = SECOND_NS // 10
 
 
 def start(*arguments: object, **streams: Any) -> "subprocess.Popen[str]":
     """The child does not see the terminal's Ctrl-C, and ends if the driver is killed."""
-    return subprocess.Popen(["setpriv", "--pdeathsig=TERM", TAGWARDEN, *map(str, arguments)],
+    return subprocess.Popen([*ENDS_WITH_US, TAGWARDEN, *map(str, arguments)],
                             text=True, start_new_session=True, **streams)
 
 
@@ -75,7 +78,8 @@ class Clients:
         return range(surely_stamped, time_ns // GATE_PERIOD_NS + 1000)
 
 
-def run_cluster(home: Home, layout: Layout, arguments: list[object]) -> tuple[int, Clients | None]:
+def run_cluster(home: Home, layout: Layout, arguments: list[object],
+                on_ready: Callable[[], None] = lambda: None) -> tuple[int, Clients | None]:
     """Returns the exit code of `tagwarden up`, and the clients if it got ready."""
     launched_ns = time.monotonic_ns()
     clients = None
@@ -86,6 +90,7 @@ def run_cluster(home: Home, layout: Layout, arguments: list[object]) -> tuple[in
         for line in up.stdout:
             print(line, end="", flush=True)
             if not clients and line.startswith("ready"):
+                on_ready()
                 clients = Clients(home, layout, launched_ns)
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)

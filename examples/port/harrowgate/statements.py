@@ -20,11 +20,13 @@ class Verdict:
 
 
 def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
-                     gate_events_by: Callable[[int], range], suspended: bool = False) -> Verdict:
+                     gate_events_by: Callable[[int], range], suspended: bool = False,
+                     works_while_stopped: bool = False) -> Verdict:
     """`lines` are all that `tagwarden tail` ever printed. The node stamps gate events, so only a range is
-    known for how many came by a given time. A run that was suspended may still owe statements."""
+    known for how many came by a given time. A run that was suspended may still owe statements.
+    Machines with gateways go on moving containers between runs."""
     verdict = Verdict()
-    books = Books(layout, spans)
+    books = Books(layout, [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans)
     due = statement_times(spans)
     seen: dict[int, int] = {}
     for line in lines:

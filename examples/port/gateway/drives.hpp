@@ -1,0 +1,67 @@
+#pragma once
+
+// From the federation to the machines' brakes.
+
+#include <atomic>
+#include <tagwarden/client.hpp>
+#include <vector>
+
+#include "../messages.hpp"
+#include "orders.hpp"
+
+namespace port::gateway {
+
+/// The brakes are on until the first command. One that is late, or never comes, puts them on again.
+class Drives {
+ public:
+  Drives(tw::Client& client, const Orders& orders)
+      : client_(client),
+        drives_(orders.machines.size()),
+        watchdog_(std::vector(drives_.size(), tw::CommandSchedule{.period = tick, .deadline = 40ms}),
+                  [this](std::size_t drive) { stop(drives_[drive]); }),
+        commands_(client.subscribe<Brake>({.ports = {orders.own("guard")}, .timed_for = orders.data})) {}
+
+  /// Waits a moment for one command, and obeys it if it is fresh.
+  void obey_next() {
+    const std::optional<tw::Received> command = commands_->next(100ms);
+    if (!command) return;
+    const std::size_t position = command->source->index;
+    const auto act = [&](bool fresh) {
+      Drive& drive = drives_[position];
+      ++(fresh ? fresh_ : stale_);
+      if (fresh && drive.stopped.exchange(false) && drive.has_run) ++fail_safe_stops_;
+      drive.has_run = drive.has_run || fresh;
+      drive.force_permille = fresh ? command->as<Brake>().force_permille : full_force;
+    };
+    watchdog_.supervise(command->tag, client_.now() - command->tag.time, act, position);
+  }
+
+  [[nodiscard]] std::uint64_t fresh() const { return fresh_; }
+  [[nodiscard]] std::uint64_t stale() const { return stale_; }
+  /// Those between two fresh commands, which leaves out the wait for the start and the stop at the end.
+  [[nodiscard]] std::uint64_t fail_safe_stops() const { return fail_safe_stops_; }
+
+ private:
+  static constexpr std::uint16_t full_force = 1'000;
+
+  struct Drive {
+    std::atomic<std::uint16_t> force_permille = full_force;  // The watchdog has a thread of its own.
+    std::atomic<bool> stopped = false;
+    bool has_run = false;
+  };
+
+  static void stop(Drive& drive) {
+    drive.force_permille = full_force;
+    drive.stopped = true;
+  }
+
+  tw::Client& client_;
+  std::vector<Drive> drives_;
+  tw::Watchdog watchdog_;  // It runs before the subscription, which may have to wait.
+  std::unique_ptr<tw::Subscription> commands_;
+  std::uint64_t fresh_ = 0;
+  std::uint64_t stale_ = 0;
+  std::uint64_t fail_safe_stops_ = 0;
+};
+
+}  // namespace port::gateway

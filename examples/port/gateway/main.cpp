@@ -1,0 +1,56 @@
+// A vehicle gateway: the sensors and drives of some machines, outside the federation, on the client library.
+// It reads its orders from standard input, runs until SIGTERM, and then prints what it did.
+
+#include <csignal>
+#include <future>
+#include <iostream>
+
+#include "drives.hpp"
+#include "uplink.hpp"
+
+namespace port::gateway {
+namespace {
+
+std::atomic<bool> ending = false;
+
+nlohmann::ordered_json run(const Orders& orders) {
+  tw::Client client(orders.addresses, {.timeout = tw::forever, .identity = orders.identity});
+  Drives drives(client, orders);
+  Uplink uplink(client, orders);
+  std::signal(SIGTERM, [](int) { ending = true; });
+  const auto began = std::chrono::steady_clock::now();
+
+  const auto until_the_end = [](auto step) {
+    return std::async(std::launch::async, [step] {
+      try {
+        while (!ending) step();
+      } catch (...) {
+        ending = true;
+        throw;
+      }
+    });
+  };
+  auto driving = until_the_end([&] { drives.obey_next(); });
+  until_the_end([&] {
+    std::this_thread::sleep_until(client.origin() + uplink.send_due(client.now()));
+  }).get();
+  driving.get();
+
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - began;
+  return {{"readings", uplink.sent()},
+          {"dropped_readings", uplink.dropped()},
+          {"fresh_commands", drives.fresh()},
+          {"stale_commands", drives.stale()},
+          {"fail_safe_stops", drives.fail_safe_stops()},
+          {"cores", static_cast<double>(std::clock()) / CLOCKS_PER_SEC / elapsed.count()}};
+}
+
+}  // namespace
+}  // namespace port::gateway
+
+int main() try {
+  std::cout << port::gateway::run(nlohmann::json::parse(std::cin)) << '\n';
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,93 @@
+"""Runs the machines' sensors and drives in client processes."""
+
+import json
+import re
+import signal
+import subprocess
+import tomllib
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+from .files import machine_rows
+from .home import Home, Refusal
+from .layout import Layout
+
+SENSOR_FAULT = re.compile(r"federates\s*=\s*((?:lidar|radar|pose|move)\b(?:\[[^\]]*\])?)")
+UNITS_NS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9, "min": 60 * 10**9, "h": 3600 * 10**9,
+            "d": 86_400 * 10**9}
+TEN_YEARS_NS = 3650 * UNITS_NS["d"]
+
+
+def field_ns(fault: str, key: str, default: int = 0) -> int:
+    found = re.search(rf"\b{key}\s*=\s*([0-9.]+)\s*([a-z]+)", fault)
+    return round(float(found[1]) * UNITS_NS[found[2]]) if found else default
+
+
+def late_feeds(faults: list[str]) -> Iterator[dict[str, object]]:
+    """The faults that make sensors late. `tagwarden up` has checked them, but cannot act on them."""
+    for fault in faults:
+        if ports := SENSOR_FAULT.search(fault):
+            at_ns = field_ns(fault, "at")
+            yield {"ports": ports[1], "from_ns": at_ns, "delay_ns": field_ns(fault, "delay"),
+                   "until_ns": at_ns + field_ns(fault, "for", TEN_YEARS_NS)}
+
+
+def machines(layout: Layout) -> Iterator[dict[str, object]]:
+    for number, row in enumerate(machine_rows(layout, None)):
+        yield {"number": number, "zone": row["zone"], "ahead": row["ahead"],
+               **{f"{key}_ns": int(str(row[key]).removesuffix("ns"))
+                  for key in ("phase", "lidar_phase", "radar_phase")}}
+
+
+class Gateways:
+    """Each serves a run of neighbouring machines."""
+
+    def __init__(self, home: Home, layout: Layout, count: int, faults: list[str]) -> None:
+        if count > len(layout.ahead):
+            raise Refusal(f"{count} gateways are more than the {len(layout.ahead)} machines at this scale")
+        self._home = home
+        self._seed = layout.seed
+        self._faults = faults
+        rows = list(machines(layout))
+        self._shares = [rows[number * len(rows) // count:(number + 1) * len(rows) // count]
+                        for number in range(count)]
+        self._processes: list[subprocess.Popen[str]] = []
+
+    def start(self, command: list[str | Path]) -> None:
+        data = self._home.data
+        nodes = tomllib.loads((data / "cluster.toml").read_text())["node"] if self._shares else []
+        for number, share in enumerate(self._shares):
+            orders = self._home.folder / f"gateway{number}.json"
+            orders.write_text(json.dumps({
+                "session": f"gateway{number}",
+                "addresses": [f"{node['host']}:{node['port']}" for node in nodes],
+                "identity": str(data / "keys" / "operator-admin.pem"), "data": str(data), "seed": self._seed,
+                "machines": share, "late": list(late_feeds(self._faults))}))
+            with orders.open() as file:
+                self._processes.append(subprocess.Popen(
+                    command, stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+                    start_new_session=True))
+
+    def finish(self) -> tuple[dict[str, float], list[str]]:
+        """Ends them all. Returns the sums of their figures, and their failures."""
+        totals: Counter[str] = Counter(processes=len(self._processes))
+        failures = []
+        for process in self._processes:
+            process.terminate()
+        for number, process in enumerate(self._processes):
+            figures, errors = process.communicate()
+            if process.returncode == 0:
+                totals.update(json.loads(figures))
+            elif process.returncode == -signal.SIGTERM:
+                failures.append(f"gateway {number} never got to work")
+            else:
+                failures.append(f"gateway {number} failed with {process.returncode}: {errors.strip()}")
+        return dict(totals), failures
+
+
+def summary(totals: dict[str, float]) -> str:
+    return ("{processes} gateways on {cores:.2f} cores: "
+            "{readings:,} readings sent and {dropped_readings:,} dropped; "
+            "{fresh_commands:,} fresh commands, {stale_commands:,} stale, "
+            "{fail_safe_stops:,} fail-safe stops").format_map(Counter(totals))
