@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "history/batch.hpp"
 #include "shard/envelope.hpp"
 
 namespace tw::shard {
@@ -12,6 +13,7 @@ using namespace std::chrono_literals;
 
 /// For all subscribers together, so that many of them lag before any federate does.
 constexpr std::uint64_t scanned_bytes_per_poll = std::uint64_t{256} << 10U;
+constexpr std::size_t shared_bytes_per_poll = std::size_t{4} << 20U;
 constexpr std::size_t max_unsent_bytes = std::size_t{1} << 20U;
 constexpr Duration heartbeat = 100ms;
 constexpr Duration congestion_retry = 2ms;
@@ -45,7 +47,12 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   const protocol::Subscribed answer{request.cursor.value_or(resume_at(feed))};
   const bool asks_its_place = durable != none && !request.cursor;
   feed.answered = !asks_its_place;
-  feeds_.insert_or_assign(client, std::move(feed));
+  forget(client);
+  Feed& kept = feeds_.emplace(client, std::move(feed)).first->second;
+  readers_.resize(parts_.spec.own_channels());
+  for (const Channel channel : kept.reading.channels()) {
+    if (readers_[channel].empty() || readers_[channel].back() != &kept) readers_[channel].push_back(&kept);
+  }
   if (!asks_its_place) return reply(parts_.network, client, answer);
   // A deposed leader could give a place that has since been acknowledged and trimmed. Committing rules that
   // out.
@@ -56,6 +63,14 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
     found->second.answered = true;
     reply(parts_.network, client, answer);
   });
+}
+
+void Subscriptions::forget(ClientId client) {
+  const auto found = feeds_.find(client);
+  if (found == feeds_.end()) return;
+  for (const Channel channel : found->second.reading.channels())
+    std::erase(readers_[channel], &found->second);
+  feeds_.erase(found);
 }
 
 void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
@@ -100,10 +115,53 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
     reply(parts_.network, question.client, protocol::Messages{std::move(answer.messages), feed.place.cursor});
 }
 
-Reading::Progress Subscriptions::collect(Feed& feed, std::vector<protocol::Message>& messages) {
+Reading::Progress Subscriptions::catch_up(Feed& feed) {
   std::optional<Index> kept_from;
   if (feed.durable != none) kept_from = parts_.tables.subscribers[feed.durable].index;
-  return feed.reading.collect(parts_.log, parts_.gate.released(), kept_from, feed.place, messages);
+  std::vector<protocol::Message> messages;
+  const Reading::Progress progress =
+      feed.reading.collect(parts_.log, head_ - 1, kept_from, feed.place, messages);
+  for (const protocol::Message& each : messages)
+    feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+  return progress;
+}
+
+void Subscriptions::read_together() {
+  const Index end = parts_.gate.released() + 1;
+  for (std::size_t bytes = 0; head_ < end && bytes < shared_bytes_per_poll; ++head_) {
+    bool wanted = false;
+    for (auto& [client, feed] : feeds_) {
+      feed.sharing = feed.answered && feed.place == Bookmark{{head_}} && !is_congested(client);
+      wanted = wanted || feed.sharing;
+    }
+    const auto entry = wanted && head_ >= parts_.log.first() ? parts_.log.read(head_) : std::nullopt;
+    if (!entry || entry->thin) {
+      head_ = end;
+      return;
+    }
+    bytes += entry->payload->size();
+    share(*entry);
+  }
+}
+
+void Subscriptions::share(const storage::Entry& entry) {
+  history::scan_batch(*entry.payload, [&](const history::Emit& emit) {
+    for (Feed* const feed : readers_[emit.channel]) {
+      if (feed->sharing) feed->unsent.add(emit.channel, emit.tag, emit.payload, {entry.index, ++feed->taken});
+    }
+  });
+  for (auto& [client, feed] : feeds_) {
+    if (feed.sharing) feed.place.cursor = {entry.index + 1};
+    feed.taken = 0;
+  }
+}
+
+void Subscriptions::speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after) {
+  const bool at_stop = stopped_after && feed.place.cursor.index > *stopped_after;
+  const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
+  if (!news && feed.unsent.empty() && now < feed.speak_at) return;
+  parts_.network.send(client, feed.unsent.finish(resume_at(feed), at_stop));
+  feed.speak_at = now + heartbeat;
 }
 
 history::Cursor Subscriptions::resume_at(const Feed& feed) const {
@@ -115,7 +173,11 @@ bool Subscriptions::is_congested(ClientId client) const {
 }
 
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
-  Duration wake = next_turn_ == 0 ? forever : now;
+  read_together();
+  for (auto& [client, feed] : feeds_) {
+    if (!feed.unsent.empty()) speak(client, feed, now, stopped_after);
+  }
+  Duration wake = next_turn_ == 0 && head_ > parts_.gate.released() ? forever : now;
   std::uint64_t scanned = 0;
   for (auto next = feeds_.lower_bound(std::exchange(next_turn_, 0)); next != feeds_.end();) {
     if (scanned >= scanned_bytes_per_poll) {
@@ -129,29 +191,22 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
       wake = std::min(wake, now + congestion_retry);
       continue;
     }
-    protocol::Messages update;
     Reading::Progress progress = Reading::Progress::waiting;
     if (borrows(feed)) {
       wake = std::min(wake, borrow(client, feed, now));
     } else {
       const std::uint64_t before = feed.reading.scanned_bytes();
-      progress = collect(feed, update.messages);
+      progress = catch_up(feed);
       scanned += feed.reading.scanned_bytes() - before;
     }
-    update.at_stop = stopped_after && feed.place.cursor.index > *stopped_after;
-    const bool news = std::exchange(feed.told_of_stop, update.at_stop) != update.at_stop;
-    if (news || !update.messages.empty() || now >= feed.speak_at) {
-      update.after = resume_at(feed);
-      reply(parts_.network, client, std::move(update));
-      feed.speak_at = now + heartbeat;
-    }
+    speak(client, feed, now, stopped_after);
     wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);
     if (progress != Reading::Progress::lost) continue;
     reply(parts_.network, client,
           protocol::Refused{.reason =
                                 "the messages at that cursor are older than the replay window, and are gone; "
                                 "a durable subscriber would have kept them"});
-    feeds_.erase(current);
+    forget(client);
   }
   return wake;
 }

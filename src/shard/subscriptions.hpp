@@ -2,13 +2,15 @@
 
 #include <map>
 
+#include "protocol/client_frames.hpp"
 #include "shard/leader_parts.hpp"
 #include "shard/recall.hpp"
 #include "shard/trimmer.hpp"
 
 namespace tw::shard {
 
-/// Sends committed outputs to clients. Each reads the log at its own pace, so a slow one costs no memory.
+/// Sends committed outputs to clients. Those that keep up share one pass over each entry. The others read
+/// the log at their own pace, so a slow one costs no memory.
 class Subscriptions {
  public:
   Subscriptions(const LeaderParts& parts, NodeId node, const Trimmer& trimmer)
@@ -16,7 +18,7 @@ class Subscriptions {
 
   void subscribe(ClientId client, const protocol::Subscribe& request);
   void acknowledge(ClientId client, history::Cursor cursor);
-  void forget(ClientId client) { feeds_.erase(client); }
+  void forget(ClientId client);
   void on_recalled(WorkerAddress from, Recalled answer, Duration now);
 
   /// `stopped_after` is the last entry with any work, once the shard has reached its stop. Returns when to
@@ -34,13 +36,23 @@ class Subscriptions {
     Duration speak_at = Duration::min();
     bool told_of_stop = false;
     bool answered = true;  // It has been told where it starts.
+    protocol::MessagesWriter unsent;
+    bool sharing = false;     // It takes the entry that the shared pass is on,
+    std::uint32_t taken = 0;  // and has had this many messages from it.
   };
+
+  /// Moves `head_` on, with every feed that is there.
+  void read_together();
+  void share(const storage::Entry& entry);
+  /// Sends what the feed has gathered, or a heartbeat if one is due.
+  void speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after);
 
   /// Whether its next entry is one that only other copies may have.
   [[nodiscard]] bool borrows(const Feed& feed) const;
   /// Returns when to call it again.
   Duration borrow(ClientId client, Feed& feed, Duration now);
-  Reading::Progress collect(Feed& feed, std::vector<protocol::Message>& messages);
+  /// Reads towards `head_`.
+  Reading::Progress catch_up(Feed& feed);
   [[nodiscard]] history::Cursor resume_at(const Feed& feed) const;
   [[nodiscard]] bool is_congested(ClientId client) const;
 
@@ -48,6 +60,8 @@ class Subscriptions {
   NodeId node_;
   const Trimmer& trimmer_;
   std::map<ClientId, Feed> feeds_;
+  std::vector<std::vector<Feed*>> readers_;  // By channel.
+  Index head_ = 1;                           // The next entry of the shared pass.
   ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
 };
 

@@ -3,6 +3,7 @@
 // From the federation to the machines' brakes.
 
 #include <atomic>
+#include <iostream>
 #include <tagwarden/client.hpp>
 #include <vector>
 
@@ -19,11 +20,12 @@ class Drives {
         drives_(orders.machines.size()),
         watchdog_(std::vector(drives_.size(), tw::CommandSchedule{.period = tick, .deadline = 40ms}),
                   [this](std::size_t drive) { stop(drives_[drive]); }),
-        commands_(client.subscribe<Brake>({.ports = {orders.own("guard")}, .timed_for = orders.data})) {}
+        wanted_{.ports = {orders.own("guard")}, .timed_for = orders.data},
+        commands_(client.subscribe<Brake>(wanted_)) {}
 
   /// Waits a moment for one command, and obeys it if it is fresh.
   void obey_next() {
-    const std::optional<tw::Received> command = commands_->next(100ms);
+    const std::optional<tw::Received> command = next();
     if (!command) return;
     const std::size_t position = command->source->index;
     const auto act = [&](bool fresh) {
@@ -50,6 +52,17 @@ class Drives {
     bool has_run = false;
   };
 
+  std::optional<tw::Received> next() {
+    try {
+      return commands_->next(100ms);
+    } catch (const tw::ClientError& error) {
+      // After a long outage its place may have left the replay window. Those commands are stale anyway.
+      std::cerr << "subscribing afresh: " << error.what() << '\n';
+      commands_ = client_.subscribe<Brake>(wanted_);
+      return std::nullopt;
+    }
+  }
+
   static void stop(Drive& drive) {
     drive.force_permille = full_force;
     drive.stopped = true;
@@ -58,6 +71,7 @@ class Drives {
   tw::Client& client_;
   std::vector<Drive> drives_;
   tw::Watchdog watchdog_;  // It runs before the subscription, which may have to wait.
+  tw::SubscriptionOptions wanted_;
   std::unique_ptr<tw::Subscription> commands_;
   std::uint64_t fresh_ = 0;
   std::uint64_t stale_ = 0;
