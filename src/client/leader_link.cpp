@@ -58,9 +58,11 @@ void LeaderLink::tick() {
   if (leader_ && options_.pings && leader()->silence() >= options_.patience / 2) ask(*leader_);
   if (!searching()) {
     content_at_ = steady_now();
-    hang_up_on_others();
+    // A busy leader falls silent again and again, and a handshake each time would make the nodes busier.
+    if (content_at_ - searched_at_ > long_search) hang_up_on_others();
     return alarm_.set(options_.patience / 3);
   }
+  searched_at_ = steady_now();
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
     if (copy == leader_) continue;
     if (copies_[copy].connection && copies_[copy].connection->silence() > stuck_probe) drop(copy, "");
@@ -82,7 +84,8 @@ void LeaderLink::ask(std::size_t copy) {
             .frame = [this, copy](ByteView frame) { on_reply(copy, from_bytes<protocol::Reply>(frame)); },
             .closed = [this, copy](const std::string& cause) { drop(copy, cause); }});
   }
-  if (!std::exchange(target.asked, true)) target.connection->send(protocol::Request{protocol::GetStatus{}});
+  if (!std::exchange(target.asked, true))
+    target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
 }
 
 void LeaderLink::on_reply(std::size_t copy, protocol::Reply reply) {

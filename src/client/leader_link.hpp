@@ -20,7 +20,7 @@ class LeaderLink {
  public:
   struct Options {
     Duration patience{};
-    /// Without pings, every ShardStatus answers a request of the owner's.
+    /// Without pings, every ShardStatus answers a request of the owner's, and the first is a full one.
     bool pings = true;
   };
 
@@ -75,6 +75,7 @@ class LeaderLink {
   std::optional<std::size_t> leader_;
   Term term_ = 0;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
+  Instant searched_at_{};
   Alarm alarm_;
 };
 

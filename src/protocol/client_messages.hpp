@@ -57,7 +57,9 @@ struct Acknowledge {
 };
 
 /// Any copy answers with a ShardStatus.
-struct GetStatus {};
+struct GetStatus {
+  bool brief = false;  // Only who leads, and whether it serves. The rest costs a pass over the federates.
+};
 
 /// Asks the shard to run no further than `tag`. The answer is a ShardStatus, once that is committed; its
 /// `stop` is another tag, or none, if the shard has already passed this one. Asking again is harmless, and a

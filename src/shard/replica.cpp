@@ -116,10 +116,10 @@ void Replica::on_client_frame(ClientId client, ByteView frame, const protocol::P
   }
   if (auto objection = permit.objection_to(request, spec_))
     return reply(network_, client, protocol::Refused{.reason = std::move(*objection)});
-  if (std::holds_alternative<protocol::GetStatus>(request))
-    return reply(network_, client, permit.censor(status()));
+  if (const auto* asked = std::get_if<protocol::GetStatus>(&request))
+    return reply(network_, client, permit.censor(status(asked->brief || !permit.operates)));
   const auto answer = [this, client] { reply(network_, client, status()); };
-  if (!serving_) return reply(network_, client, protocol::NotLeader{status().leader});
+  if (!serving_) return reply(network_, client, protocol::NotLeader{status(true).leader});
   clients_.insert(client);
   leader_->on_request(client, request, permit, answer);
 }
@@ -322,7 +322,7 @@ void Replica::keep_house(Duration now) {
   }
 }
 
-protocol::ShardStatus Replica::status() const {
+protocol::ShardStatus Replica::status(bool brief) const {
   constexpr std::array roles{"recovering", "follower", "candidate", "leader", "halted"};
   const replication::Status copy = consensus_->status();
   const std::optional<replication::CopyId> leader = consensus_->leader();
@@ -334,7 +334,8 @@ protocol::ShardStatus Replica::status() const {
                                .current_copies = copy.current_copies,
                                .stored_bytes = log_.stored_bytes()};
   status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
-  if (leader_) leader_->describe(status);
+  status.serving = leader_ && leader_->serving();
+  if (leader_ && !brief) leader_->describe(status);
   return status;
 }
 

@@ -58,7 +58,7 @@ class Replica {
   void halt(const std::string& reason);
   void trim();
   void keep_house(Duration now);
-  [[nodiscard]] protocol::ShardStatus status() const;
+  [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
 
   const ShardSpec& spec_;
   WorkerAddress self_;
