@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/client_frames.hpp"
+
 namespace tw::client {
 namespace {
 
@@ -60,7 +62,9 @@ void LeaderLink::tick() {
     content_at_ = steady_now();
     // A busy leader falls silent again and again, and a handshake each time would make the nodes busier.
     if (content_at_ - searched_at_ > long_search) hang_up_on_others();
-    return alarm_.set(options_.patience / 3);
+    // On a grid, so that all of a client's links wake its thread together.
+    const Duration period = std::max<Duration>(options_.patience / 3, 1ms);
+    return alarm_.set(period - content_at_.time_since_epoch() % period);
   }
   searched_at_ = steady_now();
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
@@ -80,15 +84,17 @@ void LeaderLink::ask(std::size_t copy) {
     target.connection = std::make_unique<Connection>(
         io_, topology_.address_of(target.node), protocol::ShardPurpose{shard_}, topology_.credentials,
         &topology_,
-        Connection::Handlers{
-            .frame = [this, copy](ByteView frame) { on_reply(copy, from_bytes<protocol::Reply>(frame)); },
-            .closed = [this, copy](const std::string& cause) { drop(copy, cause); }});
+        Connection::Handlers{.frame = [this, copy](ByteView frame) { on_frame(copy, frame); },
+                             .closed = [this, copy](const std::string& cause) { drop(copy, cause); }});
   }
   if (!std::exchange(target.asked, true))
     target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
 }
 
-void LeaderLink::on_reply(std::size_t copy, protocol::Reply reply) {
+void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
+  if (handlers_.messages && copy == leader_ && !frame.empty() && frame.front() == protocol::messages_kind)
+    return handlers_.messages(frame);
+  auto reply = from_bytes<protocol::Reply>(frame);
   const auto* status = std::get_if<protocol::ShardStatus>(&reply);
   if (std::holds_alternative<protocol::NotLeader>(reply)) {
     drop(copy, "not the leader");

@@ -29,6 +29,8 @@ class LeaderLink {
     /// A new connection: nothing sent before will be answered.
     std::function<void(const protocol::ShardStatus&)> connected;
     std::function<void(protocol::Reply&)> reply;
+    /// If it is given, it gets the replies that hold Messages, undecoded.
+    std::function<void(ByteView)> messages;
     std::function<void()> lost;
     /// Called now and then while no leader has been heard for some time.
     std::function<void(const std::string&)> troubled;
@@ -61,7 +63,7 @@ class LeaderLink {
 
   void tick();
   void ask(std::size_t copy);
-  void on_reply(std::size_t copy, protocol::Reply reply);
+  void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
   void drop(std::size_t copy, const std::string& state);
   void hang_up_on_others();

@@ -18,13 +18,14 @@ struct PublishHead {
   std::uint8_t kind = boost::mp11::mp_find<protocol::Request, protocol::Publish>::value;
   std::uint64_t first_number = 0;
   std::uint32_t items = 0;
+  std::uint32_t item_bytes = 0;
 };
 
 }  // namespace
 
-void Outbox::add(std::uint64_t number, const protocol::PublishItem& item) {
+void Outbox::add(std::uint64_t number, const protocol::ItemView& item) {
   const std::size_t before = bytes_.size();
-  encode(bytes_, item);
+  protocol::put_item(bytes_, item);
   entries_.push_back({number, static_cast<std::uint32_t>(bytes_.size() - before)});
 }
 
@@ -73,18 +74,21 @@ bool Outbox::take_frame(Bytes& out) {
   const std::size_t start = out.size();
   net::append_frame(out, PublishHead{.first_number = first_ + sent_entries_,
                                      .items = static_cast<std::uint32_t>(end - sent_entries_)});
+  const std::size_t first_item = out.size();
   for (; sent_entries_ < end; ++sent_entries_) {
     const Entry& entry = entries_[sent_entries_];
     ByteView item = ByteView{bytes_}.subspan(head_ + sent_bytes_, entry.size);
     sent_bytes_ += entry.size;
     if (entry.skipped) {
-      encode(out, protocol::PublishItem{.federate = from_bytes<protocol::PublishItem>(item).federate});
+      protocol::put_item(out, {.federate = protocol::take_item(item).federate});
     } else {
       append(out, item);
     }
   }
-  const auto size = static_cast<std::uint32_t>(out.size() - start - net::frame_prefix_bytes);
-  std::memcpy(&out[start], &size, sizeof size);
+  for (const std::size_t from : {start + net::frame_prefix_bytes, first_item}) {
+    const auto size = static_cast<std::uint32_t>(out.size() - from);
+    std::memcpy(&out[from - sizeof size], &size, sizeof size);
+  }
 
   frame_ends_.push_back(first_ + end - 1);
   ever_sent_ = std::max(ever_sent_, frame_ends_.back());

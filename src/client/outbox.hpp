@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/client_messages.hpp"
+#include "protocol/client_frames.hpp"
 #include "tagwarden/client_publisher.hpp"
 
 namespace tw::client {
@@ -17,7 +17,7 @@ class Outbox {
  public:
   explicit Outbox(bool replays) : replays_(replays) {}
 
-  void add(std::uint64_t number, const protocol::PublishItem& item);
+  void add(std::uint64_t number, const protocol::ItemView& item);
 
   /// The session was opened, perhaps again, so all that is not saved will be sent. Throws ClientError if the
   /// shard's count cannot be squared with this publisher's.

@@ -12,15 +12,28 @@ namespace {
 
 using testing::ElementsAre;
 
-protocol::PublishItem item(std::uint64_t value) { return {.federate = 3, .payload = to_bytes(value)}; }
+/// It lasts until the next call.
+protocol::ItemView item(std::uint64_t value) {
+  static Bytes payload;
+  payload = to_bytes(value);
+  return {.federate = 3, .payload = payload};
+}
 
-std::optional<protocol::Publish> next_frame(Outbox& outbox) {
+struct Frame {
+  std::uint64_t first_number = 0;
+  std::vector<protocol::PublishItem> items;
+};
+
+std::optional<Frame> next_frame(Outbox& outbox) {
   Bytes out;
   if (!outbox.take_frame(out)) return std::nullopt;
   ByteView frame = out;
   EXPECT_EQ(from_bytes<std::uint32_t>(take(frame, net::frame_prefix_bytes)),
             out.size() - net::frame_prefix_bytes);
-  return std::get<protocol::Publish>(from_bytes<protocol::Request>(frame));
+  const auto publish = std::get<protocol::Publish>(from_bytes<protocol::Request>(frame));
+  Bytes items = to_bytes(publish.count);
+  append(items, publish.items);
+  return Frame{publish.first_number, from_bytes<std::vector<protocol::PublishItem>>(items)};
 }
 
 std::vector<std::uint64_t> settle(Outbox& outbox, bool earlier = false) {
@@ -54,10 +67,10 @@ TEST(Outbox, AReplayPassesOverWhatIsSaved) {
   Outbox outbox = with_three(true);
   outbox.opened(2);
   EXPECT_THAT(settle(outbox, true), ElementsAre(2, 4));
-  const protocol::Publish frame = *next_frame(outbox);
+  const Frame frame = *next_frame(outbox);
   EXPECT_EQ(frame.first_number, 3);
   ASSERT_EQ(frame.items.size(), 1);
-  EXPECT_EQ(frame.items[0].payload, item(6).payload);
+  EXPECT_EQ(frame.items[0].payload, to_bytes(std::uint64_t{6}));
 }
 
 TEST(Outbox, ASkippedItemKeepsItsPlaceAndGetsNoReceipt) {
@@ -66,10 +79,10 @@ TEST(Outbox, ASkippedItemKeepsItsPlaceAndGetsNoReceipt) {
   next_frame(outbox);
   outbox.skip(2);
   outbox.opened(0);
-  const protocol::Publish frame = *next_frame(outbox);
+  const Frame frame = *next_frame(outbox);
   ASSERT_EQ(frame.items.size(), 3);
   EXPECT_EQ(frame.items[1].payload, std::nullopt);
-  EXPECT_EQ(frame.items[2].payload, item(6).payload);
+  EXPECT_EQ(frame.items[2].payload, to_bytes(std::uint64_t{6}));
   outbox.saved(3);
   EXPECT_THAT(settle(outbox), ElementsAre(2, 6));
 }
@@ -103,7 +116,7 @@ TEST(Outbox, SavesEachMessageOnceThroughLostFramesAndReplies) {
     for (auto burst = random() % 5; burst > 0 && added < sent.size(); --burst, ++added) {
       outbox.add(sent[added], item(sent[added]));
     }
-    const std::optional<protocol::Publish> frame = next_frame(outbox);
+    const std::optional<Frame> frame = next_frame(outbox);
     const bool lost = random() % 8 == 0;
     if (frame && !lost) {
       ASSERT_EQ(frame->first_number, stored.size() + 1);

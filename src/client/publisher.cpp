@@ -213,14 +213,7 @@ class SessionPublisher final : public Publisher {
     if (failure_) std::rethrow_exception(failure_);
     const Route& route = route_of(port);
     if (full(*route.lane)) return std::nullopt;
-    protocol::PublishItem item{.federate = route.federate, .tag = message.tag, .progress = message.progress};
-    if (message.payload) {
-      item.payload = std::move(spare_payload_);
-      item.payload->clear();
-      append(*item.payload, *message.payload);
-    }
-    route.lane->outbox.add(++numbered_, item);
-    if (item.payload) spare_payload_ = std::move(*item.payload);
+    route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress});
     if (gathering_ == 0) {
       post_pump(*route.lane);
     } else if (!std::exchange(route.lane->gathered, true)) {
@@ -419,7 +412,6 @@ class SessionPublisher final : public Publisher {
   std::vector<Route> routes_;  // By handle.
   std::map<std::string, std::uint32_t> handles_;
   std::uint64_t numbered_ = 0;
-  Bytes spare_payload_;
   int gathering_ = 0;  // Calls of `together` that are under way.
   std::vector<Lane*> gathered_;
   std::exception_ptr failure_;

@@ -2,15 +2,15 @@
 
 #include <xxhash.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <set>
-#include <unordered_map>
 
 #include "base/overloaded.hpp"
 #include "client/cursor_text.hpp"
 #include "history/releases.hpp"
+#include "protocol/client_frames.hpp"
 
 namespace tw::client {
 namespace {
@@ -26,9 +26,9 @@ constexpr Duration exit_grace = 3s;
 struct Lane {
   ShardId shard = 0;
   std::vector<std::uint32_t> channels;
-  std::unordered_map<std::uint32_t, const Source*> sources;  // By channel.
-  std::unique_ptr<LeaderLink> link;                          // For the hub's thread alone.
-  std::optional<Cursor> received;                            // Where a new connection resumes.
+  boost::unordered_flat_map<std::uint32_t, const Source*> sources;  // By channel.
+  std::unique_ptr<LeaderLink> link;                                 // For the hub's thread alone.
+  std::optional<Cursor> received;                                   // Where a new connection resumes.
   std::optional<Instant> lost_at = steady_now();
   bool at_stop = false;  // The leader's last word was that it has sent everything up to the stop.
   bool begun = false;
@@ -37,13 +37,14 @@ struct Lane {
   std::size_t queued_bytes = 0;
 };
 
-/// A message, or with no source just a later cursor.
+/// The messages of one frame, which are decoded as they are read. With none, it is just a later cursor.
 struct Arrival {
   std::size_t lane = 0;
-  Received message;
+  Bytes messages;
   Cursor after;
+  std::size_t read = 0;  // Of `messages`.
 
-  [[nodiscard]] std::size_t bytes() const { return sizeof(Arrival) + message.payload.size(); }
+  [[nodiscard]] std::size_t bytes() const { return sizeof(Arrival) + messages.size(); }
 };
 
 class ShardSubscription final : public Subscription {
@@ -75,21 +76,21 @@ class ShardSubscription final : public Subscription {
   [[nodiscard]] const std::vector<Source>& sources() const override { return sources_; }
 
   std::optional<Received> next(Duration wait) override {
-    const Instant deadline = instant_in(std::max(wait, Duration{}));
+    std::optional<Instant> deadline;
     std::unique_lock lock(mutex_);
     while (true) {
       while (!arrivals_.empty()) {
-        Received message = take_arrival();
-        if (message.source == nullptr) continue;
-        if (releases_) record_release(message);
-        return message;
+        Arrival& arrival = arrivals_.front();
+        if (arrival.read < arrival.messages.size()) return take_message(arrival);
+        drop_arrival();
       }
+      if (!deadline) deadline = instant_in(std::max(wait, Duration{}));
       if (failure_) throw ClientError(*failure_);
       if (ended_lanes_ == lanes_.size()) return std::nullopt;
       const Instant now = steady_now();
       if (now >= next_check_) check_leaders(lock, now);
       if (now >= deadline) return std::nullopt;
-      changed_.wait_until(lock, std::min(deadline, next_check_));
+      changed_.wait_until(lock, std::min(*deadline, next_check_));
     }
   }
 
@@ -149,14 +150,24 @@ class ShardSubscription final : public Subscription {
 
   // These run on the user's thread, with the lock held.
 
-  Received take_arrival() {
-    Arrival arrival = std::move(arrivals_.front());
-    arrivals_.pop_front();
+  Received take_message(Arrival& arrival) {
+    ByteView rest = ByteView{arrival.messages}.subspan(arrival.read);
+    const protocol::MessageView view = protocol::take_message(rest);
+    Received message{lanes_[arrival.lane].sources.at(view.channel), view.tag, copy_of(view.payload)};
+    arrival.read = arrival.messages.size() - rest.size();
+    taken_[arrival.lane] = view.after;
+    if (rest.empty()) drop_arrival();
+    if (releases_) record_release(message);
+    return message;
+  }
+
+  void drop_arrival() {
+    const Arrival& arrival = arrivals_.front();
     taken_[arrival.lane] = arrival.after;
     Lane& lane = lanes_[arrival.lane];
     lane.queued_bytes -= arrival.bytes();
+    arrivals_.pop_front();
     if (lane.queued_bytes <= options_.window_bytes / 2) resume(lane);
-    return std::move(arrival.message);
   }
 
   void record_release(const Received& message) {
@@ -202,9 +213,11 @@ class ShardSubscription final : public Subscription {
 
   void connect() {
     for (Lane& lane : lanes_) {
-      lane.link = hub_->link_to(lane.shard, {.connected = [this, &lane](const auto&) { subscribe(lane); },
-                                             .reply = [this, &lane](auto& reply) { on_reply(lane, reply); },
-                                             .lost = [this, &lane] { on_lost(lane); }});
+      lane.link =
+          hub_->link_to(lane.shard, {.connected = [this, &lane](const auto&) { subscribe(lane); },
+                                     .reply = [this, &lane](auto& reply) { on_reply(lane, reply); },
+                                     .messages = [this, &lane](ByteView frame) { on_messages(lane, frame); },
+                                     .lost = [this, &lane] { on_lost(lane); }});
     }
     if (options_.until_stop) hub_->listen_for_exit(this, [this](protocol::StopOutcome) { on_exit(); });
   }
@@ -227,7 +240,6 @@ class ShardSubscription final : public Subscription {
     }
     std::unique_lock lock(mutex_);
     std::visit(Overloaded{[&](protocol::Subscribed& subscribed) { on_subscribed(lane, subscribed.cursor); },
-                          [&](protocol::Messages& messages) { on_messages(lane, messages); },
                           [&](protocol::Acknowledged& acknowledged) { on_acknowledged(acknowledged.cursor); },
                           [&](protocol::Refused& refused) {
                             if (refused.temporary) {
@@ -251,26 +263,28 @@ class ShardSubscription final : public Subscription {
     send_acknowledgement();
   }
 
-  void on_messages(Lane& lane, protocol::Messages& batch) {
+  void on_messages(Lane& lane, ByteView frame) {
+    std::optional<Cursor> last;
+    const protocol::MessagesView batch =
+        protocol::view_messages(frame, [&](const protocol::MessageView& message) {
+          if (!lane.sources.contains(message.channel))
+            throw DecodeError("a message came on a channel that was not asked for");
+          last = message.after;
+        });
+    Bytes messages = copy_of(batch.messages);
+    std::unique_lock lock(mutex_);
     if (lane.ended) return;
     lane.at_stop = batch.at_stop;
-    for (protocol::Message& message : batch.messages) {
-      const auto source = lane.sources.find(message.channel);
-      if (source == lane.sources.end())
-        throw DecodeError("a message came on a channel that was not asked for");
-      enqueue(lane, {source->second, message.tag, std::move(message.payload)}, message.after);
-    }
-    if (batch.after > lane.received) enqueue(lane, {}, batch.after);
+    if (!last && batch.after <= lane.received) return;
+    lane.received = std::max(batch.after, last.value_or(batch.after));
+    arrivals_.push_back({index_of(lane), std::move(messages), *lane.received});
+    lane.queued_bytes += arrivals_.back().bytes();
     if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_) {
       lane.paused = true;
       lane.link->leader()->pause(true);
     }
-  }
-
-  void enqueue(Lane& lane, Received message, Cursor after) {
-    lane.received = after;
-    arrivals_.push_back({index_of(lane), std::move(message), after});
-    lane.queued_bytes += arrivals_.back().bytes();
+    lock.unlock();
+    changed_.notify_all();
   }
 
   /// One is under way at a time, so that acknowledging every message costs no more than a commit each round.

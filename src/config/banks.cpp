@@ -56,8 +56,8 @@ bool read_size(Draft& draft, Bank& bank) {
 }
 
 void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
-  static const std::vector<std::string> ingress_keys{"count", "rows",           "pin",    "copies",
-                                                     "tags",  "progress_every", "driver", "params"};
+  static const std::vector<std::string> ingress_keys{"count",          "rows",   "pin",    "copies", "tags",
+                                                     "progress_every", "driver", "params", "rate"};
   static const std::vector<std::string> federate_keys{
       "type",     "count", "rows", "params", "timers",   "maxwait", "maxwait_range",  "complete",
       "deadline", "cost",  "pin",  "copies", "optional", "widths",  "command_period", "time_limit"};
@@ -162,6 +162,7 @@ class Expander {
     });
     const auto every = [](FederateDecl& federate) -> Duration& { return federate.ingress.progress_every; };
     set("progress_every", every, as_period);
+    set("rate", &FederateDecl::rate, [](const Value& rate) { return as_whole(rate, 1, 10'000'000); });
     const auto floats = [](const FederateDecl& federate) { return federate.pin == none; };
     if (section_.has("driver") && std::ranges::any_of(members(), floats)) {
       section_.error("driver", "a driver runs beside its device, so its port needs a pin");

@@ -39,6 +39,7 @@ struct FederateDecl {
   std::vector<TimerSpec> timers;             // One for each of the type's.
   std::vector<std::uint32_t> output_widths;  // One for each of the type's; 1 unless it is wide.
   IngressSpec ingress;
+  std::uint32_t rate = 100;     // Of an ingress port, for the planner: about how many messages a second.
   Duration deadline = forever;  // Of a sink: later deliveries are marked stale.
   Duration command_period{};    // Of a pinned sink with a fail-safe: it is owed one command in each.
   Duration cost{};              // What one reaction takes, if the file says.

@@ -15,6 +15,19 @@ std::size_t plain_size(Kind kind) {
   return size;
 }
 
+std::size_t plain_size_at(const Schema& schema, std::size_t position) {
+  const Schema::Node& node = schema.nodes.at(position++);
+  if (node.kind == Kind::array) return node.count * plain_size_at(schema, position);
+  if (node.kind != Kind::record) return plain_size(node.kind);
+  std::size_t size = 0;
+  for (std::size_t i = 0; i < node.count; ++i, position = end_of(schema, position)) {
+    const std::size_t field = plain_size_at(schema, position);
+    if (field == 0) return 0;
+    size += field;
+  }
+  return size;
+}
+
 /// Skips values, by the same rules as `decode`.
 struct Checker {
   const Schema& schema;
@@ -68,6 +81,8 @@ struct Checker {
 };
 
 }  // namespace
+
+std::size_t plain_size(const Schema& schema) { return schema.nodes.empty() ? 0 : plain_size_at(schema, 0); }
 
 bool conforms(const Schema& schema, ByteView bytes) {
   Checker checker{schema, bytes};

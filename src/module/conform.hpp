@@ -9,4 +9,8 @@ namespace tw::module {
 /// It allocates nothing. A schema with no nodes takes no bytes.
 bool conforms(const Schema& schema, ByteView bytes);
 
+/// The size of a schema for which all bytes of that size conform, such as a record of numbers; otherwise
+/// zero.
+std::size_t plain_size(const Schema& schema);
+
 }  // namespace tw::module

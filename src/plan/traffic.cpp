@@ -6,7 +6,6 @@ namespace tw::plan {
 namespace {
 
 // Guesses where the file says nothing.
-constexpr double ingress_rate = 100;
 constexpr double least_rate = 1;
 constexpr double list_length = 16;
 constexpr Duration one_event = std::chrono::nanoseconds{250};
@@ -53,7 +52,7 @@ double encoded_size(const Schema& schema, std::size_t& position) {
 /// trigger decides; a sum would grow without bound through fan-in and cycles.
 double tag_rate(const Topology& topology, const Traffic& traffic, FederateId id, abi::Mask timers,
                 abi::Mask inputs) {
-  if (topology.type(id).kind == abi::Kind::ingress) return ingress_rate;
+  if (topology.type(id).kind == abi::Kind::ingress) return topology.federate(id).rate;
   double rate = least_rate;
   const std::vector<TimerSpec>& specs = topology.federate(id).timers;
   for (std::size_t timer = 0; timer < specs.size(); ++timer) {

@@ -10,6 +10,84 @@
 
 namespace tw::protocol {
 
+inline ByteView take_sized(ByteView& in) {
+  return take(in, from_bytes<std::uint32_t>(take(in, sizeof(std::uint32_t))));
+}
+
+inline Publish publish_of(std::uint64_t first_number, const std::vector<PublishItem>& items) {
+  Publish publish{first_number, static_cast<std::uint32_t>(items.size())};
+  for (const PublishItem& item : items) encode(publish.items, item);
+  return publish;
+}
+
+/// A PublishItem whose payload stays in the frame.
+struct ItemView {
+  std::uint32_t federate = 0;
+  std::optional<ByteView> payload;
+  std::optional<Tag> tag;
+  std::optional<Tag> progress;
+};
+
+inline void put_item(Bytes& out, const ItemView& item) {
+  encode(out, item.federate);
+  encode(out, item.payload ? std::optional{static_cast<std::uint32_t>(item.payload->size())} : std::nullopt);
+  if (item.payload) append(out, *item.payload);
+  encode(out, item.tag);
+  encode(out, item.progress);
+}
+
+/// Throws DecodeError.
+inline ItemView take_item(ByteView& in) {
+  ItemView item;
+  bool has_payload = false;
+  decode(in, item.federate);
+  decode(in, has_payload);
+  if (has_payload) item.payload = take_sized(in);
+  decode(in, item.tag);
+  decode(in, item.progress);
+  return item;
+}
+
+inline constexpr std::uint8_t messages_kind = boost::mp11::mp_find<Reply, Messages>::value;
+
+/// A Message whose payload stays in the frame.
+struct MessageView {
+  std::uint32_t channel = 0;
+  Tag tag;
+  ByteView payload;
+  Cursor after;
+};
+
+/// Throws DecodeError.
+inline MessageView take_message(ByteView& in) {
+  MessageView message;
+  decode(in, message.channel);
+  decode(in, message.tag);
+  message.payload = take_sized(in);
+  decode(in, message.after);
+  return message;
+}
+
+struct MessagesView {
+  ByteView messages;  // For `take_message`.
+  Cursor after;
+  bool at_stop = false;
+};
+
+/// Reads a Reply of `messages_kind`, and shows each message to `check`. Throws DecodeError.
+template <class Check>
+MessagesView view_messages(ByteView frame, Check check) {
+  take(frame, sizeof messages_kind);
+  std::uint32_t count = 0;
+  decode(frame, count);
+  MessagesView view{frame};
+  for (; count > 0; --count) check(take_message(frame));
+  view.messages = view.messages.first(view.messages.size() - frame.size());
+  decode(frame, view.after);
+  view.at_stop = from_bytes<bool>(frame);
+  return view;
+}
+
 /// Builds a Reply that holds Messages.
 class MessagesWriter {
  public:
@@ -44,7 +122,7 @@ class MessagesWriter {
   void begin() {
     if (!bytes_.empty()) return;
     bytes_.reserve(last_size_);
-    encode(bytes_, static_cast<std::uint8_t>(boost::mp11::mp_find<Reply, Messages>::value));
+    encode(bytes_, messages_kind);
     encode(bytes_, count_);
   }
 

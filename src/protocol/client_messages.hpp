@@ -32,7 +32,8 @@ struct PublishItem {
 /// Items are numbered from 1 within the session. One that is already saved is passed over.
 struct Publish {
   std::uint64_t first_number = 0;
-  std::vector<PublishItem> items;
+  std::uint32_t count = 0;
+  Bytes items;  // That many encoded PublishItems, which client_frames.hpp reads in place.
 };
 
 /// Forgets the session, so its name starts again from 1.

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
-#include "tagwarden/codec.hpp"
+#include "protocol/client_frames.hpp"
 
 namespace tw::protocol {
 namespace {
@@ -79,13 +79,15 @@ ShardStatus Permit::censor(ShardStatus status) const {
 }
 
 Request decode_request(ByteView frame) {
-  if (!frame.empty() && frame.front() == boost::mp11::mp_find<Request, Publish>::value) {
-    ByteView head = frame;
-    take(head, 1 + sizeof(Publish::first_number));
-    if (from_bytes<std::uint32_t>(take(head, sizeof(std::uint32_t))) > max_items)
+  auto request = from_bytes<Request>(frame);
+  if (const auto* publish = std::get_if<Publish>(&request)) {
+    if (publish->count > max_items)
       throw DecodeError(fmt::format("one request may publish {} messages at most", max_items));
+    ByteView items = publish->items;
+    for (std::uint32_t item = 0; item < publish->count; ++item) take_item(items);
+    if (!items.empty()) throw DecodeError("bytes are left over after the last message");
   }
-  return from_bytes<Request>(frame);
+  return request;
 }
 
 }  // namespace tw::protocol

@@ -16,6 +16,18 @@ std::string taken_over(const std::string& session) {
 
 }  // namespace
 
+IngressDesk::IngressDesk(const LeaderParts& parts) : parts_(parts) {
+  std::vector<Port> of_type;
+  for (const abi::TypeInfo& type : parts.spec.types) {
+    Port& port = of_type.emplace_back();
+    if (type.kind != abi::Kind::ingress) continue;
+    port.schema = &type.outputs[0].schema;
+    port.plain_size = static_cast<std::uint32_t>(module::plain_size(*port.schema));
+  }
+  for (const FederateSpec& federate : parts.spec.federates)
+    ports_.emplace_back(of_type[federate.type]).client_tags = federate.ingress.client_tags;
+}
+
 void IngressDesk::record(const history::Session& session) {
   parts_.engine.note(session);
   parts_.tables.apply(session);
@@ -64,22 +76,21 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
 
 std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
                                                       const protocol::Permit& permit) const {
-  if (federate >= parts_.spec.federates.size()) return "there is no such port in this shard";
+  if (federate >= ports_.size()) return "there is no such port in this shard";
   const FederateSpec& port = parts_.spec.federates[federate];
-  if (parts_.spec.types[port.type].kind != abi::Kind::ingress)
-    return fmt::format("{} is not an ingress port", port.name);
+  if (ports_[federate].schema == nullptr) return fmt::format("{} is not an ingress port", port.name);
   if (!permit.ports.has(federate)) return fmt::format("{} may not publish to {}", permit.holder, port.name);
   return std::nullopt;
 }
 
-std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& item,
+std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
                                                  const protocol::Permit& permit) const {
   if (!item.payload && !item.progress) return std::nullopt;
   if (auto fault = fault_in_port(item.federate, permit)) return fault;
   const FederateSpec& port = parts_.spec.federates[item.federate];
-  const abi::TypeInfo& type = parts_.spec.types[port.type];
+  const auto [schema, plain_size, client_tags] = ports_[item.federate];
   const bool promises = item.progress && *item.progress != Tag::never();
-  if (!port.ingress.client_tags && (item.tag || promises)) {
+  if (!client_tags && (item.tag || promises)) {
     return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
   }
   if ((item.tag && item.tag->time > latest_time) || (promises && item.progress->time > latest_time)) {
@@ -90,12 +101,11 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::PublishItem& it
     return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(),
                        max_payload_bytes);
   }
-  const Schema& schema = type.outputs[0].schema;
-  if (!module::conforms(schema, *item.payload))
-    return fmt::format("{} takes a {}, and this is not one", port.name, schema.name);
+  if (plain_size != 0 ? item.payload->size() != plain_size : !module::conforms(*schema, *item.payload))
+    return fmt::format("{} takes a {}, and this is not one", port.name, schema->name);
   const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
   if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
-  if (!port.ingress.client_tags) return std::nullopt;
+  if (!client_tags) return std::nullopt;
   if (!item.tag) return fmt::format("a message for {} needs a tag", port.name);
   if (*item.tag >= earliest) return std::nullopt;
   return fmt::format("tag {} is behind the progress of {}, which is {}", to_text(*item.tag), port.name,
@@ -109,8 +119,9 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
   const history::Session before = parts_.tables.sessions.at(connection->session);
   protocol::Saved saved{before.saved};
   std::optional<protocol::Refused> refusal;
-  for (std::size_t i = 0; i < request.items.size() && !refusal; ++i) {
-    const protocol::PublishItem& item = request.items[i];
+  ByteView items = request.items;
+  for (std::size_t i = 0; i < request.count && !refusal; ++i) {
+    const protocol::ItemView item = protocol::take_item(items);
     const std::uint64_t number = request.first_number + i;
     if (number > 0 && number <= saved.through) continue;
     if (number != saved.through + 1) {
@@ -122,7 +133,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       refusal = {number, true, *no_room};
     } else {
       if (item.payload) {
-        saved.last_tag = item.tag.value_or(parts_.engine.next_ingress_tag(item.federate));
+        saved.last_tag = item.tag ? *item.tag : parts_.engine.next_ingress_tag(item.federate);
         parts_.engine.publish(item.federate, saved.last_tag, *item.payload);
       }
       if (item.progress) parts_.engine.promise(item.federate, *item.progress);

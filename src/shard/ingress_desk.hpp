@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/client_frames.hpp"
 #include "protocol/permit.hpp"
 #include "shard/leader_parts.hpp"
 
@@ -14,7 +15,7 @@ class IngressDesk {
   static constexpr std::size_t max_sessions = 65'536;
   static constexpr std::size_t max_name_bytes = 200;
 
-  explicit IngressDesk(const LeaderParts& parts) : parts_(parts) {}
+  explicit IngressDesk(const LeaderParts& parts);
 
   void open(ClientId client, const protocol::OpenSession& request);
   /// `no_room` says why the shard can save nothing more just now, if that is so.
@@ -25,6 +26,13 @@ class IngressDesk {
   void forget(ClientId client);
 
  private:
+  /// All that checking a message needs, close together.
+  struct Port {
+    const Schema* schema = nullptr;  // Null for a federate that is no ingress port.
+    std::uint32_t plain_size = 0;    // If it is not zero, any bytes of this size are a value.
+    bool client_tags = false;
+  };
+
   struct Connection {
     std::string session;
     bool refused = false;
@@ -35,11 +43,12 @@ class IngressDesk {
 
   [[nodiscard]] std::optional<std::string> fault_in_port(std::uint32_t federate,
                                                          const protocol::Permit& permit) const;
-  [[nodiscard]] std::optional<std::string> fault_in(const protocol::PublishItem& item,
+  [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item,
                                                     const protocol::Permit& permit) const;
   void record(const history::Session& session);
 
   LeaderParts parts_;
+  std::vector<Port> ports_;  // By federate.
   std::map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;
 };

@@ -3,7 +3,7 @@
 
 #include "clients/fixture.hpp"
 #include "net/frame.hpp"
-#include "protocol/client_messages.hpp"
+#include "protocol/client_frames.hpp"
 #include "protocol/handshake.hpp"
 
 namespace tw::test {
@@ -281,7 +281,7 @@ TEST_F(Library, BadFramesLeaveTheNodeRunning) {
   directory.expect_hang_up_after_huge_frame();
 
   RawCaller shard(io_, ports_[0].number(), {.purpose = protocol::ShardPurpose{0}});
-  const Request stray = protocol::Publish{1, {{.federate = 9999, .payload = Bytes{}}}};
+  const Request stray = protocol::publish_of(1, {{.federate = 9999, .payload = Bytes{}}});
   shard.expect_answer(std::string{"not a request"}, "malformed");
   shard.expect_answer(stray, "no session");
   shard.expect_answer(Request{protocol::OpenSession{"raw"}}, "");

@@ -4,7 +4,7 @@
 
 #include "clients/fixture.hpp"
 #include "net/inlet.hpp"
-#include "protocol/client_messages.hpp"
+#include "protocol/client_frames.hpp"
 #include "protocol/directory.hpp"
 #include "protocol/handshake.hpp"
 
@@ -217,7 +217,7 @@ TEST_F(Security, ARecordedCallDoesNothingWhenItIsSentAgain) {
   const protocol::PortEntry gate = find_port("gate");
   Caller caller = call("client-gatehouse", protocol::ShardPurpose{gate.shard});
   caller.ask<Reply>(Request{protocol::OpenSession{"gate-once"}});
-  caller.ask<Reply>(Request{protocol::Publish{1, {{gate.federate, to_bytes(Charge{1})}}}});
+  caller.ask<Reply>(Request{protocol::publish_of(1, {{gate.federate, to_bytes(Charge{1})}})});
   caller.ask<Reply>(Request{protocol::CloseSession{}});  // So only TLS stands between a copy and the ledger.
 
   tcp::socket again = dial();
@@ -230,7 +230,7 @@ TEST_F(Security, ARecordedCallDoesNothingWhenItIsSentAgain) {
 TEST_F(Security, OversizedRequestsAreRefusedUnread) {
   secure(1);
   Caller caller = call("client-gatehouse", protocol::ShardPurpose{0});
-  EXPECT_THAT(caller.refusal_of(protocol::Publish{1, std::vector<protocol::PublishItem>(40'000)}),
+  EXPECT_THAT(caller.refusal_of(protocol::publish_of(1, std::vector<protocol::PublishItem>(40'000))),
               HasSubstr("32768 messages at most"));
   caller.send(to_bytes(std::uint32_t{3} << 20U));
   nodes_[0]->await_text("disconnected client-gatehouse: a frame of 3145728 bytes is over the limit");

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "directory/directory.hpp"
 #include "fuzz/targets.hpp"
+#include "protocol/client_frames.hpp"
 #include "protocol/permit.hpp"
 #include "sim/cluster.hpp"
 
@@ -65,11 +66,10 @@ std::vector<Request> publishing(const Tills& cluster) {
   const std::uint32_t tagged = cluster.find("gate[0]").federate;
   const Bytes charge = to_bytes(Charge{12, "crane"});
   return {protocol::OpenSession{"monday", 5},
-          protocol::Publish{1,
-                            {{tagged, charge, Tag{1ms, 2}},
-                             {cluster.find("gate[1]").federate, charge},
-                             {.federate = tagged, .progress = Tag{5ms}}}},
-          protocol::Publish{4, {{tagged, charge, Tag{6ms}, Tag::never()}}}, protocol::CloseSession{}};
+          protocol::publish_of(1, {{tagged, charge, Tag{1ms, 2}},
+                                   {cluster.find("gate[1]").federate, charge},
+                                   {.federate = tagged, .progress = Tag{5ms}}}),
+          protocol::publish_of(4, {{tagged, charge, Tag{6ms}, Tag::never()}}), protocol::CloseSession{}};
 }
 
 /// An exception here would end a real worker, so it must not pass for a refusal.

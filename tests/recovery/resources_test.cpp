@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
+#include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -98,7 +99,7 @@ to = "adder.aside"
   const shard::ClientId client =
       relay.connect(door.shard, relay.leader_of(door.shard).value(), [](const auto&) {});
   relay.request(client, protocol::OpenSession{"door"});
-  relay.request(client, protocol::Publish{1, {{.federate = door.federate, .progress = Tag::never()}}});
+  relay.request(client, protocol::publish_of(1, {{.federate = door.federate, .progress = Tag::never()}}));
   relay.run_until(145s);
   EXPECT_EQ(relay.host(home).shelf.portions(), 0U);
   EXPECT_LT(relay.status_of("adder").stored_bytes, pinned / 5);

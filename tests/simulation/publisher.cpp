@@ -1,5 +1,6 @@
 #include "simulation/publisher.hpp"
 
+#include "protocol/client_frames.hpp"
 #include "simulation/room_check.hpp"
 
 namespace tw::simulation {
@@ -44,7 +45,7 @@ void Publisher::flush() {
   }
   while (*sent_ < items_.size()) {
     const auto items = std::span{items_}.subspan(*sent_, std::min<std::size_t>(items_.size() - *sent_, 16));
-    send(protocol::Publish{*sent_ + 1, {items.begin(), items.end()}});
+    send(protocol::publish_of(*sent_ + 1, {items.begin(), items.end()}));
     *sent_ += items.size();
   }
 }
