@@ -156,7 +156,6 @@ class ShardSubscription final : public Subscription {
     Received message{lanes_[arrival.lane].sources.at(view.channel), view.tag, copy_of(view.payload)};
     arrival.read = arrival.messages.size() - rest.size();
     taken_[arrival.lane] = view.after;
-    if (rest.empty()) drop_arrival();
     if (releases_) record_release(message);
     return message;
   }
