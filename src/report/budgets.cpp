@@ -24,7 +24,8 @@ class SpanWalker {
 
 class Figures {
  public:
-  Figures(Duration within, Time end) : within_(within), end_(end), lags_(never_released) {}
+  Figures(Duration within, Time recovered, Time end)
+      : within_(within), recovered_(recovered), end_(end), lags_(never_released) {}
 
   void add(const OwedWork& work, const Spans& blind_spans, const Spans& bystander_spans) {
     SpanWalker blind{blind_spans};
@@ -37,10 +38,16 @@ class Figures {
       const bool released = lag != never_released;
       const bool on_time = released && to_lag(lag) <= within_;
       ++owed_;
+      const bool informed = released && !blind.contains(tick);
       if (released) {
         ++released_;
         ++lags_[lag];
-        if (!blind.contains(tick)) ++informed_;
+      }
+      if (informed) ++informed_;
+      if (tick >= recovered_) {
+        ++recovered_owed_;
+        if (on_time) ++recovered_on_time_;
+        if (informed) ++recovered_informed_;
       }
       if (bystander.contains(tick)) {
         ++bystander_owed_;
@@ -67,6 +74,11 @@ class Figures {
     json["longest_gap_ms"] = milliseconds(longest_gap_);
     json["bystander_owed"] = bystander_owed_;
     json["bystander_on_time"] = bystander_on_time_;
+    if (recovered_ != forever) {
+      json["recovered_owed"] = recovered_owed_;
+      json["recovered_on_time"] = recovered_on_time_;
+      json["recovered_informed"] = recovered_informed_;
+    }
     return json;
   }
 
@@ -76,6 +88,7 @@ class Figures {
   }
 
   Duration within_;
+  Time recovered_;
   Time end_;
   std::vector<std::uint64_t> lags_;  // How many had each code.
   std::uint64_t owed_ = 0;
@@ -85,8 +98,17 @@ class Figures {
   std::uint64_t informed_ = 0;
   std::uint64_t bystander_owed_ = 0;
   std::uint64_t bystander_on_time_ = 0;
+  std::uint64_t recovered_owed_ = 0;
+  std::uint64_t recovered_on_time_ = 0;
+  std::uint64_t recovered_informed_ = 0;
   Duration longest_gap_{};
 };
+
+/// When all should be well again; `forever` if no node failed.
+Time recovery_due(const std::vector<NodeFault>& faults) {
+  if (faults.empty()) return forever;
+  return later_by(std::ranges::max(faults, {}, &NodeFault::until).until, std::chrono::seconds{1});
+}
 
 }  // namespace
 
@@ -105,7 +127,7 @@ nlohmann::ordered_json budget_figures(const Plan& plan, const audit::Graph& grap
 
   auto json = nlohmann::ordered_json::object();
   for (const Budget& budget : plan.budgets) {
-    Figures figures{budget.within, measured.last};
+    Figures figures{budget.within, recovery_due(run.faults), measured.last};
     for (const FederateId id : budget.federates) figures.add(lags.of(id), *blind[id], bystanders.spans(id));
     json[budget.name] = figures.to_json();
   }

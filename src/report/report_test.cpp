@@ -105,6 +105,17 @@ TEST_F(Report, TakesAMachineForABystanderOnlyIfNoneOfItRanOnTheNode) {
   EXPECT_EQ(avoid()["bystander_on_time"], 1);
 }
 
+TEST_F(Report, CountsRecoveryFromASecondAfterTheLastFault) {
+  run.stopped = 5s;
+  run.faults = {{0, 3s, 3980ms}, {1, 2500ms, 2600ms}};
+  release(4970ms, 1ms);
+  release(4980ms, 1ms);
+  release(4990ms, 21ms);
+  EXPECT_EQ(avoid()["recovered_owed"], 3);
+  EXPECT_EQ(avoid()["recovered_on_time"], 1);
+  EXPECT_EQ(avoid()["recovered_informed"], 2);
+}
+
 TEST_F(Report, BlamesTheSenderUnlessTheReceiverStalled) {
   EXPECT_THAT(report()["incidents"].dump(),
               HasSubstr(R"([{"cause":"late sender","node":0,"node_name":"n0","timeouts":1,"tardy":1,)"));
