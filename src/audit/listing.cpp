@@ -25,7 +25,7 @@ Listing::Json to_json(const history::Passage& passage) {
 const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{"step",    "message", "effect", "timeout",    "tardy",   "overrun",
                                            "maxwait", "end",     "skip",   "quarantine", "release", "leader",
-                                           "stop",    "gap",     "shift",  "stall"};
+                                           "stop",    "gap",     "shift",  "stall",      "lease"};
   return kinds;
 }
 
@@ -85,6 +85,11 @@ void Listing::on(const history::Bearing& bearing) {
   Json details{{"shift_ns", bearing.shift.count()}};
   details.update(to_json(bearing.offset));
   list("shift", none, details);
+}
+
+void Listing::on(const history::Lease& lease) {
+  const auto time = [](Time at) { return at == Time::min() ? Json() : Json(at.count()); };
+  list("lease", none, {{"until_ns", time(lease.until)}, {"bound_ns", time(lease.bound)}});
 }
 
 void Listing::on(const history::Stall& stall) {

@@ -38,6 +38,7 @@ class Listing {
   void on(const history::Bearing& bearing);
   void on(const history::Passage& passage) { passage_ = passage; }
   void on(const history::Stall& stall);
+  void on(const history::Lease& lease);
   void on(const history::Step& step);
   void on(const history::Emit& emit);
   void on(const history::Effect& effect);

@@ -13,7 +13,7 @@ ShardCheck::ShardCheck(const ShardSpec& spec, const std::vector<LinkCheck*>& inb
       never_times_out_(std::move(never_times_out)),
       quarantined_(spec.federates.size()),
       state_known_(spec.federates.size(), 1) {
-  for (LinkCheck* link : inbound) inbound_.push_back({link, 0, {}});
+  for (LinkCheck* link : inbound) inbound_.emplace_back(link);
   for (LinkCheck* link : outbound) outbound_.push_back({link, {}});
 }
 
@@ -45,10 +45,7 @@ void ShardCheck::start_over(Index entry) {
   tables_known_ = false;
   content_.interrupt();
   hold_.interrupt();
-  for (Inbound& in : inbound_) {
-    in.position.reset();
-    in.lacking = true;  // It may be, until a checkpoint or its next Overtaken record.
-  }
+  for (Arrivals& in : inbound_) in.forget_position();
   for (Outbound& out : outbound_) out.link->sender_starts_at(entry);
 }
 
@@ -124,7 +121,7 @@ void ShardCheck::on(const history::Arrive& arrive) {
   undecided_ = {&scene_.wiring.route(arrive.channel), arrive.tag, fingerprint(arrive.payload), scene_.clock,
                 overtaken_arrive_};
   const LinkSlot& slot = undecided_.route->links.front();
-  inbound_[slot.link].bundle.add({1, fingerprint(undecided_.fingerprint, arrive.tag, slot.position)});
+  inbound_[slot.link].add(fingerprint(undecided_.fingerprint, arrive.tag, slot.position));
 }
 
 void ShardCheck::on(const history::Effect& effect) {
@@ -179,25 +176,18 @@ void ShardCheck::on(const history::Release& release) {
 }
 
 void ShardCheck::on(const history::Overtaken& overtaken) {
-  inbound_[Wiring::known(overtaken.link, inbound_.size())].lacking = !overtaken.ranges.empty();
+  inbound_[Wiring::known(overtaken.link, inbound_.size())].set_lacking(!overtaken.ranges.empty());
   overtaken_arrive_ = overtaken.arriving;
 }
 
 void ShardCheck::on(const history::LinkPosition& position) {
-  Inbound& in = inbound_[Wiring::known(position.link, inbound_.size())];
+  Arrivals& in = inbound_[Wiring::known(position.link, inbound_.size())];
   overtaken_arrive_ = false;
-  if (in.lacking) return;
-  const Bundle bundle = std::exchange(in.bundle, {});
-  if (!in.position) {
-    leave_unchecked(bundle.count);
-    in.link->received({position.index, position.index, {}, scene_.entry, scene_.clock});
-  } else if (position.index < *in.position) {
+  if (in.goes_back(position)) {
     scene_.flag(Promise::delivery, "its link from shard {} went back from entry {} to {}",
-                scene_.wiring.spec().inbound[position.link].from, *in.position, position.index);
-  } else {
-    in.link->received({*in.position, position.index, bundle, scene_.entry, scene_.clock});
+                scene_.wiring.spec().inbound[position.link].from, *in.position(), position.index);
   }
-  in.position = position.index;
+  if (const auto unchecked = in.reach(position, scene_.entry, scene_.clock)) leave_unchecked(*unchecked);
 }
 
 void ShardCheck::on(const history::Snapshot& snapshot) {
@@ -216,10 +206,10 @@ void ShardCheck::on(const history::Checkpoint& checkpoint) {
   if (checkpoint.inbound.size() != inbound_.size())
     throw DecodeError("a checkpoint has the wrong number of links");
   order_.restore(checkpoint);
-  for (Inbound& in : inbound_) in.lacking = false;
+  for (Arrivals& in : inbound_) in.set_lacking(false);
   for (const history::Overtaken& overtaken : checkpoint.overtaken) on(overtaken);
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
-    if (!inbound_[link].position) on(history::LinkPosition{link, checkpoint.inbound[link]});
+    if (!inbound_[link].position()) on(checkpoint.inbound[link]);
   }
   quarantined_.assign(quarantined_.size(), false);
   for (const history::Quarantine& quarantine : checkpoint.quarantined) on(quarantine);
@@ -229,14 +219,15 @@ void ShardCheck::on(const history::Checkpoint& checkpoint) {
 void ShardCheck::finish(bool stop_completed, Findings& findings) {
   settle();
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
-    if (inbound_[link].bundle.count == 0) continue;
-    if (inbound_[link].lacking) {
-      leave_unchecked(inbound_[link].bundle.count);
+    if (stop_completed) inbound_[link].confirm_all();
+    if (inbound_[link].loose() == 0) continue;
+    if (inbound_[link].waits_for_more()) {
+      leave_unchecked(inbound_[link].loose());
       continue;
     }
     scene_.flag(Promise::delivery,
                 "{} arrivals from shard {} have no link position, so they would come again",
-                inbound_[link].bundle.count, scene_.wiring.spec().inbound[link].from);
+                inbound_[link].loose(), scene_.wiring.spec().inbound[link].from);
   }
   if (stop_completed && !order_.stop() && tables_known_ && coverage_.last != 0)
     scene_.flag(Promise::order, "its history does not end in a stop");

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "audit/arrivals.hpp"
 #include "audit/content_check.hpp"
 #include "audit/delivery_check.hpp"
 #include "audit/hold_check.hpp"
@@ -30,13 +31,6 @@ class ShardCheck {
   [[nodiscard]] std::optional<Tag> last_message(Channel channel) const { return content_.last_tag(channel); }
 
  private:
-  struct Inbound {
-    LinkCheck* link = nullptr;
-    std::optional<Index> position;  // Unknown where the history has been trimmed.
-    Bundle bundle;
-    bool lacking = false;  // Its bundle is compared once the overtaken messages have come too.
-  };
-
   struct Outbound {
     LinkCheck* link = nullptr;
     Bundle bundle;
@@ -86,7 +80,7 @@ class ShardCheck {
   HoldCheck hold_{scene_};
   TardyCheck tardy_{scene_};
   ContentCheck content_{scene_};
-  std::vector<Inbound> inbound_;
+  std::vector<Arrivals> inbound_;
   std::vector<Outbound> outbound_;
   std::vector<bool> never_times_out_;
   std::vector<bool> quarantined_;

@@ -3,6 +3,7 @@
 // The rarer records of a shard's history. `federate` is a position in ShardSpec::federates, and `input` a
 // position in that federate's inputs. The order of Note's alternatives is part of the stored format.
 
+#include <boost/mp11/algorithm.hpp>
 #include <optional>
 #include <string>
 #include <variant>
@@ -87,6 +88,17 @@ struct Ceiling {
   Time time{};
 };
 
+/// It replaces the lease before it.
+struct Lease {
+  /// Steps before this time may be let out before they are on disk, unless they follow a decision that is
+  /// not.
+  Time until = Time::min();
+  /// Steps before this time may have been let out and lost, so no input is timed out for them.
+  Time bound = Time::min();
+
+  [[nodiscard]] bool in_force() const { return until != Time::min(); }
+};
+
 /// A timer left out its ticks before `until` after an outage.
 struct Skip {
   std::uint32_t federate = 0;
@@ -124,6 +136,11 @@ struct Release {
 struct LinkPosition {
   std::uint32_t link = 0;  // In ShardSpec::inbound.
   Index index = 0;
+  Index uncommitted = 0;   // How many of those entries, the last ones, may yet be lost.
+  Term term = 0;           // Of the sender's leader.
+  bool repeating = false;  // Some were lost, and not all their messages have been made again.
+
+  [[nodiscard]] Index committed() const { return index - uncommitted; }
 };
 
 /// Some of a log's entries.
@@ -212,12 +229,14 @@ struct Receipt {
 
 /// The shard's own tables. It opens a round of snapshots.
 struct Checkpoint {
-  std::vector<Index> inbound;
+  std::vector<LinkPosition> inbound;
+  std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
   std::vector<Receipt> outbound;
   std::vector<Session> sessions;
   std::vector<Cursor> subscribers;
   Index sinks_done = 0;  // Sinks have been given everything through this entry.
   Time ceiling{};
+  Lease lease;
   std::optional<Tag> stop;
   std::vector<Gap> gaps;
   std::vector<Quarantine> quarantined;
@@ -244,6 +263,22 @@ struct SinksDone {
 using Note =
     std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
                  StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
-                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken>;
+                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease>;
+
+/// What a record means for letting out the work that follows it.
+enum class Weight : std::uint8_t {
+  routine,   // A later leader would come to the same outcome without it.
+  decision,  // It must be committed first.
+  upset,     // A decision that ends the lease too: an input is late, or the shard is being stopped.
+};
+
+template <class Record>
+constexpr Weight weight_of() {
+  using boost::mp11::mp_contains, boost::mp11::mp_list;
+  using Routine = mp_list<Overrun, MaxwaitChange, LinkPosition, SubscriberPosition, Snapshot, Checkpoint,
+                          RoundDone, SinksDone, Bearing, Passage, Stall, Lease>;
+  if (mp_contains<mp_list<Timeout, Tardy, Quarantine, StopAt>, Record>::value) return Weight::upset;
+  return mp_contains<Routine, Record>::value ? Weight::routine : Weight::decision;
+}
 
 }  // namespace tw::history

@@ -32,16 +32,17 @@ Time sealed_at(const storage::Entry& entry) {
 
 }  // namespace
 
-Exports::Exports(const ShardSpec& shard, Epoch epoch, Time newest, std::vector<history::Receipt>& receipts,
-                 Wire& wire)
+Exports::Exports(const ShardSpec& shard, Term term, Epoch epoch, Time newest,
+                 std::vector<history::Receipt>& receipts, Wire& wire)
     : shard_(shard),
+      tenure_{term},
       first_route_(shard.own_channels() + 1),
       released_(epoch - 1),
       newest_(newest),
       marks_{{released_, newest}} {
   links_.reserve(shard.outbound.size());
   for (std::size_t link = 0; link < shard.outbound.size(); ++link) {
-    links_.emplace_back(shard.outbound[link], epoch, receipts[link], wire);
+    links_.emplace_back(shard.outbound[link], epoch, tenure_, receipts[link], wire);
     for (const Channel channel : shard.outbound[link].channels) ++first_route_[channel];
   }
   std::partial_sum(first_route_.begin(), first_route_.end(), first_route_.begin());
@@ -63,7 +64,7 @@ Outbound* Exports::find(ShardId to) {
 void Exports::add_message(Index index, ByteView batch, std::optional<Time>& newest, Route route,
                           const history::Emit& emit) {
   Outbound& link = links_[route.link];
-  if (link.is_stale(route.position, emit.tag)) [[unlikely]] {
+  if (link.is_stale(route.position, emit.tag) && index <= tenure_.committed) [[unlikely]] {
     if (!newest) newest = newest_in(batch);
     if (link.is_stale(route.position, {*newest})) link.defer(index, index);
   }
@@ -114,9 +115,11 @@ void Exports::leap(Outbound& link, Index index) {
   const Arrears& arrears = link.arrears();
   if (!arrears.defers(index) || !arrears.covers_all()) return;
   const auto fresh = std::ranges::lower_bound(marks_, arrears.closed_before(), {}, &Mark::newest);
-  if (fresh == marks_.begin() || std::prev(fresh)->index <= index) return;
-  link.defer(index, std::prev(fresh)->index);
-  link.finish_entry(std::prev(fresh)->index);
+  if (fresh == marks_.begin()) return;
+  const Index through = std::min(std::prev(fresh)->index, tenure_.committed);
+  if (through <= index) return;
+  link.defer(index, through);
+  link.finish_entry(through);
 }
 
 std::size_t Exports::serve_backlog(std::uint32_t position, storage::Log& log, std::size_t most) {

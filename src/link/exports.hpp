@@ -14,13 +14,14 @@ namespace tw::link {
 class Exports {
  public:
   /// No message of an earlier leader is tagged after `newest`.
-  Exports(const ShardSpec& shard, Epoch epoch, Time newest, std::vector<history::Receipt>& receipts,
-          Wire& wire);
+  Exports(const ShardSpec& shard, Term term, Epoch epoch, Time newest,
+          std::vector<history::Receipt>& receipts, Wire& wire);
 
   /// Null if there is no link to that shard.
   Outbound* find(ShardId to);
 
-  /// Entries come in order, each once it is committed.
+  void set_committed(Index index) { tenure_.committed = index; }
+  /// Entries come in order, each once it may leave.
   void release(Index index, ByteView batch);
   /// Frontiers that rest on the entries released so far.
   void release(const order::News& news);
@@ -60,6 +61,7 @@ class Exports {
   std::size_t repay(std::uint32_t link, storage::Log& log, std::size_t most, Duration now);
 
   const ShardSpec& shard_;
+  Tenure tenure_;
   std::vector<Outbound> links_;
   std::vector<Route> routes_;
   std::vector<std::uint32_t> first_route_;

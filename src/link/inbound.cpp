@@ -20,17 +20,19 @@ constexpr std::uint64_t ack_bytes = 512 * std::uint64_t{1024};
 
 }  // namespace
 
-Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position,
-                 history::Ranges& overtaken, order::Engine& engine, Wire& wire)
+Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, history::LinkPosition& position,
+                 std::span<Tag> next_tags, history::Ranges& overtaken, order::Engine& engine, Wire& wire)
     : spec_(shard.inbound[link]),
       link_(link),
       position_(position),
+      repeats_(next_tags),
       overtaken_(overtaken),
       engine_(engine),
       wire_(wire),
       overtakable_(spec_.imports.size()),
       session_{epoch, 0},
-      through_(position) {
+      seen_(position.committed()) {
+  if (position.repeating) repeats_.expect();
   for (Channel channel = 0; channel < overtakable_.size(); ++channel)
     overtakable_[channel] = order::goes_on_without(engine.state(), spec_.first_channel + channel);
   if (!overtaken_.empty()) tell_readers(true);
@@ -50,6 +52,7 @@ void Inbound::set_overtaken(const history::Ranges& ranges) {
 
 // It may rest on work that is not committed: so does whatever this leader logs because of it.
 Time Inbound::closed_before() const {
+  if (position_.repeating) return Time::min();
   Time closed = forever;
   for (Channel channel = 0; channel < overtakable_.size(); ++channel) {
     if (overtakable_[channel])
@@ -83,9 +86,11 @@ void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView message
 void Inbound::check(const Parcel& parcel, ByteView messages) const {
   const std::size_t channels = spec_.imports.size();
   if (parcel.repays ? overtaken_.empty() || !parcel.overtaken
-                    : !messages.empty() && parcel.through <= position_)
+                    : !messages.empty() && !parcel.rewound && parcel.through <= position_.index)
     throw DecodeError("a parcel repeats old messages");
-  if (parcel.overtaken) check_ranges(*parcel.overtaken, std::max(position_, parcel.through));
+  if (parcel.overtaken)
+    check_ranges(*parcel.overtaken, std::max(position_.committed(), parcel.through - parcel.uncommitted));
+  if (parcel.through < position_.committed()) throw DecodeError("a parcel goes back behind a commit");
   for (const FrontierRun& run : parcel.frontiers) {
     if (std::size_t{run.first} + run.count > channels)
       throw DecodeError("a frontier is for no channel of the link");
@@ -105,9 +110,11 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
     set_overtaken(*parcel.overtaken);
   }
   if (parcel.repays) repayment_ = Repayment::accepted;
-  if (!messages.empty() || parcel.overtaken) {
+  if (parcel.rewound) repeats_.expect();
+  if (!messages.empty()) {
     const auto arrive = [&](const history::Arrive& message) {
-      engine_.arrive(spec_.first_channel + message.channel, message.tag, message.payload);
+      if (parcel.repays || repeats_.admit(message.channel, message.tag))
+        engine_.arrive(spec_.first_channel + message.channel, message.tag, message.payload);
     };
     const auto backdate = [&, sent = passage.sent](const history::ClockReading& ready) {
       passage.sent = std::clamp(ready.now, std::min(Time{}, sent), sent);
@@ -116,18 +123,27 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
     engine_.set_passage(passage);
     history::scan_records(messages, Overloaded{arrive, backdate});
     engine_.set_passage(std::nullopt);
-    position_ = std::max(position_, parcel.through);
-    engine_.note(history::LinkPosition{link_, position_});
   }
   for (const FrontierRun& run : parcel.frontiers) {
     for (std::uint32_t i = 0; i < run.count; ++i) {
       engine_.frontiers().advance(spec_.first_channel + run.first + i, run.frontier);
+      repeats_.hear_frontier(run.first + i, run.frontier);
     }
   }
+  if (!messages.empty() || parcel.overtaken || parcel.rewound || position_.repeating != repeats_.expected())
+    record_position(parcel);
   for (const order::LoopReport& report : parcel.loop_reports) engine_.frontiers().hear(spec_.from, report);
-  through_ = std::max(through_, parcel.through);
+  through_ = parcel.through;
+  seen_ = std::max(seen_, parcel.through - parcel.uncommitted);
   bytes_ += messages.size();
   unsealed_ = true;
+}
+
+void Inbound::record_position(const Parcel& parcel) {
+  const Index committed = std::max(position_.committed(), parcel.through - parcel.uncommitted);
+  position_ = {link_, parcel.through, parcel.through - committed, parcel.term,
+               parcel.rewound || repeats_.expected()};
+  engine_.note(position_);
 }
 
 void Inbound::receive(const Hello& hello, Duration now) {
@@ -139,7 +155,8 @@ void Inbound::receive(const Hello& hello, Duration now) {
 }
 
 void Inbound::receive(const Ahead& ahead) {
-  history::Range lost{position_, ahead.receipt.position};
+  if (ahead.term < position_.term) return;
+  history::Range lost{position_.index, ahead.receipt.position};
   if (lost.through <= lost.after && !overtaken_.empty())
     lost = {overtaken_.front().after, ahead.receipt.clear};
   if (lost.through > lost.after) {
@@ -162,7 +179,7 @@ void Inbound::sealed(Index index) {
   if (!std::exchange(unsealed_, false)) return;
   if (pending_.empty() || pending_.back().index != index) pending_.push_back({index});
   pending_.back().ack = {
-      session_, {position_, overtaken_.empty() ? through_ : overtaken_.front().after}, bytes_};
+      session_, {position_.index, overtaken_.empty() ? through_ : overtaken_.front().after}, bytes_};
   pending_.back().repaid |= repayment_ == Repayment::accepted;
 }
 
@@ -174,7 +191,7 @@ bool Inbound::invite_repayment() {
 
 Duration Inbound::subscribe(Duration now) {
   if (now < subscribe_at_) return subscribe_at_;
-  Subscribe request{session_, position_, through_, overtaken_, {}, closed_before()};
+  Subscribe request{session_, position_, seen_, overtaken_, {}, closed_before()};
   if (overtakable_.any()) boost::to_block_range(overtakable_, std::back_inserter(request.overtakable));
   for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.from, request);
   subscribe_at_ = now + retry_;

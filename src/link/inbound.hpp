@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "link/messages.hpp"
+#include "link/repeats.hpp"
 #include "order/engine.hpp"
 
 namespace tw::link {
@@ -12,9 +13,9 @@ namespace tw::link {
 /// them.
 class Inbound {
  public:
-  /// `position` and `overtaken` are this link's entries in the shard's tables.
-  Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, Index& position,
-          history::Ranges& overtaken, order::Engine& engine, Wire& wire);
+  /// `position`, `next_tags` and `overtaken` are this link's entries in the shard's tables.
+  Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, history::LinkPosition& position,
+          std::span<Tag> next_tags, history::Ranges& overtaken, order::Engine& engine, Wire& wire);
 
   /// Throws DecodeError if the parcel does not fit the link, and is then unchanged.
   void receive(WorkerAddress from, const Parcel& parcel, ByteView messages, const history::Passage& passage,
@@ -49,6 +50,7 @@ class Inbound {
 
   void check(const Parcel& parcel, ByteView messages) const;
   void accept(const Parcel& parcel, ByteView messages, history::Passage passage);
+  void record_position(const Parcel& parcel);
   void set_overtaken(const history::Ranges& ranges);
   void tell_readers(bool overtaken);
   [[nodiscard]] Time closed_before() const;
@@ -57,7 +59,8 @@ class Inbound {
 
   const InboundLinkSpec& spec_;
   std::uint32_t link_;
-  Index& position_;
+  history::LinkPosition& position_;
+  Repeats repeats_;
   history::Ranges& overtaken_;
   order::Engine& engine_;
   Wire& wire_;
@@ -67,7 +70,8 @@ class Inbound {
   std::optional<WorkerAddress> sender_;  // Set once the session's first parcel has come.
   Epoch sender_epoch_ = 0;
   std::uint64_t serial_ = 0;
-  Index through_ = 0;
+  Index through_ = 0;  // In this session.
+  Index seen_;
   std::uint64_t bytes_ = 0;
   bool unsealed_ = false;
   bool held_ = false;

@@ -12,7 +12,8 @@ namespace {
 // These share a number with the count of loop reports, so they cost an ordinary parcel nothing.
 constexpr std::uint64_t has_ranges = 1;
 constexpr std::uint64_t repays = 2;
-constexpr std::uint64_t one_report = 4;
+constexpr std::uint64_t rewound = 4;
+constexpr std::uint64_t one_report = 8;
 
 }  // namespace
 
@@ -27,8 +28,9 @@ void check_ranges(const history::Ranges& ranges, Index through) {
 }
 
 void pack(Bytes& out, const Parcel& parcel) {
-  for (const std::uint64_t number : {parcel.session.receiver, parcel.session.attempt, parcel.sender,
-                                     parcel.serial, parcel.through, parcel.frontiers.size()}) {
+  for (const std::uint64_t number :
+       {parcel.session.receiver, parcel.session.attempt, parcel.sender, parcel.serial, parcel.through,
+        parcel.uncommitted, parcel.term, parcel.frontiers.size()}) {
     append_varint(out, number);
   }
   std::uint32_t end = 0;
@@ -40,7 +42,7 @@ void pack(Bytes& out, const Parcel& parcel) {
     end = run.first + run.count;
   }
   append_varint(out, parcel.loop_reports.size() * one_report + (parcel.overtaken ? has_ranges : 0) +
-                         (parcel.repays ? repays : 0));
+                         (parcel.repays ? repays : 0) + (parcel.rewound ? rewound : 0));
   if (parcel.overtaken) encode(out, *parcel.overtaken);
   for (const order::LoopReport& report : parcel.loop_reports) encode(out, report);
 }
@@ -48,6 +50,9 @@ void pack(Bytes& out, const Parcel& parcel) {
 Parcel unpack_parcel(ByteView& in) {
   const auto small = [&in] { return static_cast<std::uint32_t>(take_varint(in)); };
   Parcel parcel{{take_varint(in), take_varint(in)}, take_varint(in), take_varint(in), take_varint(in)};
+  parcel.uncommitted = take_varint(in);
+  parcel.term = take_varint(in);
+  if (parcel.uncommitted > parcel.through) throw DecodeError("a parcel counts more entries than there are");
   std::uint32_t end = 0;
   for (std::uint64_t runs = take_varint(in); runs > 0; --runs) {
     const FrontierRun run{
@@ -58,6 +63,7 @@ Parcel unpack_parcel(ByteView& in) {
   const std::uint64_t rest = take_varint(in);
   if ((rest & has_ranges) != 0) decode(in, parcel.overtaken.emplace());
   parcel.repays = (rest & repays) != 0;
+  parcel.rewound = (rest & rewound) != 0;
   for (std::uint64_t reports = rest / one_report; reports > 0; --reports)
     decode(in, parcel.loop_reports.emplace_back());
   return parcel;

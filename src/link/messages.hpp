@@ -1,7 +1,8 @@
 #pragma once
 
-// A link carries one shard's committed messages and frontiers to another. Its sequence numbers are the
-// sender's log indexes, which no failover changes, and what it resends comes from that log.
+// A link carries one shard's messages and frontiers to another. Its sequence numbers are the sender's log
+// indexes, and what it resends comes from that log. Only a power loss under a lease can change an index: the
+// sender then goes back to the last commit that the receiver knows of, and the receiver drops the repeats.
 //
 // The receiver drives it: it subscribes from its position, and subscribes again whenever anything is lost or
 // either side has a new leader. So the network may lose, double and reorder frames.
@@ -33,8 +34,8 @@ struct Hello {
 
 struct Subscribe {
   SessionId session;
-  Index position = 0;  // The last entry whose messages the receiver has.
-  Index seen = 0;      // The furthest entry that it has heard of.
+  history::LinkPosition position;
+  Index seen = 0;  // The furthest commit that it has heard of.
   history::Ranges overtaken;
   Bytes overtakable;                 // A bit for each channel. The others always keep their order.
   Time closed_before = Time::min();  // Messages before this on those channels may be overtaken.
@@ -51,6 +52,7 @@ struct Ack {
 struct Ahead {
   history::Receipt receipt;
   Epoch receiver = 0;
+  Term term = 0;  // The sender's.
 };
 
 using Control = std::variant<Hello, Subscribe, Ack, Ahead>;
@@ -73,6 +75,9 @@ struct Parcel {
   bool repays = false;                       // Its messages are some that were overtaken.
   std::vector<FrontierRun> frontiers;
   std::vector<order::LoopReport> loop_reports;
+  Index uncommitted = 0;  // Of the entries up to `through`.
+  Term term = 0;          // The sender's.
+  bool rewound = false;   // The sender has lost entries that the receiver got.
 };
 
 /// A message that is less than this behind what its readers have closed keeps its turn.

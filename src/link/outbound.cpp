@@ -33,33 +33,48 @@ void join_runs(std::vector<FrontierRun>& runs) {
 
 }  // namespace
 
-Outbound::Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& receipt, Wire& wire)
+Outbound::Outbound(const OutboundLinkSpec& spec, Epoch epoch, const Tenure& tenure, history::Receipt& receipt,
+                   Wire& wire)
     : spec_(spec),
       epoch_(epoch),
+      tenure_(tenure),
       receipt_(receipt),
       wire_(wire),
       furthest_sent_(epoch - 1),
       last_message_(epoch - 1),
       hello_retry_(first_hello_retry) {}
 
-void Outbound::receive(WorkerAddress from, const Subscribe& subscribe, Duration now) {
+bool Outbound::still_has(const history::LinkPosition& position, const storage::Log& log) const {
+  if (position.uncommitted == 0 || position.index + 1 < log.first()) return true;
+  return position.index <= log.last() && log.term_at(position.index) == position.term;
+}
+
+void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::Log& log, Duration now) {
+  const history::LinkPosition& position = subscribe.position;
+  if (position.uncommitted > position.index || position.committed() > subscribe.seen)
+    throw DecodeError("a subscription contradicts itself");
   check_ranges(subscribe.overtaken, subscribe.seen);
   if (subscribe.seen > furthest_sent_) {
     return wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them",
                                           spec_.to, furthest_sent_ + 1, subscribe.seen));
   }
+  if (position.term > tenure_.term)
+    return wire_.found_behind(fmt::format("shard {} has heard from a later leader", spec_.to));
+  const bool rewinds = !still_has(position, log);
   const bool lost_repayment =
       !subscribe.overtaken.empty() && subscribe.overtaken.front().after < receipt_.clear;
-  if (subscribe.position < receipt_.position || lost_repayment ||
+  if ((!rewinds && position.index < receipt_.position) || lost_repayment ||
       subscribe.session.receiver < session_.receiver) {
-    return wire_.send(from, spec_.to, Ahead{receipt_, session_.receiver});
+    return wire_.send(from, spec_.to, Ahead{receipt_, session_.receiver, tenure_.term});
   }
   if (subscribe.session <= session_) return;
   receiver_ = from;
   session_ = subscribe.session;
   live_ = false;
   serial_ = bytes_sent_ = bytes_acknowledged_ = bytes_at_repayment_ = 0;
-  through_ = std::max(subscribe.position, receipt_.clear);
+  through_ = std::max({rewinds ? position.committed() : position.index, receipt_.position, receipt_.clear});
+  rewound_ = rewinds;
+  if (rewinds) subscribe.closed_before = Time::min();
   arrears_ = Arrears{subscribe, spec_.channels.size()};
   messages_.clear();
   frontiers_.clear();
@@ -98,7 +113,8 @@ void Outbound::finish_repaying(Index index, Duration now) {
   // Whatever has been added goes first, and with it the ranges as they were.
   if (has_news()) send_parcel(now);
   if (!arrears_.repaid(index)) return;
-  send({session_, epoch_, ++serial_, through_, arrears_.take_change(), true}, arrears_.portion(), now);
+  Parcel parcel{session_, epoch_, ++serial_, through_, arrears_.take_change(), true};
+  send(parcel, arrears_.portion(), now);
   bytes_at_repayment_ = bytes_sent_;
 }
 
@@ -127,10 +143,14 @@ Duration Outbound::flush(Index released, Duration now) {
 }
 
 bool Outbound::has_news() const {
-  return !messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() || arrears_.changed();
+  return rewound_ || !messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() ||
+         arrears_.changed();
 }
 
-void Outbound::send(const Parcel& parcel, history::Writer& messages, Duration now) {
+void Outbound::send(Parcel& parcel, history::Writer& messages, Duration now) {
+  parcel.uncommitted = through_ - std::min(through_, tenure_.committed);
+  parcel.term = tenure_.term;
+  parcel.rewound = std::exchange(rewound_, false);
   wire_.send(*receiver_, spec_.to, parcel, messages.view());
   furthest_sent_ = std::max(furthest_sent_, through_);
   bytes_sent_ += messages.size();

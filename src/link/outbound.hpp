@@ -4,18 +4,26 @@
 
 #include "history/batch.hpp"
 #include "link/arrears.hpp"
+#include "storage/log.hpp"
 
 namespace tw::link {
+
+/// What all of a leader's links share.
+struct Tenure {
+  Term term = 0;
+  Index committed = 0;
+};
 
 /// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is
 /// served from the log.
 class Outbound {
  public:
   /// `receipt` is this link's entry in the shard's tables.
-  Outbound(const OutboundLinkSpec& spec, Epoch epoch, history::Receipt& receipt, Wire& wire);
+  Outbound(const OutboundLinkSpec& spec, Epoch epoch, const Tenure& tenure, history::Receipt& receipt,
+           Wire& wire);
 
   /// Throws DecodeError.
-  void receive(WorkerAddress from, const Subscribe& subscribe, Duration now);
+  void receive(WorkerAddress from, Subscribe subscribe, const storage::Log& log, Duration now);
   void receive(const Ack& ack, Duration now);
 
   /// The entry that it is ready to send, if it has a receiver with room.
@@ -31,7 +39,8 @@ class Outbound {
   [[nodiscard]] bool is_stale(std::uint32_t position, Tag tag) const {
     return tag.time < arrears_.closed_before() && arrears_.covers(position);
   }
-  /// Leaves the entries from `first` to `through` for later, as far as their channels may be overtaken.
+  /// Leaves the entries from `first` to `through` for later, as far as their channels may be overtaken. They
+  /// must be committed, or a repeat could not be told from a repayment.
   void defer(Index first, Index through);
   void add_message(Index index, std::uint32_t position, Tag tag, ByteView payload) {
     if (arrears_.covers(position)) {
@@ -70,21 +79,24 @@ class Outbound {
   [[nodiscard]] const OutboundLinkSpec& spec() const { return spec_; }
 
  private:
+  [[nodiscard]] bool still_has(const history::LinkPosition& position, const storage::Log& log) const;
   [[nodiscard]] bool has_news() const;
   void send_parcel(Duration now);
-  void send(const Parcel& parcel, history::Writer& messages, Duration now);
+  void send(Parcel& parcel, history::Writer& messages, Duration now);
   [[nodiscard]] std::uint64_t in_flight() const {
     return bytes_sent_ + messages_.size() - bytes_acknowledged_;
   }
 
   const OutboundLinkSpec& spec_;
   Epoch epoch_;
+  const Tenure& tenure_;
   history::Receipt& receipt_;
   Wire& wire_;
 
   std::optional<WorkerAddress> receiver_;
   SessionId session_;
   bool live_ = false;
+  bool rewound_ = false;  // The receiver has yet to be told.
   std::uint64_t serial_ = 0;
   Index through_ = 0;
   Index furthest_sent_;  // By this leader or any before it.

@@ -103,6 +103,7 @@ struct ShardSpec {
   Retention retention;
   Duration
       commit_spacing{};  // The least time between batches, to leave a shared disk to shards with deadlines.
+  Duration lease{};      // How far ahead it takes leases. Zero: all its work waits for the commit.
   Duration hop{};        // These two are the cluster's.
   Duration max_skew{};
 

@@ -181,6 +181,7 @@ void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
   const Channel channel = member.outputs[0].first_channel;
   count_activity(tag);
   history::Writer& batch = recorder_.timed(tag.time);
+  batch.weigh(history::Weight::decision);
   batch.step(federate, tag, false, 0);
   batch.emit(channel, tag, payload);
   member.floor = tag.next();
@@ -219,6 +220,21 @@ void Engine::resume(Time time) {
   state_.add_gap(gap);
   skip_missed_ticks(forever);
   agenda_.set();
+}
+
+void Engine::bind(Time bound) {
+  waits_.bind(bound);
+  furthest_ = std::max(furthest_, Tag{bound});
+}
+
+bool Engine::is_calm() const {
+  if (state_.stop || !state_.quarantined.empty()) return false;
+  return std::ranges::all_of(state_.channels, [](const ChannelState& channel) {
+    return std::ranges::all_of(channel.readers, [&](const Reader& reader) {
+      return channel.frontier > Tag{} &&
+             reader.delay.apply(channel.frontier) >= reader.input->timed_out_until;
+    });
+  });
 }
 
 void Engine::excuse(history::OverrunCause cause, Duration outage) {

@@ -70,6 +70,11 @@ class Engine {
   /// Steps, arrivals and promises so far, leaving out those beyond a stop.
   [[nodiscard]] std::uint64_t activity() const { return activity_; }
 
+  /// An earlier leader may have run the tags before `bound`, with no timeout. They are to come out the same.
+  void bind(Time bound);
+  /// Every sender has been heard, and has made up for its timeouts, so no message can be tardy.
+  [[nodiscard]] bool is_calm() const;
+
   /// The shard could not run for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
   /// Where this host's clock stands from now on. A change of the shift is logged.

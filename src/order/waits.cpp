@@ -16,6 +16,7 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       loop_seen_in_(state.spec.loops.size()) {}
 
 Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
+  if (event.time < bound_) return forever;
   const Duration wait = std::min(member.patience(), input.absent_after);
   const Time usual = later_by(std::max(event.time, recovered_), wait);
   // Senders on the same host were frozen too, and need a moment to catch up.
@@ -136,7 +137,13 @@ void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
   const Time due =
       std::max({later_by(tag.time, member.patience()), first_arrival, member.haste.excuses_until(tag)});
   const Duration held = recorder_.now() - due;
+  if (tag.time < bound_) {
+    // The recovery lasts until the federate has made up for this wait.
+    cause_ = first_cause_ = history::OverrunCause::recovering;
+    excused_until_ = forever;
+  }
   if (held <= history::hold_tolerance) return;
+
   history::OverrunCause cause = tag.time <= excused_until_ ? cause_ : history::OverrunCause::busy;
   if (tag.time <= first_ended_) cause = first_cause_;
   if (member.lag > Duration{}) cause = history::OverrunCause::frozen;

@@ -25,6 +25,8 @@ class Waits {
   /// recovery or a freeze, inputs get up to one more maxwait, so that saved messages are not made tardy for
   /// nothing.
   void excuse(history::OverrunCause cause, Duration outage);
+  /// No input is timed out for a tag before `bound`.
+  void bind(Time bound) { bound_ = bound; }
   /// Moves every maxwait that has leeway. The shift has just been logged.
   void shift(Duration shift);
   /// Nothing is left to run, so the last outage is made up for.
@@ -53,6 +55,7 @@ class Waits {
   Calendar deadlines_;
   std::vector<Expired> expired_;
 
+  Time bound_ = Time::min();
   Time recovered_ = Time::min();
   Time thawed_ = Time::min();
   Duration frozen_for_{};

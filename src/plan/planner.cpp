@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "plan/completeness.hpp"
+#include "plan/leases.hpp"
 #include "plan/maxwaits.hpp"
 #include "plan/placement.hpp"
 #include "plan/ranks.hpp"
@@ -42,6 +43,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);
+  allow_leases(topology, maxwaits, plan);
   for (ShardSpec& shard : plan.shards) {
     shard.hop = cluster.hop;
     shard.max_skew = cluster.max_skew;

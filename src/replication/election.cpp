@@ -104,7 +104,9 @@ bool Election::grant_trial(CopyId from, const VoteRequest& request) {
 void Election::on_reply(CopyId from, const VoteReply& reply) {
   if (!reply.granted) return;
   if (canvass_ && canvass_->nonce == reply.nonce) canvass_->supporter = from;
-  if (candidacy_ && candidacy_->nonce == reply.nonce) candidacy_->supporter = from;
+  if (!candidacy_ || candidacy_->nonce != reply.nonce) return;
+  candidacy_->supporter = from;
+  voter_was_whole_ = reply.whole;
 }
 
 void Election::stand() {
@@ -149,7 +151,7 @@ void Election::ask(Campaign& campaign, bool trial) {
 }
 
 void Election::reply(CopyId to, Nonce nonce, bool granted) {
-  local_.send(to, VoteReply{local_.term(), nonce, granted, end_of(local_.log())});
+  local_.send(to, VoteReply{local_.term(), nonce, granted, end_of(local_.log()), local_.whole()});
 }
 
 }  // namespace tw::replication

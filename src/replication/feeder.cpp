@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t live_window = 8 * mebibyte;
+constexpr std::size_t live_window = 16 * mebibyte;
 /// Smaller, because catch-up shares a connection and a disk with other shards' live commits.
 constexpr std::size_t catch_up_window = 2 * mebibyte;
 /// On top of twice the rate at which the log grows, so that catch-up always gains.
@@ -32,6 +32,7 @@ bool Feeder::on_ack(const Ack& ack) {
   if (ack.pass < first_valid_pass_ || ack.pass > pass_ || ack.received > local_.log().last()) return false;
   heard_at_ = local_.now();
   peer_has_room_ = ack.has_room;
+  peer_doubt_ = ack.doubt;
   in_flight_.drop_through(ack.synced);
   if (ack.pass < pass_) return true;
   if (ack.resend_after) {
@@ -119,7 +120,9 @@ Append Feeder::next_head() const {
           .previous = position_at(local_.log(), next_ - 1),
           .end = end_of(local_.log()),
           .committed = local_.committed(),
-          .skip = skipped_to_ == next_};
+          .skip = skipped_to_ == next_,
+          .awaiting = local_.awaiting(),
+          .doubt = peer_doubt_};
 }
 
 void Feeder::send(const Append& append, const SharedBytes& body) {

@@ -40,6 +40,7 @@ class Feeder {
   std::uint64_t first_valid_pass_ = 1;
   Backlog in_flight_;  // Sent, and not known to be synced.
   bool peer_has_room_ = true;
+  Nonce peer_doubt_ = 0;
   Duration heard_at_;
   Duration sent_at_ = long_ago;
 

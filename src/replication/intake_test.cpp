@@ -10,7 +10,7 @@ namespace {
 /// A copy that holds entries of terms 1, 3 and 3.
 struct Intakes : testing::Test {
   Intakes() {
-    for (const Term term : {1, 3, 3}) local.append({.index = log.last() + 1, .term = term});
+    for (const Term term : {1, 3, 3}) local.append({.index = log.last() + 1, .term = term}, {});
   }
 
   /// Offers an entry of `term` in place of the second, from a log that ends with it.

@@ -37,6 +37,7 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
   if (!ack.counts) return;
   supported_at_ = local_.now();
   peer.counted = std::max(peer.counted, ack.synced);
+  if (ack.held > held() && local_.log().term_at(ack.held) == local_.term()) held_ = ack.held;
   if (peer.counted >= peer.goal) {
     peer.goal = local_.log().last();
     peer.caught_up_at = peer.counted == peer.goal ? local_.now() : peer.goal_set_at;

@@ -17,6 +17,7 @@ class Leadership {
   /// Returns false once the leader is cut off, and must step down.
   bool poll(bool retiring);
 
+  [[nodiscard]] Index held() const { return std::max(held_, local_.committed()); }
   [[nodiscard]] bool accepts_proposals() const;
   [[nodiscard]] Status status() const;
 
@@ -47,6 +48,7 @@ class Leadership {
 
   Local& local_;
   std::vector<Follower> followers_;
+  Index held_ = 0;
   Duration supported_at_;  // When a follower that counts was last heard.
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;

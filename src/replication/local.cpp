@@ -7,6 +7,8 @@ namespace tw::replication {
 namespace {
 
 constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
+/// A sync costs much the same whatever its size.
+constexpr Duration longest_gathering = std::chrono::milliseconds{20};
 
 }  // namespace
 
@@ -52,15 +54,25 @@ bool Local::due(Duration at) {
 }
 
 Duration Local::end_poll() {
+  if (write_at_ != forever && due(write_at_)) write_gathered();
   const Duration wait = std::exchange(next_step_, forever) - awake_;
   return owner_now_ + std::clamp(wait, Duration::zero(), settings_.heartbeat);
 }
 
-void Local::append(storage::Entry entry) {
+void Local::append(storage::Entry entry, Awaiting awaiting) {
   const std::size_t cost = cost_of(entry.payload);
   unsynced_.add(entry.index, cost);
   appended_bytes_ += cost;
+  const bool can_wait = entry.index > awaiting.sync && entry.index <= awaiting.receipt;
+  log_.gather_writes(true);
   log_.append(std::move(entry));
+  write_at_ = std::min(write_at_, awake_ + longest_gathering);
+  if (!can_wait) write_gathered();
+}
+
+void Local::write_gathered() {
+  log_.gather_writes(false);
+  write_at_ = forever;
 }
 
 void Local::truncate_after(Index index) {
@@ -98,6 +110,11 @@ void Local::commit(Index index) {
     committed_need_ = uncommitted_need_->from;
     uncommitted_need_.reset();
   }
+}
+
+void Local::await(Index index, Awaited awaited) {
+  if (awaited.held) awaiting_.receipt = index;
+  if (awaited.committed) awaiting_.sync = index;
 }
 
 Index Local::catch_up_from() const {

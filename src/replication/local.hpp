@@ -40,7 +40,8 @@ class Local {
 
   [[nodiscard]] const storage::Log& log() const { return log_; }
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
-  void append(storage::Entry entry);
+  /// An entry whose sync is not awaited may wait a little for others.
+  void append(storage::Entry entry, Awaiting awaiting);
   void truncate_after(Index index);
   void restart_after(Position position);
   /// How often the log has been truncated or restarted.
@@ -60,6 +61,14 @@ class Local {
   /// never ahead of the others while it still lacks something: nobody could then be elected.
   [[nodiscard]] Index catch_up_from() const;
 
+  /// It has every entry that it ever said it held, or a later leader's word on them. A restart ends that.
+  [[nodiscard]] bool whole() const { return doubt_ == 0; }
+  [[nodiscard]] Nonce doubt() const { return doubt_; }
+  void become_whole() { doubt_ = 0; }
+
+  void await(Index index, Awaited awaited);
+  [[nodiscard]] Awaiting awaiting() const { return awaiting_; }
+
  private:
   struct Need {
     Index stated_at = 0;
@@ -67,6 +76,7 @@ class Local {
   };
 
   void note_cut(Index kept);
+  void write_gathered();
 
   Settings settings_;
   storage::Log& log_;
@@ -75,10 +85,14 @@ class Local {
   Bytes head_;
   std::mt19937_64 random_;
 
+  Nonce doubt_ = new_nonce();
+  Awaiting awaiting_;
+
   Duration owner_now_;
   Duration awake_{};
   Duration next_step_ = forever;
 
+  Duration write_at_ = forever;
   Backlog unsynced_;
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t cuts_ = 0;

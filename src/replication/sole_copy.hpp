@@ -20,7 +20,7 @@ class SoleCopy final : public Consensus {
   [[nodiscard]] Status status() const override { return status_; }
 
   [[nodiscard]] bool accepts_proposals() const override { return leading(); }
-  Index propose(SharedBytes payload, Index needed_from) override;
+  Index propose(SharedBytes payload, Index needed_from, Awaited awaited) override;
 
   void set_ready_to_lead(bool /*ready*/) override {}
   void be_patient(Duration /*duration*/) override {}

@@ -19,7 +19,7 @@ constexpr Duration far_behind = 250ms;
 constexpr Duration catch_up_slice = 500us;
 constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
 
-// A commit costs much the same whatever its size. So for each batch that is still uncommitted, the next stays
+// A commit costs much the same whatever its size. So for each batch that still waits, the next stays
 // open a little longer.
 constexpr Duration spacing_per_uncommitted = 250us;
 constexpr Index most_spacings = 4;
@@ -46,8 +46,9 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       engine_(replayed_->state(), first_batch(gate_, seat, seat.clock.local()), seat.clock.local()),
       parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,
              gate_,     seat.log,           seat.network,        seat.observer},
+      lease_keeper_(parts_, seat.consensus.may_lack_held()),
       clock_log_(parts_, seat.clock),
-      links_(parts_, epoch_, clock_log_, seat.counters,
+      links_(parts_, seat.consensus.term(), epoch_, clock_log_, seat.counters,
              [this](std::string reason) { failure_ = std::move(reason); }),
       ingress_(parts_),
       subscriptions_(parts_, seat.node, seat.trimmer),
@@ -63,13 +64,12 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
 void Leader::end_earlier_stop() {
   const ReplicaOptions& options = seat_.options;
   const order::State& state = parts_.state;
-  if (options.stopped_at && options.resume_at && !state.stop &&
-      engine_.furthest().time < *options.resume_at &&
-      (state.gaps.empty() || state.gaps.back().resumed < *options.resume_at)) {
-    engine_.stop_at(std::max(Tag{*options.stopped_at}, engine_.furthest()));
-  }
+  const bool missed_one = options.stopped_at && options.resume_at && !state.stop &&
+                          engine_.furthest().time < *options.resume_at &&
+                          (state.gaps.empty() || state.gaps.back().resumed < *options.resume_at);
+  if (missed_one) engine_.stop_at(std::max(Tag{*options.stopped_at}, engine_.furthest()));
   // A stop from before this process started is over. A later one is still going on.
-  if (state.stop && state.stop->time < seat_.started && state.stop != planned_stop_) {
+  if (missed_one || (state.stop && state.stop->time < seat_.started && state.stop != planned_stop_)) {
     engine_.resume(options.resume_at.value_or(engine_.now()));
   }
 }
@@ -144,14 +144,16 @@ void Leader::work(Time heard) {
 Duration Leader::next_seal_at() {
   const std::size_t waiting = gate_.batch().size();
   if (waiting == 0 || waiting >= batch_bytes) return Duration::min();
-  const auto ahead = static_cast<int>(std::min(gate_.sealed() - gate_.released(), most_spacings));
+  const auto ahead = static_cast<int>(std::min(gate_.sealed() - gate_.let_out(), most_spacings));
   return sealed_at_ + std::max(seat_.spec.commit_spacing, ahead * spacing_per_uncommitted);
 }
 
 void Leader::seal() {
   const Duration now = monotonic();
   if (!seat_.consensus.accepts_proposals() || now < next_seal_at()) return;
-  const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now());
+  lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever);
+  const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
+                                       engine_.furthest().time, subscriptions_.any());
   if (bytes > 0) sealed_at_ = now;
   if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity())
     last_active_ = gate_.sealed();
@@ -162,13 +164,13 @@ void Leader::seal() {
 }
 
 Duration Leader::release() {
+  links_.exports().set_committed(seat_.consensus.committed());
   while (std::optional<CommitGate::Cleared> cleared = gate_.take_cleared()) {
     if (cleared->batch) links_.exports().release(cleared->index, *cleared->batch);
     links_.exports().release(cleared->news);
-    for (const auto& action : cleared->actions) action();
-    // What was committed may let the snapshotter go on.
-    if (!cleared->actions.empty()) snapshot_at_ = Duration::min();
   }
+  // What was committed may let the snapshotter go on.
+  if (gate_.run_committed()) snapshot_at_ = Duration::min();
   const Duration now = monotonic();
   Duration wake = forever;
   if (serving() && !failure_) {

@@ -4,6 +4,7 @@
 
 #include "shard/host_clock.hpp"
 #include "shard/ingress_desk.hpp"
+#include "shard/lease_keeper.hpp"
 #include "shard/links.hpp"
 #include "shard/replayer.hpp"
 #include "shard/sink_feed.hpp"
@@ -89,6 +90,7 @@ class Leader {
   CommitGate gate_;
   order::Engine engine_;
   LeaderParts parts_;
+  LeaseKeeper lease_keeper_;
   ClockLog clock_log_;
   Links links_;
   IngressDesk ingress_;

@@ -14,16 +14,19 @@ Time furthest_floor(const order::State& state) {
 
 }  // namespace
 
-Links::Links(const LeaderParts& parts, link::Epoch epoch, const ClockLog& clocks, Counters& counters,
-             std::function<void(std::string)> halt)
+Links::Links(const LeaderParts& parts, Term term, link::Epoch epoch, const ClockLog& clocks,
+             Counters& counters, std::function<void(std::string)> halt)
     : parts_(parts),
       clocks_(clocks),
       counters_(counters),
       halt_(std::move(halt)),
-      exports_(parts.spec, epoch, furthest_floor(parts.state), parts.tables.outbound, *this) {
+      exports_(parts.spec, term, epoch, furthest_floor(parts.state), parts.tables.outbound, *this) {
   link::Wire& wire = *this;
   for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
-    inbound_.try_emplace(parts.spec.inbound[link].from, parts.spec, link, epoch, parts.tables.inbound[link],
+    const InboundLinkSpec& spec = parts.spec.inbound[link];
+    const auto next_tags = std::span{parts.tables.next_arrivals}.subspan(
+        spec.first_channel - parts.spec.own_channels(), spec.imports.size());
+    inbound_.try_emplace(spec.from, parts.spec, link, epoch, parts.tables.inbound[link], next_tags,
                          parts.tables.overtaken[link], parts.engine, wire);
   }
 }
@@ -49,7 +52,7 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
   std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
                         [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
                         [&](const link::Subscribe& subscribe) {
-                          outbound_to(envelope.from).receive(from, subscribe, now);
+                          outbound_to(envelope.from).receive(from, subscribe, parts_.log, now);
                         },
                         [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack, now); }},
              from_bytes<link::Control>(message));

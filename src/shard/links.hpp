@@ -14,7 +14,7 @@ namespace tw::shard {
 class Links final : private link::Wire {
  public:
   /// `halt` is called if this leader proves to have an old disk.
-  Links(const LeaderParts& parts, link::Epoch epoch, const ClockLog& clocks, Counters& counters,
+  Links(const LeaderParts& parts, Term term, link::Epoch epoch, const ClockLog& clocks, Counters& counters,
         std::function<void(std::string)> halt);
 
   /// Throws DecodeError.

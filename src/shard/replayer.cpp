@@ -56,12 +56,18 @@ void Replayer::feed(const storage::Entry& entry) {
         tables_.restore(checkpoint);
         knows_gaps_ = true;
       },
-      [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position.index; },
+      [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position; },
+      [&, first_import = state_.spec.own_channels()](const history::Arrive& arrive) {
+        Tag& next = tables_.next_arrivals.at(arrive.channel - first_import);
+        next = std::max(next, arrive.tag.next());
+        replay_(arrive);
+      },
       [&](const history::Overtaken& lack) { tables_.overtaken.at(lack.link) = lack.ranges; },
       [&](const history::Session& session) { tables_.apply(session); },
       [&](const history::SubscriberPosition& position) {
         tables_.subscribers.at(position.subscriber) = position.cursor;
       },
+      [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
       [&]<class Record>(const Record& record) requires std::is_invocable_v<order::Replay&, const Record&>{
           replay_(record);

@@ -103,7 +103,7 @@ Duration SinkFeed::feed_one(std::uint32_t sink, Retry& retry, Duration now) {
 
 Duration SinkFeed::poll(Duration now) {
   Duration wake = forever;
-  for (std::size_t bytes = 0; next_ <= parts_.gate.released(); ++next_) {
+  for (std::size_t bytes = 0; next_ <= parts_.gate.let_out(); ++next_) {
     if (bytes >= bytes_per_poll) {
       wake = now;
       break;

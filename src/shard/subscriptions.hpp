@@ -19,6 +19,7 @@ class Subscriptions {
   void subscribe(ClientId client, const protocol::Subscribe& request);
   void acknowledge(ClientId client, history::Cursor cursor);
   void forget(ClientId client);
+  [[nodiscard]] bool any() const { return !feeds_.empty(); }
   void on_recalled(WorkerAddress from, Recalled answer, Duration now);
 
   /// `stopped_after` is the last entry with any work, once the shard has reached its stop. Returns when to

@@ -6,13 +6,17 @@ namespace tw::shard {
 
 Tables::Tables(const ShardSpec& spec)
     : inbound(spec.inbound.size()),
+      next_arrivals(spec.all_channels() - spec.own_channels()),
       overtaken(spec.inbound.size()),
       outbound(spec.outbound.size()),
       subscribers(spec.subscribers.size()),
-      last_snapshots(spec.federates.size()) {}
+      last_snapshots(spec.federates.size()) {
+  for (std::uint32_t link = 0; link < inbound.size(); ++link) inbound[link].link = link;
+}
 
 void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.inbound = inbound;
+  checkpoint.next_arrivals = next_arrivals;
   for (std::uint32_t link = 0; link < overtaken.size(); ++link) {
     if (!overtaken[link].empty()) checkpoint.overtaken.push_back({link, overtaken[link]});
   }
@@ -20,14 +24,17 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
   checkpoint.subscribers = subscribers;
   checkpoint.sinks_done = sinks_done;
+  checkpoint.lease = lease;
 }
 
 void Tables::restore(const history::Checkpoint& checkpoint) {
   if (checkpoint.inbound.size() != inbound.size() || checkpoint.outbound.size() != outbound.size() ||
-      checkpoint.subscribers.size() != subscribers.size()) {
+      checkpoint.subscribers.size() != subscribers.size() ||
+      checkpoint.next_arrivals.size() != next_arrivals.size()) {
     throw Error("a checkpoint in the log does not fit the shard's plan");
   }
   inbound = checkpoint.inbound;
+  next_arrivals = checkpoint.next_arrivals;
   overtaken.assign(inbound.size(), {});
   for (const history::Overtaken& lack : checkpoint.overtaken) overtaken.at(lack.link) = lack.ranges;
   outbound = checkpoint.outbound;
@@ -35,6 +42,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   for (const history::Session& session : checkpoint.sessions) apply(session);
   subscribers = checkpoint.subscribers;
   sinks_done = checkpoint.sinks_done;
+  lease = checkpoint.lease;
 }
 
 void Tables::apply(const history::Session& session) {

@@ -18,12 +18,14 @@ struct Tables {
   void restore(const history::Checkpoint& checkpoint);
   void apply(const history::Session& session);
 
-  std::vector<Index> inbound;
+  std::vector<history::LinkPosition> inbound;
+  std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
   std::vector<history::Ranges> overtaken;  // For each inbound link.
   std::vector<history::Receipt> outbound;
   std::map<std::string, history::Session> sessions;
   std::vector<history::Cursor> subscribers;
   Index sinks_done = 0;
+  history::Lease lease;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
 };
 

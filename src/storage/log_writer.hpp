@@ -42,7 +42,8 @@ class LogWriter {
 
   /// These are for any thread.
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
-  void submit(Entry entry);
+  /// With `gather` it waits for a later call of `submit` or `start`.
+  void submit(Entry entry, bool gather);
   void submit(Order order);
 
  private:

@@ -70,7 +70,11 @@ class DiskLog final : public Log {
     extend_runs(runs_, {entry.index, entry.term, entry.needed_from});
     recent_bytes_ += cached_bytes(entry);
     recent_.push_back(entry);
-    writer_.submit(std::move(entry));
+    writer_.submit(std::move(entry), gathering_);
+  }
+
+  void gather_writes(bool gather) override {
+    if (std::exchange(gathering_, gather) && !gather) writer_.start();
   }
 
   void truncate_after(Index index) override {
@@ -147,6 +151,7 @@ class DiskLog final : public Log {
   std::unique_ptr<Disk> own_disk_;
   LogOptions options_;
   Background background_;
+  bool gathering_ = false;
   LogWriter writer_;
   ReadAhead read_ahead_;
 

@@ -22,6 +22,7 @@ class ProbedLog final : public storage::Log {
     probe_.appended(node_, shard_, entry, term_at(last()));
     log_->append(std::move(entry));
   }
+  void gather_writes(bool gather) override { log_->gather_writes(gather); }
   void truncate_after(Index index) override {
     reported_ = std::min(reported_, index);
     log_->truncate_after(index);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <list>
+
+#include "simulation/clearance.hpp"
 #include "simulation/world.hpp"
 
 namespace tw::simulation {
@@ -13,6 +16,10 @@ struct Written {
   Time local_time{};            // The author's clock.
   std::uint32_t synced_on = 0;  // A bit for each node.
   Time safe_at = forever;       // When a majority had synced it. It was not committed before.
+  Time held_at = forever;       // When a second node had it.
+  const Written* before = nullptr;
+  Clearance clearance;
+  Time may_leave_at = forever;  // Known once the run is over.
 };
 
 struct Sent {
@@ -25,10 +32,14 @@ struct Sent {
 struct History {
   std::vector<Written> entries;             // From entry 1.
   std::vector<std::vector<Sent>> channels;  // The messages on each of its own.
+  std::vector<const Written*> lost;         // Entries that were written, and are not part of it.
 
-  /// `forever` if there is no such entry.
+  /// Both are `forever` if there is no such entry.
   [[nodiscard]] Time safe_at(Index index) const {
     return index == 0 ? Time::min() : index <= entries.size() ? entries[index - 1].safe_at : forever;
+  }
+  [[nodiscard]] Time may_leave_at(Index index) const {
+    return index == 0 ? Time::min() : index <= entries.size() ? entries[index - 1].may_leave_at : forever;
   }
 };
 
@@ -53,7 +64,7 @@ class Chronicle final : public sim::LogProbe {
   History history_of(const ShardSpec& shard);
 
   World& world_;
-  std::vector<std::vector<std::vector<Written>>> versions_;  // By shard, then by index.
+  std::vector<std::deque<std::list<Written>>> versions_;  // By shard, then by index.
   std::vector<std::pair<Term, Index>> tips_;
   std::uint64_t written_ = 0;
   std::uint64_t thin_reads_ = 0;

@@ -17,7 +17,11 @@ constexpr Duration longest_open = std::chrono::milliseconds{1} + history::clock_
 class HoldCheck {
  public:
   HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
-      : world_(world), faults_(faults), shard_(shard), waits_(shard.federates.size()) {
+      : world_(world),
+        faults_(faults),
+        shard_(shard),
+        waits_(shard.federates.size()),
+        unbound_(shard.federates.size(), Time::min()) {
     for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
   }
 
@@ -55,7 +59,22 @@ class HoldCheck {
   }
   void operator()(const history::Gap& /*gap*/) { stop_ = forever; }
 
+  /// Only the lease that the last leader left can bind the next.
+  void operator()(const history::Lease& lease) {
+    if (lease.bound != lease_.bound) {
+      world_.count("reached: leaders bound by a lease");
+      if (lease.bound != lease_.until || recovered_ != clock_)
+        world_.outcome.fail("P3 true time", "shard {} is bound by no lease that it had", shard_.id);
+    }
+    lease_ = lease;
+  }
+
+  void operator()(const history::Timeout& timeout) {
+    if (timeout.event.time < lease_.bound) fail(timeout.federate, timeout.event, "timing out under a lease");
+  }
+
   void operator()(const history::Step& step) {
+    if (step.tag.time < lease_.bound) unbound_[step.federate] = clock_;
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain ||
         waited_in_open_batch())
       return;
@@ -66,6 +85,11 @@ class HoldCheck {
   void operator()(const history::Overrun& overrun) {
     const std::string_view cause = audit::to_text(overrun.cause);
     world_.count(fmt::format("overruns: {}", cause));
+    // Such a tag waits for its inputs, and the federate's later tags for it.
+    if (overrun.tag.time < lease_.bound) unbound_[overrun.federate] = clock_;
+    const Time unbound = unbound_[overrun.federate];
+    if (overrun.cause == OverrunCause::recovering && clock_ <= later_by(unbound, history::hold_tolerance))
+      return;
     const Alibis& alibis = faults_.alibis()[written_->author];
     Time thawed = Time::min();
     for (const Alibis::Freeze& freeze : alibis.freezes) {
@@ -151,6 +175,8 @@ class HoldCheck {
   const ShardSpec& shard_;
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
+  history::Lease lease_;
+  std::vector<Time> unbound_;  // When each federate last ran a tag that a lease had bound.
   const Written* written_ = nullptr;
   const Written* previous_ = nullptr;
   Time clock_{};

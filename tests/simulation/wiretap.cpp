@@ -5,6 +5,21 @@
 
 namespace tw::simulation {
 
+namespace {
+
+/// Of the channel's last message in that entry or before it.
+std::optional<Tag> last_tag(const Written& last, Channel channel) {
+  std::optional<Tag> found;
+  for (const Written* written = &last; written != nullptr && !found; written = written->before) {
+    history::scan_batch(*written->entry.payload, [&](const history::Emit& emit) {
+      if (emit.channel == channel) found = emit.tag;
+    });
+  }
+  return found;
+}
+
+}  // namespace
+
 Wiretap::Wiretap(World& world) : world_(world) {
   world.cluster.wiretap = [this](ByteView frame) { hear(frame); };
 }
@@ -22,7 +37,7 @@ void Wiretap::hear(ByteView frame) {
   const auto& channels =
       std::ranges::find(world_.shards()[from].outbound, to, &OutboundLinkSpec::to)->channels;
   const link::Parcel parcel = link::unpack_parcel(frame);
-  Claim claim{.time = world_.now(), .shard = from, .through = parcel.through};
+  Claim claim{.time = world_.now(), .shard = from, .through = parcel.through, .term = parcel.term};
   const auto add = [&](std::uint32_t position, Tag tag, std::optional<std::uint64_t> content) {
     claim.channel = channels.at(position);
     claim.tag = tag;
@@ -44,16 +59,23 @@ void Wiretap::check(const Claim& claim, const History& history) {
                         to_text(claim.tag), world_.shards()[claim.shard].channel_name(claim.channel),
                         claim.through, what);
   };
-  if (history.safe_at(claim.through) > claim.time)
-    fail("release", "before that entry was on a majority of disks");
+  const auto found_lost = std::ranges::find_if(history.lost, [&](const Written* written) {
+    return written->entry.index == claim.through && written->entry.term == claim.term;
+  });
+  const Written* lost = found_lost == history.lost.end() ? nullptr : *found_lost;
+  if ((lost != nullptr ? lost->may_leave_at : history.may_leave_at(claim.through)) > claim.time)
+    fail("release", "before that entry was on a majority of disks or under a lease");
+  if (lost != nullptr) world_.count("reached: messages and frontiers from entries that were then lost");
   const std::vector<Sent>& sent = history.channels[claim.channel];
   if (claim.content) {
     const auto found = std::ranges::lower_bound(sent, claim.tag, std::less{}, &Sent::tag);
     if (found == sent.end() || found->tag != claim.tag || found->content != claim.content ||
-        found->entry > claim.through)
+        (lost == nullptr && found->entry > claim.through))
       fail("P5 wire", "which its history does not have");
   } else {
-    const auto next = std::ranges::upper_bound(sent, claim.through, {}, &Sent::entry);
+    const auto next = lost != nullptr ? std::ranges::upper_bound(sent, last_tag(*lost, claim.channel),
+                                                                 std::less{}, &Sent::tag)
+                                      : std::ranges::upper_bound(sent, claim.through, {}, &Sent::entry);
     if (next != sent.end() && next->tag < claim.tag)
       fail("P5 frontiers", fmt::format("and entry {} has a message for {}", next->entry, to_text(next->tag)));
   }

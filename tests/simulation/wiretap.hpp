@@ -17,6 +17,7 @@ class Wiretap {
     Channel channel = 0;
     Tag tag;
     Index through = 0;
+    Term term = 0;
     std::optional<std::uint64_t> content;  // Without it, `tag` is a frontier.
   };
   struct Receipt {

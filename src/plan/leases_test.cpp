@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include "plan/fixtures/sketch.hpp"
+
+namespace tw::plan {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A source, a relay and a guard that can time out, each on its own node.
+struct Chain : Sketch {
+  FederateId source = add("source", ticker);
+  FederateId middle = add("middle", relay);
+  FederateId guard = add("guard", ticker);
+
+  Chain() {
+    connect(source, middle);
+    connect(middle, guard);
+    apart.push_back({{source, middle, guard}});
+    set_maxwait(guard, 30ms);
+  }
+
+  [[nodiscard]] bool leases(FederateId id, std::uint32_t copies = 3) const {
+    Cluster cluster = cluster_of(3);
+    cluster.copies = copies;
+    const Plan planned = plan(cluster);
+    return planned.shards[planned.placements[id].shard].lease > 0s;
+  }
+};
+
+TEST(Leases, AreForShardsWithDeadlinesAndASecondCopy) {
+  Chain chain;
+  EXPECT_TRUE(chain.leases(chain.guard));
+  EXPECT_FALSE(chain.leases(chain.guard, 1));
+  chain.set_maxwait(chain.guard, forever);
+  EXPECT_FALSE(chain.leases(chain.guard));
+}
+
+TEST(Leases, AreNotForTheFirstShardThatCanTimeOutAClient) {
+  Chain chain;
+  chain.federates[chain.source].ingress.client_tags = true;
+  EXPECT_FALSE(chain.leases(chain.guard));
+  chain.set_maxwait(chain.middle, 10ms);
+  EXPECT_FALSE(chain.leases(chain.middle));
+  EXPECT_TRUE(chain.leases(chain.guard));
+}
+
+TEST(Leases, AreNotForAShardThatSkipsTicks) {
+  Chain chain;
+  chain.federates[chain.source].timers[0].skips = true;
+  EXPECT_FALSE(chain.leases(chain.source));
+  EXPECT_TRUE(chain.leases(chain.guard));
+}
+
+}  // namespace
+}  // namespace tw::plan

@@ -1,0 +1,47 @@
+#include "shard/lease_keeper.hpp"
+
+#include "link/messages.hpp"
+
+namespace tw::shard {
+namespace {
+
+constexpr Duration retry_delay = std::chrono::milliseconds{10};
+constexpr int renewals_per_lease = 4;
+
+}  // namespace
+
+LeaseKeeper::LeaseKeeper(const LeaderParts& parts, bool may_lack) : parts_(parts) {
+  history::Lease& lease = parts.tables.lease;
+  if (may_lack) lease.bound = std::max(lease.bound, lease.until);
+  parts.engine.bind(lease.bound);
+  if (lease.in_force()) write(Time::min());
+}
+
+void LeaseKeeper::update(Time limit) {
+  history::Writer& batch = parts_.gate.batch();
+  const Time now = parts_.engine.now();
+  if (batch.weight() == history::Weight::upset) {
+    if (parts_.tables.lease.in_force()) write(Time::min());
+    next_try_ = now + retry_delay;
+    return;
+  }
+  // Only committed entries can be overtaken, and work this stale is about to be.
+  if (parts_.engine.furthest().time < now - link::long_outage) batch.weigh(history::Weight::decision);
+  const Duration length = parts_.spec.lease;
+  if (length == Duration{} || batch.empty() || now < next_try_ || now >= limit) return;
+  // A lease over a sender that is already missing would hold the next leader until that one is back.
+  const bool calm =
+      std::ranges::all_of(parts_.tables.overtaken, &history::Ranges::empty) && parts_.engine.is_calm();
+  next_try_ = now + (calm ? length / renewals_per_lease : retry_delay);
+  if (calm) write(std::min(now + length, limit));
+}
+
+void LeaseKeeper::write(Time until) {
+  history::Lease& lease = parts_.tables.lease;
+  lease.until = until;
+  parts_.engine.note(lease);
+  Leases& leases = parts_.gate.leases();
+  lease.in_force() ? leases.grant(parts_.gate.open_index(), until) : leases.revoke(parts_.gate.open_index());
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "shard/leader_parts.hpp"
+
+namespace tw::shard {
+
+/// Keeps a lease in the log while the shard's inputs are on time, and ends it when one is not.
+class LeaseKeeper {
+ public:
+  /// If the log `may_lack` batches that were let out, the last leader's lease binds this one.
+  LeaseKeeper(const LeaderParts& parts, bool may_lack);
+
+  /// Call before a batch is sealed. No lease reaches past `limit`.
+  void update(Time limit);
+
+ private:
+  void write(Time until);
+
+  LeaderParts parts_;
+  Time next_try_ = Time::min();
+};
+
+}  // namespace tw::shard
