@@ -5,13 +5,13 @@
 #include <thread>
 
 #include "folder/data_folder.hpp"
-#include "history/releases.hpp"
 #include "net/transport.hpp"
 #include "node/containment.hpp"
 #include "node/fault.hpp"
 #include "node/fault_shim.hpp"
 #include "node/node.hpp"
 #include "node/system_clock.hpp"
+#include "report/release_scribe.hpp"
 #include "shard/worker.hpp"
 
 namespace tw::node {
@@ -104,7 +104,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   SystemClock clock_;
   std::map<ShardId, Copy> copies_;
   std::set<ShardId> damaged_;
-  std::optional<history::ReleaseWriter> releases_;
+  std::optional<report::ReleaseScribe> releases_;
   std::unique_ptr<Shelf> shelf_;
   std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
 
