@@ -1,27 +1,40 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
+#include <optional>
 
 #include "tagwarden/time.hpp"
 
 namespace tw::net {
 
-/// The share of a thread's time that one client may take, over all its connections: half, and no more than a
-/// millisecond at a stretch. A request is never cut short, so the time that it overruns is owed.
+/// A share of a thread's time. It allows a millisecond at a stretch after a rest, and a quarter of that to
+/// one who never rests. Work is never cut short, so the time that it overruns is owed.
 class Allowance {
  public:
-  using Instant = std::chrono::steady_clock::time_point;
+  /// The share is one of so many `parts`, two or more.
+  explicit Allowance(int parts) : parts_(parts), most_owed_(longest_stretch * (parts - 1)) {}
 
-  void charge(Instant from, Instant to) { repaid_at_ = std::max(repaid_at_, from) + 2 * (to - from); }
-  [[nodiscard]] bool is_spent(Instant now) const { return repaid_at_ - now > most_owed; }
+  void charge(Duration from, Duration to) { repaid_at_ = std::max(repaid_at_, from) + parts_ * (to - from); }
+  [[nodiscard]] bool is_spent(Duration now) const { return repaid_at_ - now > most_owed_; }
   /// When a spent one is worth resuming.
-  [[nodiscard]] Instant renewed_at() const { return repaid_at_ - most_owed / 4; }
+  [[nodiscard]] Duration renewed_at() const { return repaid_at_ - most_owed_ * 3 / 4; }
 
  private:
-  static constexpr Duration most_owed = std::chrono::milliseconds{1};
+  static constexpr Duration longest_stretch = std::chrono::milliseconds{1};
 
-  Instant repaid_at_{};
+  int parts_;
+  Duration most_owed_;
+  Duration repaid_at_{};
+};
+
+/// What one certificate's holder may take of a thread, over all its connections.
+struct Ration {
+  static Ration for_operator() { return {Allowance{2}, std::nullopt}; }
+  /// Finding and encoding what it is sent takes about twice as long again as writing it.
+  static Ration for_client() { return {Allowance{4}, Allowance{12}}; }
+
+  Allowance requests;
+  std::optional<Allowance> writes;
 };
 
 }  // namespace tw::net

@@ -25,8 +25,8 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
   const trust::Peer* peer = stream.peer();
   const bool trusted = peer == nullptr || peer->operates();
   const std::string who = peer != nullptr ? peer->label() : "a client";
-  std::shared_ptr<Allowance> allowance = allowance_of(peer);
-  if (!trusted && allowance.use_count() > max_of_one_client) {
+  std::shared_ptr<Ration> ration = ration_of(peer);
+  if (!trusted && ration.use_count() > max_of_one_client) {
     return reject(std::move(stream), fmt::format("{} has {} connections to this thread of the node already",
                                                  who, max_of_one_client));
   }
@@ -41,16 +41,16 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
             on_closed(id);
           }};
   connections_[id] = Connection::open(loop_, std::move(stream), std::move(handlers));
-  connections_[id]->ration(std::move(allowance));
+  connections_[id]->ration(std::move(ration));
   send(id, to_bytes(protocol::HelloReply{station_.welcome()}));
 }
 
-std::shared_ptr<Allowance> ClientTable::allowance_of(const trust::Peer* peer) {
-  if (peer == nullptr) return std::make_shared<Allowance>();
-  std::weak_ptr<Allowance>& known = allowances_[peer->label()];
-  std::shared_ptr<Allowance> allowance = known.lock();
-  if (!allowance) known = allowance = std::make_shared<Allowance>();
-  return allowance;
+std::shared_ptr<Ration> ClientTable::ration_of(const trust::Peer* peer) {
+  if (peer == nullptr) return std::make_shared<Ration>(Ration::for_operator());
+  std::weak_ptr<Ration>& known = rations_[peer->label()];
+  std::shared_ptr<Ration> ration = known.lock();
+  if (!ration) known = ration = std::make_shared<Ration>(peer->operates() ? Ration::for_operator() : Ration::for_client());
+  return ration;
 }
 
 void ClientTable::send(Id client, ByteView frame) {
@@ -66,7 +66,8 @@ void ClientTable::send_to_all(ByteView frame) {
 
 std::size_t ClientTable::unsent(Id client) const {
   const auto found = connections_.find(client);
-  return found == connections_.end() ? 0 : found->second->unsent();
+  if (found == connections_.end()) return 0;
+  return found->second->is_throttled() ? max_unsent_bytes : found->second->unsent();
 }
 
 }  // namespace tw::net

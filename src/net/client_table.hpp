@@ -22,17 +22,17 @@ class ClientTable {
   /// A client that lets too much pile up is disconnected. One that has gone is passed over.
   void send(Id client, ByteView frame);
   void send_to_all(ByteView frame);
+  /// A client that has had its share of the thread counts as one that has taken nothing.
   [[nodiscard]] std::size_t unsent(Id client) const;
 
  private:
-  std::shared_ptr<Allowance> allowance_of(const trust::Peer* peer);
+  std::shared_ptr<Ration> ration_of(const trust::Peer* peer);
 
   EventLoop& loop_;
   const Station& station_;
   Id last_id_ = 0;
   std::unordered_map<Id, std::shared_ptr<Connection>> connections_;
-  std::unordered_map<std::string, std::weak_ptr<Allowance>>
-      allowances_;  // By holder; its connections own it.
+  std::unordered_map<std::string, std::weak_ptr<Ration>> rations_;  // By holder; its connections own it.
 };
 
 }  // namespace tw::net

@@ -21,6 +21,10 @@ constexpr std::size_t most_opened_for_client = std::size_t{128} << 10U;
 constexpr std::size_t unread_answers_bytes = std::size_t{8} << 20U;
 constexpr Duration unread_answers_pause = std::chrono::milliseconds{10};
 
+std::chrono::steady_clock::time_point instant(Duration monotonic) {
+  return std::chrono::steady_clock::time_point{monotonic};
+}
+
 void set_tcp_option(Tcp::socket& socket, int option, int value) {
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
 }
@@ -44,7 +48,8 @@ Connection::Connection(EventLoop& loop, Stream stream, Handlers handlers)
     : loop_(loop),
       stream_{moved_to(loop, std::move(stream.socket)), std::move(stream.reader), std::move(stream.session)},
       handlers_(std::move(handlers)),
-      pause_(loop.io()) {}
+      pause_(loop.io()),
+      write_pause_(loop.io()) {}
 
 std::shared_ptr<Connection> Connection::open(EventLoop& loop, Stream stream, Handlers handlers) {
   auto connection = std::make_shared<Connection>(loop, std::move(stream), std::move(handlers));
@@ -69,6 +74,7 @@ void Connection::close() {
   ErrorCode ignored;
   stream_.socket.close(ignored);
   pause_.cancel();
+  write_pause_.cancel();
   queue_ = {};
 }
 
@@ -95,28 +101,38 @@ void Connection::flush_later() {
 
 void Connection::flush() {
   flush_due_ = false;
-  trust::Session* session = stream_.session.get();
   if (closed_) return;
   if (has_lapsed()) return fail(lapsed);
-  while (unsent() > 0) {
-    ErrorCode error;
-    if (session == nullptr) {
-      queue_.pop(stream_.socket.write_some(queue_.front(), error));
-    } else {
-      seal_some();
-      if (sealed_bytes() == 0) return;
-      sealed_written_ += stream_.socket.write_some(
-          asio::buffer(session->outgoing.data() + sealed_written_, sealed_bytes()), error);
+  const auto flush_again = [self = shared_from_this()](ErrorCode failed) {
+    if (!failed) self->flush();
+  };
+  while (sealed_bytes() > 0 || (queue_.size() > 0 && (!stream_.session || is_secured()))) {
+    if (is_throttled()) {
+      flush_due_ = true;
+      write_pause_.expires_at(instant(ration_->writes->renewed_at()));
+      return write_pause_.async_wait(flush_again);
     }
+    const Duration began = monotonic();
+    const ErrorCode error = write_some();
+    if (ration_ && ration_->writes) ration_->writes->charge(began, monotonic());
     if (error == asio::error::would_block) {
       flush_due_ = true;
-      stream_.socket.async_wait(Tcp::socket::wait_write, [self = shared_from_this()](ErrorCode failed) {
-        if (!failed) self->flush();
-      });
-      return;
+      return stream_.socket.async_wait(Tcp::socket::wait_write, flush_again);
     }
     if (error) return fail(error.message());
   }
+}
+
+ErrorCode Connection::write_some() {
+  ErrorCode error;
+  if (!stream_.session) {
+    queue_.pop(stream_.socket.write_some(queue_.front(), error));
+    return error;
+  }
+  seal_some();
+  sealed_written_ += stream_.socket.write_some(
+      asio::buffer(stream_.session->outgoing.data() + sealed_written_, sealed_bytes()), error);
+  return error;
 }
 
 /// Fills each record: long pieces are encrypted where they lie, and short ones are gathered first.
@@ -149,7 +165,7 @@ void Connection::resume() { on_read({}, 0); }
 
 void Connection::read() {
   const std::span<std::uint8_t> space =
-      stream_.session ? inlet_.space(allowance_ ? most_opened_for_client : most_opened_at_once)
+      stream_.session ? inlet_.space(ration_ ? most_opened_for_client : most_opened_at_once)
                       : stream_.reader.space();
   stream_.socket.async_read_some(
       asio::buffer(space.data(), space.size()),
@@ -163,7 +179,7 @@ void Connection::on_read(ErrorCode error, std::size_t bytes) {
   if (error == asio::error::eof) return report_closed("it closed the connection", false);
   if (error) return report_closed(error.message(), false);
 
-  const Allowance::Instant began = allowance_ ? std::chrono::steady_clock::now() : Allowance::Instant{};
+  const Duration began = monotonic();
   if (std::exchange(round_, loop_.round()) != loop_.round()) read_in_round_ = 0;
   read_in_round_ += std::max(bytes, least_cost_of_read);
   if (!stream_.session) {
@@ -194,8 +210,8 @@ bool Connection::decrypt(std::size_t bytes) {
 }
 
 /// Hands over the frames that have come, and then reads on.
-void Connection::deliver(Allowance::Instant began) {
-  while (!allowance_ || !must_wait(began)) {
+void Connection::deliver(Duration began) {
+  while (!ration_ || !must_wait(began)) {
     std::optional<ByteView> frame;
     try {
       frame = stream_.reader.next();
@@ -210,12 +226,13 @@ void Connection::deliver(Allowance::Instant began) {
 }
 
 /// Charges the time since `since`. If that is enough for now, it sees to resuming later.
-bool Connection::must_wait(Allowance::Instant& since) {
-  const Allowance::Instant now = std::chrono::steady_clock::now();
-  allowance_->charge(std::exchange(since, now), now);
-  const bool spent = allowance_->is_spent(now);
+bool Connection::must_wait(Duration& since) {
+  const Duration now = monotonic();
+  Allowance& allowance = ration_->requests;
+  allowance.charge(std::exchange(since, now), now);
+  const bool spent = allowance.is_spent(now);
   if (!spent && unsent() <= unread_answers_bytes) return false;
-  pause_.expires_at(spent ? allowance_->renewed_at() : now + unread_answers_pause);
+  pause_.expires_at(instant(spent ? allowance.renewed_at() : now + unread_answers_pause));
   pause_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
     if (!cancelled) self->loop_.resume_next_round(self);
   });

@@ -62,8 +62,12 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
 
   void set_limit(std::size_t max_frame_bytes) { stream_.reader.set_limit(max_frame_bytes); }
 
-  /// From now on it handles frames only within the allowance, and while its answers are being read.
-  void ration(std::shared_ptr<Allowance> allowance) { allowance_ = std::move(allowance); }
+  /// From now on it works only within the ration, and handles frames only while its answers are being read.
+  void ration(std::shared_ptr<Ration> ration) { ration_ = std::move(ration); }
+  /// Whether writes have to wait for the ration.
+  [[nodiscard]] bool is_throttled() const {
+    return ration_ && ration_->writes && ration_->writes->is_spent(monotonic());
+  }
 
   /// No handler is called after these two. `release` is for use in the frame handler.
   void close();
@@ -79,8 +83,9 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   void read();
   void on_read(ErrorCode error, std::size_t bytes);
   bool decrypt(std::size_t bytes);
-  void deliver(Allowance::Instant began);
-  bool must_wait(Allowance::Instant& since);
+  void deliver(Duration began);
+  bool must_wait(Duration& since);
+  ErrorCode write_some();
   void seal_some();
   [[nodiscard]] std::size_t sealed_bytes() const {
     return stream_.session ? stream_.session->outgoing.size() - sealed_written_ : 0;
@@ -93,8 +98,9 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   SendQueue queue_;
   Inlet inlet_;
   std::size_t sealed_written_ = 0;  // Of the session's outgoing bytes.
-  std::shared_ptr<Allowance> allowance_;
+  std::shared_ptr<Ration> ration_;
   asio::steady_timer pause_;
+  asio::steady_timer write_pause_;
   std::string failure_;
   bool heard_ = false;
   bool closed_ = false;
