@@ -49,7 +49,9 @@ std::shared_ptr<Ration> ClientTable::ration_of(const trust::Peer* peer) {
   if (peer == nullptr) return std::make_shared<Ration>(Ration::for_operator());
   std::weak_ptr<Ration>& known = rations_[peer->label()];
   std::shared_ptr<Ration> ration = known.lock();
-  if (!ration) known = ration = std::make_shared<Ration>(peer->operates() ? Ration::for_operator() : Ration::for_client());
+  if (!ration)
+    known = ration =
+        std::make_shared<Ration>(peer->operates() ? Ration::for_operator() : Ration::for_client());
   return ration;
 }
 

@@ -43,6 +43,9 @@ DatagramSocket::DatagramSocket(EventLoop& loop, const Tcp::socket& twin) : socke
     if (v6_) set(IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
     socket_.bind({local.address(), local.port()});
     socket_.connect({remote.address(), remote.port()});
+    // The peer has not been greeted yet, so what came between those two calls is somebody else's.
+    while (::recv(socket_.native_handle(), nullptr, 0, MSG_DONTWAIT) >= 0) {
+    }
   } catch (const boost::system::system_error&) {
     close();
   }

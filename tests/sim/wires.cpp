@@ -43,8 +43,8 @@ void Wires::send(WorkerAddress from, WorkerAddress to, const Bytes& frame) {
 }
 
 void Wires::hang_up(NodeId node) {
-  std::erase_if(ends_,
-                [&](const auto& end) { return end.first.first.node == node || end.first.second.node == node; });
+  std::erase_if(
+      ends_, [&](const auto& end) { return end.first.first.node == node || end.first.second.node == node; });
 }
 
 /// So a paused node's couriers stand still with it.
@@ -66,7 +66,8 @@ void Wires::wake(End& end, Time time) {
 }
 
 void Wires::pump(End& end, shard::Worker& worker) {
-  const bool apart = !fabric_.reaches(end.self.node, end.peer.node) || !fabric_.reaches(end.peer.node, end.self.node);
+  const bool apart =
+      !fabric_.reaches(end.self.node, end.peer.node) || !fabric_.reaches(end.peer.node, end.self.node);
   if (apart && now() >= later_by(end.courier.unanswered_since(), longest_silence)) {
     ++tally.given_up;
     ends_.erase({end.self, end.peer});
@@ -87,7 +88,8 @@ void Wires::launch(const End& from, net::Route route, Bytes packet) {
   tally.by_stream += route == net::Route::stream ? 1 : 0;
   const auto receive = [this, route, packet = std::make_shared<const Bytes>(std::move(packet))](
                            End& end, shard::Worker& worker) {
-    end.courier.receive(*packet, route, now(), [&](ByteView frame) { worker.on_peer_frame(end.peer, frame); });
+    end.courier.receive(*packet, route, now(),
+                        [&](ByteView frame) { worker.on_peer_frame(end.peer, frame); });
     wake(end, timeline_.now());
   };
   fabric_.carry(from.self.node, from.peer.node, [this, to = from.other, receive] { on_thread(to, receive); });
