@@ -50,6 +50,7 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
   /// After a change to the exchange's impairment.
   void review_limit();
 
+  [[nodiscard]] bool has_socket() const { return socket_.is_open(); }
   [[nodiscard]] bool needs_renewal() const { return connection_->needs_renewal(); }
   /// No handler is called after this.
   void close();

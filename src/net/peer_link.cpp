@@ -119,6 +119,12 @@ void PeerLink::on_secured(Dialer::Outcome outcome) {
 
 void PeerLink::greet(Stream stream) {
   begin_attempt(std::move(stream));
+  // The port that TCP chose may be another program's for UDP. The next call gets another.
+  if (!attempt_->has_socket() && !std::exchange(lacked_socket_, true)) {
+    end_attempt();
+    return call();
+  }
+  lacked_socket_ = false;
   greeted_at_ = station_.now();
   attempt_->greet(to_bytes(protocol::Hello{.federation = station_.federation,
                                            .purpose = protocol::PeerPurpose{station_.plan, self_, peer_}}));

@@ -92,6 +92,7 @@ class PeerLink {
   asio::steady_timer timer_;
   Time greeted_at_{};
   bool turned_away_ = false;
+  bool lacked_socket_ = false;
   Duration backoff_{};
   std::chrono::steady_clock::time_point called_at_;
   std::optional<std::chrono::steady_clock::time_point> failing_since_;

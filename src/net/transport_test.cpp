@@ -347,6 +347,7 @@ class Middleman {
 
   explicit Middleman(std::uint16_t target) : target_(target) {
     acceptor_.non_blocking(true);
+    for (Udp::socket& socket : udp_) socket.set_option(Udp::socket::reuse_address{true});
     udp_[0].bind({loopback_, port()});
   }
 
