@@ -4,6 +4,7 @@
 #include <helics/helics.h>
 
 #include <deque>
+#include <future>
 #include <optional>
 
 #include "peers/stage.hpp"
@@ -129,10 +130,16 @@ class Part {
 };
 
 void run(const Place& whole) {
-  std::deque<Part> parts;
-  for (Place place = whole; place.part < place.parts; ++place.part) parts.emplace_back(place);
+  std::vector<std::future<std::unique_ptr<Part>>> parts;
+  for (Place place = whole; place.part < place.parts; ++place.part)
+    parts.push_back(std::async(std::launch::async, [place] { return std::make_unique<Part>(place); }));
+  for (auto& part : parts) {
+    std::thread{[made = part.get()] {
+      made->pace();
+      linger();
+    }}.detach();
+  }
   say_ready();
-  for (const Part& part : parts) std::thread{&Part::pace, &part}.detach();
   linger();
 }
 
