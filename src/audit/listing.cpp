@@ -151,6 +151,7 @@ void Listing::on(const history::Tardy& tardy) {
 }
 
 void Listing::on(const history::Overrun& overrun) {
+  if (!wanted("overrun", overrun.federate)) return;
   list_late(
       "overrun", overrun.federate,
       {{"tag", to_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}});
