@@ -123,7 +123,7 @@ def interfaces(arguments: list[str]) -> bool:
 
 
 def peers(arguments: list[str]) -> bool:
-    parser = parser_for("peers", f"Runs the same workloads on each system, on the same {CORES} cores.", 5,
+    parser = parser_for("peers", f"Runs the same workloads on each system, on the same {CORES} cores.", 4,
                         "\n".join(["systems:", *(f"  {key:13} {each.title}" for key,
                                                  each in SYSTEMS.items())]))
     add = parser.add_argument

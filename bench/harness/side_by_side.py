@@ -13,8 +13,9 @@ from .trial import Figures, Trial, passed
 
 CORES = 10
 REPEATS = 3
-MOST_RUNS = 11
+MOST_RUNS = 9
 MOST_PIPELINES = 400_000
+STRIDE = 1.5
 PRECISION = 1.12
 WORKLOADS = ["a", "b", "c", "c-sparse", "d-kill", "d-pause"]
 
@@ -32,12 +33,12 @@ class System:
 
 SYSTEMS = {
     "stages": System("Tagwarden, a node per stage", 16_000, threads=2),
-    "one-node": System("Tagwarden, one node", 32_000, nodes=1, threads=8, workloads=WORKLOADS[:4]),
-    "three-copies": System("Tagwarden, three copies", 4000, copies=3, threads=2),
+    "one-node": System("Tagwarden, one node", 24_000, nodes=1, threads=8, workloads=WORKLOADS[:4]),
+    "three-copies": System("Tagwarden, three copies", 6000, copies=3, threads=2),
     "dds": System("Cyclone DDS", 8000, Peer("dds", 2)),
     "jetstream": System("JetStream, one copy", 500, Peer("jetstream", 2, copies=1)),
     "jetstream-3": System("JetStream, three copies", 250, Peer("jetstream", 2, copies=3)),
-    "helics": System("HELICS, one process", 4000, Peer("helics", CORES, one_process=True),
+    "helics": System("HELICS, one process", 3000, Peer("helics", CORES, one_process=True),
                      workloads=WORKLOADS[:4]),
 }
 
@@ -47,7 +48,7 @@ def run(system: System, name: str, size: int, trial: Trial) -> Figures:
     fault = name[2:] if name.startswith("d-") else ""
     if fault:
         workload, hops = failover(size, trial, fault), 3
-        trial = dataclasses.replace(trial, patience_seconds=3)
+        trial = dataclasses.replace(trial, seconds=trial.seconds + 1, patience_seconds=3)
     elif name.startswith("c"):
         workload, hops = fan_in(size, ALWAYS if name == "c" else ONE_PERCENT), 1
     else:
@@ -62,7 +63,7 @@ def run(system: System, name: str, size: int, trial: Trial) -> Figures:
 
 
 def search(first_try: int, attempt: Callable[[int], Figures]) -> Iterator[Figures]:
-    """Doubles or halves the load, then bisects, then repeats the best. A size that ever fails is out."""
+    """Strides up or down, then bisects, then repeats the best. A size that ever fails is out."""
     passes: dict[int, int] = {}
     too_much = math.inf
     size = first_try
@@ -73,8 +74,8 @@ def search(first_try: int, attempt: Callable[[int], Figures]) -> Iterator[Figure
         else:
             too_much = size
         best = max((each for each in passes if each < too_much), default=0)
-        next_try = min(MOST_PIPELINES, 2 * best if too_much == math.inf else
-                       round(math.sqrt(best * too_much)) if best else size // 2)
+        next_try = min(MOST_PIPELINES, math.ceil(best * STRIDE) if too_much == math.inf else
+                       round(math.sqrt(best * too_much)) if best else int(size / STRIDE))
         if best and (too_much <= best * PRECISION or next_try in (best, too_much) or
                      MOST_RUNS - made <= REPEATS - passes[best]):
             if passes[best] >= REPEATS:

@@ -13,15 +13,15 @@ def best_of(first_try, passes):
 
 class SearchTest(unittest.TestCase):
     def test_it_comes_close_from_either_side_and_repeats_the_best(self) -> None:
-        for limit in (1, 130, 999, 1000, 7000):
-            _, best = best_of(min(1000, 16 * limit), lambda size: size <= limit)
+        for limit in (1, 350, 999, 1000, 3000):
+            _, best = best_of(min(1000, 4 * limit), lambda size: size <= limit)
             self.assertEqual(len(best), REPEATS)
             self.assertTrue(limit / PRECISION <= best[0]["size"] <= limit, (limit, best))
 
     def test_a_load_that_passes_only_once_is_not_the_largest(self) -> None:
-        lucky = [2000]
-        _, best = best_of(1000, lambda size: size <= 1500 or (size in lucky and bool(lucky.pop())))
-        self.assertLessEqual(best[0]["size"], 1500)
+        lucky = [1500]
+        _, best = best_of(1000, lambda size: size <= 1450 or (size in lucky and bool(lucky.pop())))
+        self.assertLessEqual(best[0]["size"], 1450)
 
     def test_it_ends_if_nothing_passes(self) -> None:
         runs, best = best_of(100_000, lambda size: False)
