@@ -28,6 +28,8 @@ latest such entry. If a committed entry is lost and overwritten, whatever was re
 | P3 true time | The log's clock is not the host's, or an overrun has no matching fault on that host or outlasts it. `busy` always fails. |
 | P5 wire, frontiers, subscribers, sinks | Something was let out that the history lacks or contradicts. |
 | release | Something was let out before a majority had synced it. This needs no crash to follow. |
+| incidents | A copy alone cannot list every timeout, tardy, stall and takeover record of the history, or lists another. |
+| quota | A copy counts fewer bytes than its entries take, or more than its files. |
 | copies | A copy stores or reads an entry that is not the one first written. |
 | halt, quarantine, takeover, abort | One happens with no fault to explain it. |
 | liveness | 30 s after the faults, a copy is not current, a client is not served, or a stop makes no progress. |
@@ -77,8 +79,21 @@ with its segment of 8 KiB, so the disk could give about 22,000 entries a second,
 disk's limit, since it writes any amount in one sync. Real segments are up to 4,096 times as large. Faster reads after the faults were kept for a while on that ground,
 but they also shortened every other seed's races, so they are gone, and a seed of that kind may fail again.
 
-A second review left three gaps open. In a federation with a ring of shards, any federate's progress renews a stop's patience. The test trusts the runtime's own count of
-stored bytes when it calls a quota too small. And after an outage, the P3 check allows the earlier maxwait and the largest clock shift.
+A second review found three checks still too loose.
+
+| Check | What it let through | Now |
+|---|---|---|
+| A stop's patience | In a federation with a ring of shards, any federate's progress renewed it for all. | Each federate has its own 30 s. Only a ring of federates across shards renews it, for itself and what it feeds. |
+| A quota too small for a healthy shard | It trusted the runtime's count of stored bytes. | It reads every entry from the disk. At the end each copy's count must lie between that and the size of its files. |
+| P3 after an outage | It allowed the longest earlier maxwait and the largest shift, using the runtime's own rule. | It keeps its own list of the maxwait and shift in force at each moment. |
+
+20,000 seeds under these found no bug in the runtime.
+
+Outages lasted a second at most, so one seed in 20 now has one of 1.5 to 12 s. Taking nodes away was the first try. Only 9 seeds of 3,000 then had a bulk shard send a backlog over 1 s old,
+since most nodes hold a copy of every shard and the sender stopped too. Now the frames to one shard are dropped instead, more often where a bulk shard feeds another: 18 seeds of 2,000.
+
+The `release` checker fires first on any early output, so it was not known whether the others would notice a contradiction alone. With `--lying-disks` a log calls entries synced up to 40 ms early.
+Of 400 seeds, 53 then failed P5 wire, 22 P5 frontiers, 22 P2 clients, 12 P5 sinks and 4 P5 subscribers. A test now demands each. Loop reports are not checked on the wire, only through what they cause.
 
 The first 100,000 seeds with whole-sync reads found one more bug (seed 6059798). A deposed leader told a durable subscriber a place that had since been acknowledged and
 trimmed, and the next leader refused that cursor. No message was lost. That answer now waits for a commit, as a session's does.

@@ -1,9 +1,9 @@
 #include "report/incidents.hpp"
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 
+#include "audit/incident_history.hpp"
 #include "audit/listing.hpp"
-#include "audit/stored_history.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
@@ -24,14 +24,13 @@ std::string dump(const Json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-std::vector<report::Tally> read_tallies(audit::StoredHistory& history, const audit::Graph& graph) {
+std::vector<report::Tally> read_tallies(audit::IncidentHistory& history, const audit::Graph& graph) {
   std::vector<report::TallyReader> readers;
   readers.reserve(history.plan().shards.size());
   for (const ShardSpec& shard : history.plan().shards) readers.emplace_back(graph, shard);
-  const audit::Violations damage =
-      history.finish([&](ShardId shard, const storage::Entry& entry) { readers[shard].feed(entry); });
-  for (const audit::Violation& violation : damage.first)
-    fmt::print(stderr, "tagwarden: {}\n", violation.text);
+  for (const std::string& problem :
+       history.read([&](ShardId shard, const storage::Entry&entry) { readers[shard].feed(entry); }))
+    fmt::print(stderr, "tagwarden: {}\n", problem);
 
   std::vector<report::Tally> tallies;
   tallies.reserve(readers.size());
@@ -44,18 +43,24 @@ std::vector<report::Tally> read_tallies(audit::StoredHistory& history, const aud
   return tallies;
 }
 
-void print_incidents(const Plan& plan, const std::vector<report::Incident>& incidents, bool as_json) {
+std::string utc(Duration since_1970) {
+  return fmt::format("{:%FT%T}Z", fmt::gmtime(std::chrono::floor<std::chrono::seconds>(since_1970).count()));
+}
+
+void print_incidents(const audit::IncidentHistory& history, const std::vector<report::Incident>& incidents,
+                     bool as_json) {
   Json all = Json::array();
   for (const report::Incident& incident : incidents) {
     all.push_back({{"number", all.size() + 1}});
-    all.back().update(report::to_json(plan, incident));
+    all.back().update(report::to_json(history.plan(), incident));
+    all.back()["from_utc"] = utc(history.origin() + incident.lateness.tags.first);
   }
   if (as_json) return fmt::print("{}\n", dump({{"incidents", all}}));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
   for (const Json& incident : all) {
     fmt::print("{}. {}\n", incident["number"].dump(), report::describe_incident(incident));
-    fmt::print("   {} of the timeouts at that node or its direct neighbours",
-               incident["direct_timeouts"].dump());
+    fmt::print("   {}; {} of the timeouts at that node or its direct neighbours",
+               incident["from_utc"].get<std::string>(), incident["direct_timeouts"].dump());
     for (const auto& [verdict, count] : incident["verdicts"].items())
       fmt::print("; {}: {}", verdict, count.dump());
     fmt::print("\n");
@@ -77,35 +82,42 @@ std::string describe_record(const Json& record) {
 
 /// Reads the logs again, since the tallies keep only counts. The lines are held as text, to be sorted.
 void list_records(const Options& options, const audit::Graph& graph, const report::Incident& incident) {
-  audit::StoredHistory history{options.folders, false};
+  audit::IncidentHistory history{options.folders};
   std::map<std::string, report::Feed, std::less<>> feeds;
   for (FederateId id = 0; id < graph.size(); ++id)
     feeds[graph.federate(id).name] = report::feed_of(graph, id);
   std::set<ShardId> receivers;
   for (const report::Cell& cell : incident.cells) receivers.insert(cell.receiver);
 
-  std::vector<std::pair<Time::rep, std::string>> lines;
+  using Lines = std::vector<std::pair<Time::rep, std::string>>;
+  std::vector<Lines> by_shard(history.plan().shards.size());
+  std::map<ShardId, audit::Listing> listings;
   const audit::Listing::Filter filter{{"timeout", "tardy"}, std::vector<bool>(graph.size(), true)};
-  for (const ShardId shard : receivers) {
-    audit::Listing listing{graph, history.plan().shards[shard], filter, [&](const Json& record) {
-                             const report::Feed feed = feeds.at(record.at("sender").get<std::string>());
-                             if (!incident.cells.contains({shard, feed, report::slice_of(tag_of(record))}))
-                               return;
-                             lines.emplace_back(record.at("cluster_ns").get<Time::rep>(),
-                                                options.json ? dump(record) : describe_record(record));
-                           }};
-    history.read(shard, [&](ShardId, const storage::Entry& entry) { listing.feed(entry); });
+  for (const ShardSpec& shard : history.plan().shards) {
+    if (!receivers.contains(shard.id)) {
+      history.pass_over(shard.id);
+      continue;
+    }
+    listings.try_emplace(shard.id, graph, shard, filter, [&, id = shard.id](const Json& record) {
+      const report::Feed feed = feeds.at(record.at("sender").get<std::string>());
+      if (!incident.cells.contains({id, feed, report::slice_of(tag_of(record))})) return;
+      by_shard[id].emplace_back(record.at("cluster_ns").get<Time::rep>(),
+                                options.json ? dump(record) : describe_record(record));
+    });
   }
+  history.read([&](ShardId shard, const storage::Entry& entry) { listings.at(shard).feed(entry); });
+  Lines lines;
+  for (Lines& more : by_shard) std::ranges::move(more, std::back_inserter(lines));
   std::ranges::stable_sort(lines, {}, [](const auto& line) { return line.first; });
   for (const auto& [time, line] : lines) fmt::print("{}\n", line);
 }
 
 void show_incidents(const Options& options) {
-  audit::StoredHistory history{options.folders, false};
+  audit::IncidentHistory history{options.folders};
   const audit::Graph graph{history.plan()};
   const std::vector<report::Incident> incidents =
       report::find_incidents(history.plan(), read_tallies(history, graph), Time::min());
-  if (options.list == 0) return print_incidents(history.plan(), incidents, options.json);
+  if (options.list == 0) return print_incidents(history, incidents, options.json);
   if (options.list > incidents.size())
     throw Error("there is no incident {}: this history has {}", options.list, incidents.size());
   list_records(options, graph, incidents[options.list - 1]);

@@ -54,7 +54,8 @@ void WorkerThread::open(const ShardSpec& spec) {
   if (around_.containment.legacy().kept(spec.id) && opened.origin == replication::Origin::restarted) {
     opened.origin = replication::Origin::kept;
   }
-  copies_[spec.id] = {&spec, std::move(opened)};
+  copies_[spec.id] = {&spec, std::move(opened),
+                      std::make_unique<IncidentFolder>(around_.folder, spec, [this] { loop_.wake(); })};
   realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
 }
 
@@ -133,6 +134,7 @@ void WorkerThread::add(const Copy& copy) {
                                 .seed = fresh_seed(),
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
+  replica.incidents = copy.incidents.get();
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   for (const WorkerAddress holder : copy.spec->copies)
     replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);

@@ -9,6 +9,7 @@
 #include "node/containment.hpp"
 #include "node/fault.hpp"
 #include "node/fault_shim.hpp"
+#include "node/incident_folder.hpp"
 #include "node/node.hpp"
 #include "node/system_clock.hpp"
 #include "report/release_scribe.hpp"
@@ -64,6 +65,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   struct Copy {
     const ShardSpec* spec = nullptr;
     folder::OpenedLog opened;
+    std::unique_ptr<IncidentFolder> incidents;
   };
 
   folder::OpenedLog open_log(const ShardSpec& spec);

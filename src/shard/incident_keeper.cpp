@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t scan_bytes_per_poll = 256 * std::size_t{1024};
-constexpr std::size_t page_bytes = 128 * std::size_t{1024};
+constexpr std::uint64_t largest_page_bytes = 128 * std::uint64_t{1024};
 constexpr Duration between_pages = 200ms;
 constexpr Index longest_stride = Index{1} << 20U;
 constexpr std::size_t most_missing_ranges = 32;
@@ -17,7 +17,13 @@ constexpr std::size_t most_missing_ranges = 32;
 
 IncidentKeeper::IncidentKeeper(const ShardSpec& spec, WorkerAddress self, IncidentStore* store,
                                storage::Log& log, HostClock& clock, Network& network, Observer& observer)
-    : spec_(spec), store_(store), log_(log), clock_(clock), network_(network), observer_(observer) {
+    : spec_(spec),
+      store_(store),
+      log_(log),
+      clock_(clock),
+      network_(network),
+      observer_(observer),
+      page_bytes_(std::min(largest_page_bytes, spec.retention.incident_quota_bytes / 256)) {
   for (const WorkerAddress copy : spec.copies) {
     if (copy != self) lenders_.emplace_back(copy);
   }
@@ -72,7 +78,7 @@ bool IncidentKeeper::load() {
 // It gallops over calm stretches, which after a restart are on the disk and may be the whole log.
 bool IncidentKeeper::scan(Index committed) {
   Index& next = place_.next;
-  for (std::size_t bytes = 0; place_.unwritten_bytes < page_bytes;) {
+  for (std::size_t bytes = 0; place_.unwritten_bytes < page_bytes_;) {
     const Index first = std::max(next, log_.first());
     if (first > committed) break;
     if (bytes >= scan_bytes_per_poll) return true;
@@ -122,7 +128,7 @@ bool IncidentKeeper::has_room() const {
 void IncidentKeeper::write_page() {
   storage::Log& pages = store_->log();
   const Duration now = clock_.source().monotonic();
-  const bool due = now >= place_.write_at || place_.unwritten_bytes >= page_bytes;
+  const bool due = now >= place_.write_at || place_.unwritten_bytes >= page_bytes_;
   if (!due || pages.synced() < pages.last() || !has_room()) return;
   const history::IncidentPage page{clock_.watch().local(), place_.next - 1, to_ranges(place_.missing),
                                    std::exchange(place_.unwritten, {})};
@@ -133,7 +139,7 @@ void IncidentKeeper::write_page() {
 }
 
 void IncidentKeeper::borrow() {
-  if (place_.unwritten_bytes >= page_bytes) return;
+  if (place_.unwritten_bytes >= page_bytes_) return;
   for (Lender& lender : lenders_) {
     if (const std::optional<Index> page = lender.poll(clock_.source().monotonic())) {
       const Borrow question{to_ranges(place_.missing), *page};

@@ -41,6 +41,7 @@ class IncidentKeeper {
   HostClock& clock_;
   Network& network_;
   Observer& observer_;
+  std::uint64_t page_bytes_;
   std::vector<Lender> lenders_;
 
   struct Place {

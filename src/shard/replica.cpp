@@ -49,6 +49,7 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       network_(network),
       observer_(observer),
       trimmer_(spec, log),
+      incidents_(spec, self, options.incidents, log, clock, network, observer),
       heard_leader_at_(monotonic()) {
   order::check_types(spec, catalog);
   invariant(copy_at(self) != none, "a worker was given a shard that has no copy on it");
@@ -81,6 +82,8 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   }
   const replication::CopyId copy = copy_at(from);
   if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
+  if (envelope.kind == Envelope::Kind::borrow || envelope.kind == Envelope::Kind::lent)
+    return incidents_.on_peer_frame(from, envelope.kind, message);
   if (envelope.kind == Envelope::Kind::recall) {
     const Recalled found = answer(from_bytes<Recall>(message), spec_, log_, consensus_->committed());
     return network_.send(from, to_other_copy(Envelope::Kind::recalled, spec_.id, found), nullptr);
@@ -300,7 +303,7 @@ void Replica::trim() {
   trim_as_of_.reset();
   // Starting again from newer snapshots is quicker than replaying up to them.
   if (replayer_ && replayer_->next() < round->replay_from()) replayer_.reset();
-  trimmer_.trim(*round, clock_.local());
+  trimmer_.trim(*round, incidents_.needed_from(), clock_.local());
 }
 
 void Replica::keep_house(Duration now) {
@@ -314,12 +317,11 @@ void Replica::keep_house(Duration now) {
     observer_.warn(spec_, copy.detail);
   }
   if (serving_) leader_->apply_quota();
-  const bool at_quota = log_.stored_bytes() >= spec_.retention.quota_bytes;
-  if (!std::exchange(short_of_room_, at_quota || log_.disk_full()) && short_of_room_) {
-    observer_.warn(spec_, at_quota
-                              ? "its log is at its quota, so new ingress is refused; nothing saved is dropped"
-                              : "its disk is full, so this copy saves nothing more until there is room");
-  }
+  if (!std::exchange(disk_full_, log_.disk_full()) && disk_full_)
+    observer_.warn(spec_, "its disk is full, so this copy saves nothing more until there is room");
+  if (!std::exchange(at_quota_, trimmer_.at_quota()) && at_quota_)
+    observer_.warn(spec_,
+                   trimmer_.describe_quota() + ", so new ingress is refused; nothing saved is dropped");
 }
 
 protocol::ShardStatus Replica::status(bool brief) const {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "shard/incident_keeper.hpp"
 #include "shard/leader.hpp"
 #include "shard/trimmer.hpp"
 
@@ -28,6 +29,8 @@ class Replica {
   Duration poll(Time heard);
   /// A little of the work that can wait for that. Returns whether there may be more.
   bool catch_up(Time heard);
+  /// For spare time too. Returns whether there is more.
+  bool keep_incidents() { return !halted_ && incidents_.poll(consensus_->committed()); }
 
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);
@@ -75,6 +78,7 @@ class Replica {
   RoundFinder rounds_;
   RoundFinder lasting_rounds_;
   Trimmer trimmer_;
+  IncidentKeeper incidents_;
   std::unique_ptr<Replayer> replayer_;
   Index replayer_made_at_ = 0;  // The end of the log at that time.
   order::Barred barred_;
@@ -91,7 +95,8 @@ class Replica {
   Duration housekeeping_at_ = Duration::min();
   std::optional<Index> trim_as_of_;
   bool stalled_ = false;
-  bool short_of_room_ = false;
+  bool at_quota_ = false;
+  bool disk_full_ = false;
   std::optional<std::string> halted_;
 };
 

@@ -1,10 +1,21 @@
 #include "shard/trimmer.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "history/batch.hpp"
 
 namespace tw::shard {
+namespace {
+
+/// So one log leaves a ninth of its disk free.
+constexpr std::uint64_t most_per_free_byte = 8;
+/// What may still be written once a shard has been told to wait: its uncommitted work and its senders'
+/// windows.
+constexpr std::uint64_t work_in_flight = std::uint64_t{128} << 20U;
+
+}  // namespace
 
 Index Trimmer::window_start(Time now) {
   const Duration window = spec_.retention.replay_window;
@@ -20,11 +31,32 @@ Index Trimmer::window_start(Time now) {
   return aged_ + 1;
 }
 
-void Trimmer::trim(const Round& round, Time now) {
+std::uint64_t Trimmer::room(std::uint64_t reserved) const {
+  const std::uint64_t quota = spec_.retention.quota_bytes;
+  const std::uint64_t free = log_.free_bytes() - std::min(log_.free_bytes(), reserved);
+  return free > quota / most_per_free_byte ? quota : free * most_per_free_byte;
+}
+
+std::uint64_t Trimmer::quota() const {
+  return has_backlog_ ? room(work_in_flight) : spec_.retention.quota_bytes;
+}
+
+std::string Trimmer::describe_quota() const {
+  return fmt::format(
+      "its log is at its quota of {} bytes{}", quota(),
+      quota() < spec_.retention.quota_bytes ? ", lowered because the disk is nearly full" : "");
+}
+
+void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
+  if (round.done.checkpoint != checkpoint_)
+    has_backlog_ = round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint);
   // The window is a convenience, and gives way before anything is refused.
-  const bool pressed = log_.disk_full() || log_.stored_bytes() >= spec_.retention.quota_bytes / 4 * 3;
+  const bool pressed = log_.disk_full() || log_.stored_bytes() >= std::min(quota(), room(0)) / 4 * 3;
   const Index aged = window_start(now);
-  const Index unwanted_before = std::min(round.done.checkpoint, pressed ? log_.last() : aged);
+  // Incidents are kept within moments. A keeper that is stuck must not hold the log at its quota.
+  const bool stuck = std::exchange(unkept_from_, unkept_from) == unkept_from && at_quota();
+  const Index unwanted_before =
+      std::min({round.done.checkpoint, pressed ? log_.last() : aged, stuck ? log_.last() : unkept_from});
   log_.trim_before(std::min(round.needed_from(), unwanted_before));
   // What still pins old entries keeps its own records, not the whole stream.
   if (unwanted_before <= std::max(round.needed_from(), thinned_before_)) return;

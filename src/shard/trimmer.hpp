@@ -11,7 +11,13 @@ class Trimmer {
  public:
   Trimmer(const ShardSpec& spec, storage::Log& log) : spec_(spec), log_(log) {}
 
-  void trim(const Round& round, Time now);
+  /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
+  void trim(const Round& round, Index unkept_from, Time now);
+  /// What the log may hold. For a backlog that is less than the file allows if the disk is nearly full: a
+  /// full disk could not even record that the backlog has been delivered, and other shards commit to it too.
+  [[nodiscard]] std::uint64_t quota() const;
+  [[nodiscard]] bool at_quota() const { return log_.stored_bytes() >= quota(); }
+  [[nodiscard]] std::string describe_quota() const;
   /// If not, the log may lack entries that the replay window still covers.
   [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
 
@@ -23,12 +29,16 @@ class Trimmer {
 
   /// The first entry that the replay window still covers.
   Index window_start(Time now);
+  [[nodiscard]] std::uint64_t room(std::uint64_t reserved) const;
 
   const ShardSpec& spec_;
   storage::Log& log_;
   std::deque<Mark> marks_;
   Index aged_ = 0;
   Index thinned_before_ = 0;
+  Index unkept_from_ = 0;
+  Index checkpoint_ = 0;
+  bool has_backlog_ = false;  // Something still needs entries from before the previous round.
 };
 
 }  // namespace tw::shard

@@ -71,6 +71,7 @@ Duration Worker::poll() {
   if (const Duration start = clock_.source().monotonic(); spare_time_.available(sleep > Duration{}, start)) {
     for (auto& [shard, replica] : replicas_) {
       if (replica->catch_up(heard_)) sleep = {};
+      if (replica->keep_incidents()) sleep = {};
     }
     const Duration end = clock_.source().monotonic();
     spare_time_.used(start, end);

@@ -16,6 +16,7 @@
 
 namespace tw::shard {
 
+class IncidentStore;
 class Replica;
 
 struct ReplicaOptions {
@@ -31,6 +32,8 @@ struct ReplicaOptions {
   Duration snapshot_interval = std::chrono::seconds{1};
   /// Of the nodes that hold the shard's copies, in the spec's order. A status names them.
   std::vector<std::string> node_names;
+  /// It outlives the worker. With none, incidents are kept only for the replay window.
+  IncidentStore* incidents = nullptr;
 };
 
 /// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs

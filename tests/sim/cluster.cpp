@@ -1,5 +1,6 @@
 #include "sim/cluster.hpp"
 
+#include "audit/kept_incidents.hpp"
 #include "audit/verifier.hpp"
 #include "base/error.hpp"
 #include "config/load.hpp"
@@ -254,6 +255,23 @@ std::vector<storage::Entry> Cluster::history(ShardId shard) {
     if (log->failure()) throw Error("{}", *log->failure());
   }
   return entries;
+}
+
+std::vector<storage::Entry> Cluster::kept_incidents(ShardId shard, std::span<const WorkerAddress> copies) {
+  audit::KeptIncidents incidents;
+  std::map<Index, storage::Entry> logged;
+  for (const WorkerAddress copy : copies) {
+    Volume& volume = host(copy.node).volumes().at(shard);
+    incidents.add(storage::LogReader{volume.incidents});
+    for (storage::LogReader log{volume.disk}; const std::optional<storage::Entry> entry = log.next();) {
+      if (!logged.emplace(entry->index, *entry).second && !entry->thin) logged[entry->index] = *entry;
+    }
+  }
+  std::vector<storage::Entry> kept;
+  const auto keep = [&](const storage::Entry& entry) { kept.push_back(entry); };
+  for (const auto& [index, entry] : logged) incidents.feed(entry, keep);
+  incidents.finish(keep);
+  return kept;
 }
 
 audit::Findings Cluster::verify(bool stop_completed) {

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <span>
 #include <string_view>
 
 #include "audit/findings.hpp"
@@ -90,6 +91,8 @@ class Cluster : private Surroundings {
 
   /// The entries that the shard's leader still holds.
   std::vector<storage::Entry> history(ShardId shard);
+  /// What `tagwarden incidents` would read of the shard, given those nodes' folders.
+  std::vector<storage::Entry> kept_incidents(ShardId shard, std::span<const WorkerAddress> copies);
   /// Every record of that kind in the shard's history. Payload views do not outlive the call.
   template <class Record>
   std::vector<Record> records(ShardId shard) {

@@ -1,6 +1,7 @@
 #include "sim/host.hpp"
 
 #include "base/error.hpp"
+#include "shard/incident_store.hpp"
 
 namespace tw::sim {
 namespace {
@@ -43,11 +44,48 @@ class Host::Thread final : public Clock, public shard::Network {
   Time next_turn = forever;
 };
 
-struct Host::Copy {
+struct Host::Jobs {
   storage::SimRunner runner;
-  std::unique_ptr<storage::Log> log;
   std::array<bool, storage::lane_count> busy{};
   bool retrying = false;
+};
+
+class Host::Incidents final : public shard::IncidentStore {
+ public:
+  Incidents(storage::SimDisk& disk, Timeline& timeline, storage::LogOptions options)
+      : disk_(disk), timeline_(timeline), options_(std::move(options)) {
+    try {
+      open();
+    } catch (const storage::Damaged&) {
+      start_afresh();
+    }
+  }
+
+  storage::Log& log() override { return *log_; }
+  void start_afresh() override {
+    log_.reset();
+    disk_ = storage::SimDisk{};
+    open();
+  }
+
+  Jobs jobs;
+
+ private:
+  void open() {
+    if (!storage::has_log(disk_)) storage::create_log(disk_, timeline_.number());
+    log_ = storage::open_log(disk_, jobs.runner, options_);
+  }
+
+  storage::SimDisk& disk_;
+  Timeline& timeline_;
+  storage::LogOptions options_;
+  std::unique_ptr<storage::Log> log_;
+};
+
+struct Host::Copy {
+  Jobs jobs;
+  std::unique_ptr<storage::Log> log;
+  std::optional<Incidents> incidents;
 };
 
 struct Host::Process {
@@ -96,15 +134,22 @@ void Host::open(ShardId shard) {
   storage::LogOptions log = log_options;
   log.wake = [this, &thread] { wake(thread, timeline_.now()); };
   try {
-    copy.log = storage::open_log(volume.disk, copy.runner, log);
+    copy.log = storage::open_log(volume.disk, copy.jobs.runner, log);
   } catch (const storage::Damaged&) {
     if (spec.copies.size() == 1) throw;
     set_aside(shard);
-    copy.log = storage::open_log(volume.disk, copy.runner, log);
+    copy.log = storage::open_log(volume.disk, copy.jobs.runner, log);
   }
   if (probe != nullptr) copy.log = probed(std::move(copy.log), *probe, id_, shard);
 
+  if (!copy.incidents) {
+    storage::LogOptions pages = shard::incident_log_options(spec.retention, log.wake);
+    pages.min_segment_bytes = std::min(pages.min_segment_bytes, log.max_segment_bytes);
+    copy.incidents.emplace(volume.incidents, timeline_, std::move(pages));
+  }
+
   shard::ReplicaOptions replica = options_;
+  replica.incidents = &*copy.incidents;
   replica.origin = copy.log->ballot().term > 0 ? replication::Origin::restarted : volume.origin;
   if (volume.origin == replication::Origin::vouched) replica.origin = volume.origin;
   if (volume.origin != replication::Origin::empty) volume.origin = replication::Origin::restarted;
@@ -114,7 +159,7 @@ void Host::open(ShardId shard) {
 }
 
 void Host::set_aside(ShardId shard) {
-  wipe(shard);
+  wipe_log(shard);
   ++volumes_.at(shard).repairs;
 }
 
@@ -129,11 +174,14 @@ void Host::repair_if_damaged(ShardId shard) {
 
 void Host::interrupt_jobs() {
   if (!process_) return;
-  for (auto& [shard, copy] : process_->copies) {
-    storage::SimDisk& disk = volumes_.at(shard).disk;
+  const auto interrupt = [this](storage::SimDisk& disk, Jobs& jobs) {
     disk.stop_after(timeline_.below(6));
-    copy.runner.run_all();
+    jobs.runner.run_all();
     disk.stop_after(std::nullopt);
+  };
+  for (auto& [shard, copy] : process_->copies) {
+    interrupt(volumes_.at(shard).disk, copy.jobs);
+    if (copy.incidents) interrupt(volumes_.at(shard).incidents, copy.incidents->jobs);
   }
 }
 
@@ -147,7 +195,7 @@ void Host::kill() {
 
 void Host::lose_power() {
   kill();
-  for (auto& [shard, volume] : volumes_) volume.disk.lose_power(timeline_.number());
+  for (auto& [shard, volume] : volumes_) volume.lose_power(timeline_.number());
 }
 
 void Host::resume() {
@@ -160,6 +208,11 @@ void Host::wipe() {
 }
 
 void Host::wipe(ShardId shard) {
+  volumes_.at(shard).incidents = storage::SimDisk{};
+  wipe_log(shard);
+}
+
+void Host::wipe_log(ShardId shard) {
   Volume& volume = volumes_.at(shard);
   volume.disk = storage::SimDisk{};
   volume.origin = replication::Origin::empty;
@@ -168,12 +221,12 @@ void Host::wipe(ShardId shard) {
 
 Volumes Host::back_up() const {
   Volumes backup;
-  for (const auto& [shard, volume] : volumes_) backup[shard] = {volume.disk.clone(), volume.origin};
+  for (const auto& [shard, volume] : volumes_) backup[shard] = volume.clone();
   return backup;
 }
 
 void Host::put_back(const Volumes& backup) {
-  for (const auto& [shard, volume] : backup) volumes_[shard] = {volume.disk.clone(), volume.origin};
+  for (const auto& [shard, volume] : backup) volumes_[shard] = volume.clone();
 }
 
 storage::Log* Host::log(ShardId shard) {
@@ -223,26 +276,29 @@ void Host::take_turn(Thread& thread) {
   thread.next_turn = forever;
   for (const auto& input : std::exchange(thread.inbox, {})) input(thread.worker);
   wake(thread, later_by(timeline_.now(), std::max(turn, thread.worker.poll())));
-  for (auto& [shard, copy] : process_->copies) drive_disk(copy);
+  for (auto& [shard, copy] : process_->copies) {
+    drive_disk(copy.jobs);
+    drive_disk(copy.incidents->jobs);
+  }
 }
 
-void Host::drive_disk(Copy& copy) {
+void Host::drive_disk(Jobs& jobs) {
   for (std::size_t position = 0; position < storage::lane_count; ++position) {
     const auto lane = static_cast<storage::Lane>(position);
-    if (!copy.runner.has_job(lane) || std::exchange(copy.busy.at(position), true)) continue;
+    if (!jobs.runner.has_job(lane) || std::exchange(jobs.busy.at(position), true)) continue;
     const bool lies = probe != nullptr && probe->syncs_lie;
     const Duration takes = timeline_.between(fastest_sync, lies ? longest_lie : slowest_sync);
-    schedule(timeline_.now() + takes, [this, &copy, lane, position] {
-      copy.busy.at(position) = false;
-      copy.runner.step(lane);
-      drive_disk(copy);
+    schedule(timeline_.now() + takes, [this, &jobs, lane, position] {
+      jobs.busy.at(position) = false;
+      jobs.runner.step(lane);
+      drive_disk(jobs);
     });
   }
-  if (!copy.runner.has_paused_job() || std::exchange(copy.retrying, true)) return;
-  schedule(timeline_.now() + full_disk_retry, [this, &copy] {
-    copy.retrying = false;
-    copy.runner.end_pauses();
-    drive_disk(copy);
+  if (!jobs.runner.has_paused_job() || std::exchange(jobs.retrying, true)) return;
+  schedule(timeline_.now() + full_disk_retry, [this, &jobs] {
+    jobs.retrying = false;
+    jobs.runner.end_pauses();
+    drive_disk(jobs);
   });
 }
 

@@ -25,8 +25,12 @@ class Surroundings {
 /// A copy's disk, with what the data folder would know about it.
 struct Volume {
   storage::SimDisk disk;
+  storage::SimDisk incidents;  // The directory beside it.
   replication::Origin origin = replication::Origin::created;
   std::uint64_t repairs = 0;  // How often its log was found damaged and set aside.
+
+  [[nodiscard]] Volume clone() const { return {disk.clone(), incidents.clone(), origin}; }
+  void lose_power(std::uint64_t seed) { disk.lose_power(seed), incidents.lose_power(~seed); }
 };
 using Volumes = std::map<ShardId, Volume>;
 
@@ -75,6 +79,8 @@ class Host {
 
  private:
   class Thread;
+  struct Jobs;
+  class Incidents;
   struct Copy;
   struct Process;
 
@@ -82,12 +88,13 @@ class Host {
   template <class Event>
   void schedule(Time time, Event event);
   void open(ShardId shard);
+  void wipe_log(ShardId shard);
   void set_aside(ShardId shard);
   /// Lets some of the disk jobs in progress get part of the way.
   void interrupt_jobs();
   void wake(Thread& thread, Time time);
   void take_turn(Thread& thread);
-  void drive_disk(Copy& copy);
+  void drive_disk(Jobs& jobs);
 
   NodeId id_;
   const Plan& plan_;

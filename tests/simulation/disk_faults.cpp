@@ -25,6 +25,7 @@ bool DiskFaults::suspect(NodeId node, ShardId shard) {
   if (copies.size() == 1 || (suspected != none && suspected != node) || !std::ranges::all_of(copies, joined))
     return false;
   suspected = node;
+  lost_[shard].insert(node);
   return true;
 }
 
@@ -48,7 +49,8 @@ void DiskFaults::put_back(NodeId node) {
     world_.count("disks: old");
     sim::Volume& volume = world_.cluster.host(node).volumes().at(shard);
     volume.disk = old.disk.clone();
-    volume.disk.lose_power(world_.dice.bits());
+    volume.incidents = old.incidents.clone();
+    volume.lose_power(world_.dice.bits());
     volume.origin = old.origin == replication::Origin::empty ? old.origin : replication::Origin::restarted;
   }
 }
@@ -64,15 +66,17 @@ void DiskFaults::vouch(NodeId node) {
 
 void DiskFaults::damage(NodeId node, ShardId shard) {
   sim::Volume& volume = world_.cluster.host(node).volumes().at(shard);
-  const std::vector<std::string> names = volume.disk.list();
+  storage::SimDisk& disk = world_.dice.one_in(6) ? volume.incidents : volume.disk;
+  const std::vector<std::string> names = disk.list();
+  if (names.empty()) return;
   const std::string& name = names[world_.dice.below(names.size())];
-  const std::uint64_t size = volume.disk.open(name, storage::Access::read, storage::Caching::cached)->size();
+  const std::uint64_t size = disk.open(name, storage::Access::read, storage::Caching::cached)->size();
   if (size == 0 || volume.origin == replication::Origin::vouched || !suspect(node, shard)) return;
   suspects_[shard].damaged = true;
   const std::uint64_t offset = world_.dice.below(size);
   world_.say("  byte {} of {} in shard {} decays", offset, name, shard);
   world_.count("disks: damaged");
-  volume.disk.corrupt(name, offset);
+  disk.corrupt(name, offset);
 }
 
 }  // namespace tw::simulation

@@ -26,6 +26,11 @@ class DiskFaults {
     return suspects_[shard].node == node && suspects_[shard].damaged;
   }
 
+  /// How many of the shard's copies have had an empty, old or damaged disk.
+  [[nodiscard]] std::size_t copies_lost(ShardId shard) const {
+    return lost_.contains(shard) ? lost_.at(shard).size() : 0;
+  }
+
  private:
   struct Suspect {
     NodeId node = none;
@@ -39,6 +44,7 @@ class DiskFaults {
   std::vector<Suspect> suspects_;  // By shard.
   std::vector<std::vector<sim::Volumes>> backups_;
   std::set<std::pair<NodeId, ShardId>> joined_;
+  std::map<ShardId, std::set<NodeId>> lost_;
 };
 
 }  // namespace tw::simulation

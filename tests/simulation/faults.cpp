@@ -53,7 +53,9 @@ std::vector<Faults::Kind> Faults::all_kinds() {
        [](Faults& f, NodeId node) {
          Time& from = f.alibis_[node].may_hand_over_from;
          from = std::min(from, f.world_.now());
-         f.on_disks(node, [&](ShardId, storage::SimDisk& disk) {
+         f.on_disks(node, [&](ShardId shard, storage::SimDisk& disk) {
+           f.host(node).volumes().at(shard).incidents.set_capacity(0);
+           f.filled_.emplace(node, shard);
            disk.set_capacity(
                f.world_.dice.pick<std::uint64_t>({0, disk.used_bytes(), disk.used_bytes() + 500}));
          });
@@ -204,7 +206,10 @@ void Faults::mend(NodeId node) {
   world_.say("mend node {}", node);
   // After a failed sync the page cache cannot be trusted, so the machine is rebooted.
   if (std::ranges::any_of(failing_syncs_, [node](auto disk) { return disk.first == node; })) lose_power(node);
-  for (auto& [shard, volume] : host(node).volumes()) volume.disk.set_capacity(storage::SimDisk::unlimited);
+  for (auto& [shard, volume] : host(node).volumes()) {
+    volume.disk.set_capacity(storage::SimDisk::unlimited);
+    volume.incidents.set_capacity(storage::SimDisk::unlimited);
+  }
   host(node).slowest_sync = 500us;
   set_clock(node, skews_[node]);
   resume(node);

@@ -31,6 +31,7 @@ class Faults {
   void check_halts();
 
   [[nodiscard]] const std::vector<Alibis>& alibis() const { return alibis_; }
+  [[nodiscard]] bool was_full(NodeId node, ShardId shard) const { return filled_.contains({node, shard}); }
   [[nodiscard]] const DiskFaults& disks() const { return disks_; }
   [[nodiscard]] Time first_fault() const { return first_fault_; }
 
@@ -62,6 +63,7 @@ class Faults {
   std::vector<Time> latest_readings_;  // After a step back, a shard's time stands still at this.
   std::vector<Duration> skews_;
   std::set<std::pair<NodeId, ShardId>> failing_syncs_;
+  std::set<std::pair<NodeId, ShardId>> filled_;
   std::size_t halts_checked_ = 0;
   Time first_fault_ = forever;
 };

@@ -3,6 +3,7 @@
 #include "simulation/client.hpp"
 #include "simulation/history_checks.hpp"
 #include "simulation/hold_check.hpp"
+#include "simulation/incident_check.hpp"
 #include "simulation/operator.hpp"
 #include "simulation/room_check.hpp"
 #include "simulation/stop_patience.hpp"
@@ -122,6 +123,7 @@ class Run {
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     for (const ShardSpec& shard : world_.shards()) {
       check_holds(world_, faults_, shard, histories[shard.id]);
+      if (stopped) check_incidents(world_, faults_, shard, histories[shard.id]);
       for (const WorkerAddress copy : shard.copies) {
         sim::Host& host = world_.cluster.host(copy.node);
         world_.count("disks: found damaged and refilled", host.volumes().at(shard.id).repairs);

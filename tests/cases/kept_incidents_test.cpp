@@ -1,0 +1,142 @@
+#include "cases/lateness.hpp"
+
+namespace tw::cases {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+
+/// A source on node 0 feeds a stage on node 1, and the logs are trimmed at once.
+class KeptIncidents : public Lateness {
+ protected:
+  void start(const std::string& retention = "", const std::string& period = "20ms") {
+    create(fmt::format(R"(
+      retention.replay_window = "0s"
+      {0}
+      federate.source = {{ type = "Source", pin = 0, timers.tick.period = "{1}" }}
+      federate.stage = {{ type = "Stage", pin = 1, maxwait = "15ms", timers.tick.period = "{1}" }}
+      connect = [{{ from = "source", to = "stage" }}]
+    )",
+                       retention, period),
+           3)
+        .start_all();
+    cluster_->run_until(1s);
+  }
+
+  /// Returns its records, while the log still has them.
+  std::vector<Json> storm() {
+    pause(0, 300ms);
+    cluster_->run_for(100ms);
+    return records({1});
+  }
+
+  std::vector<storage::Entry> entries(const ShardSpec& shard, const std::set<NodeId>& nodes) {
+    std::vector<WorkerAddress> copies = shard.copies;
+    std::erase_if(copies, [&](WorkerAddress copy) { return !nodes.contains(copy.node); });
+    return cluster_->kept_incidents(shard.id, copies);
+  }
+
+  /// The timeouts and tardy messages on those nodes' disks.
+  std::vector<Json> records(const std::set<NodeId>& nodes) {
+    const audit::Graph graph{cluster_->plan()};
+    const audit::Listing::Filter filter{{"timeout", "tardy"}, std::vector<bool>(graph.size(), true)};
+    std::vector<Json> lines;
+    audit::Listing listing{graph, stage(), filter, [&](const Json& line) { lines.push_back(line); }};
+    for (const storage::Entry& entry : entries(stage(), nodes)) listing.feed(entry);
+    return lines;
+  }
+
+  Lines causes(const std::set<NodeId>& nodes) {
+    const audit::Graph graph{cluster_->plan()};
+    std::vector<report::Tally> tallies;
+    for (const ShardSpec& shard : cluster_->plan().shards) {
+      report::TallyReader reader{graph, shard};
+      for (const storage::Entry& entry : entries(shard, nodes)) reader.feed(entry);
+      tallies.push_back(reader.take());
+    }
+    Lines all;
+    for (const report::Incident& incident : report::find_incidents(cluster_->plan(), tallies, Time::min()))
+      all.push_back(fmt::format("node{}: {}", incident.node, incident.cause));
+    return all;
+  }
+
+  const ShardSpec& stage() { return cluster_->plan().shards[cluster_->find("stage").shard]; }
+  storage::SimDisk& disk(NodeId node) { return cluster_->host(node).volumes().at(stage().id).incidents; }
+};
+INSTANTIATE_TEST_SUITE_P(Simulated, KeptIncidents, testing::Values(1U, 3U), name_by_copies);
+
+TEST_P(KeptIncidents, AStormOutlastsTheLogAndAPowerLoss) {
+  start();
+  const std::vector<Json> storm = this->storm();
+  ASSERT_GT(storm.size(), 20U);
+  cluster_->run_for(30s);
+  ASSERT_THAT(listed("timeout"), ElementsAre());
+  for (NodeId node = 0; node < 3; ++node) cluster_->lose_power(node);
+  EXPECT_EQ(records({1}), storm);
+  EXPECT_THAT(causes({0, 1}), ElementsAre("node0: stalled"));
+}
+
+TEST_P(KeptIncidents, NothingIsWrittenInCalm) {
+  start();
+  const std::uint64_t syncs = disk(1).syncs();
+  cluster_->run_for(20s);
+  EXPECT_EQ(disk(1).syncs(), syncs);
+}
+
+TEST_P(KeptIncidents, RecordsExpire) {
+  start("retention.incidents = '20s'");
+  const Json first = storm().at(0);
+  for (int more = 0; more < 20; ++more) storm();
+  EXPECT_EQ(records({1}).at(0), first);
+  cluster_->run_for(20s);
+  EXPECT_NE(records({1}).at(0), first);
+}
+
+TEST_P(KeptIncidents, EndlessLatenessStaysWithinTheQuota) {
+  start("retention.incident_quota = '1MiB'", "2ms");
+  cluster_->set_lag("source", 50ms);
+  for (int seconds = 0; seconds < 20; ++seconds) {
+    cluster_->run_for(1s);
+    ASSERT_LE(disk(1).used_bytes(), 1U << 20U);
+  }
+  EXPECT_THAT(cluster_->happenings.warnings,
+              Contains(Field(&sim::Happenings::Entry::text, HasSubstr("retention.incident_quota"))));
+  EXPECT_GT(disk(1).used_bytes(), 1U << 19U);
+}
+
+TEST_P(KeptIncidents, AFailingIncidentLogDoesNotStopTheShardOrItsTrimming) {
+  start();
+  disk(1).fail_syncs(true);
+  storm();
+  cluster_->run_for(10s);
+  EXPECT_THAT(cluster_->happenings.warnings,
+              Contains(Field(&sim::Happenings::Entry::text, HasSubstr("only for the replay window"))));
+  EXPECT_THAT(listed("timeout"), ElementsAre());
+  EXPECT_GT(storm().size(), 20U);
+}
+
+class CopiedIncidents : public KeptIncidents {};
+INSTANTIATE_TEST_SUITE_P(Simulated, CopiedIncidents, testing::Values(3U), name_by_copies);
+
+TEST_P(CopiedIncidents, AStormOutlastsEveryDiskThatSawIt) {
+  start();
+  const std::vector<Json> storm = this->storm();
+  for (const NodeId node : {2U, 1U, 0U}) {
+    cluster_->run_for(10s);
+    cluster_->lose_power(node);
+    cluster_->host(node).wipe();
+    cluster_->start(node);
+  }
+  cluster_->run_for(10s);
+  for (NodeId node = 0; node < 3; ++node) {
+    std::vector<Json> kept = records({node});
+    kept.resize(storm.size());
+    EXPECT_EQ(kept, storm);
+    EXPECT_THAT(causes({node}), Contains("node0: stalled"));
+  }
+}
+
+}  // namespace
+}  // namespace tw::cases

@@ -1,0 +1,84 @@
+#include "simulation/incident_check.hpp"
+
+namespace tw::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// One fingerprint for each record, over all that a listing shows of it.
+class Records {
+ public:
+  void feed(const storage::Entry& entry) {
+    index_ = entry.index;
+    history::scan_batch(*entry.payload, *this);
+  }
+
+  void operator()(const history::ClockReading& reading) { clock_ = reading.now; }
+  void operator()(const history::Bearing& bearing) { bearing_ = bearing; }
+  void operator()(const history::Passage& passage) { passage_ = passage; }
+  void operator()(const history::Timeout& timeout) { add(timeout, bearing_); }
+  void operator()(const history::Tardy& tardy) { add(tardy, bearing_, passage_); }
+  void operator()(const history::Stall& stall) { add(stall); }
+  void operator()(const history::Resume& resume) { add(resume); }
+
+  std::vector<std::pair<Index, std::uint64_t>> all;
+
+ private:
+  template <class... Parts>
+  void add(const Parts&... parts) {
+    bytes_.clear();
+    encode(bytes_, clock_);
+    (encode(bytes_, parts), ...);
+    all.emplace_back(index_, fingerprint(bytes_));
+  }
+
+  Index index_ = 0;
+  Time clock_{};
+  history::Bearing bearing_;
+  history::Passage passage_;
+  Bytes bytes_;
+};
+
+Records records_on(World& world, ShardId shard, WorkerAddress copy, Index through) {
+  Records found;
+  for (const storage::Entry& entry : world.cluster.kept_incidents(shard, std::span{&copy, 1})) {
+    if (entry.index <= through && !entry.thin) found.feed(entry);
+  }
+  return found;
+}
+
+}  // namespace
+
+void check_incidents(World& world, const Faults& faults, const ShardSpec& shard, const History& history) {
+  Records expected;
+  for (const Written& written : history.entries) expected.feed(written.entry);
+  // A full disk keeps nothing, and a new one needs a moment to borrow from the others.
+  const auto full =
+      std::ranges::count_if(shard.copies, [&](auto one) { return faults.was_full(one.node, shard.id); });
+  const bool may_lack =
+      full + faults.disks().copies_lost(shard.id) >= std::min<std::size_t>(shard.copies.size(), 2);
+  for (const WorkerAddress copy : shard.copies) {
+    if (faults.disks().was_damaged(copy.node, shard.id)) continue;
+    Records found = records_on(world, shard.id, copy, history.entries.size());
+    for (int seconds = 0; found.all != expected.all && seconds < 8; ++seconds) {
+      world.cluster.run_for(1s);
+      found = records_on(world, shard.id, copy, history.entries.size());
+    }
+    world.count("checked: records kept for incidents", found.all.size());
+    if (found.all == expected.all) continue;
+    std::ranges::sort(found.all);
+    Records sorted = expected;
+    std::ranges::sort(sorted.all);
+    if (!std::ranges::includes(sorted.all, found.all)) {
+      world.outcome.fail("incidents", "node {} has a record that shard {} never committed", copy.node,
+                         shard.id);
+    } else if (may_lack) {
+      world.count("reached: incidents lost to full disks, or to two lost in quick succession");
+    } else {
+      world.outcome.fail("incidents", "node {} lacks records of entry {} of shard {}", copy.node,
+                         std::ranges::mismatch(sorted.all, found.all).in1->first, shard.id);
+    }
+  }
+}
+
+}  // namespace tw::simulation
