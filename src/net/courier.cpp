@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 /// After a loss, acknowledgements are hurried and resent bytes go twice for this long.
 constexpr Duration wary_for = 30s;
+/// What goes missing while the two ends are still opening their sockets says nothing about the path.
+constexpr Duration opening = 100ms;
 constexpr std::size_t most_unprompted_bytes = std::size_t{128} << 10U;
 /// No head is longer, so a packet of this size that has one still takes a chunk.
 constexpr std::size_t longest_head_bytes = 32 + 20 * max_ack_ranges;
@@ -24,6 +26,7 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   const PacketHead head = unpack_head(packet);
   if (!arrivals_.is_fresh(head.number)) return;
   arrivals_.add(head, now);
+  first_heard_at_ = std::min(first_heard_at_, now);
   route_.on_heard();
   if (head.ack) on_ack(*head.ack, now);
   if (head.echo) on_echo(*head.echo, now);
@@ -98,7 +101,9 @@ void Courier::drop_settled() {
   while (!flights_.empty() && flights_.front().bytes == 0) flights_.pop_front();
 }
 
-void Courier::be_wary(Duration now) { wary_until_ = now + wary_for; }
+void Courier::be_wary(Duration now) {
+  if (now - opening > first_heard_at_) wary_until_ = now + wary_for;
+}
 
 void Courier::expire(Duration heard) {
   give_up_overtaken(heard);

@@ -88,6 +88,7 @@ class Courier {
   Duration probed_at_{};
   unsigned probes_ = 0;  // Since the last acknowledgement.
   bool probe_due_ = false;
+  Duration first_heard_at_ = forever;
   Duration wary_until_ = Duration::min();
 
   Arrivals arrivals_;
