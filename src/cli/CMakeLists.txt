@@ -6,6 +6,7 @@ tagwarden_library(cli USES
   tw_launch
   tw_config
   tw_module
+  tw_mqtt
   tw_replay
   tw_report
 )

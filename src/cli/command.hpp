@@ -12,6 +12,7 @@ namespace tw::cli {
 void add_check(CLI::App& app);
 void add_publish(CLI::App& app);
 void add_tail(CLI::App& app);
+void add_mqtt(CLI::App& app);
 void add_stop(CLI::App& app);
 void add_status(CLI::App& app);
 void add_release(CLI::App& app);

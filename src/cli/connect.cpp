@@ -1,7 +1,5 @@
 #include "cli/connect.hpp"
 
-#include <charconv>
-
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "client/address.hpp"
@@ -68,18 +66,6 @@ void set_client_callback(CLI::App& command, std::function<void()> work) {
 }
 
 void remark(const std::string& text) { fmt::print(stderr, "tagwarden: {}\n", text); }
-
-Tag parse_tag_text(const std::string& text) {
-  const std::size_t plus = text.find('+', 1);
-  Tag tag{parse_duration(text.substr(0, plus))};
-  if (plus != std::string::npos) {
-    const char* const end = text.data() + text.size();
-    const auto [last, error] = std::from_chars(text.data() + plus + 1, end, tag.microstep);
-    if (error != std::errc{} || last != end) throw Error("\"{}\" has no valid microstep after the +", text);
-  }
-  if (tag.time < Time{} || tag.time == forever) throw Error("a tag's time must be finite and not negative");
-  return tag;
-}
 
 nlohmann::ordered_json tag_json(Tag tag) {
   return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}};

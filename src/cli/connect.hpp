@@ -38,9 +38,6 @@ void set_client_callback(CLI::App& command, std::function<void()> work);
 /// Prints a line on standard error.
 void remark(const std::string& text);
 
-/// Reads "1.5s", or "1.5s+2" for microstep 2. Throws Error.
-Tag parse_tag_text(const std::string& text);
-
 nlohmann::ordered_json tag_json(Tag tag);
 
 /// One line of JSON, in which bytes that are not UTF-8 are replaced.

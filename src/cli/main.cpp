@@ -10,6 +10,7 @@ int main(int argc, char** argv) {
   tw::cli::add_check(app);
   tw::cli::add_publish(app);
   tw::cli::add_tail(app);
+  tw::cli::add_mqtt(app);
   tw::cli::add_stop(app);
   tw::cli::add_status(app);
   tw::cli::add_release(app);

@@ -90,9 +90,9 @@ class Publication {
   std::optional<std::string> send_all(JsonLines& lines) {
     try {
       while (std::optional<nlohmann::json> line = lines.next()) {
-        Envelope envelope{.port = options_.port};
+        config::Envelope envelope{.port = options_.port};
         if (options_.port.empty()) {
-          envelope = open_envelope(std::move(*line));
+          envelope = open_line(std::move(*line));
         } else {
           envelope.value.swap(line);
         }
@@ -106,7 +106,7 @@ class Publication {
     return std::nullopt;
   }
 
-  void send(const Envelope& envelope, std::uint64_t line) {
+  void send(const config::Envelope& envelope, std::uint64_t line) {
     const RawPort& port = port_named(envelope.port);
     Outgoing message{.tag = envelope.tag, .progress = envelope.progress};
     Bytes payload;

@@ -8,14 +8,14 @@
 #include <optional>
 #include <string>
 
-#include "tagwarden/time.hpp"
+#include "config/json_input.hpp"
 
 namespace tw::cli {
 
 /// One JSON value on each line. It passes over byte-order marks, carriage returns and blank lines.
 class JsonLines {
  public:
-  static constexpr std::size_t max_line_bytes = std::size_t{32} << 20U;
+  static constexpr std::size_t max_line_bytes = config::max_json_bytes;
 
   explicit JsonLines(std::istream& in);
 
@@ -29,14 +29,7 @@ class JsonLines {
   std::uint64_t line_ = 0;
 };
 
-/// A line that names its own port.
-struct Envelope {
-  std::string port;
-  std::optional<nlohmann::json> value;
-  std::optional<Tag> tag;
-  std::optional<Tag> progress;
-};
-
-Envelope open_envelope(nlohmann::json line);
+/// For a line that must name its own port.
+config::Envelope open_line(nlohmann::json line);
 
 }  // namespace tw::cli

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "cli/connect.hpp"
+#include "config/json_input.hpp"
 
 namespace tw::cli {
 namespace {
@@ -30,7 +31,7 @@ void print(const client::StopResult& result) {
 void stop(const StopCommandOptions& options) {
   client::StopOptions request{
       .timeout = options.connect.timeout(), .progress = remark, .identity = options.connect.identity()};
-  if (!options.at.empty()) request.at = parse_tag_text(options.at);
+  if (!options.at.empty()) request.at = config::parse_tag_text(options.at);
   const client::StopResult result = client::stop_federation(options.connect.addresses(), request);
   if (request.at && result.tag != *request.at) {
     remark(fmt::format("a shard had passed {}, or another stop chose a later tag", to_text(*request.at)));

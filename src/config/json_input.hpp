@@ -1,0 +1,30 @@
+#pragma once
+
+// Messages as users write them, for `publish` and the MQTT bridge. Everything here throws Error.
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "tagwarden/time.hpp"
+
+namespace tw::config {
+
+inline constexpr std::size_t max_json_bytes = std::size_t{32} << 20U;
+
+nlohmann::json parse_json(std::string_view text);
+
+/// Reads "1.5s", or "1.5s+2" for microstep 2.
+Tag parse_tag_text(const std::string& text);
+
+/// A value with its port, its tag or both.
+struct Envelope {
+  std::string port;
+  std::optional<nlohmann::json> value;
+  std::optional<Tag> tag;
+  std::optional<Tag> progress;
+};
+
+Envelope open_envelope(nlohmann::json line);
+
+}  // namespace tw::config

@@ -1,0 +1,207 @@
+#include "mqtt/broker_link.hpp"
+
+#include <mqtt_protocol.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <cstring>
+
+namespace tw::mqtt {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Unacknowledged messages that the broker may send. They share one commit.
+constexpr int receive_window = 1024;
+constexpr std::size_t most_burst_bytes = std::size_t{16} << 20U;
+constexpr Duration answer_timeout = 10s;
+constexpr std::uint32_t never_expires = 0xFFFF'FFFF;
+
+struct Properties {
+  Properties() = default;
+  Properties(const Properties&) = delete;
+  Properties& operator=(const Properties&) = delete;
+  ~Properties() { mosquitto_property_free_all(&list); }
+
+  mosquitto_property* list = nullptr;
+};
+
+void require(int code, std::string_view what) {
+  if (code != MOSQ_ERR_SUCCESS) throw Error("cannot {}: {}", what, mosquitto_strerror(code));
+}
+
+const char* or_null(const std::string& text) { return text.empty() ? nullptr : text.c_str(); }
+
+bool is_passing(int reason) {
+  return reason == MQTT_RC_SERVER_UNAVAILABLE || reason == MQTT_RC_SERVER_BUSY ||
+         reason == MQTT_RC_QUOTA_EXCEEDED || reason == MQTT_RC_CONNECTION_RATE_EXCEEDED;
+}
+
+void expect_accepted(int reason, std::string_view what) {
+  if (reason < MQTT_RC_UNSPECIFIED) return;
+  if (is_passing(reason)) throw BrokerLost("it put off {}: {}", what, mosquitto_reason_string(reason));
+  throw Error("the broker refused {}: {}", what, mosquitto_reason_string(reason));
+}
+
+}  // namespace
+
+template <class Work>
+void BrokerLink::called(void* link, Work work) {
+  auto& self = *static_cast<BrokerLink*>(link);
+  ++self.callbacks_;
+  try {
+    if (!self.failure_) work(self);
+  } catch (...) {
+    self.failure_ = std::current_exception();
+  }
+}
+
+BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_id, Handlers handlers)
+    : handlers_(std::move(handlers)) {
+  static const int started = mosquitto_lib_init();
+  require(started, "start libmosquitto");
+  const bool keeps_session = handlers_.message != nullptr;
+  client_.reset(mosquitto_new(client_id.c_str(), !keeps_session, this));
+  if (!client_) throw Error("cannot make an MQTT client: {}", std::strerror(errno));
+  mosquitto_threaded_set(client_.get(), true);
+  mosquitto_int_option(client_.get(), MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5);
+  mosquitto_int_option(client_.get(), MOSQ_OPT_RECEIVE_MAXIMUM, receive_window);
+  mosquitto_int_option(client_.get(), MOSQ_OPT_TCP_NODELAY, 1);
+  set_callbacks();
+  secure(broker);
+
+  Properties properties;
+  if (keeps_session)
+    mosquitto_property_add_int32(&properties.list, MQTT_PROP_SESSION_EXPIRY_INTERVAL, never_expires);
+  check(mosquitto_connect_bind_v5(client_.get(), broker.host.c_str(), broker.port,
+                                  static_cast<int>(broker.keepalive / 1s), nullptr, properties.list));
+  await(connected_, "the connection");
+}
+
+void BrokerLink::secure(const BrokerSettings& broker) {
+  if (broker.username) {
+    require(mosquitto_username_pw_set(client_.get(), broker.username->c_str(),
+                                      broker.password ? broker.password->c_str() : nullptr),
+            "use the username");
+  }
+  if (!broker.tls) return;
+  if (broker.ca_file.empty())
+    return require(mosquitto_int_option(client_.get(), MOSQ_OPT_TLS_USE_OS_CERTS, 1),
+                   "use the system's authorities");
+  const auto no_passphrase = [](char*, int, int, void*) { return 0; };
+  require(mosquitto_tls_set(client_.get(), broker.ca_file.c_str(), nullptr, or_null(broker.certificate_file),
+                            or_null(broker.key_file), no_passphrase),
+          "read the TLS files");
+}
+
+void BrokerLink::set_callbacks() {
+  using Given = const mosquitto_property*;
+  mosquitto_log_callback_set(client_.get(), [](mosquitto*, void* link, int level, const char* text) {
+    std::string& first = static_cast<BrokerLink*>(link)->logged_error_;
+    if (level == MOSQ_LOG_ERR && first.empty()) first = text;
+  });
+  mosquitto_connect_v5_callback_set(client_.get(), [](mosquitto*, void* link, int reason, int flags, Given) {
+    called(link, [&](BrokerLink& self) {
+      expect_accepted(reason, "the connection");
+      self.connected_ = true;
+      self.resumed_ = (flags & 1) != 0;
+    });
+  });
+  mosquitto_subscribe_callback_set(
+      client_.get(), [](mosquitto*, void* link, int, int count, const int* granted) {
+        called(link, [&](BrokerLink& self) {
+          const int answer = count == 1 ? *granted : MQTT_RC_UNSPECIFIED;
+          expect_accepted(answer, "the subscription to " + self.filter_);
+          if (answer == 0)
+            throw Error("the broker offers {} only at QoS 0, which may lose messages", self.filter_);
+          self.subscribed_ = true;
+        });
+      });
+  mosquitto_publish_v5_callback_set(client_.get(), [](mosquitto*, void* link, int, int reason, Given) {
+    called(link, [&](BrokerLink& self) {
+      expect_accepted(reason, "a message");
+      --self.unsettled_;
+    });
+  });
+  mosquitto_message_callback_set(client_.get(), [](mosquitto*, void* link, const mosquitto_message* message) {
+    called(link, [&](BrokerLink& self) {
+      const ByteView payload{static_cast<const std::uint8_t*>(message->payload),
+                             static_cast<std::size_t>(message->payloadlen)};
+      self.burst_bytes_ += payload.size();
+      if (self.handlers_.message)
+        self.handlers_.message(message->topic == nullptr ? "" : message->topic, payload);
+    });
+  });
+}
+
+void BrokerLink::check(int code) {
+  if (failure_) std::rethrow_exception(failure_);
+  if (code == MOSQ_ERR_SUCCESS) return;
+  const std::string cause = logged_error_.empty() ? mosquitto_strerror(code) : logged_error_;
+  if (code == MOSQ_ERR_TLS && !logged_error_.empty()) throw Error("TLS with the broker failed: {}", cause);
+  throw BrokerLost("{}", cause);
+}
+
+void BrokerLink::await(const bool& answered, const char* what) {
+  const auto deadline = std::chrono::steady_clock::now() + answer_timeout;
+  while (true) {
+    exchange(100ms);
+    if (answered) return;
+    if (std::chrono::steady_clock::now() > deadline) throw BrokerLost("it did not answer {}", what);
+  }
+}
+
+void BrokerLink::subscribe(const std::string& filter) {
+  subscribed_ = false;
+  filter_ = filter;
+  check(mosquitto_subscribe_v5(client_.get(), nullptr, filter.c_str(), 1, MQTT_SUB_OPT_SEND_RETAIN_NEVER,
+                               nullptr));
+  await(subscribed_, "a subscription");
+}
+
+void BrokerLink::publish(const Publication& publication) {
+  Properties properties;
+  for (const auto& [name, value] : publication.properties)
+    mosquitto_property_add_string_pair(&properties.list, MQTT_PROP_USER_PROPERTY, name, value.c_str());
+  if (publication.expiry) {
+    const auto seconds = std::clamp<std::int64_t>(publication.expiry->count(), 1, never_expires);
+    mosquitto_property_add_int32(&properties.list, MQTT_PROP_MESSAGE_EXPIRY_INTERVAL, seconds);
+  }
+  const int code = mosquitto_publish_v5(
+      client_.get(), nullptr, publication.topic.c_str(), static_cast<int>(publication.payload.size()),
+      publication.payload.data(), publication.confirmed ? 1 : 0, false, properties.list);
+  if (code != MOSQ_ERR_SUCCESS) require(code, "publish to " + publication.topic);
+  ++unsettled_;
+}
+
+bool BrokerLink::settled() const { return unsettled_ == 0; }
+
+void BrokerLink::exchange(Duration wait) {
+  const bool writes = mosquitto_want_write(client_.get());
+  pollfd socket{.fd = mosquitto_socket(client_.get()),
+                .events = static_cast<short>(POLLIN | (writes ? POLLOUT : 0))};
+  if (!more_to_read_) ::poll(&socket, 1, static_cast<int>(wait / 1ms));
+  read_burst();
+  if (handlers_.before_write) handlers_.before_write();
+  write();
+  check(mosquitto_loop_misc(client_.get()));
+  if (mosquitto_socket(client_.get()) < 0) throw BrokerLost("it fell silent");
+}
+
+/// The library may read as little as one packet in a call, and does not say when there is none.
+void BrokerLink::read_burst() {
+  burst_bytes_ = 0;
+  const std::size_t most_callbacks = callbacks_ + receive_window;
+  do {
+    const std::size_t before = callbacks_;
+    check(mosquitto_loop_read(client_.get(), 1));
+    more_to_read_ = callbacks_ != before;
+  } while (more_to_read_ && callbacks_ < most_callbacks && burst_bytes_ < most_burst_bytes);
+}
+
+void BrokerLink::write() {
+  if (mosquitto_want_write(client_.get())) check(mosquitto_loop_write(client_.get(), 1));
+}
+
+}  // namespace tw::mqtt

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "mqtt/leg.hpp"
+#include "tagwarden/client.hpp"
+
+namespace tw::mqtt {
+
+/// From topics to ingress ports. The broker hears that a message has arrived only once it is saved.
+std::unique_ptr<Leg> make_inbound(Client& client, const std::vector<InRoute>& routes, const Shared& shared);
+
+}  // namespace tw::mqtt

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <stop_token>
+
+#include "mqtt/broker_link.hpp"
+
+namespace tw::mqtt {
+
+struct Counts {
+  std::atomic<std::uint64_t> saved = 0;
+  std::atomic<std::uint64_t> repeated = 0;  // Behind their port's progress.
+  std::atomic<std::uint64_t> rejected = 0;
+  std::atomic<std::uint64_t> sent = 0;
+  std::atomic<std::uint64_t> stale = 0;
+};
+
+/// What the legs of a bridge share.
+struct Shared {
+  const BrokerSettings& broker;
+  Counts& counts;
+  std::function<void(const std::string&)> say;
+};
+
+/// One direction of traffic, with a thread and a connection to the broker of its own.
+class Leg {
+ public:
+  virtual ~Leg() = default;
+
+  /// Connects, calls `ready`, and works until it is stopped. After a BrokerLost it is called again.
+  virtual void run(const std::stop_token& stop, const std::function<void()>& ready) = 0;
+};
+
+}  // namespace tw::mqtt

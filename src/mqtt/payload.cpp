@@ -1,0 +1,71 @@
+#include "mqtt/payload.hpp"
+
+#include "base/error.hpp"
+#include "config/json_input.hpp"
+#include "module/conform.hpp"
+#include "module/json.hpp"
+
+namespace tw::mqtt {
+namespace {
+
+using Kind = Schema::Kind;
+
+/// A string or a list of bytes, perhaps as the only field of a record: its encoding is a count and the bytes.
+bool is_plain_bytes(std::span<const Schema::Node> nodes) {
+  if (nodes.empty()) return false;
+  if (nodes[0].kind == Kind::record) return nodes[0].count == 1 && is_plain_bytes(nodes.subspan(1));
+  return nodes[0].kind == Kind::string || (nodes[0].kind == Kind::list && nodes[1].kind == Kind::u8);
+}
+
+std::string_view as_text(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+Reading convert(Format format, const Schema& schema, ByteView payload) {
+  if (format == Format::encoded) {
+    if (!module::conforms(schema, payload)) throw Error("the bytes are not an encoded {}", schema.name);
+    return {copy_of(payload)};
+  }
+  if (format == Format::raw) {
+    Bytes value = to_bytes(static_cast<std::uint32_t>(payload.size()));
+    append(value, payload);
+    return {std::move(value)};
+  }
+  nlohmann::json json = config::parse_json(as_text(payload));
+  if (format == Format::json) return {module::from_json(schema, json)};
+  const config::Envelope envelope = config::open_envelope(std::move(json));
+  if (!envelope.port.empty()) throw Error("the topic chooses the port, so the message names none");
+  Reading reading{.tag = envelope.tag, .progress = envelope.progress};
+  if (envelope.value) reading.value = module::from_json(schema, *envelope.value);
+  return reading;
+}
+
+}  // namespace
+
+void check_format(Format format, const Schema& schema, const std::string& port) {
+  if (format == Format::raw && !is_plain_bytes(schema.nodes))
+    throw Error("the raw format is for a string or a list of bytes, but {} carries a {}", port, schema.name);
+}
+
+Reading read_payload(Format format, const Schema& schema, ByteView payload) {
+  if (payload.size() > config::max_json_bytes)
+    throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
+  return convert(format, schema, payload);
+}
+
+std::string write_payload(Format format, const Received& message,
+                          std::optional<std::chrono::milliseconds> expires) {
+  const ByteView bytes = message.payload;
+  if (format == Format::encoded) return std::string{as_text(bytes)};
+  if (format == Format::raw) return std::string{as_text(bytes.subspan(sizeof(std::uint32_t)))};
+  nlohmann::json json = module::to_json(*message.source->schema, bytes);
+  if (format == Format::envelope) {
+    json = {{"id", message.id()},
+            {"tag", {{"time_ns", message.tag.time.count()}, {"microstep", message.tag.microstep}}},
+            {"value", std::move(json)}};
+    if (expires) json["expires_unix_ms"] = expires->count();
+  }
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace tw::mqtt

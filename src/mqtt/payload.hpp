@@ -1,0 +1,27 @@
+#pragma once
+
+// Between a port's encoded values and MQTT payloads. All of these throw Error.
+
+#include <optional>
+
+#include "mqtt/settings.hpp"
+#include "tagwarden/client_subscription.hpp"
+
+namespace tw::mqtt {
+
+struct Reading {
+  std::optional<Bytes> value;
+  std::optional<Tag> tag;
+  std::optional<Tag> progress;
+};
+
+/// Refuses a format that cannot carry the port's type.
+void check_format(Format format, const Schema& schema, const std::string& port);
+
+Reading read_payload(Format format, const Schema& schema, ByteView payload);
+
+/// `expires` is a command's deadline, since 1970.
+std::string write_payload(Format format, const Received& message,
+                          std::optional<std::chrono::milliseconds> expires);
+
+}  // namespace tw::mqtt

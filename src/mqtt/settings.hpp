@@ -1,0 +1,61 @@
+#pragma once
+
+// The bridge's file. docs/mqtt.md describes it.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tagwarden/time.hpp"
+
+namespace tw::mqtt {
+
+/// In a topic, it stands for a member's index in its bank.
+inline constexpr std::string_view index_mark = "{}";
+
+enum class Format : std::uint8_t { json, envelope, raw, encoded };
+
+struct BrokerSettings {
+  std::string host;
+  int port = 0;
+  std::string client_id;
+  bool tls = false;
+  std::string ca_file;  // Empty: the system's authorities.
+  std::string certificate_file;
+  std::string key_file;
+  std::optional<std::string> username;
+  std::optional<std::string> password;
+  Duration keepalive = std::chrono::seconds{60};
+};
+
+struct InRoute {
+  std::string topic;
+  std::string port;
+  Format format = Format::json;
+};
+
+/// Either commands from `port`, with a deadline, or the events of a durable subscriber.
+struct OutRoute {
+  std::string topic;
+  std::string port;
+  Duration deadline = forever;
+  std::string durable;
+  Format format = Format::json;
+};
+
+struct Settings {
+  BrokerSettings broker;
+  std::vector<InRoute> in;
+  std::vector<OutRoute> out;
+};
+
+/// Throws an Error that lists every problem. Paths count from `file`.
+Settings parse_settings(std::string_view text, const std::filesystem::path& file);
+Settings read_settings(const std::filesystem::path& file);
+
+/// `topic`, with the index of a port such as "meter[7]" in place of the mark. Throws Error if it has none.
+std::string topic_for(std::string topic, const std::string& port);
+
+}  // namespace tw::mqtt

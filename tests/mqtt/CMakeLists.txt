@@ -1,0 +1,5 @@
+tagwarden_tests(bridge tw_launch tw_mqtt)
+target_compile_definitions(bridge_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
+                                               COUNTING_MODULE="$<TARGET_FILE:counting>"
+                                               BOOKS_MODULE="$<TARGET_FILE:books>")
+add_dependencies(bridge_test tagwarden books)

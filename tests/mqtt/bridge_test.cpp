@@ -1,0 +1,306 @@
+// `tagwarden mqtt` between real nodes and a real Mosquitto, all on loopback.
+
+#include <boost/process/system.hpp>
+
+#include "clients/fixture.hpp"
+#include "mqtt/device.hpp"
+
+namespace tw::test {
+namespace {
+
+namespace process = boost::process;
+using testing::ElementsAre;
+using testing::Not;
+
+constexpr std::string_view gate_in = "[[in]]\ntopic = 'gates/+/charge'\nport = 'gate'\n";
+
+std::string amount(std::int64_t value) { return json{{"amount", value}}.dump(); }
+
+std::vector<std::int64_t> amounts(const std::vector<Device::Heard>& heard) {
+  std::vector<std::int64_t> found;
+  found.reserve(heard.size());
+  for (const Device::Heard& each : heard) found.push_back(json::parse(each.payload).at("amount"));
+  return found;
+}
+
+class Bridge : public BooksTest {
+ protected:
+  void start_broker(const std::string& settings = "allow_anonymous true") {
+    // Started by root, it would otherwise become a user who cannot read the folder.
+    write("mosquitto.conf", fmt::format("user root\nlog_type all\nlog_dest stderr\nmax_queued_messages 0\n"
+                                        "listener {} 127.0.0.1\n{}\n",
+                                        port_, settings));
+    fs::remove(folder_ / "broker.log");
+    broker_ =
+        process::child("/usr/sbin/mosquitto", "-c", "mosquitto.conf", process::start_dir = folder_.string(),
+                       process::std_err > (folder_ / "broker.log").string());
+    await("the broker", [&] { return in_broker_log(" running") > 0; });
+  }
+
+  [[nodiscard]] std::size_t in_broker_log(const std::string& text) const {
+    const std::string log = read_text(folder_ / "broker.log");
+    std::size_t count = 0;
+    for (std::size_t at = 0; (at = log.find(text, at)) != std::string::npos; ++at) ++count;
+    return count;
+  }
+
+  Program& try_bridge(std::string_view routes, const std::string& broker = "") {
+    write("bridge.toml", fmt::format("[broker]\nhost = 'localhost'\nport = {}\nclient_id = 'quay'\n{}\n{}",
+                                     port_, broker, routes));
+    return command({"mqtt", "bridge.toml"});
+  }
+
+  Program& start_bridge(std::string_view routes, const std::string& broker = "") {
+    Program& bridge = try_bridge(routes, broker);
+    bridge.await_text("the bridge is ready");
+    return bridge;
+  }
+
+  static void expect_failure(Program& bridge, const std::string& cause) {
+    EXPECT_EQ(bridge.exit_code(), 1);
+    EXPECT_THAT(bridge.err(), HasSubstr(cause));
+  }
+
+  static void crash(Program& bridge) {
+    bridge.signal(SIGKILL);
+    bridge.exit_code();
+  }
+
+  static json counts_at_exit(Program& bridge) {
+    bridge.signal(SIGTERM);
+    EXPECT_EQ(bridge.exit_code(), 0) << bridge.err();
+    return json::parse(bridge.out());
+  }
+
+  void run_tool(const std::string& name, const Arguments& arguments) const {
+    ASSERT_EQ(process::system("/usr/bin/" + name, process::args = arguments,
+                              process::start_dir = folder_.string(), process::std_err > process::null),
+              0);
+  }
+
+  launch::ReservedPort reserved_{io_};
+  int port_ = reserved_.number();
+  process::child broker_;
+};
+
+TEST_F(Bridge, AcknowledgesNothingThatIsNotSaved) {
+  launch(1);
+  start_broker();
+  Device device(port_, "none");
+  Program& first = start_bridge(gate_in);
+  nodes_[0]->signal(SIGSTOP);
+  for (int value = 1; value <= 50; ++value) device.publish("gates/north/charge", amount(value));
+  first.await_text("no answer");
+  EXPECT_GT(in_broker_log("Sending PUBLISH to quay-in"), 0);
+  EXPECT_EQ(in_broker_log("Received PUBACK from quay-in"), 0);
+
+  crash(first);
+  kill_node(0);
+  run_node(0);
+  Program& second = start_bridge(gate_in);
+  device.publish("gates/south/charge", amount(51));
+  Client client = connect();
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 51);
+  EXPECT_EQ(counts_at_exit(second)["saved"], 51);
+  await("the acknowledgements", [&] { return in_broker_log("Received PUBACK from quay-in") == 51; });
+}
+
+TEST_F(Bridge, KilledNodesMakeNoGapOrDuplicate) {
+  launch(3);
+  start_broker();
+  Device device(port_, "none");
+  start_bridge(gate_in);
+  for (int value = 1; value <= 800; ++value) {
+    device.publish("gates/north/charge", amount(value));
+    if (value % 200 != 50) continue;
+    const NodeId node = value / 200 % 3;
+    kill_node(node);
+    run_node(node);
+  }
+  Client client = connect();
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 800);
+}
+
+TEST_F(Bridge, TaggedMessagesAreSavedOnceThoughTheyComeAgain) {
+  launch(1);
+  start_broker();
+  Device device(port_, "none");
+  constexpr std::string_view route = "[[in]]\ntopic = 'meter'\nport = 'meter'\nformat = 'envelope'\n";
+  const auto send = [&](int value) {
+    device.publish("meter", json{{"tag", fmt::format("{}us", value)}, {"value", {{"amount", value}}}}.dump());
+  };
+  Client client = connect();
+  const auto balances = client.subscribe<Balance>({.ports = {"metered"}});
+
+  // The paused node saves these once it wakes, but by then the bridge is dead and has acknowledged none.
+  Program& first = start_bridge(route);
+  nodes_[0]->signal(SIGSTOP);
+  for (int value = 1; value <= 20; ++value) send(value);
+  first.await_text("no answer");
+  first.signal(SIGSTOP);
+  nodes_[0]->signal(SIGCONT);
+  expect_balances(*balances, 1, 1);
+  crash(first);
+
+  Program& second = start_bridge(route);
+  send(21);
+  expect_balances(*balances, 2, 21);
+  const json counts = counts_at_exit(second);
+  EXPECT_GT(counts["repeated"], 0);
+  EXPECT_EQ(counts["repeated"].get<int>() + counts["saved"].get<int>(), 21);
+}
+
+TEST_F(Bridge, DropsBadAndRetainedMessagesAndGoesOn) {
+  launch(1);
+  start_broker();
+  Device device(port_, "none");
+  device.publish("gates/north/charge", amount(99), true);
+  Program& bridge = start_bridge(gate_in);
+  for (const std::string& bad :
+       {std::string{}, std::string{"{"}, std::string{R"({"amuont": 1})"}, std::string(100'000, '['),
+        json{{"amount", 1}, {"note", std::string(2 << 20, 'x')}}.dump()})
+    device.publish("gates/north/charge", bad);
+  device.publish("gates/north/charge", "\xEF\xBB\xBF" + amount(1) + "\r\n");
+  Client client = connect();
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 1);
+  EXPECT_EQ(counts_at_exit(bridge)["rejected"], 5);
+  EXPECT_THAT(bridge.err(), HasSubstr("unknown field 'amuont'"));
+}
+
+TEST_F(Bridge, JoinsBanksByIndexInEitherEncoding) {
+  launch(1,
+         "[ingress.gate]\ncount = 3\n[federate.ledger]\ntype = 'Ledger'\ncount = 3\n"
+         "[[connect]]\nfrom = 'gate'\nto = 'ledger'\n");
+  start_broker();
+  Device device(port_, "ledgers/#");
+  start_bridge(
+      "[[in]]\ntopic = 'gates/{}'\nport = 'gate'\nformat = 'encoded'\n"
+      "[[out]]\ntopic = 'ledgers/{}'\nport = 'ledger'\ndeadline = '1h'\nformat = 'envelope'\n");
+  const Bytes charge = to_bytes(Charge{7});
+  for (const char* topic : {"gates/3", "gates/2"}) device.publish(topic, {charge.begin(), charge.end()});
+  const Device::Heard heard = device.listen(1).front();
+  const json envelope = json::parse(heard.payload);
+  EXPECT_EQ(heard.topic, "ledgers/2");
+  EXPECT_EQ(envelope["value"], (json{{"amount", 7}, {"total", 7}}));
+  EXPECT_EQ(envelope["id"], heard.properties.at("id"));
+  EXPECT_EQ(envelope["expires_unix_ms"].dump(), heard.properties.at("expires_unix_ms"));
+}
+
+TEST_F(Bridge, NoRestartSendsACommandAgain) {
+  launch(1);
+  start_broker();
+  Device device(port_, "brake");
+  constexpr std::string_view route = "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n";
+  Client client = connect();
+  const auto publisher = client.publisher();
+  Program& first = start_bridge(route);
+  charge(*publisher, 1, 2);
+  device.listen(2);
+
+  kill_node(0);
+  run_node(0);
+  charge(*publisher, 3, 3);
+  device.listen(3);
+
+  crash(first);
+  charge(*publisher, 4, 4);
+  start_bridge(route);
+  charge(*publisher, 5, 5);
+  EXPECT_THAT(amounts(device.listen(4)), ElementsAre(1, 2, 3, 5));
+}
+
+TEST_F(Bridge, DropsACommandThatIsPastItsDeadline) {
+  launch(1);
+  start_broker();
+  Device device(port_, "brake");
+  Client client = connect();
+  const auto publisher = client.publisher();
+  Program& bridge = start_bridge("[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '500ms'\n");
+  bridge.signal(SIGSTOP);
+  charge(*publisher, 1, 3);
+  std::this_thread::sleep_for(600ms);
+  bridge.signal(SIGCONT);
+  const auto& heard = device.listen([&](const auto& so_far) {
+    charge(*publisher, 4, 4);
+    return !so_far.empty();
+  });
+  EXPECT_EQ(amounts(heard).front(), 4);
+  EXPECT_GE(counts_at_exit(bridge)["stale"], 3);
+}
+
+TEST_F(Bridge, EventsOutliveTheBridgeAndTheBroker) {
+  launch(1);
+  start_broker();
+  constexpr std::string_view route = "[[out]]\ntopic = 'books'\ndurable = 'books'\n";
+  Client client = connect();
+  const auto publisher = client.publisher();
+  Program& first = start_bridge(route);
+  ::kill(broker_.id(), SIGSTOP);
+  charge(*publisher, 1, 300);
+  crash(first);
+  broker_.terminate();
+
+  start_broker();
+  Device device(port_, "books");
+  start_bridge(route);
+  std::vector<std::int64_t> expected(300);
+  std::iota(expected.begin(), expected.end(), 1);
+  EXPECT_EQ(amounts(device.listen(300)), expected);
+}
+
+TEST_F(Bridge, FindsARestartedBroker) {
+  launch(1);
+  start_broker();
+  Program& bridge = start_bridge(gate_in);
+  broker_.terminate();
+  start_broker();
+  bridge.await_text("connected to the broker");
+  EXPECT_THAT(bridge.err(), HasSubstr("has forgotten the bridge's session"));
+  Device(port_, "none").publish("gates/north/charge", amount(1));
+  Client client = connect();
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 1);
+}
+
+TEST_F(Bridge, UsesTlsAndCredentials) {
+  launch(1);
+  for (const std::string name : {"site", "stranger"}) {
+    run_tool("openssl", {"req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                         "-subj", "/CN=" + name, "-addext", "subjectAltName=DNS:localhost", "-keyout",
+                         name + ".key", "-out", name + ".pem"});
+  }
+  run_tool("mosquitto_passwd", {"-c", "-b", "passwords", "quay", "open sesame"});
+  write("right", "open sesame\r\n");
+  write("wrong", "guess\n");
+  start_broker(
+      "cafile site.pem\ncertfile site.pem\nkeyfile site.key\nrequire_certificate true\npassword_file "
+      "passwords");
+  const auto settings = [](const char* authority, const char* password) {
+    return fmt::format(
+        "ca_file = '{}'\ncertificate_file = 'site.pem'\nkey_file = 'site.key'\nusername = 'quay'\n"
+        "password_file = '{}'",
+        authority, password);
+  };
+  expect_failure(try_bridge(gate_in, settings("stranger.pem", "right")), "TLS with the broker failed");
+  expect_failure(try_bridge(gate_in, settings("site.pem", "wrong")), "refused the connection");
+
+  // A balance goes out and comes back in, where it is not a charge.
+  Program& bridge =
+      start_bridge("[[out]]\ntopic = 'round'\ndurable = 'books'\n[[in]]\ntopic = 'round'\nport = 'gate'\n",
+                   settings("site.pem", "right"));
+  Client client = connect();
+  charge(*client.publisher(), 1, 1);
+  bridge.await_text("unknown field 'total'");
+  EXPECT_THAT(bridge.err(), Not(HasSubstr("sesame")));
+}
+
+TEST_F(Bridge, RefusesRoutesThatCannotWork) {
+  launch(1);
+  expect_failure(try_bridge("[[in]]\ntopic = 'a'\nport = 'gaet'"), "gate");
+  expect_failure(try_bridge("[[in]]\ntopic = 'a'\nport = 'meter'"), "the envelope format");
+  expect_failure(try_bridge("[[in]]\ntopic = 'a/{}'\nport = 'gate'"), "in no bank");
+  expect_failure(try_bridge("[[in]]\ntopic = 'a'\nport = 'gate'\nformat = 'raw'"), "carries a Charge");
+  expect_failure(try_bridge("[[out]]\ntopic = 'a'\nport = 'ledger'"), "bridge.toml:6: error: out");
+}
+
+}  // namespace
+}  // namespace tw::test
