@@ -47,14 +47,15 @@ class CrashesTest(unittest.TestCase):
             time.sleep(0.005)
 
     def start_nodes(self, *faults: str) -> subprocess.Popen:
-        up, log = self.start(TAGWARDEN, "up", self.federation, "--data", self.data, "--nodes=3", "--no-realtime",
-                             *(f"--fault={fault}" for fault in faults))
+        up, log = self.start(TAGWARDEN, "up", self.federation, "--data", self.data, "--nodes=3",
+                             "--no-realtime", *(f"--fault={fault}" for fault in faults))
         self.wait_for("the nodes", lambda: "ready" in log.read_text())
         return up
 
     def start_copier(self) -> tuple[subprocess.Popen, Path]:
         nodes = tomllib.loads((self.data / "cluster.toml").read_text())["node"]
-        return self.start(BUILD / "bin" / "ledger_to_sqlite", self.file, self.data / "keys/operator-admin.pem",
+        return self.start(BUILD / "bin" / "ledger_to_sqlite", self.file,
+                          self.data / "keys/operator-admin.pem",
                           *(f"{node['host']}:{node['port']}" for node in nodes))
 
     def test_each_statement_is_booked_once(self) -> None:
@@ -106,7 +107,8 @@ class CrashesTest(unittest.TestCase):
                          for account, (then, now) in enumerate(zip(before, books.balances)) if now != then]
         self.assertGreater(len(postings), 0)
         self.assertEqual(database.execute("SELECT * FROM postings ORDER BY rowid").fetchall(), postings)
-        self.assertEqual(database.execute("SELECT * FROM accounts").fetchall(), list(enumerate(books.balances)))
+        accounts = database.execute("SELECT * FROM accounts").fetchall()
+        self.assertEqual(accounts, list(enumerate(books.balances)))
 
 
 if __name__ == "__main__":

@@ -28,9 +28,10 @@ class Rig:
             self.port = probe.getsockname()[1]
         self.broker = ["-h", "127.0.0.1", "-p", self.port, "-V", "5", "-t", "charges"]
         (folder / "books.toml").write_text(FEDERATION)
-        (folder / "broker.conf").write_text(f"user root\nlistener {self.port} 127.0.0.1\nallow_anonymous true\n"
-                                            "max_queued_messages 0\nlog_dest none\nset_tcp_nodelay true\n")
-        self.start("/usr/sbin/mosquitto", "-c", "broker.conf")
+        (folder / "broker.conf").write_text(
+            f"user root\nlistener {self.port} 127.0.0.1\nallow_anonymous true\n"
+            "max_queued_messages 0\nlog_dest none\nset_tcp_nodelay true\n")
+        self.start("/usr/sbin/mosquitto", "-c", "broker.conf", stderr=subprocess.DEVNULL)
         up = self.start(BUILD / "bin/tagwarden", "up", "books.toml", "--data=.", "--nodes=3",
                         stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         assert up.stdout and up.stdout.readline().startswith("ready")
@@ -57,9 +58,10 @@ class Rig:
 def seconds_for(rig: Rig, way: str, line: str, count: int) -> float:
     if way == "in":
         bridge = rig.paused_bridge("[[in]]\nport = 'gate'")
-        reader = rig.tagwarden("tail", "ledger", "--from-start", f"--count={count}", stderr=subprocess.DEVNULL)
+        reader = rig.tagwarden("tail", "ledger", "--from-start", "--count", count, stderr=subprocess.DEVNULL)
         (rig.folder / "line").write_text(line)
-        writer = rig.start("mosquitto_pub", *rig.broker, "-q", 1, "-f", "line", "--repeat", count, "--nodelay")
+        writer = rig.start("mosquitto_pub", *rig.broker, "-q", 1,
+                           "-f", "line", "--repeat", count, "--nodelay")
     else:
         source = "durable = 'charges'" if way == "events" else "port = 'gate.out'\ndeadline = '1h'"
         bridge = rig.paused_bridge(f"[[out]]\n{source}")
