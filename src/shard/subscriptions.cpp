@@ -75,13 +75,15 @@ void Subscriptions::forget(ClientId client) {
 
 void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
   const auto found = feeds_.find(client);
-  if (found == feeds_.end() || found->second.durable == none ||
-      cursor > history::Cursor{parts_.gate.released() + 1}) {
-    return reply(
-        parts_.network, client,
-        protocol::Refused{.reason = "only a durable subscriber acknowledges, and only what it was sent"});
-  }
+  const protocol::Refused refusal{.reason =
+                                      "only a durable subscriber acknowledges, and only what it was sent"};
+  if (found == feeds_.end() || found->second.durable == none) return reply(parts_.network, client, refusal);
   history::Cursor& position = parts_.tables.subscribers[found->second.durable];
+  if (cursor > history::Cursor{parts_.gate.released() + 1}) {
+    // A later leader may have sent it. Only a commit shows that there is none.
+    parts_.engine.note(history::SubscriberPosition{found->second.durable, position});
+    return parts_.reply_after_commit(client, refusal);
+  }
   if (cursor > position) {
     position = cursor;
     parts_.engine.note(history::SubscriberPosition{found->second.durable, cursor});
@@ -115,45 +117,60 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
     reply(parts_.network, question.client, protocol::Messages{std::move(answer.messages), feed.place.cursor});
 }
 
-Reading::Progress Subscriptions::catch_up(Feed& feed) {
+Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned) {
+  // After a failover all are behind at once, and each for itself would never overtake the log.
+  const Index from = feed.place.cursor.index;
+  std::size_t bytes = 0;
+  for (Index index = from; index < head_ && !feed.place.seeking && feed.place.cursor.index == index;
+       ++index) {
+    if (bytes >= (index - from < least_entries ? shared_bytes_per_poll : scanned_bytes_per_poll)) break;
+    bytes += share(index).value_or(0);
+  }
+  scanned += bytes;
+  if (feed.place.cursor.index != from)
+    return feed.place.cursor.index < head_ ? Reading::Progress::more : Reading::Progress::waiting;
+
   std::optional<Index> kept_from;
   if (feed.durable != none) kept_from = parts_.tables.subscribers[feed.durable].index;
   std::vector<protocol::Message> messages;
+  const std::uint64_t before = feed.reading.scanned_bytes();
   const Reading::Progress progress =
       feed.reading.collect(parts_.log, head_ - 1, kept_from, feed.place, messages);
+  scanned += feed.reading.scanned_bytes() - before;
   for (const protocol::Message& each : messages)
     feed.unsent.add(each.channel, each.tag, each.payload, each.after);
   return progress;
 }
 
-void Subscriptions::read_together() {
+void Subscriptions::advance_head() {
   const Index end = parts_.gate.released() + 1;
-  for (std::size_t bytes = 0; head_ < end && bytes < shared_bytes_per_poll; ++head_) {
-    bool wanted = false;
-    for (auto& [client, feed] : feeds_) {
-      feed.sharing = feed.answered && feed.place == Bookmark{{head_}} && !is_congested(client);
-      wanted = wanted || feed.sharing;
-    }
-    const auto entry = wanted && head_ >= parts_.log.first() ? parts_.log.read(head_) : std::nullopt;
-    if (!entry || entry->thin) {
-      head_ = end;
-      return;
-    }
-    bytes += entry->payload->size();
-    share(*entry);
+  for (std::size_t bytes = 0; head_ < end && bytes < shared_bytes_per_poll;) {
+    const std::optional<std::size_t> size = share(head_);
+    bytes += size.value_or(0);
+    head_ = size ? head_ + 1 : end;
   }
 }
 
-void Subscriptions::share(const storage::Entry& entry) {
-  history::scan_batch(*entry.payload, [&](const history::Emit& emit) {
+std::optional<std::size_t> Subscriptions::share(Index index) {
+  bool wanted = false;
+  for (auto& [client, feed] : feeds_) {
+    feed.sharing =
+        feed.place.cursor.index == index && feed.answered && !feed.place.seeking && !is_congested(client);
+    feed.taken = 0;
+    wanted = wanted || feed.sharing;
+  }
+  const auto entry = wanted && index >= parts_.log.first() ? parts_.log.read(index) : std::nullopt;
+  if (!entry || entry->thin) return std::nullopt;
+  history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     for (Feed* const feed : readers_[emit.channel]) {
-      if (feed->sharing) feed->unsent.add(emit.channel, emit.tag, emit.payload, {entry.index, ++feed->taken});
+      if (feed->sharing && ++feed->taken > feed->place.cursor.taken)
+        feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
     }
   });
   for (auto& [client, feed] : feeds_) {
-    if (feed.sharing) feed.place.cursor = {entry.index + 1};
-    feed.taken = 0;
+    if (feed.sharing) feed.place.cursor = {index + 1};
   }
+  return entry->payload->size();
 }
 
 void Subscriptions::speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after) {
@@ -173,10 +190,16 @@ bool Subscriptions::is_congested(ClientId client) const {
 }
 
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
-  read_together();
+  const Index old_head = head_;
+  advance_head();
+  const Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
   for (auto& [client, feed] : feeds_) {
     if (!feed.unsent.empty()) speak(client, feed, now, stopped_after);
   }
+  return wake;
+}
+
+Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries) {
   Duration wake = next_turn_ == 0 && head_ > parts_.gate.released() ? forever : now;
   std::uint64_t scanned = 0;
   for (auto next = feeds_.lower_bound(std::exchange(next_turn_, 0)); next != feeds_.end();) {
@@ -195,9 +218,7 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
     if (borrows(feed)) {
       wake = std::min(wake, borrow(client, feed, now));
     } else {
-      const std::uint64_t before = feed.reading.scanned_bytes();
-      progress = catch_up(feed);
-      scanned += feed.reading.scanned_bytes() - before;
+      progress = catch_up(feed, least_entries, scanned);
     }
     speak(client, feed, now, stopped_after);
     wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);

@@ -43,8 +43,12 @@ class Subscriptions {
   };
 
   /// Moves `head_` on, with every feed that is there.
-  void read_together();
-  void share(const storage::Entry& entry);
+  void advance_head();
+  /// Gives an entry to every feed that is at it, in one pass, and returns its size. Returns nothing if no
+  /// feed is, or if the entry is not here whole.
+  std::optional<std::size_t> share(Index index);
+  /// Lets the feeds that are behind read, and returns when to call it again.
+  Duration take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries);
   /// Sends what the feed has gathered, or a heartbeat if one is due.
   void speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after);
 
@@ -52,8 +56,8 @@ class Subscriptions {
   [[nodiscard]] bool borrows(const Feed& feed) const;
   /// Returns when to call it again.
   Duration borrow(ClientId client, Feed& feed, Duration now);
-  /// Reads towards `head_`.
-  Reading::Progress catch_up(Feed& feed);
+  /// Reads towards `head_`, taking along the feeds that it passes, and adds the bytes to `scanned`.
+  Reading::Progress catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned);
   [[nodiscard]] history::Cursor resume_at(const Feed& feed) const;
   [[nodiscard]] bool is_congested(ClientId client) const;
 

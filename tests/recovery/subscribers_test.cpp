@@ -28,5 +28,23 @@ TEST(Subscribers, ACrowdThatReadsFromTheStartTakesTurnsAndEachGetsEverything) {
   for (const std::vector<std::uint64_t>& counts : seen) ASSERT_EQ(counts, all);
 }
 
+TEST(Subscribers, OnlyALeaderThatCanCommitRefusesAnAcknowledgementFromTheFuture) {
+  for (const bool cut_off : {false, true}) {
+    Relay relay{3, "[subscriber.books]\nfrom = \"adder.sum\"\n"};
+    relay.run_until(100ms);
+    bool refused = false;
+    const auto client = relay.connect(relay.find("adder").shard, relay.home_of("adder"),
+                                      [&](const std::optional<protocol::Reply>& reply) {
+                                        refused |= reply && std::holds_alternative<protocol::Refused>(*reply);
+                                      });
+    relay.request(client, protocol::Subscribe{.durable = "books"});
+    relay.run_for(50ms);
+    if (cut_off) relay.isolate(relay.home_of("adder"));
+    relay.request(client, protocol::Acknowledge{{1'000'000}});
+    relay.run_for(1s);
+    EXPECT_EQ(refused, !cut_off);
+  }
+}
+
 }  // namespace
 }  // namespace tw::recovery
