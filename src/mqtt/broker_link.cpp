@@ -201,7 +201,14 @@ void BrokerLink::read_burst() {
 }
 
 void BrokerLink::write() {
-  if (mosquitto_want_write(client_.get())) check(mosquitto_loop_write(client_.get(), 1));
+  if (!mosquitto_want_write(client_.get())) return;
+  // The library makes a call for each packet, and each would otherwise be a segment that wakes the broker.
+  const auto cork = [&](int on) {
+    ::setsockopt(mosquitto_socket(client_.get()), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+  };
+  cork(1);
+  check(mosquitto_loop_write(client_.get(), 1));
+  cork(0);
 }
 
 }  // namespace tw::mqtt
