@@ -47,9 +47,14 @@ struct Frame {
     encode(effects.payloads, value);
     const std::size_t size = effects.payloads.size() - offset;
     if (size > max_payload_bytes) refuse(where, "was given a value larger than 1 MiB");
-    where.offset = static_cast<std::uint32_t>(offset);
-    where.size = static_cast<std::uint32_t>(size);
-    effects.writes.push_back(where);
+    // Field by field: a whole copy would stall on reading what had just been written in smaller pieces.
+    abi::Effects::Write& kept = effects.writes.emplace_back();
+    kept.action = where.action;
+    kept.port = where.port;
+    kept.slot = where.slot;
+    kept.offset = static_cast<std::uint32_t>(offset);
+    kept.size = static_cast<std::uint32_t>(size);
+    kept.delay = where.delay;
   }
 
   [[noreturn, gnu::cold, gnu::noinline]] void refuse(abi::Effects::Write where, const char* why) const {

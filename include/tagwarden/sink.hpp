@@ -2,6 +2,7 @@
 
 // A sink: code that acts on the world, and therefore sees committed messages only.
 
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <memory>
 #include <string>
@@ -47,23 +48,26 @@ struct Delivery {
 };
 
 namespace detail {
-using SinkCallback = std::function<void(const abi::Delivery&, std::string_view sink, std::string_view input)>;
+struct SinkCallback {
+  std::function<void(const abi::Delivery&, std::string_view sink, std::string_view input)> call;
+  std::string_view input;
+};
 }  // namespace detail
 
 class Deliveries {
  public:
-  Deliveries(const Sink& owner, std::vector<detail::SinkCallback>& callbacks)
+  Deliveries(const Sink& owner, std::span<detail::SinkCallback> callbacks)
       : owner_(owner), callbacks_(callbacks) {}
 
   /// The callback takes a `const Delivery<T>&`. It runs on the shard's thread, so it must not block.
   template <class T, bool Wide, class Callback>
   void on(const detail::Port<T, detail::Role::input, Wide>& port, Callback callback) {
     if (port.owner != &owner_) throw DeclarationError("a callback names a port of another sink");
-    if (callbacks_[port.position]) {
+    if (callbacks_[port.position].call) {
       throw DeclarationError("the input '" + detail::Registry::declared(owner_).inputs[port.position].name +
                              "' has two callbacks");
     }
-    callbacks_[port.position] = [callback](const abi::Delivery& got, std::string_view sink,
+    callbacks_[port.position].call = [callback](const abi::Delivery& got, std::string_view sink,
                                            std::string_view input) mutable {
       callback(Delivery<T>{from_bytes<T>(got.payload), sink, input, got.slot, got.tag, got.lag, got.stale,
                            got.tardy});
@@ -72,7 +76,7 @@ class Deliveries {
 
  private:
   const Sink& owner_;
-  std::vector<detail::SinkCallback>& callbacks_;
+  std::span<detail::SinkCallback> callbacks_;
 };
 
 namespace detail {
@@ -87,15 +91,17 @@ class SinkInstance final : public abi::Instance {
  public:
   using Params = ParamsOrNone<T>;
 
-  SinkInstance() : callbacks_(ports().inputs.size()) {
-    Deliveries deliveries{sink_, callbacks_};
+  SinkInstance() {
+    callbacks_.resize(ports().inputs.size());
+    Deliveries deliveries{sink_, {callbacks_.data(), callbacks_.size()}};
     sink_.declare(deliveries);
     const abi::TypeInfo& type = ports();
     if (!type.outputs.empty() || !type.timers.empty() || !type.actions.empty()) {
       throw DeclarationError("a sink has only inputs: no outputs, timers or actions");
     }
     for (std::size_t i = 0; i < callbacks_.size(); ++i) {
-      if (!callbacks_[i]) throw DeclarationError("the input '" + type.inputs[i].name + "' has no callback");
+      if (!callbacks_[i].call) throw DeclarationError("the input '" + type.inputs[i].name + "' has no callback");
+      callbacks_[i].input = type.inputs[i].name;
     }
   }
 
@@ -105,7 +111,8 @@ class SinkInstance final : public abi::Instance {
   }
 
   void deliver(const abi::Delivery& delivery) override {
-    callbacks_[delivery.port](delivery, name_, ports().inputs[delivery.port].name);
+    const SinkCallback& callback = callbacks_[delivery.port];
+    callback.call(delivery, name_, callback.input);
   }
 
   void fail_safe() override {
@@ -117,9 +124,10 @@ class SinkInstance final : public abi::Instance {
  private:
   [[nodiscard]] const abi::TypeInfo& ports() const { return Registry::declared(sink_); }
 
-  T sink_;
-  std::vector<SinkCallback> callbacks_;
+  // What every delivery needs comes first and in place, where the runtime fetches it ahead.
+  boost::container::small_vector<SinkCallback, 1> callbacks_;
   std::string name_;
+  T sink_;
 };
 
 template <class T>

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
+#include "base/prefetch.hpp"
 #include "order/user_code.hpp"
 
 namespace tw::shard {
@@ -27,8 +28,20 @@ SinkFeed::~SinkFeed() {
     order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
 }
 
+/// A bank of sinks is mostly served in order.
+void SinkFeed::prefetch_after(std::size_t sink) const {
+  constexpr std::size_t lead = 4;
+  if (sink + 2 * lead >= sinks_.size()) return;
+  const std::vector<FederateSpec>& specs = parts_.spec.federates;
+  prefetch<sizeof(FederateSpec) / cache_line_bytes + 1>(&specs[sink + 2 * lead]);
+  prefetch(&parts_.state.members[sink + lead].quarantined);
+  prefetch(specs[sink + lead].inputs.data());
+  prefetch<3>(sinks_[sink + lead].get());
+}
+
 bool SinkFeed::deliver(const history::Effect& effect) {
   if (parts_.state.members[effect.federate].quarantined) return false;
+  prefetch_after(effect.federate);
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];

@@ -31,6 +31,7 @@ class SinkFeed {
   void feed_all(const storage::Entry& entry, Duration now);
   /// Returns when to try again.
   Duration feed_one(std::uint32_t sink, Retry& retry, Duration now);
+  void prefetch_after(std::size_t sink) const;
   bool deliver(const history::Effect& effect);
   void record_progress();
 
