@@ -23,7 +23,7 @@ constexpr auto no_pause_after = std::chrono::milliseconds{500};
 
 // Each segment is read through a fresh aligned buffer, and glibc's heap cannot reuse the holes that those
 // leave.
-constexpr int mapped_from_bytes = 128 << 10;
+constexpr int mapped_from_bytes = 256 << 10;
 
 class StoredCopy final : public Copy {
  public:
