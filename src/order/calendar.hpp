@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::order {
@@ -15,6 +16,7 @@ class Calendar {
   explicit Calendar(std::size_t federates) : alarms_(federates, forever) {}
 
   [[nodiscard]] Time alarm(std::uint32_t federate) const { return alarms_[federate]; }
+  void prefetch(std::size_t federate) const { tw::prefetch(&alarms_[federate]); }
 
   /// `forever` clears it.
   void set(std::uint32_t federate, Time at) {

@@ -22,18 +22,19 @@ Tag free_microstep(const Member& member, Tag earliest) {
 void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   ChannelState& state = state_.channels[channel];
   frontiers_.count_message(state);
+  Shipment shipment{state_.pool, recorder_.logged_time(), payload};
   for (const Reader& reader : state.readers) {
     Input& input = *reader.input;
-    const Message message{reader.delay.apply(tag), recorder_.logged_time(), payload};
-    if (reader.fan_in != nullptr) reader.fan_in->queued.fell(input, message.tag);
+    const Tag due = reader.delay.apply(tag);
+    if (reader.fan_in != nullptr) reader.fan_in->queued.fell(input, due);
     agenda_[reader.federate] = true;
-    if (message.tag >= input.known) [[likely]] {
-      input.known = message.tag.next();
-      input.queue.push(message, state_.shelf);
-    } else if (message.tag >= state_.members[reader.federate].closed_until(input)) {
-      input.queue.push(message, state_.shelf);
-    } else if (!deliver_tardy(reader.federate, input, message)) {
-      input.queue.insert(message, state_.shelf);
+    if (due >= input.known) [[likely]] {
+      input.known = due.next();
+      input.queue.push(due, shipment, state_.shelf);
+    } else if (due >= state_.members[reader.federate].closed_until(input)) {
+      input.queue.push(due, shipment, state_.shelf);
+    } else if (!deliver_tardy(reader.federate, input, shipment.at(due))) {
+      input.queue.insert(shipment.at(due), state_.shelf);
     }
   }
 }

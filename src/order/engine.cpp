@@ -24,7 +24,8 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       frontiers_(state, agenda_),
       waits_(state, recorder_, agenda_, wakes_, frontiers_),
       dispatch_(state, recorder_, agenda_, frontiers_),
-      stepper_(state) {
+      stepper_(state),
+      scout_(state, agenda_, wakes_, waits_.deadlines()) {
   for (const auto& [federate, failure] : state.broken) {
     const Member& member = state.members[federate];
     if (!member.quarantined)
@@ -57,6 +58,7 @@ bool Engine::run(Time heard) {
       cursor_ = Agenda::npos;
       if (!begin_sweep(heard)) return false;
       next = agenda_.find_first();
+      scout_.begin_sweep(next);
     }
     const auto federate = static_cast<std::uint32_t>(next);
     if (stepped && state_.members[federate].maxwait != forever) {
@@ -65,6 +67,7 @@ bool Engine::run(Time heard) {
     }
     cursor_ = next;
     agenda_[next] = false;
+    scout_.step_on();
     stepped |= visit(federate);
   }
   return true;

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "order/dispatch.hpp"
+#include "order/scout.hpp"
 #include "order/waits.hpp"
 
 namespace tw::order {
@@ -113,6 +114,7 @@ class Engine {
   Waits waits_;
   Dispatch dispatch_;
   Stepper stepper_;
+  Scout scout_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Tag furthest_{Time::min()};

@@ -7,6 +7,13 @@
 #include "model/loop_position.hpp"
 
 namespace tw::order {
+namespace {
+
+// By value, unlike std::min and std::max, so that tags stay in registers.
+Tag earlier(Tag a, Tag b) { return b < a ? b : a; }
+Tag later(Tag a, Tag b) { return a < b ? b : a; }
+
+}  // namespace
 
 Frontiers::Frontiers(State& state, Agenda& agenda)
     : state_(state),
@@ -17,7 +24,8 @@ Frontiers::Frontiers(State& state, Agenda& agenda)
   stale_loops_.set();
 }
 
-Frontiers::Outlook Frontiers::outlook(const Member& member, std::size_t output) {
+[[gnu::always_inline]] inline Frontiers::Outlook Frontiers::outlook(const Member& member,
+                                                                    std::size_t output) {
   if (member.ended) return {Tag::never(), Tag::never()};
   const OutputTriggers& triggers = member.type->outputs[output];
   const Tag floor = member.first_writable(output);
@@ -26,13 +34,13 @@ Frontiers::Outlook Frontiers::outlook(const Member& member, std::size_t output) 
   Tag unprompted = Tag::never();
   for (std::size_t timer = 0; timer < member.timers.size(); ++timer) {
     if ((triggers.timers() & abi::bit(timer)) != 0)
-      unprompted = std::min(unprompted, Tag{member.timers[timer].next});
+      unprompted = earlier(unprompted, Tag{member.timers[timer].next});
   }
   if (triggers.actions() != 0) {
     const auto action = std::find_if(
         member.actions.begin(), member.actions.end(),
         [&](const auto& scheduled) { return (triggers.actions() & abi::bit(scheduled.second.action)) != 0; });
-    if (action != member.actions.end()) unprompted = std::min(unprompted, action->first);
+    if (action != member.actions.end()) unprompted = earlier(unprompted, action->first);
   }
   Tag prompted = Tag::never();
   const std::uint32_t loop = member.outputs[output].loop;
@@ -44,15 +52,18 @@ Frontiers::Outlook Frontiers::outlook(const Member& member, std::size_t output) 
       if ((triggers.inputs() & abi::bit(input.port)) == 0) continue;
       const bool direct = (triggers.direct.inputs & abi::bit(input.port)) != 0;
       const auto effect_of = [direct](Tag cause) { return direct ? cause : cause.next(); };
-      unprompted = std::min(unprompted, effect_of(input.queue.next_tag()));
-      Tag& bound = loop != none && input.loop == loop ? prompted : unprompted;
-      bound = std::min(bound, effect_of(input.known));
+      unprompted = earlier(unprompted, effect_of(input.queue.next_tag()));
+      if (loop != none && input.loop == loop) {
+        prompted = earlier(prompted, effect_of(input.known));
+      } else {
+        unprompted = earlier(unprompted, effect_of(input.known));
+      }
       // The handler of an overtaken message may yet schedule an action, just past what is closed.
       if (input.overtaken && (triggers.tardy_inputs & abi::bit(input.port)) != 0) [[unlikely]]
-        unprompted = std::min(unprompted, member.closed_until(input).next());
+        unprompted = earlier(unprompted, member.closed_until(input).next());
     }
   }
-  return {std::max(floor, unprompted), std::max(floor, std::min(unprompted, prompted))};
+  return {later(floor, unprompted), later(floor, earlier(unprompted, prompted))};
 }
 
 void Frontiers::refresh(Member& member) {
@@ -61,7 +72,7 @@ void Frontiers::refresh(Member& member) {
     Tag frontier = outlook(member, position).earliest;
     if (output.loop != none && !member.ended) {
       const Loop& loop = loops_[output.loop];
-      frontier = std::max({loop.bound(), member.first_writable(position), std::min(frontier, loop.cap())});
+      frontier = later(later(loop.bound(), member.first_writable(position)), earlier(frontier, loop.cap()));
     }
     if (output.loop != none) stale_loops_.set(output.loop);
     raise(output, frontier);
@@ -111,7 +122,7 @@ void Frontiers::solve_loops() {
     Loop& loop = loops_[position];
     Tag earliest = Tag::never();
     for (const Loop::Port& port : loop.ports()) {
-      earliest = std::min(earliest, outlook(state_.members[port.federate], port.output).unprompted);
+      earliest = earlier(earliest, outlook(state_.members[port.federate], port.output).unprompted);
     }
     if (loop.update_own_report(state_, earliest) && !loop.spec().other_shards.empty())
       unreported_loops_.set(position);

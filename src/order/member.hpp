@@ -90,7 +90,7 @@ enum class Health : std::uint8_t {
   broken,   // Its code failed, so its state cannot be trusted. Only a fresh replay restores it.
 };
 
-struct Member {
+struct alignas(cache_line_bytes) Member {
   Tag floor;  // The first tag that it could still start.
   Duration maxwait = forever;
   Duration shift{};  // Added to that for this host's clock. Its code never sees this.

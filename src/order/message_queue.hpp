@@ -1,45 +1,67 @@
 #pragma once
 
-#include <memory>
-#include <vector>
+#include <utility>
 
-#include "base/shelf.hpp"
-#include "tagwarden/time.hpp"
+#include "base/prefetch.hpp"
+#include "order/packed_queue.hpp"
+#include "order/payload_pool.hpp"
 
 namespace tw::order {
 
-struct Message {
-  Tag tag;
-  Time arrived{};
-  ByteView payload;  // Lasts until the queue changes.
+/// One message on its way to the queues of all its readers, which share a copy in the pool if they can.
+class Shipment {
+ public:
+  Shipment(PayloadPool& pool, Time arrived, ByteView payload)
+      : pool_(pool), arrived_(arrived), payload_(payload) {}
+
+  [[nodiscard]] Message at(Tag tag) const { return {tag, arrived_, payload_}; }
+  const PayloadPool::Item* pooled() {
+    if (item_ == nullptr) item_ = pool_.put(arrived_, payload_);
+    return item_;
+  }
+
+ private:
+  PayloadPool& pool_;
+  Time arrived_;
+  ByteView payload_;
+  const PayloadPool::Item* item_ = nullptr;
 };
 
-/// The messages that wait at one input, in tag order, packed into one buffer that is reused. Of a long
-/// backlog only the two ends stay in memory.
+/// The messages that wait at one input, in tag order. As a rule that is one, in the pool. Any others are
+/// copied.
 class MessageQueue {
  public:
-  MessageQueue();
-  MessageQueue(MessageQueue&&) noexcept;
+  MessageQueue() = default;
+  MessageQueue(MessageQueue&& other) noexcept;
   ~MessageQueue();
 
-  [[nodiscard]] bool empty() const { return head_.empty(); }
+  [[nodiscard]] bool empty() const { return first_ == nullptr && !has_copies_; }
   [[nodiscard]] std::size_t size_in_bytes() const;
   /// Tag::never() if it is empty.
   [[nodiscard]] Tag next_tag() const { return next_tag_; }
-  [[nodiscard]] Message front() const { return unpack(head_, front_); }
+  [[nodiscard]] Message front() const {
+    if (first_ == nullptr) return copies_->front();
+    return {next_tag_, first_->arrived, {first_->payload(), first_size_}};
+  }
+  void prefetch() const {
+    if (first_ != nullptr) tw::prefetch<2>(first_);
+  }
 
-  void push(const Message& message, Shelf& shelf) {
-    if (!empty()) return push_behind(message, shelf);
-    next_tag_ = message.tag;
-    pack(head_, message);
+  void push(const Message& message, Shelf& shelf);
+  void push(Tag tag, Shipment& shipment, Shelf& shelf) {
+    if (!empty() || (first_ = shipment.pooled()) == nullptr) return push(shipment.at(tag), shelf);
+    first_->hold();
+    first_size_ = static_cast<std::uint32_t>(shipment.at(tag).payload.size());
+    next_tag_ = tag;
   }
 
   /// Like `push`, for a message that later ones may have overtaken.
   void insert(const Message& message, Shelf& shelf);
 
   void pop() {
-    front_ += packed_size(front());
-    settle();
+    if (has_copies_) return pop_among_copies();
+    std::exchange(first_, nullptr)->let_go();
+    next_tag_ = Tag::never();
   }
 
   /// Returns false if no message has that tag.
@@ -49,54 +71,14 @@ class MessageQueue {
   [[nodiscard]] std::vector<std::pair<Tag, Bytes>> before(Tag until) const;
 
  private:
-  struct Header {
-    Time time;
-    Time arrived;
-    std::uint32_t microstep;
-    std::uint32_t size;
-  };
-  struct Backlog;
-
-  /// A buffer larger than this is given back when a burst is over.
-  static constexpr std::size_t kept_capacity = 16 * std::size_t{1024};
-
-  static std::size_t packed_size(const Message& message) { return sizeof(Header) + message.payload.size(); }
-
-  static void pack(Bytes& out, const Message& message) {
-    const Header header{message.tag.time, message.arrived, message.tag.microstep,
-                        static_cast<std::uint32_t>(message.payload.size())};
-    std::uint8_t* place = grow(out, packed_size(message));
-    std::memcpy(place, &header, sizeof header);
-    if (header.size > 0) std::memcpy(place + sizeof header, message.payload.data(), header.size);
-  }
-
-  static Message unpack(const Bytes& packed, std::size_t offset) {
-    Header header{};
-    std::memcpy(static_cast<void*>(&header), &packed[offset], sizeof header);
-    return {{header.time, header.microstep},
-            header.arrived,
-            {packed.data() + offset + sizeof header, header.size}};
-  }
-
-  /// Puts it before the first later message from `offset` on. Returns false if there is none.
-  static bool insert_before_later(Bytes& packed, std::size_t offset, const Message& message);
-  static bool erase(Bytes& packed, std::size_t offset, Tag tag);
-
-  void settle() {
-    if (front_ < head_.size() || backlog_) return move_on();
-    front_ = 0;
-    next_tag_ = Tag::never();
-    head_.clear();
-    if (head_.capacity() > kept_capacity) head_ = Bytes{};
-  }
-
-  void push_behind(const Message& message, Shelf& shelf);
-  void move_on();
+  void pop_among_copies();
+  void copies_changed();
 
   Tag next_tag_ = Tag::never();
-  std::size_t front_ = 0;
-  Bytes head_;
-  std::unique_ptr<Backlog> backlog_;
+  const PayloadPool::Item* first_ = nullptr;
+  std::uint32_t first_size_ = 0;
+  bool has_copies_ = false;
+  std::unique_ptr<PackedQueue> copies_;  // They come after `first_`.
 };
 
 }  // namespace tw::order

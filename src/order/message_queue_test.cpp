@@ -15,6 +15,7 @@ TEST(MessageQueue, ActsLikeAnOrderedMapWhileItsMiddleIsShelved) {
   std::mt19937 random{1};
   std::size_t most_shelved = 0;
   {
+    PayloadPool pool;
     MessageQueue queue;
     std::map<Tag, Bytes> model;
     for (std::int64_t step = 1; step < 40'000; ++step) {
@@ -22,7 +23,8 @@ TEST(MessageQueue, ActsLikeAnOrderedMapWhileItsMiddleIsShelved) {
       const Tag somewhere{Time{step - static_cast<std::int64_t>(random() % 500)}};
       if (random() % 10 < (growing ? 7U : 1U)) {
         const Bytes& payload = model[{Time{step}}] = Bytes(random() % 100, static_cast<std::uint8_t>(step));
-        queue.push({{Time{step}}, {}, payload}, shelf);
+        Shipment shipment{pool, {}, payload};
+        queue.push({Time{step}}, shipment, shelf);
       } else if (growing && random() % 2 == 0 && !model.contains(somewhere)) {
         const Bytes& payload = model[somewhere] = Bytes(random() % 100, static_cast<std::uint8_t>(step));
         queue.insert({somewhere, {}, payload}, shelf);
@@ -43,6 +45,43 @@ TEST(MessageQueue, ActsLikeAnOrderedMapWhileItsMiddleIsShelved) {
   }
   EXPECT_GT(most_shelved, 50U);
   EXPECT_EQ(shelf.portions(), 0U);
+}
+
+TEST(MessageQueue, SharesAPoolThatFillsUpAndIsUsedAgain) {
+  storage::SimShelf shelf;
+  std::mt19937 random{1};
+  PayloadPool pool{3};
+  {
+    std::vector<MessageQueue> queues(40);
+    std::vector<std::map<Tag, Bytes>> models(queues.size());
+    for (std::int64_t step = 1; step < 20'000; ++step) {
+      const bool overtaken = random() % 8 == 0;
+      const Tag tag{Time{overtaken ? 2 * step - 41 : 2 * step}};
+      const Bytes payload(random() % (step % 50 == 0 ? 40'000 : 3'000), static_cast<std::uint8_t>(step));
+      Shipment shipment{pool, tag.time, payload};
+      for (std::size_t reader = random() % 20; reader < queues.size(); reader += 1 + random() % 30) {
+        overtaken ? queues[reader].insert(shipment.at(tag), shelf)
+                  : queues[reader].push(tag, shipment, shelf);
+        models[reader][tag] = payload;
+      }
+      for (std::size_t reader = random() % 8; reader < queues.size(); reader += 8) {
+        ASSERT_EQ(queues[reader].empty(), models[reader].empty());
+        if (models[reader].empty()) continue;
+        const auto expected = models[reader].extract(models[reader].begin());
+        const Message front = queues[reader].front();
+        ASSERT_TRUE(front.tag == expected.key() && front.arrived == front.tag.time);
+        ASSERT_TRUE(std::ranges::equal(front.payload, expected.mapped()));
+        queues[reader].pop();
+      }
+    }
+  }
+
+  // Every page has come back, and there are no more than that.
+  const Bytes quarter(PayloadPool::page_bytes / 4 - sizeof(PayloadPool::Item));
+  int held = 0;
+  for (; const PayloadPool::Item* item = pool.put({}, quarter); ++held) item->hold();
+  EXPECT_GE(held, 9);
+  EXPECT_LE(held, 12);
 }
 
 }  // namespace

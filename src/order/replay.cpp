@@ -87,14 +87,15 @@ void Replay::differs(const std::string& how) {
 void Replay::route(Channel channel, Tag tag, ByteView payload) {
   ChannelState& state = channel_at(channel);
   ++state.messages;
+  Shipment shipment{state_.pool, now_, payload};
   for (const Reader& reader : state.readers) {
     if (state_.members[reader.federate].health == Health::dormant) continue;
     const Tag due = reader.delay.apply(tag);
     if (reader.fan_in != nullptr) reader.fan_in->queued.fell(*reader.input, due);
     if (due < reader.input->known) [[unlikely]] {
-      reader.input->queue.insert({due, now_, payload}, state_.shelf);
+      reader.input->queue.insert(shipment.at(due), state_.shelf);
     } else {
-      reader.input->queue.push({due, now_, payload}, state_.shelf);
+      reader.input->queue.push(due, shipment, state_.shelf);
       reader.input->known = due.next();
     }
   }

@@ -59,6 +59,7 @@ class State {
 
   const ShardSpec& spec;
   Shelf& shelf;  // For long backlogs. It outlives the state.
+  PayloadPool pool;
   std::vector<Member> members;
   std::vector<ChannelState> channels;
   Time ceiling{};

@@ -18,7 +18,11 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
   member.each_input_at(tag, [&](Input& input) {
     if (input.reply != member.open) return;
     if (input.queue.next_tag() == tag) {
-      inputs_.push_back({input.port, false, input.slot, input.queue.front().payload});
+      // Filled in place: a copy would stall on reading what had just been written in smaller pieces.
+      abi::InputEvent& event = inputs_.emplace_back();
+      event.port = input.port;
+      event.slot = input.slot;
+      event.payload = input.queue.front().payload;
       present_.push_back(&input);
       fired.inputs |= abi::bit(input.port);
     } else if (member.timed_out(input, tag)) {
@@ -65,7 +69,7 @@ void Stepper::check(const abi::Effects::Write& write) {
     throw Error("it wrote slot {} of {}, which has {}", write.slot, name(), output.width);
   if (turn_.tag < output.frontier)
     throw Error("it wrote {} from a reaction that does not declare it", name());
-  if (std::exchange(written_[channel_of(write)], turns_) == turns_)
+  if (effects_.writes.size() > 1 && std::exchange(written_[channel_of(write)], turns_) == turns_)
     throw Error("it wrote {} twice at one tag", name());
 }
 

@@ -33,6 +33,7 @@ class Waits {
   void caught_up();
   /// Records an overrun if the step that is about to run was held too long.
   void account(std::uint32_t federate, Tag tag, Time first_arrival);
+  [[nodiscard]] const Calendar& deadlines() const { return deadlines_; }
 
  private:
   struct Expired {
