@@ -51,6 +51,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
 }
 
 bool Engine::run(Time heard) {
+  if (run_urgent(heard)) return true;
   bool stepped = false;
   for (int visits = 0; visits < visits_per_run; ++visits) {
     std::size_t next = cursor_ == Agenda::npos ? Agenda::npos : agenda_.find_next(cursor_);
@@ -70,6 +71,19 @@ bool Engine::run(Time heard) {
     scout_.step_on();
     stepped |= visit(federate);
   }
+  return true;
+}
+
+bool Engine::run_urgent(Time heard) {
+  // A sweep over a large tick takes longer than a hold may run over.
+  if (cursor_ != Agenda::npos && waits_.newly_expired(std::min(heard, now()))) {
+    frontiers_.solve_loops();
+    waits_.expire(std::min(heard, now()));
+  }
+  const std::uint32_t federate = waits_.take_urgent();
+  if (federate == none) return false;
+  agenda_[federate] = false;
+  visit(federate);
   return true;
 }
 
@@ -153,6 +167,8 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
 void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
   count_activity(tag);
   recorder_.timed().arrive(channel, tag, payload);
+  for (const Reader& reader : state_.channels[channel].readers)
+    waits_.note_arrival(reader.federate, reader.delay.apply(tag).time);
   dispatch_.route(channel, tag, payload);
 }
 

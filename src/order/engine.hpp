@@ -94,6 +94,8 @@ class Engine {
   }
 
  private:
+  /// Returns whether there was a federate to visit ahead of the sweep.
+  bool run_urgent(Time heard);
   bool begin_sweep(Time heard);
   /// Returns whether it ran a step.
   bool visit(std::uint32_t federate);

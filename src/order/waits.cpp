@@ -12,6 +12,7 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       wakes_(wakes),
       frontiers_(frontiers),
       deadlines_(state.members.size()),
+      is_urgent_(state.members.size()),
       seen_in_(state.members.size()),
       loop_seen_in_(state.spec.loops.size()) {}
 
@@ -37,6 +38,7 @@ bool Waits::satisfied(std::uint32_t federate, Tag event) {
 }
 
 void Waits::expire(Time heard) {
+  expired_through_ = heard;
   deadlines_.ring_until(heard, [&](std::uint32_t federate) {
     const Member& member = state_.members[federate];
     const FederateSpec& spec = state_.spec.federates[federate];
@@ -52,8 +54,30 @@ void Waits::expire(Time heard) {
     } else {
       time_out(federate, event, heard);
     }
+    make_urgent(federate);
   }
   expired_.clear();
+}
+
+void Waits::note_arrival(std::uint32_t federate, Time event) {
+  const Duration patience = state_.members[federate].patience();
+  // What is older than that is backlog, which must not get ahead of live work.
+  if (recorder_.now() > later_by(event, patience / 2) && recorder_.now() <= later_by(event, patience))
+    make_urgent(federate);
+}
+
+void Waits::make_urgent(std::uint32_t federate) {
+  if (!is_urgent_.test_set(federate)) urgent_.push_back(federate);
+}
+
+std::uint32_t Waits::take_urgent() {
+  while (!urgent_.empty()) {
+    const std::uint32_t federate = urgent_.front();
+    urgent_.pop_front();
+    is_urgent_[federate] = false;
+    if (agenda_[federate]) return federate;
+  }
+  return none;
 }
 
 bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {

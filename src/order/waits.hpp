@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "order/calendar.hpp"
 #include "order/frontiers.hpp"
 #include "order/recorder.hpp"
@@ -20,6 +22,14 @@ class Waits {
 
   /// Times out the inputs whose deadline is at or before `heard`, and puts their federates on the agenda.
   void expire(Time heard);
+  /// Some deadline has passed since the last call of `expire`.
+  [[nodiscard]] bool newly_expired(Time heard) {
+    return heard > expired_through_ && next_deadline() > expired_through_ && next_deadline() <= heard;
+  }
+  /// A message for `event` has come from another shard. If it is a near thing, the federate becomes urgent.
+  void note_arrival(std::uint32_t federate, Time event);
+  /// A federate that is at or near its deadline, and so goes ahead of the sweep; or `none`.
+  std::uint32_t take_urgent();
 
   /// The shard could not run for `outage`, until now. Overruns from that time get this cause. After a
   /// recovery or a freeze, inputs get up to one more maxwait, so that saved messages are not made tardy for
@@ -46,6 +56,7 @@ class Waits {
   bool awaits_runnable_sender(std::uint32_t federate, Tag event);
   /// Looks at each sender once in a search, and leaves its own senders to be explored.
   bool is_runnable(std::uint32_t sender, Tag event);
+  void make_urgent(std::uint32_t federate);
   void time_out(std::uint32_t federate, Tag event, Time heard);
 
   State& state_;
@@ -55,6 +66,9 @@ class Waits {
   const Frontiers& frontiers_;
   Calendar deadlines_;
   std::vector<Expired> expired_;
+  Time expired_through_ = Time::min();
+  std::deque<std::uint32_t> urgent_;
+  Agenda is_urgent_;
 
   Time bound_ = Time::min();
   Time recovered_ = Time::min();

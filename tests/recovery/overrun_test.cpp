@@ -92,5 +92,52 @@ TEST(Overrun, AnOutageThatRunsIntoAnotherIsBlamedOnlyForItsOwnTags) {
   EXPECT_EQ(causes, (std::vector{recovering, recovering, capped, capped}));
 }
 
+struct Listener : Federate {
+  struct State {};
+  Input<std::uint64_t> count{this, "count"};
+  Timer tick{this, "tick", {.period = 1s}};
+
+  void declare(Reactions<State>& react) const {
+    react.on_any(tick, count).run([](State& /*state*/) {});
+  }
+};
+
+/// A listener waits 21 ms for tag 0. At 20 ms a tick begins that keeps the shard busy for 30 ms.
+class LongSweep : public testing::Test {
+ protected:
+  /// Returns when the listener ran.
+  Time run(Time message_arrives) {
+    const ShardSpec& shard = cluster_.plan().shards[cluster_.find("listener").shard];
+    order::State state{shard, catalog_, shelf_};
+    history::Writer batch;
+    order::Engine engine{state, batch, 0ms};
+    while (engine.run(0ms)) {
+    }
+    const order::Member& listener = state.members[cluster_.find("listener").federate];
+    Time now = 20ms;
+    for (; listener.floor == Tag{} && now < 1s; now += 100us) {
+      engine.set_time(now);
+      if (now == message_arrives)
+        engine.arrive(shard.inbound[0].first_channel, {}, to_bytes(std::uint64_t{1}));
+      engine.run(now);
+    }
+    return engine.now();
+  }
+
+  const abi::Catalog catalog_ = catalog_of<Counter, Listener>();
+  storage::SimShelf shelf_;
+  const sim::Cluster cluster_{R"(
+    federate.crowd = { type = "Counter", count = 300, pin = 0, maxwait = "1ms", timers.tick.offset = "20ms" }
+    federate.source = { type = "Counter", pin = 1 }
+    federate.listener = { type = "Listener", pin = 0, maxwait = "21ms" }
+    connect = [{ from = "source.count", to = "listener.count" }]
+  )",
+                              catalog_, 2, 1};
+};
+
+TEST_F(LongSweep, DoesNotHoldUpATimeout) { EXPECT_EQ(run(forever), 21ms); }
+
+TEST_F(LongSweep, DoesNotHoldUpAMessageThatCameJustInTime) { EXPECT_EQ(run(20500us), 20500us); }
+
 }  // namespace
 }  // namespace tw::recovery
