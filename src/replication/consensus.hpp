@@ -32,6 +32,7 @@ struct Settings {
   Duration election_timeout{};
   std::uint64_t seed = 0;          // Different at every start.
   std::vector<std::string> names;  // By CopyId, for a Status. A copy without one goes by its number.
+  bool uses_spare_time = false;    // Catch-up that no commit waits for is sent only by `Consensus::catch_up`.
 };
 
 /// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.
@@ -64,6 +65,8 @@ class Consensus {
   virtual void suspect(CopyId copy, Duration now) = 0;
   /// Call after `Log::poll`, `receive` or `propose`. Returns when to call it again at the latest.
   virtual Duration poll(Duration now) = 0;
+  /// Call after `poll` when the thread has time to spare. Returns whether it sent a copy some old entries.
+  virtual bool catch_up(Duration /*now*/) { return false; }
 
   [[nodiscard]] virtual bool leading() const = 0;
   [[nodiscard]] virtual Term term() const = 0;

@@ -81,7 +81,11 @@ void Feeder::earn_credit() {
 bool Feeder::may_send(bool paced) {
   if (next_ > local_.log().last() || !responsive() || !peer_has_room_) return false;
   if (in_flight_.bytes() >= (paced ? catch_up_window : live_window)) return false;
-  return !paced || credit_ > 0 || local_.due(local_.now() + pacing_step);
+  if (!paced) return true;
+  if (credit_ <= 0) return local_.due(local_.now() + pacing_step);
+  if (!local_.settings().uses_spare_time || local_.allowance().bytes > 0) return true;
+  local_.allowance().wanted = true;
+  return false;
 }
 
 void Feeder::poll(bool urgent) {
@@ -101,7 +105,9 @@ void Feeder::poll(bool urgent) {
     send(append, entry->payload);
     const std::size_t cost = cost_of(entry->payload);
     in_flight_.add(next_++, cost);
-    if (paced) credit_ -= static_cast<std::int64_t>(cost);
+    if (!paced) continue;
+    credit_ -= static_cast<std::int64_t>(cost);
+    local_.allowance().bytes -= static_cast<std::int64_t>(cost);
   }
   if (local_.due(sent_at_ + local_.settings().heartbeat)) send_heartbeat(false);
 }

@@ -14,6 +14,12 @@ inline constexpr std::uint32_t max_copies = 3;
 /// Earlier than any timer cares about, yet safe to subtract from.
 inline constexpr Duration long_ago = -forever / 4;
 
+/// The bytes of catch-up that the owner has spare time for.
+struct Allowance {
+  std::int64_t bytes = 0;
+  bool wanted = false;
+};
+
 /// What every part of one copy shares: its log and commit index, its clock, and its way to the others.
 class Local {
  public:
@@ -37,6 +43,8 @@ class Local {
   void step_again() { next_step_ = awake_; }
   /// Ends a poll, and returns when the next is due on the owner's clock.
   Duration end_poll();
+
+  Allowance& allowance() { return allowance_; }
 
   [[nodiscard]] const storage::Log& log() const { return log_; }
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
@@ -93,6 +101,7 @@ class Local {
   Duration next_step_ = forever;
 
   Duration write_at_ = forever;
+  Allowance allowance_;
   Backlog unsynced_;
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t cuts_ = 0;

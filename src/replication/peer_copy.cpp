@@ -142,6 +142,15 @@ Duration PeerCopy::poll(Duration now) {
   return local_.end_poll();
 }
 
+bool PeerCopy::catch_up(Duration now) {
+  constexpr std::int64_t portion = 256 * std::int64_t{1024};
+  Allowance& allowance = local_.allowance();
+  if (!allowance.wanted) return false;
+  allowance = {.bytes = portion};
+  poll(now);
+  return std::exchange(allowance.bytes, 0) < portion;
+}
+
 void PeerCopy::poll_as_follower() {
   const Term term_before = term();
   const bool won = election_.poll(eligible());

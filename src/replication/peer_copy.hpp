@@ -19,6 +19,7 @@ class PeerCopy final : public Consensus {
   void receive(CopyId from, ByteView message, Duration now) override;
   void suspect(CopyId copy, Duration now) override;
   Duration poll(Duration now) override;
+  bool catch_up(Duration now) override;
 
   [[nodiscard]] bool leading() const override { return leadership_.has_value(); }
   [[nodiscard]] Term term() const override { return local_.term(); }

@@ -31,7 +31,8 @@ replication::Settings settings_for(const ShardSpec& spec, replication::CopyId se
           .heartbeat = heartbeat_of(spec),
           .election_timeout = election_timeout(spec),
           .seed = options.seed,
-          .names = options.node_names};
+          .names = options.node_names,
+          .uses_spare_time = true};
 }
 
 }  // namespace
@@ -238,11 +239,14 @@ bool Replica::has_joined() const {
 }
 
 bool Replica::catch_up(Time heard) {
-  if (!leader_) return stand_by();
+  if (halted_) return false;
+  const bool fed_a_copy = consensus_->catch_up(monotonic());
+  step_down_if_deposed();
+  if (!leader_) return stand_by() || fed_a_copy;
   const Duration began = monotonic();
   const bool worked = leader_->catch_up(heard);
   allow_for_slow_call(monotonic() - began);
-  return worked;
+  return worked || fed_a_copy;
 }
 
 bool Replica::stand_by() {
