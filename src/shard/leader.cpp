@@ -9,14 +9,13 @@ namespace {
 using namespace std::chrono_literals;
 
 // One call of `work` ends at the first of these, so that sockets are read and heartbeats sent in time.
-constexpr Duration live_slice = 1ms;
+constexpr Duration slice = 1ms;
 constexpr int runs_per_slice = 4'096;
 constexpr std::size_t batch_bytes = std::size_t{1} << 20U;
 
 // A shard that is this far behind the clock meets no deadline anyway, so it runs in its worker's spare time.
 // It goes at the pace of its commits, or it would flood the disks and workers of its other copies.
 constexpr Duration far_behind = 250ms;
-constexpr Duration catch_up_slice = 500us;
 constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
 
 // A commit costs much the same whatever its size. So for each batch that still waits, the next stays
@@ -112,7 +111,7 @@ void Leader::apply_quota() {
   links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
 }
 
-void Leader::run_federates(Time heard, Time start, Duration slice) {
+void Leader::run_federates(Time heard, Time start) {
   clock_log_.update();
   const std::size_t full = gate_.batch().size() + batch_bytes;
   for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
@@ -124,7 +123,7 @@ void Leader::run_federates(Time heard, Time start, Duration slice) {
 bool Leader::catch_up(Time heard) {
   const bool runs = far_behind_ && may_log() && !held_by_quota_ && !held_since_ &&
                     gate_.uncommitted_bytes() < catch_up_uncommitted_bytes;
-  if (runs) run_federates(heard, read_clock(), catch_up_slice);
+  if (runs) run_federates(heard, read_clock());
   return (serving() && !failure_ && links_.catch_up(monotonic())) || runs;
 }
 
@@ -133,7 +132,7 @@ void Leader::work(Time heard) {
   if (may_log() && !held_by_quota_) {
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
-    if (!far_behind_) run_federates(heard, start, live_slice);
+    if (!far_behind_) run_federates(heard, start);
   } else if (!held_since_) {
     held_since_ = start;
   }

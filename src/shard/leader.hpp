@@ -80,7 +80,7 @@ class Leader {
   [[nodiscard]] std::optional<std::string> no_room() const;
   [[nodiscard]] bool sealed_through_stop() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
-  void run_federates(Time heard, Time start, Duration slice);
+  void run_federates(Time heard, Time start);
   Duration next_seal_at();
   void seal();
 

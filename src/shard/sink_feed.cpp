@@ -10,7 +10,7 @@
 namespace tw::shard {
 namespace {
 
-constexpr std::size_t bytes_per_poll = std::size_t{4} << 20U;
+constexpr std::size_t bytes_per_poll = std::size_t{1} << 20U;
 constexpr Duration retry_delay = std::chrono::milliseconds{100};
 
 }  // namespace
