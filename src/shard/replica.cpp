@@ -239,14 +239,17 @@ bool Replica::has_joined() const {
 }
 
 bool Replica::catch_up(Time heard) {
-  if (halted_) return false;
-  const bool fed_a_copy = consensus_->catch_up(monotonic());
-  step_down_if_deposed();
-  if (!leader_) return stand_by() || fed_a_copy;
+  if (!leader_) return stand_by();
   const Duration began = monotonic();
   const bool worked = leader_->catch_up(heard);
   allow_for_slow_call(monotonic() - began);
-  return worked || fed_a_copy;
+  return worked;
+}
+
+bool Replica::feed_lagging_copies() {
+  const bool fed = !halted_ && consensus_->catch_up(monotonic());
+  step_down_if_deposed();
+  return fed;
 }
 
 bool Replica::stand_by() {

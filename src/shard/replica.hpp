@@ -31,6 +31,8 @@ class Replica {
   bool catch_up(Time heard);
   /// For spare time too. Returns whether there is more.
   bool keep_incidents() { return !halted_ && incidents_.poll(consensus_->committed()); }
+  /// Sends some old entries to copies that no commit waits for. Returns whether it did.
+  bool feed_lagging_copies();
 
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);

@@ -55,6 +55,19 @@ void Worker::review_clocks() {
   for (auto& [shard, replica] : replicas_) replica->step_down();
 }
 
+bool Worker::use_spare_time() {
+  bool worked = false;
+  for (auto& [shard, replica] : replicas_) worked |= replica->catch_up(heard_);
+  // Federates wait for that work, and nobody for a third copy or the incident log.
+  constexpr unsigned turns_per_feed = 8;
+  if (worked && ++contested_turns_ % turns_per_feed != 0) return true;
+  for (auto& [shard, replica] : replicas_) {
+    worked |= replica->feed_lagging_copies();
+    worked |= replica->keep_incidents();
+  }
+  return worked;
+}
+
 Duration Worker::poll() {
   clock_.local();
   review_clocks();
@@ -69,10 +82,7 @@ Duration Worker::poll() {
   Duration sleep = std::chrono::seconds{1};
   for (auto& [shard, replica] : replicas_) sleep = std::min(sleep, replica->poll(heard_));
   if (const Duration start = clock_.source().monotonic(); spare_time_.available(sleep > Duration{}, start)) {
-    for (auto& [shard, replica] : replicas_) {
-      if (replica->catch_up(heard_)) sleep = {};
-      if (replica->keep_incidents()) sleep = {};
-    }
+    if (use_spare_time()) sleep = {};
     const Duration end = clock_.source().monotonic();
     spare_time_.used(start, end);
     sleep = std::max(Duration{}, sleep - (end - start));

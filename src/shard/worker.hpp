@@ -82,6 +82,8 @@ class Worker {
 
  private:
   void review_clocks();
+  /// Returns whether there was anything to do.
+  bool use_spare_time();
 
   WorkerAddress self_;
   const abi::Catalog& catalog_;
@@ -89,6 +91,7 @@ class Worker {
   HostClock clock_;
   Time heard_ = Time::min();
   SpareTime spare_time_;
+  unsigned contested_turns_ = 0;
   bool far_off_ = false;
   BeaconNetwork network_;
   Observer& observer_;
