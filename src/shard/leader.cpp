@@ -117,12 +117,23 @@ void Leader::run_federates(Time heard, Time start) {
   for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
     if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
   }
-  far_behind_ = has_work_ && engine_.horizon() < engine_.now() - far_behind;
+  if (!has_work_ || engine_.horizon() >= engine_.now() - far_behind) {
+    caught_up_by_.reset();
+  } else if (!caught_up_by_) {
+    caught_up_by_ = engine_.now() + (engine_.now() - std::max(engine_.horizon(), Time{}));
+  }
+}
+
+// However slow commits are, it runs at twice the speed of the clock if it can.
+bool Leader::may_catch_up() {
+  if (!caught_up_by_ || !may_log() || held_by_quota_ || held_since_) return false;
+  const Time now = read_clock();
+  return gate_.uncommitted_bytes() < catch_up_uncommitted_bytes ||
+         engine_.horizon() < now - (*caught_up_by_ - now);
 }
 
 bool Leader::catch_up(Time heard) {
-  const bool runs = far_behind_ && may_log() && !held_by_quota_ && !held_since_ &&
-                    gate_.uncommitted_bytes() < catch_up_uncommitted_bytes;
+  const bool runs = may_catch_up();
   if (runs) run_federates(heard, read_clock());
   return (serving() && !failure_ && links_.catch_up(monotonic())) || runs;
 }
@@ -132,7 +143,7 @@ void Leader::work(Time heard) {
   if (may_log() && !held_by_quota_) {
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
-    if (!far_behind_) run_federates(heard, start);
+    if (!caught_up_by_) run_federates(heard, start);
   } else if (!held_since_) {
     held_since_ = start;
   }
@@ -180,7 +191,7 @@ Duration Leader::release() {
     wake = std::min(wake, next_seal_at());
   }
   if (!may_log()) return until(wake, now);
-  if (held_by_quota_ || (far_behind_ && !held_since_)) return until(std::min(wake, snapshot_at_), now);
+  if (held_by_quota_ || (caught_up_by_ && !held_since_)) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
 
   Time next = engine_.next_wake();

@@ -81,6 +81,7 @@ class Leader {
   [[nodiscard]] bool sealed_through_stop() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
   void run_federates(Time heard, Time start);
+  bool may_catch_up();
   Duration next_seal_at();
   void seal();
 
@@ -102,7 +103,7 @@ class Leader {
   Duration lost_;
   std::optional<Time> held_since_;
   bool has_work_ = true;
-  bool far_behind_ = false;
+  std::optional<Time> caught_up_by_;  // Set while it is far behind: when it should no longer be.
   Duration snapshot_at_ = forever;
   Duration sealed_at_ = Duration::min();
   std::uint64_t sealed_activity_ = 0;

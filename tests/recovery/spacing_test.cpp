@@ -56,5 +56,21 @@ TEST(CommitSpacing, ALeaderSealsFewerBatchesWhileItsDiskIsBehind) {
   EXPECT_LT(entries(3ms), 150U);
 }
 
+TEST(CatchUp, AShardGainsOnTheClockEvenIfItsCommitsAreSlow) {
+  // It logs 11 MB a second, and a sync takes a quarter of a second.
+  const std::string file = R"(federate.counter = { type = "Counter", count = 200 })";
+  sim::Cluster cluster{file, catalog_of<Counter>(), 1, 1};
+  cluster.host(0).log_options = {};
+  cluster.start_all();
+  cluster.run_until(100ms);
+  cluster.host(0).pause();
+  cluster.run_for(1500ms);
+  cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = 250ms;
+  cluster.host(0).resume();
+  cluster.run_until(3500ms);
+  const auto status = std::get<protocol::ShardStatus>(cluster.ask(0, protocol::GetStatus{}).value());
+  EXPECT_GE(status.furthest.time, 3490ms);
+}
+
 }  // namespace
 }  // namespace tw::recovery
