@@ -99,6 +99,18 @@ TEST_P(Overtaking, FreshMessagesComeFirstAndEachOldOneIsTardyOnce) {
   expect_each_once(501);
 }
 
+TEST_P(Overtaking, ASenderThatCatchesUpLeavesItsStaleTicksForLater) {
+  launch(sensor_and_actuator(R"(
+    federate.others = { type = "Source", count = 100, pin = 1, maxwait = "5ms", timers.tick.period = "1ms" })"))
+      .run_until(505ms);
+  cluster_->host(1).pause();
+  cluster_->run_for(3s);
+  cluster_->host(1).resume();
+  finish(4s);
+  EXPECT_FALSE(changes().empty());
+  expect_each_once(401);
+}
+
 TEST_P(Overtaking, AShortOutageKeepsTheOrder) {
   launch(sensor_and_actuator()).run_until(505ms);
   cluster_->host(1).pause();
