@@ -14,7 +14,7 @@ void allow_leases(const Topology& topology, std::span<const Maxwait> maxwaits, P
     // A loop's shards go on when their counts of messages agree, which they would not after one lost some.
     const bool shares_loop =
         std::ranges::any_of(shard.loops, [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
-    if (shard.realtime && !shares_loop) shard.lease = lease;
+    if (shard.realtime && shard.copies.size() > 1 && !shares_loop) shard.lease = lease;
   }
   const auto refuse = [&](FederateId id) { plan.shards[plan.placements[id].shard].lease = {}; };
 

@@ -127,7 +127,8 @@ void Intake::poll(Standing standing) {
                 .doubt = standing.counts ? local_.doubt() : 0};
   // Syncs that nobody waits for ride on other answers.
   const bool awaits_sync = last_ack_.synced < awaiting_.sync || last_ack_.synced >= awaiting_.receipt;
-  const bool awaited = ack.synced > last_ack_.synced && awaits_sync;
+  const bool awaited = (ack.synced > last_ack_.synced && awaits_sync) ||
+                       (ack.held > last_ack_.held && last_ack_.held < awaiting_.receipt);
   const bool new_request = ack.resend_after && (!last_ack_.resend_after || ack.pass > last_ack_.pass);
   const bool news =
       awaited || ack.counts != last_ack_.counts || ack.has_room != last_ack_.has_room || new_request;

@@ -25,8 +25,10 @@ class PeerCopy final : public Consensus {
   [[nodiscard]] Term term() const override { return local_.term(); }
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return local_.committed(); }
-  [[nodiscard]] Index held() const override { return leadership_ ? local_.log().last() : committed(); }
-  [[nodiscard]] bool may_lack_held() const override { return true; }
+  [[nodiscard]] Index held() const override { return leadership_ ? leadership_->held() : committed(); }
+  [[nodiscard]] bool may_lack_held() const override {
+    return !local_.whole() || !election_.voter_was_whole();
+  }
   [[nodiscard]] Status status() const override;
 
   [[nodiscard]] bool accepts_proposals() const override;

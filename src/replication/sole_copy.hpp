@@ -17,8 +17,6 @@ class SoleCopy final : public Consensus {
   [[nodiscard]] Term term() const override { return log_.ballot().term; }
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return committed_; }
-  [[nodiscard]] Index held() const override { return log_.last(); }
-  [[nodiscard]] bool may_lack_held() const override { return true; }
   [[nodiscard]] Status status() const override { return status_; }
 
   [[nodiscard]] bool accepts_proposals() const override { return leading(); }

@@ -33,7 +33,7 @@ Clearance Clearance::of(const Written& written, const Written* before, const std
 Time may_leave_at(const Written& written) {
   if (!written.clearance.decides && !written.clearance.leases.empty()) {
     const Time early = std::max(
-        {written.time, written.clearance.leases.front().entry->safe_at, written.before->may_leave_at});
+        {written.held_at, written.clearance.leases.front().entry->safe_at, written.before->may_leave_at});
     return std::min(written.safe_at, early);
   }
   return written.safe_at;
