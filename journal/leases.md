@@ -1,0 +1,76 @@
+# Taking the disk off the path to the brakes
+
+## The problem
+
+A brake decision crosses up to four shards, and each waited for a commit. With twelve logs on one disk, every stall of that disk hit all three copies at once:
+88.6-99.99% of decisions were on time and p99.9 was 32-129 ms, while the same run with its logs in memory had 100%.
+
+Yet few things in a log are choices: timeouts, tardy verdicts, clients' messages, skips and stops. Everything else follows from the inputs, and a later leader could work it out again.
+
+## Options
+
+| | When work leaves | Who must run lost work again | Commit |
+|---|---|---|---|
+| Commit first | On two disks | Nobody | b1c722f, and still the rule outside a lease |
+| At once | As soon as it is done | Every new leader | a1f38c6, removed by the next |
+| **Held** | In the memory of two copies | A leader after two copies have lost their memory | 7253c32 |
+
+The last two share everything but a few lines. A leader commits a lease, "no uncommitted choice before tag T". A leader that may lack work is *bound* by it: it times nothing out before T.
+
+`--nodes 4`, three copies on one disk, run in turn on an otherwise idle machine. Only rows with the same letter can be compared.
+
+| | | On time, % | p50, ms | p99.9, ms | Cores |
+|---|---|---|---|---|---|
+| A | Commit first | 88.6, 99.993, 98.9 | 13.2, 8.3, 9.7 | 129, 32, 82 | 4.52, 4.13, 4.15 |
+| A | Held | 98.4, 100, 100 | 6.0, 5.1, 5.1 | 113, 8.8, 8.5 | 4.22, 3.80, 3.89 |
+| B | Held | 99.999, 92.2, 99.55 | 5.6, 6.9, 6.0 | 19, 285, 52 | 3.56, 4.20, 3.95 |
+| B | At once | 100, 99.95, 100 | 4.5, 5.6, 3.7 | 9.6, 38, 8.9 | 3.54, 4.09, 3.27 |
+
+A was over TCP and B over datagrams. In B's second pair the host withheld 12 and 29 s of processor time.
+
+| A chain of 12 hops, p50 in ms | One copy | Three copies | Packets a second, three copies |
+|---|---|---|---|
+| Held (with one copy, commit first) | 8.9-12.1 | 3.9-5.1 | 9,300 |
+| At once | 2.1-3.4 | 2.4-3.4 | 7,200 |
+
+## The choice
+
+"At once" is quicker, and the simulator found no wrong answer in 5,000 seeds of it. It lost on what happens when one node dies.
+
+- A bound leader needs its senders. Pinned sensors usually die with the node that ran their fusion, and the fusion's new leader then waits until that node is back.
+  In `Lease.OneDeadNodeBindsNobodyEvenIfASenderDiesWithIt`, "held" timed out and went on; "at once" made no decision at all.
+- A federate that replays differently is found at a failover, which is just when every leader would be bound. Its readers would wait for its release.
+- In the simulator three leaders a seed were bound, against one with "held".
+
+Asking the senders how far they had got would let a bound leader time out sooner. It was worked through on paper and dropped: a dead sender cannot answer, and two new leaders can wait for each other.
+
+"Held" costs one round trip a hop and keeps bounded waits under any single fault. **Its price** comes after a power cut: a shard whose sender does not come back now waits for it, where it used to time out.
+That is why a shard that can time out a client takes no lease, since some vehicle never comes back. So the port's `--gateways` variant gains little.
+
+## Knowing that nothing was lost
+
+Binding every new leader would be safe, and would be "at once" again. The restart rule already makes a restarted copy hear from both others, so only one fact was missing: whether a copy is *whole*,
+that is, has all that it ever said it held. A restart ends that. It is whole again once both others were whole when it caught up, or once it has reached the end that a leader had after the restart.
+A stale message could fake that end, so the leader echoes a number that the copy drew at its start. A leader is bound unless it and its voter are whole.
+
+## Links
+
+A link numbered its messages by the sender's log index, and a lost entry's index is used again. The first plan was to go back to the last commit at every failover. That would have turned overtaking off just when it is needed.
+Instead the receiver says which term its position is from, and the sender goes back only if its log disagrees. Repeats are then found by tag. Only committed entries may be overtaken, or a repeat could not be told from a repayment.
+
+`verify` had matched each bundle of arrivals with the sender's entries at once. It now waits until a later parcel says that those are committed.
+
+## What the simulator found
+
+Its check that nothing leaves before a majority has synced it had to change. It now works out for itself, from every entry ever written, when each could leave: held by two nodes, under a lease that was on two disks,
+with no choice that was not. What left from an entry that was then lost must be in the final history, byte for byte. Clients are held to the old rule.
+
+| Bug | How often | Fix |
+|---|---|---|
+| A cycle across shards stood still for good. Its shards go on when their counts of messages agree, and the sender needed to go on to make its count up again. | 1 in 600 | Such shards take no lease. |
+| A shard that had missed a stop took it at its bound, which lay ahead, and so thought that it was still going on. | 1 in 30,000 | It resumes in any case. |
+| Tags that queued behind a bound one were blamed on an earlier freeze. | 1 in 4,000 | The recovery lasts until they have run. |
+
+## Fewer syncs
+
+Nobody waits for the commit of leased work, so its entries are written in groups every 20 ms, and a follower reports the sync with its next answer.
