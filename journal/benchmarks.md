@@ -1,0 +1,58 @@
+# Benchmarks: one instrument for every shape and system
+
+Until now only the port had been timed, and its traffic is kind to us: every event falls on one of a hundred tags a second.
+All figures here are single runs of 4 or 5 s, with logs in memory, on 12 cores of a 32-core virtual machine whose load average was between 25 and 115. They show ratios, not the product's speed.
+
+## The scoreboard
+
+The report of `tagwarden up` could not serve. It knows what is owed only from timers, so it cannot count a missing answer behind jittered or silent sources. It does not know what a right
+answer is, and it cannot time another system. So each sink works out its answer from the seed and writes two bytes into a shared file in memory: the lag, or a mark for wrong or not owed.
+A cell that stays zero is a lost answer, whoever was killed meanwhile. Counters in each process would have been smaller, but die with it and cannot tell a resent answer from a new one.
+
+The price is ours to pay: the checks and the reactions together are 5% of the samples in a profile of `a`, and the file counts as the sinks' memory.
+
+A first test of the checker gave a zone's sink the wrong machines, and expected wrong answers. On a loaded machine it found none, because every sum had timed out and a blind sum may
+lack any report. That is a limit of the check, and the test now uses a shape that cannot time out.
+
+## What ten times the size showed
+
+| Shape | At a tenth | At its size | Cause |
+|---|---|---|---|
+| `hub` | | 2,000 sensors: 0% on time, p50 8.6 s | Each step went over all inputs five times. |
+| `cycles` | p50 10 ms | 1,000 rings: p50 28-41 ms. 3,000: 7.8 s | `Frontiers::hear` 36% of samples, `Loop::Loop` 6%, `Exports::release` 4%: each searched all loops. |
+| `history` | 0.05 s of CPU | 1.9 s | It formatted overruns before filtering them, and only the large run had many. |
+| `check`, `plan` | 0.25-0.31 s | 3.6-4.2 s, for ten times the nodes too | No function has over 7%; METIS has 28%. Left alone. |
+| `verify`, `replay` | 0.17-0.31 s of CPU | 3.6-6.4 s | Flat profiles. The large run also had more overruns to read. Left alone. |
+
+The other shapes took at most 2.5 times the cores and 3.5 times the memory, and `publish`, `tail` and recovery at most 11 times as long.
+
+**Wide fan-in.** Three designs were weighed on paper. A heap of the inputs' next tags costs a push and a pop for each message, which would slow the port's zones, where all inputs share a tag.
+A list of the events that are ready, refilled by one pass, helps the engine but not replay or recovery. A tree of *lower bounds* over blocks of 16 inputs needs to hear only of a new message, since
+`known` and a queue's first tag otherwise only rise, and where all inputs share a tag it is one pass, as before. With it ("Find a wide federate's next event without a pass over its inputs", 2db4fc4) `hub` has a p50 of 4 ms.
+The random federations of the tests have little fan-in, so it was also built once with a tree for every federate and blocks of one: 2,000 seeds against the sequential reference and 1,000 in the simulator passed.
+A federate still takes the full pass while it has a timeout pending, and for an output that is in a loop or that only some inputs trigger.
+
+**Loops.** With a binary search and one pass to set them all up ("Make many loops cost in proportion to their number", a33fcc9), 1,000 rings went from p50 28 ms and 1.94 cores to 16 ms and 1.35, back to back.
+3,000 still overload one thread a node. The profile is now flat: each ring still makes and sends whole reports of its own.
+
+**What is linear and still dear.** A shard commits as soon as it has anything. With tags that do not line up, 25,000 messages a second took 3.5 cores and 31,000 packets a second, and ten times as many took 4.9.
+Three fifths of the samples were in the kernel, most of them in waking threads.
+
+## The peers
+
+Each driver first ran badly for a reason of ours, which is why their packets are counted too.
+
+| Peer | First | Cause | Then |
+|---|---|---|---|
+| Cyclone DDS | One packet for each message | `dds_write_set_batch` only reaches domains that already exist. | 56 messages a packet |
+| Cyclone DDS | 5.3-5.5 µs a message, failing at 5,000 pipelines | A key for each source, which is the idiom but is not needed here. | 3.8 µs with no key, passing |
+| JetStream | Stalled after 1,000 messages | The C client did not pass on an unlimited `MaxAckPending`, it seems. | A large number works. |
+| HELICS | 25 s to start 8,000 federates | Its cores were made one after the other. | About 9 s on the same busy machine |
+
+A restarted JetStream relay makes its consumer anew at the last acknowledgement. Otherwise new messages would come first, and a cumulative acknowledgement would pass over the old ones.
+HELICS is release 3.6.1, built from source with the system's fmt and spdlog. Its callbacks may not sleep, so one ordinary federate on each core paces the sources, by a dependency that carries no data.
+
+Some things count against us and were left so. Our CPU time covers the run's start and the peers' does not. We encrypt and they do not. `tagwarden up` reads our logs on the same ten cores,
+which was 30% of all samples in `a`. Real-time priority, which would count for us, is off.
+
+Debian's matplotlib removes Boost 1.81 when it is installed, so the plots come from gnuplot.
