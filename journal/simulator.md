@@ -134,10 +134,10 @@ A seed takes about 45 ms of CPU. The hunt used seeds 1 to 50,000. The first fres
 | 35,000, after them | 0 | 1 of the last two bugs |
 | 100,000 (5000001..5100000) at 3e593a0, with faster reads once faults end | 0 | 0 |
 | 100,000 (6000001..6100000), with whole-sync reads | 0 | 1: the durable subscriber's place, since fixed |
-| **100,000** (7000001..7100000) at 8385dbb, after every fix | 0 | **1, open** |
+| **100,000** (7000001..7100000) at 8385dbb, after every fix | 0 | 1, since fixed |
 
-The open one is seed 7088226, a failure of liveness. Its follower does not catch up within 30 s with a shard that writes 16,000 entries a second, which looks like the kind described
-above but was not traced. A leader that sealed fewer, larger batches while earlier ones wait for the disk would probably cure it.
+That one is seed 7088226, a failure of liveness. Its follower does not catch up within 30 s with a shard that writes 16,000 entries a second, which looks like the kind described
+above but was not traced. Sealing fewer, larger batches while earlier ones wait cured it (overtaking.md).
 
 | Reached in 5000001..5100000 | |
 |---|---|
