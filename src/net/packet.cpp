@@ -75,7 +75,7 @@ PacketHead unpack_head(ByteView& packet) {
   std::uint8_t flags = 0;
   decode(packet, head.number);
   decode(packet, flags);
-  if (head.number > greatest_number) throw DecodeError("a packet has an impossible number");
+  if (head.number >= greatest_number) throw DecodeError("a packet has an impossible number");
   if (flags >= 2 * has_echo) throw DecodeError("a packet has an unknown flag");
   head.haste = static_cast<Haste>(flags & haste_bits);
   head.trial = (flags & is_trial) != 0;
