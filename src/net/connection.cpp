@@ -239,9 +239,20 @@ bool Connection::must_wait(Duration& since) {
   return true;
 }
 
+/// Giving back a connection's memory takes time too, and a client may hang up on hundreds at once.
 void Connection::report_closed(const std::string& reason, bool fault) {
+  const Duration began = monotonic();
+  if (ration_ && ration_->requests.is_spent(began)) {
+    pause_.expires_at(instant(ration_->requests.renewed_at()));
+    return pause_.async_wait([self = shared_from_this(), reason, fault](ErrorCode cancelled) {
+      if (!cancelled && !self->closed_) self->report_closed(reason, fault);
+    });
+  }
   close();
   handlers_.closed(reason, fault);
+  if (!ration_) return;
+  release();
+  ration_->requests.charge(began, monotonic());
 }
 
 }  // namespace tw::net
