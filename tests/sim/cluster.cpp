@@ -102,6 +102,7 @@ void Cluster::lose_power(NodeId node) {
 }
 
 void Cluster::forget_process(NodeId node) {
+  if (wires) wires->hang_up(node);
   for (auto& [shard, nodes] : serving_) std::erase(nodes, node);
   std::erase_if(connections_, [&](const auto& entry) {
     const Connection& connection = entry.second;
@@ -122,7 +123,10 @@ void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress
   }
 }
 
+void Cluster::use_packets() { wires.emplace(timeline, fabric, std::bind_front(&Cluster::host, this)); }
+
 void Cluster::reconnect(NodeId node) {
+  if (wires) wires->hang_up(node);
   tell_peers(node, &shard::Worker::on_peer_lost);
   tell_peers(node, &shard::Worker::on_peer_connected);
 }
@@ -157,6 +161,7 @@ void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
     if (envelope.between_shards() && envelope.to == out_of_reach) return;
   }
   if (wiretap) wiretap(frame);
+  if (wires && from.node != to.node) return wires->send(from, to, frame);
   fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
     host(to.node).post(to.worker,
                        [from, frame](shard::Worker& worker) { worker.on_peer_frame(from, *frame); });

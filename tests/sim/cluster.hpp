@@ -11,7 +11,7 @@
 #include "audit/findings.hpp"
 #include "history/batch.hpp"
 #include "protocol/client_messages.hpp"
-#include "sim/host.hpp"
+#include "sim/wires.hpp"
 
 namespace tw::sim {
 
@@ -69,6 +69,8 @@ class Cluster : private Surroundings {
   void lose_power(NodeId node);
   /// Peers see its connections close and open again.
   void reconnect(NodeId node);
+  /// From now on, frames between nodes go in packets.
+  void use_packets();
   void isolate(NodeId node);
   void heal();
   void set_lag(std::string_view federate, Duration lag);
@@ -107,6 +109,7 @@ class Cluster : private Surroundings {
 
   Timeline timeline;
   Fabric fabric{timeline};
+  std::optional<Wires> wires;
   shard::ReplicaOptions options;  // For the nodes that start from now on.
   Happenings happenings;
   std::function<void(ByteView frame)> wiretap;  // Sees each frame that a worker sends to another.

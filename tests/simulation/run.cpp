@@ -18,6 +18,8 @@ class Run {
  public:
   Run(std::uint64_t seed, Detail detail, Disks disks) : detail_(detail), world_(seed, detail.story) {
     chronicle_.syncs_lie = disks == Disks::lying;
+    // The other seeds lose and reorder whole frames, which asks more of the protocols above.
+    if (seed % 3 == 0) world_.cluster.use_packets();
     if (detail.story) fmt::print("{}", describe(world_.scenario));
   }
 
@@ -27,6 +29,11 @@ class Run {
     faults_.check_halts();
     check(stopped);
     world_.count("simulated milliseconds", (world_.now() + 100ms) / 1ms);
+    if (const std::optional<sim::Wires>& wires = world_.cluster.wires) {
+      world_.count("packets: sent", wires->tally.packets);
+      world_.count("packets: sent over the stream", wires->tally.by_stream);
+      world_.count("packets: connections given up", wires->tally.given_up);
+    }
     return std::move(world_.outcome);
   }
 
