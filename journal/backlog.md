@@ -20,5 +20,5 @@ Taking a portion back is a blocking read, asked for one portion ahead. It is the
 Refusing ingress is not enough when the shard that fills up has no ingress port. At its quota a shard stops opening the window of every sender that is already known past its oldest waiting event.
 Those cannot be what it waits for, so this cannot deadlock, and the pressure moves upstream until a client is refused.
 
-Stopping a full shard's own timers can deadlock: two full shards may each need the other's next output. So a bulk shard pauses only for a reader that is absent, and a shard with deadlines never does.
-That is why the quota is not a hard cap.
+Stopping a full shard's own timers can deadlock: two full shards may each need the other's next output. So at first a bulk shard paused only for a reader that is absent.
+[quota.md](quota.md) has what came next.

@@ -117,7 +117,7 @@ bool Engine::visit(std::uint32_t federate) {
 
 bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
-  const bool held = member.quarantined || is_past_stop(event);
+  const bool held = member.quarantined || event > paused_after_ || is_past_stop(event);
   const Time start = held ? forever : later_by(event.time, member.lag);
   const bool due = start <= horizon_;
   wakes_.set(federate, due ? forever : start);
@@ -229,6 +229,12 @@ bool Engine::stop_at(Tag tag) {
   note(history::StopAt{tag});
   state_.stop = tag;
   stop_checked_at_.reset();
+  agenda_.set();
+  return true;
+}
+
+bool Engine::pause_after(Tag tag) {
+  if (std::exchange(paused_after_, tag) >= tag) return false;
   agenda_.set();
   return true;
 }

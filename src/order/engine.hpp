@@ -78,6 +78,8 @@ class Engine {
 
   /// The shard could not run for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
+  /// Runs no later tag until this is raised. Returns true if it was. For a shard in which nothing times out.
+  bool pause_after(Tag tag);
   /// Where this host's clock stands from now on. A change of the shift is logged.
   void set_bearing(const history::Bearing& bearing);
   /// How the messages that arrive from now on got here. Unset it after the last.
@@ -119,6 +121,7 @@ class Engine {
   Scout scout_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
+  Tag paused_after_ = Tag::never();
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;
   // `oldest_event` visits every federate, so `reached_stop` asks again only when its answer may have changed.

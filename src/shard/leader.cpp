@@ -99,7 +99,7 @@ bool Leader::may_log() const {
 }
 
 void Leader::apply_quota() {
-  const bool full = seat_.log.stored_bytes() >= seat_.spec.retention.quota_bytes;
+  const bool full = seat_.trimmer.at_quota();
   // Shards with deadlines always go on. So does one whose receivers are only busy, or two could wait for each
   // other.
   const Index lately = std::exchange(released_at_last_check_, gate_.released());
@@ -108,6 +108,9 @@ void Leader::apply_quota() {
                          behind({parts_.tables.sinks_done + 1}) ||
                          std::ranges::any_of(parts_.tables.subscribers, behind);
   held_by_quota_ = full && !seat_.spec.realtime && abandoned;
+  if (engine_.pause_after(
+          throttle_.review(full && !seat_.spec.realtime, links_.exports(), parts_.state, gate_.released())))
+    has_work_ = true;
   links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
 }
 
@@ -212,10 +215,9 @@ void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteVie
 }
 
 std::optional<std::string> Leader::no_room() const {
-  if (seat_.log.stored_bytes() >= seat_.spec.retention.quota_bytes) {
-    return fmt::format(
-        "shard {} is at its quota of {} bytes: a receiver or a durable subscriber is far behind",
-        seat_.spec.id, seat_.spec.retention.quota_bytes);
+  if (seat_.trimmer.at_quota()) {
+    return fmt::format("shard {}: {}: a receiver or a durable subscriber is far behind", seat_.spec.id,
+                       seat_.trimmer.describe_quota());
   }
   if (gate_.uncommitted_bytes() < max_uncommitted_bytes) return std::nullopt;
   return fmt::format("shard {} cannot commit as fast as it is sent messages{}", seat_.spec.id,

@@ -10,6 +10,7 @@
 #include "shard/sink_feed.hpp"
 #include "shard/snapshotter.hpp"
 #include "shard/subscriptions.hpp"
+#include "shard/throttle.hpp"
 #include "shard/worker.hpp"
 
 namespace tw::shard {
@@ -109,6 +110,7 @@ class Leader {
   std::uint64_t sealed_activity_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;
+  Throttle throttle_;
   bool held_by_quota_ = false;
   bool winding_down_ = false;
   bool wants_replay_ = false;

@@ -70,7 +70,8 @@ void Links::hold_back_beyond(Tag tag) {
   for (const InboundLinkSpec& link : parts_.spec.inbound) {
     const auto channels = std::span{parts_.state.channels}.subspan(link.first_channel, link.imports.size());
     const auto is_past = [tag](const order::ChannelState& channel) {
-      return std::ranges::all_of(channel.readers,
+      return channel.frontier > tag &&
+             std::ranges::all_of(channel.readers,
                                  [tag](const order::Reader& reader) { return reader.input->known > tag; });
     };
     inbound_from(link.from).hold_back(std::ranges::all_of(channels, is_past));

@@ -122,21 +122,36 @@ TEST(Quota, ABulkShardWaitsAndThenCatchesUp) {
   relay.expect_exact(241s, 24'101);
 }
 
-TEST(Quota, AFullReceiverTakesOneMoreWindowAndLeavesTheRestWithItsSender) {
+TEST(Quota, AFullReceiverTakesOneMoreWindowAndThenItsSenderWaitsToo) {
   Relay relay{bulk_file(small_quota) + "[[connect]]\nfrom = \"counter.chatter\"\nto = \"adder.aside\"\n",
               catalog_of<Counter, PatientAdder, Recorder>(), 1};
   relay.run_until(1s);
   relay.kill(relay.home_of("recorder"));
   relay.run_until(500s);  // The quota takes about 100 s to fill, and a 16 MiB window 330 s more.
   const std::uint64_t receiver = relay.status_of("adder").stored_bytes;
-  const std::uint64_t sender = relay.status_of("counter").stored_bytes;
   relay.run_until(540s);
   const std::uint64_t sent_meanwhile = std::uint64_t{4000} * 500;
   EXPECT_LT(relay.status_of("adder").stored_bytes, receiver + sent_meanwhile / 10);
-  EXPECT_GT(relay.status_of("counter").stored_bytes, sender + sent_meanwhile / 2);
+  EXPECT_LT(relay.status_of("counter").stored_bytes, quota * 5 / 4);
   relay.start_all();
   relay.run_until(580s);
   relay.expect_exact(581s, 58'101);
+}
+
+TEST(Quota, ABacklogLeavesRoomOnASmallDiskSoAnOnlyCopyGoesOnByItself) {
+  Relay relay{bulk_file(short_window), catalog_of<Counter, Adder, Recorder>(), 1};
+  storage::SimDisk& disk = disk_of(relay, relay.home_of("counter"), "counter");
+  const std::uint64_t reserved = 128 * quota;
+  disk.set_capacity(reserved + 2 * quota);
+  relay.run_until(1s);
+  relay.kill(relay.home_of("adder"));
+  relay.run_until(200s);
+  EXPECT_THAT(relay.happenings.warnings, has_text("the disk is nearly full"));
+  EXPECT_GT(disk.free_bytes(), reserved);
+  EXPECT_LT(relay.status_of("counter").furthest.time, 150s);
+  relay.start_all();
+  relay.run_until(240s);
+  relay.expect_exact(241s, 24'101);
 }
 
 TEST(Quota, AShardWithDeadlinesGoesOn) {
