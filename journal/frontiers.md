@@ -13,6 +13,17 @@ with no second mechanism for the list, and it also serves banks whose members ha
 
 In the first run of the port on 4 nodes, all link control came to 2.46 MB beside 429 MB of messages: 0.57%.
 
+[The chorus](../examples/chorus) is the hard case, with silence on 99% of ticks. The plain set-up is the same module with a one-byte message on each of the 20,000 connections at each tick.
+Both ran on 8 nodes with one copy, over TCP:
+
+| | Bytes a tick to announce silence | Bytes a tick of data | Cores | Lag p50 |
+|---|---|---|---|---|
+| A null message on each edge | 71,800 | 3,800 | 1.89 | 2.6 ms |
+| Frontiers | 2,000 | 3,800 | 1.06 | 1.4 ms |
+
+That first run had 1.17 packets a tick on each link, and not one. The rest were acknowledgements, each woken by its own timer just after a parcel had left. They now wait up to 20 ms for a parcel
+that goes their way, but only while such parcels flow, and never when they would open a window or end a stop.
+
 The work is still per channel at both ends. Only the bytes are per group.
 
 ## Frontiers are not logged
@@ -35,3 +46,11 @@ that bound, and may creep only one stride past it. A loop in one shard is the sa
 Link sequence numbers could not serve as the counts: they include traffic that is not the loop's, and would never agree under load.
 
 The price is that a loop advances one distinct tag for each exchange, and solving it reads all of its members.
+
+Two nodes, with a rally of three microsteps at each tick, for 3 s. The plain set-up is a throw-away patch that lets frontiers go round by themselves.
+
+| | Rallies done | Progress bytes | Cores |
+|---|---|---|---|
+| Frontiers alone, a tick each 100 ms | 1 of 31: it never reaches the second tick | 1,007,000 | 0.87 |
+| Reports, a tick each 100 ms | 31, with a lag of 0.5 ms | 24,600 | 0.04 |
+| Reports, a tick each second | 4 of 4 | 5,400 | 0.02 |

@@ -13,6 +13,7 @@ explains is blamed by its verdicts. Following each timeout up the graph was not 
 - A paused leader is deposed, so its own record of the pause is never committed. It logs its worst recent stall again when it gets the shard back.
 - In the port nearly every shard is downstream of every other, so the shard graph alone would fold a late lidar into any pause. Lateness is counted apart for sources, which nothing upstream can delay.
 - Counts are kept for each 100 ms and pair of shards. Listing an incident reads the logs a second time.
+- A stage that passes on a timeout misses its receiver by microseconds, which is `too close to tell`. One late source showed as five incidents until such lateness, too, was looked for upstream.
 - A first leader 1 ms after the origin counted as an outage, and took the blame for a late sender. A start now counts only if it is over 5 ms late.
 
 | Load | Fault | Timeouts | Incidents |

@@ -3,19 +3,21 @@
 ## The problem
 
 A hop's margin is 4 ms, and clocks may differ by 5. On the simulated cluster (a source and 11 stages over 4 nodes, a 100 ms budget, 1 ms of delay, clocks at +2.5, -2.5, +2 and -2 ms
-drifting by 100 parts in a million, the source 80 ms late for 31 ticks) one timeout caused another further down at every tick. The port was run at scale 0.05 on 4 nodes with 3 copies,
-the same four clocks, and `yard[0]` 80 ms late for 40 ticks. Each port figure is one 8 s run on a heavily loaded machine, with data in memory.
+drifting by 100 parts in a million, the source 80 ms late for 31 ticks) one timeout caused another further down at every tick. With shifts none did.
 
-| Timeouts past the first receiver | No estimate | Shifted |
+The port at first showed no cure. At scale 0.05 with 1 ms of delay, one late chain had 38 knock-on timeouts without the estimate, 44 to 183 with it, and 53 to 169 with no skew at all.
+The shifts' jitter was suspected, wrongly: the records showed each shift set once, and right to 0.15 ms. The cause was the hop, which took 3.9 ms of its 4. Exact shifts put *every* hop on that edge, where
+raw skew gave every other hop 4 ms to spare. The planner now adds [margins](budgets.md#margins), and each cure is needed.
+
+The port at scale 0.05 on 4 nodes with 3 copies, logs in memory, the same four clocks drifting by 50 to 100 parts in a million, 1 ms of delay, and the five first stages 80 ms late. The second stages time out
+205 times in each run. Timeouts further down, with each cure switched off by a throw-away patch:
+
+| | No estimate | Shifted |
 |---|---|---|
-| Simulated, 1 or 3 copies | 31 | 0 |
-| The port, no delay | 1 | 0, 0 |
-| The port, 1 ms of delay | 38 | 82, 44, 183 |
-| The port, 1 ms of delay, equal clocks | 53 | 75, 169 |
+| No margins | 157 | 58 |
+| Margins | 126 | **0** |
 
-So the port shows no cure yet. Without delay it hardly failed in the first place, perhaps because that chain runs between clocks that are close.
-With 1 ms of delay it cascades with no skew at all, and the counts vary fourfold between runs. A commit and a crossing are then three trips, which leaves almost nothing of the
-default `hop` of 4 ms. Shifts cannot cure that; such a network needs a larger `hop`, which was not measured. The runs with estimates were the worse ones. Whether that is load or the shifts' own jitter, about 0.2 ms, is open.
+At scale 0.25, with one clock stepping back by 3 ms as well, 26 were left of 1,025. With the machine's load average at 100 and hops over 5.5 ms there were 1,900 to 5,300: no margin that fits the budget cures that.
 
 With beacons switched off, the test of clocks at +5 and -5 ms fails, and so do 16 of the 18 tests of verdicts. Beacons raise the small port's progress bytes from 2.7% of its data to 3.0%.
 
