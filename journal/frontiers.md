@@ -23,6 +23,7 @@ Both ran on 8 nodes with one copy, over TCP:
 
 That first run had 1.17 packets a tick on each link, and not one. The rest were acknowledgements, each woken by its own timer just after a parcel had left. They now wait up to 20 ms for a parcel
 that goes their way, but only while such parcels flow, and never when they would open a window or end a stop.
+With datagrams it was 1.33 again, as a third of the links had lost a packet while they opened and so acknowledged eagerly for 30 s. Such losses no longer count, and it is 1.000.
 
 The work is still per channel at both ends. Only the bytes are per group.
 

@@ -24,3 +24,20 @@ explains is blamed by its verdicts. Following each timeout up the graph was not 
 | | A pause during a late feed | 325 | 2, one for each |
 | The port, scale 0.05, 8 nodes | 300 ms pause | 12 | 1, `stalled` |
 | | Killed for 2 s | 0 | none: the failover made nothing late |
+
+## Storms
+
+The port at scale 0.25 on 8 nodes, logs in memory, with one node paused for 300 ms. The plain set-up is its file with 25 ms for every fusion, zone and guard, and 60 ms for every yard stage.
+With one copy nothing takes over, so the whole pause is felt.
+
+| Copies | Maxwaits | Timeouts | At direct neighbours | Knock-on |
+|---|---|---|---|---|
+| 1 | Equal | 1,133 | 84% | 185 |
+| 1 | `auto` | 969 | 100% | 0 |
+| 3 | Equal | 262 | 80% | 52 |
+| 3 | `auto` | 75 | 100% | 0 |
+
+The failover was 30 ms slower in the third row than in the fourth, so compare their shares and not their totals. The plain storm is mild because placement keeps most paths on one node.
+
+At scale 0.5 two runs of three had 12 and 14 knock-on timeouts. All were on inputs from one node, which held a copy of the paused shard and was slow to send during the failover; why was not traced.
+At scale 1 the node that took over had two shards' work for one thread, and on the loaded machine it did not catch up.

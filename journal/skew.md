@@ -17,7 +17,7 @@ The port at scale 0.05 on 4 nodes with 3 copies, logs in memory, the same four c
 | No margins | 157 | 58 |
 | Margins | 126 | **0** |
 
-At scale 0.25, with one clock stepping back by 3 ms as well, 26 were left of 1,025. With the machine's load average at 100 and hops over 5.5 ms there were 1,900 to 5,300: no margin that fits the budget cures that.
+At scale 0.25, with one clock stepping back by 3 ms as well, 26 to 293 were left of 1,025, in bursts at a few ticks. With the machine's load average at 100 and hops over 5.5 ms there were 1,900 to 5,300: no margin that fits the budget cures that.
 
 With beacons switched off, the test of clocks at +5 and -5 ms fails, and so do 16 of the 18 tests of verdicts. Beacons raise the small port's progress bytes from 2.7% of its data to 3.0%.
 
