@@ -161,16 +161,19 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   }
   const auto entry = wanted && index >= parts_.log.first() ? parts_.log.read(index) : std::nullopt;
   if (!entry || entry->thin) return std::nullopt;
+  // Copies count as well, or many subscribers to the same outputs would multiply the work of a poll.
+  std::size_t bytes = entry->payload->size();
   history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     for (Feed* const feed : readers_[emit.channel]) {
-      if (feed->sharing && ++feed->taken > feed->place.cursor.taken)
-        feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
+      if (!feed->sharing || ++feed->taken <= feed->place.cursor.taken) continue;
+      feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
+      bytes += emit.payload.size();
     }
   });
   for (auto& [client, feed] : feeds_) {
     if (feed.sharing) feed.place.cursor = {index + 1};
   }
-  return entry->payload->size();
+  return bytes;
 }
 
 void Subscriptions::speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after) {

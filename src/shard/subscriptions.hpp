@@ -44,8 +44,8 @@ class Subscriptions {
 
   /// Moves `head_` on, with every feed that is there.
   void advance_head();
-  /// Gives an entry to every feed that is at it, in one pass, and returns its size. Returns nothing if no
-  /// feed is, or if the entry is not here whole.
+  /// Gives an entry to every feed that is at it, in one pass, and returns the bytes read and copied. Returns
+  /// nothing if no feed is, or if the entry is not here whole.
   std::optional<std::size_t> share(Index index);
   /// Lets the feeds that are behind read, and returns when to call it again.
   Duration take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries);
