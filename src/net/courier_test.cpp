@@ -180,6 +180,12 @@ TEST(Courier, ALossCostsAFewRoundTrips) {
   }
 }
 
+TEST(Courier, ScatteredLossIsNotTakenForCongestion) {
+  Pair pair{{.loss = 0.05}};
+  pair.tick(300, 0, 200'000);
+  EXPECT_LE(pair.worst_lag(0, 10), 20ms);
+}
+
 TEST(Courier, InCalmFlowsSharePacketsAndAcknowledgementsRideOnThem) {
   Pair pair{{}};
   pair.run_for(1s);

@@ -12,9 +12,11 @@ constexpr Duration first_answer_time = 10ms;
 constexpr Duration least_margin = 1ms;
 
 constexpr std::size_t least_window = std::size_t{32} << 10U;
-/// At 1% loss, one such sample in 20,000 has this many losses.
-constexpr unsigned sample_packets = 64;
-constexpr unsigned congestion_losses = 6;
+/// Large enough that 5% of scattered loss seldom passes for a tenth.
+constexpr unsigned sample_packets = 256;
+constexpr unsigned congestion_losses = 26;
+/// After a cut, the window grows slowly for this long.
+constexpr Duration cautious_for = 200ms;
 
 constexpr std::size_t least_lane_window = std::size_t{256} << 10U;
 constexpr Duration tolerable_queue = 2ms;
@@ -48,7 +50,8 @@ void PathGauge::watch_queue(Duration sample, Duration now) {
 }
 
 void PathGauge::on_acknowledged(std::size_t bytes, Duration sent_at, std::size_t in_flight, Duration now) {
-  if (sent_at > cut_at_) window_ = std::min(most_window_, window_ + bytes / 16);
+  const std::size_t growth = bytes / (now - cautious_for < cut_at_ ? 64 : 16);
+  if (sent_at > cut_at_) window_ = std::min(most_window_, window_ + growth);
   count(sent_at, false, in_flight, now);
 }
 
