@@ -321,7 +321,9 @@ void LogWriter::retire(SegmentFile file) {
 // It comes after the report that commits wait for, and is left out of most steps while there is plenty.
 void LogWriter::measure_room() {
   if (progress_.free_bytes >= plenty_of_room && ++steps_ % steps_between_measures != 0) return;
-  progress_.free_bytes = disk_.free_bytes();
+  const std::uint64_t before = std::exchange(progress_.free_bytes, disk_.free_bytes());
+  // An owner that waits for room may write nothing more, and so get no other report.
+  if (before < plenty_of_room && progress_.free_bytes > before) report();
 }
 
 void LogWriter::report() {
