@@ -28,11 +28,11 @@ bool Waits::satisfied(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
   bool known = true;
   Time earliest = forever;
-  for (const Input& input : member.inputs) {
-    if (input.settled_before(member.needed(input, event))) continue;
+  member.each_input_open_at(event, [&](const Input& input) {
+    if (input.settled_before(member.needed(input, event))) return;
     known = false;
     earliest = std::min(earliest, deadline(member, input, event));
-  }
+  });
   deadlines_.set(federate, earliest);
   return known;
 }
