@@ -56,3 +56,22 @@ Some things count against us and were left so. Our CPU time covers the run's sta
 which was 30% of all samples in `a`. Real-time priority, which would count for us, is off.
 
 Debian's matplotlib removes Boost 1.81 when it is installed, so the plots come from gnuplot.
+
+## First figures
+
+One run each of `a`, on ten cores of that busy machine, with logs in memory. Our runs at 4.8 million and with 4 threads had real-time priority. They chose the settings, and are no result.
+
+| System | Messages/s | On time | µs each |
+|---|---|---|---|
+| Tagwarden, a node per stage, 2 threads each | 3.6 million; 4.8 million | 100%; 98.9% | 1.08; 1.14 |
+| The same at 6 million, four times | | 0% | |
+| With 4 threads each | 6 million | 99.99% | 1.01 |
+| Tagwarden, one node | 6 million | 100%, and 0% in an earlier run | 0.71 |
+| Tagwarden, three copies | 1.5 million | 100% | 2.44 |
+| Cyclone DDS | 1.5 million; 1.8 million | 100%; 97.6% | 3.8; 4.1 |
+| HELICS | 600,000 | 51% at best | 15-17 |
+| JetStream, one copy | 120,000 | 93-97% | 41-44 |
+| JetStream, three copies | 60,000 | 99.9%, and 0% at 45,000 later | 90-120 |
+
+Past its limit ours does not slow down gently: offered 6 million with two threads it delivered well under half, and held 1.5 GB. `Dispatch::route`, `MessageQueue::pack` and `Stepper::gather` then
+lead the profile. A likely cause is that a stage which is behind goes on reading, so that its 10,000 queues leave the cache.
