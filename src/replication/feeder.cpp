@@ -16,9 +16,6 @@ constexpr Index catch_up_lag = 64;
 /// Skipping costs the peer its history, which is not worth it to save sending fewer entries than this.
 constexpr Index least_skip = 256;
 constexpr int entries_per_poll = 256;
-/// A spare peer waits for no more than this, so that it never seems to be catching up.
-constexpr Index most_held_entries = catch_up_lag / 2;
-constexpr std::uint64_t most_held_bytes = mebibyte;
 
 }  // namespace
 
@@ -81,21 +78,8 @@ void Feeder::earn_credit() {
   credit_ = std::min(credit_, static_cast<std::int64_t>(catch_up_window));
 }
 
-void Feeder::offer(Pace pace) {
-  const Index last = local_.log().last();
-  // Nor may it fall so far behind that what it lacks could be trimmed.
-  const Index most_held = std::min(most_held_entries, (last + 1 - local_.log().needed_from()) / 4);
-  if (pace == Pace::spare && last - offered_ < most_held &&
-      local_.appended_bytes() - offered_bytes_ < most_held_bytes &&
-      local_.now() < sent_at_ + local_.settings().heartbeat) {
-    return;
-  }
-  offered_ = last;
-  offered_bytes_ = local_.appended_bytes();
-}
-
 bool Feeder::may_send(bool paced) {
-  if (next_ > offered_ || !responsive() || !peer_has_room_) return false;
+  if (next_ > local_.log().last() || !responsive() || !peer_has_room_) return false;
   if (in_flight_.bytes() >= (paced ? catch_up_window : live_window)) return false;
   if (!paced) return true;
   if (credit_ <= 0) return local_.due(local_.now() + pacing_step);
@@ -104,12 +88,11 @@ bool Feeder::may_send(bool paced) {
   return false;
 }
 
-void Feeder::poll(Pace pace) {
-  offer(pace);
+void Feeder::poll(bool urgent) {
   skip_if_far_behind();
   earn_credit();
   for (int sent = 0;; ++sent) {
-    const bool paced = pace != Pace::urgent && next_ + catch_up_lag <= local_.committed();
+    const bool paced = !urgent && next_ + catch_up_lag <= local_.committed();
     if (!may_send(paced)) break;
     if (sent == entries_per_poll) {
       local_.step_again();

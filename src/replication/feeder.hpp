@@ -4,12 +4,6 @@
 
 namespace tw::replication {
 
-enum class Pace : std::uint8_t {
-  urgent,  // Commits wait for the peer, so even catch-up goes at full speed.
-  prompt,  // New entries go at once, and catch-up is paced.
-  spare,   // Commits do without it, so new entries wait and go together, about once a heartbeat.
-};
-
 /// Streams this copy's log to one other. The log must only grow at its end while a feeder lives.
 class Feeder {
  public:
@@ -22,7 +16,8 @@ class Feeder {
   /// Sends no entries until the peer is heard again.
   void suspect() { heard_at_ = long_ago; }
 
-  void poll(Pace pace);
+  /// Catch-up is paced unless it is `urgent`, when commits wait for it.
+  void poll(bool urgent);
   void send_heartbeat(bool take_over);
 
   [[nodiscard]] Nonce pull() const { return pull_; }
@@ -32,7 +27,6 @@ class Feeder {
   void skip_if_far_behind();
   void go_to(Index next);
   void earn_credit();
-  void offer(Pace pace);
   bool may_send(bool paced);
   [[nodiscard]] Append next_head() const;
   void send(const Append& append, const SharedBytes& body);
@@ -41,8 +35,6 @@ class Feeder {
   CopyId to_;
   Nonce pull_;
   Index next_;
-  Index offered_ = 0;  // Entries past this are held back.
-  std::uint64_t offered_bytes_ = 0;
   std::optional<Index> skipped_to_;
   std::uint64_t pass_ = 1;
   std::uint64_t first_valid_pass_ = 1;

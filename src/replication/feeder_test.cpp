@@ -36,7 +36,7 @@ TEST_F(Streams, AnyTwoDisksCommitAndOneDoesNot) {
 }
 
 TEST_F(Streams, ABusyShardSendsOnlyEntriesAndOneAckForEachSync) {
-  group.member(1).sync_time = group.member(2).sync_time = 5ms;
+  group.member(1).sync_time = 5ms;
   found();
   std::array<int, 3> sent_by{};
   group.filter = [&](CopyId from, CopyId to, const Message&) {
@@ -45,39 +45,6 @@ TEST_F(Streams, ABusyShardSendsOnlyEntriesAndOneAckForEachSync) {
   };
   group.run(1s);
   EXPECT_THAT(sent_by, testing::ElementsAre(1000, 200, 0));
-}
-
-TEST_F(Streams, TheSpareCopyWritesOnceAHeartbeatAndMissesNothing) {
-  found();
-  group.run(100ms);
-  std::array<int, 3> acks_from{};
-  group.filter = [&](CopyId from, CopyId, const Message& message) {
-    acks_from[from] += std::holds_alternative<Ack>(message) ? 1 : 0;
-    return true;
-  };
-  group.run(1s);
-  EXPECT_EQ(acks_from[1], 1000);
-  EXPECT_LE(acks_from[2], 200);
-  EXPECT_EQ(group[0].status().current_copies, 3);
-  group.proposals_per_step = 0;
-  group.run(sim::heartbeat + 5ms);
-  EXPECT_EQ(log(2).synced(), log(0).last());
-}
-
-TEST_F(Streams, TheSpareCopyTakesThePlaceOfOneThatStalls) {
-  found();
-  group.run(100ms);
-  const Index usual_wait = log(0).last() - group[0].committed();
-  for (const CopyId stalled : {1, 2, 0, 1}) {
-    group.member(stalled).disk_stuck = true;
-    for (int step = 0; step < 100; ++step) {
-      group.step();
-      ASSERT_LE(log(0).last() - group[0].committed(), usual_wait + (step < 10 ? 6 : 1))
-          << stalled << " " << step;
-    }
-    group.member(stalled).disk_stuck = false;
-    group.run(100ms);
-  }
 }
 
 TEST_F(Streams, ReorderingCausesNoResending) {

@@ -11,17 +11,12 @@ constexpr int greatest_current_lag = 4;
 constexpr int healthy_before_handback = 10;
 constexpr int rest_after_failed_handover = 4;
 
-// In tenths of a heartbeat.
-constexpr int slow_commit = 4;
-constexpr int wary_for = 20;
-
 /// A leader whose disk stands still commits on the other two, until it holds this much in memory.
 constexpr std::size_t max_leader_unsynced_bytes = 64 * mebibyte;
 
 }  // namespace
 
-Leadership::Leadership(Local& local)
-    : local_(local), spare_(local.peers().back()), slow_at_(local.now()), supported_at_(local.now()) {
+Leadership::Leadership(Local& local) : local_(local), supported_at_(local.now()) {
   for (const CopyId peer : local.peers()) {
     followers_.push_back({.id = peer,
                           .feeder = {local, peer, from_leader},
@@ -41,7 +36,6 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
   peer.latest = ack;
   if (!ack.counts) return;
   supported_at_ = local_.now();
-  const std::pair before{held(), local_.committed()};
   peer.counted = std::max(peer.counted, ack.synced);
   if (ack.held > held() && local_.log().term_at(ack.held) == local_.term()) held_ = ack.held;
   if (peer.counted >= peer.goal) {
@@ -50,10 +44,6 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
     peer.goal_set_at = local_.now();
   }
   advance_commit();
-  if (from != spare_ || before == std::pair{held(), local_.committed()} || commits_are_quick()) return;
-  for (const Follower& other : followers_) {
-    if (other.id != from) spare_ = other.id;
-  }
 }
 
 void Leadership::on_restarted(CopyId copy) {
@@ -79,30 +69,12 @@ void Leadership::advance_commit() {
   }
 }
 
-bool Leadership::commits_are_quick() {
-  const Duration tenth = local_.settings().heartbeat / 10;
-  const storage::Log& log = local_.log();
-  const auto answered = [&] { return watched_.receipt <= held() && watched_.sync <= local_.committed(); };
-  if (answered()) {
-    watched_ = local_.awaiting();
-    watched_at_ = local_.now();
-  }
-  // A commit that is ahead of this copy's own disk has needed both followers.
-  if (log.synced() < std::min(local_.committed(), local_.awaiting().sync) ||
-      (!answered() && local_.due(watched_at_ + slow_commit * tenth))) {
-    slow_at_ = local_.now();
-  }
-  return local_.now() >= slow_at_ + wary_for * tenth;
-}
-
 bool Leadership::poll(bool retiring) {
   if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
   advance_commit();
-  const bool at_ease = commits_are_quick() && !handover_;
   for (Follower& peer : followers_) {
     const auto stands_in = [&](const Follower& other) { return other.id != peer.id && current(other); };
-    const Pace pace = at_ease && peer.id == spare_ ? Pace::spare : Pace::prompt;
-    peer.feeder.poll(std::ranges::any_of(followers_, stands_in) ? pace : Pace::urgent);
+    peer.feeder.poll(std::ranges::none_of(followers_, stands_in));
   }
   if (!local_.settings().pinned) hand_over(retiring);
   return true;

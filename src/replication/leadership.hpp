@@ -41,7 +41,6 @@ class Leadership {
 
   Follower& follower(CopyId copy);
   void advance_commit();
-  bool commits_are_quick();
   [[nodiscard]] bool current(const Follower& follower) const;
   [[nodiscard]] bool overloaded() const;
   std::optional<CopyId> choose_successor(bool retiring);
@@ -50,12 +49,6 @@ class Leadership {
   Local& local_;
   std::vector<Follower> followers_;
   Index held_ = 0;
-  /// Each entry costs a copy several wake-ups, and a commit needs only one follower. So while commits are
-  /// quick, this one is fed in larger portions.
-  CopyId spare_;
-  Awaiting watched_;       // The answers that are being timed,
-  Duration watched_at_{};  // and since when.
-  Duration slow_at_;       // When a commit last seemed to need the spare.
   Duration supported_at_;  // When a follower that counts was last heard.
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;

@@ -43,7 +43,7 @@ class Scenario : public testing::Test {
   Group group;
 
  private:
-  Index furthest() { return std::max({log(0).last(), log(1).last(), log(2).last(), group.committed()}); }
+  Index furthest() { return std::max({log(0).last(), log(1).last(), log(2).last()}); }
 };
 
 }  // namespace tw::replication::sim
