@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t live_window = std::uint64_t{16} << 20U;
 /// Smaller, so that a backlog reaches the receiver in portions that do not hold up its live work.
 constexpr std::uint64_t backlog_window = std::uint64_t{2} << 20U;
+constexpr std::size_t small_parcel = std::size_t{16} << 10U;
 constexpr Duration first_hello_retry = std::chrono::milliseconds{10};
 
 /// Sorts single-channel frontiers, and joins equal neighbours.
@@ -133,7 +134,9 @@ Duration Outbound::flush(Index released, Duration now) {
   // What the receiver has committed may be trimmed, so never go back to it.
   through_ = std::max(through_, receipt_.clear);
   if (receiver_) {
-    if (has_news() || now >= speak_at_) send_parcel(now);
+    if (has_news())
+      speak_at_ = std::min(speak_at_, messages_.size() < small_parcel ? sent_at_ + spec_.spacing : now);
+    if (now >= speak_at_) send_parcel(now);
   } else if (now >= speak_at_) {
     for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.to, Hello{epoch_});
     speak_at_ = now + hello_retry_;
@@ -154,6 +157,7 @@ void Outbound::send(Parcel& parcel, history::Writer& messages, Duration now) {
   wire_.send(*receiver_, spec_.to, parcel, messages.view());
   furthest_sent_ = std::max(furthest_sent_, through_);
   bytes_sent_ += messages.size();
+  sent_at_ = now;
   speak_at_ = now + keepalive;
   messages.clear();
 }

@@ -106,6 +106,7 @@ class Outbound {
   std::uint64_t bytes_at_repayment_ = 0;  // Sent, up to the end of the last portion.
   Time repayment_dated_ = Time::min();
   Duration speak_at_ = Duration::min();
+  Duration sent_at_ = Duration::min();
   Duration heard_at_ = Duration::min();
   Duration hello_retry_;
 

@@ -68,6 +68,7 @@ struct OutboundLinkSpec {
   std::vector<WorkerAddress> copies;
   // Outputs at the same place in the graph stand side by side, so that one watermark covers a run of them.
   std::vector<Channel> channels;
+  Duration spacing{};  // The least time between small parcels, to spare a receiver that has many links.
 };
 
 struct ImportSpec {

@@ -70,6 +70,8 @@ class Engine {
   [[nodiscard]] std::vector<Blocked> blocked(std::size_t most) const;
   /// Steps, arrivals and promises so far, leaving out those beyond a stop.
   [[nodiscard]] std::uint64_t activity() const { return activity_; }
+  /// Steps so far of sinks, and of federates with a budget.
+  [[nodiscard]] std::uint64_t results() const { return results_; }
 
   /// An earlier leader may have run the tags before `bound`, with no timeout. They are to come out the same.
   void bind(Time bound);
@@ -124,6 +126,7 @@ class Engine {
   Tag paused_after_ = Tag::never();
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;
+  std::uint64_t results_ = 0;
   // `oldest_event` visits every federate, so `reached_stop` asks again only when its answer may have changed.
   mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.
   mutable bool reached_stop_ = false;

@@ -9,6 +9,9 @@ namespace {
 constexpr std::uint32_t most_copies = 3;
 constexpr double busy_events_a_second = 50'000;
 constexpr Duration bulk_commit_spacing = std::chrono::milliseconds{10};
+constexpr std::size_t few_links = 8;
+constexpr Duration spacing_per_link = std::chrono::milliseconds{2};  // So a hub gets 500 parcels a second.
+constexpr Duration longest_link_spacing = std::chrono::milliseconds{200};
 
 /// Federates share a shard exactly if they agree on all of this.
 struct ShardKey {
@@ -90,6 +93,23 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
                            .retention = topology.federation.retention});
   }
   space_bulk_commits(plan, traffic);
+}
+
+void spare_hubs(std::span<const Lane> lanes, Plan& plan) {
+  std::vector<Duration> spacings(plan.shards.size());
+  for (ShardSpec& shard : plan.shards) {
+    // Each round of a loop would pay the spacing.
+    const bool shares_loop =
+        std::ranges::any_of(shard.loops, [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
+    if (lanes[shard.federates.front().id] != Lane::bulk || shares_loop || shard.inbound.size() <= few_links)
+      continue;
+    spacings[shard.id] =
+        std::min<Duration>(std::ssize(shard.inbound) * spacing_per_link, longest_link_spacing);
+    shard.commit_spacing = std::max(shard.commit_spacing, spacings[shard.id] / 2);
+  }
+  for (ShardSpec& shard : plan.shards) {
+    for (OutboundLinkSpec& link : shard.outbound) link.spacing = spacings[link.to];
+  }
 }
 
 }  // namespace tw::plan

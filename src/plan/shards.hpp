@@ -11,4 +11,8 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
                  const Units& units, std::span<const WorkerAddress> addresses,
                  std::span<const std::uint32_t> ranks, Plan& plan);
 
+/// Spaces out the parcels to, and the commits of, each wired shard that has no deadline and many links, so
+/// that its node's packets do not grow with their number.
+void spare_hubs(std::span<const Lane> lanes, Plan& plan);
+
 }  // namespace tw::plan

@@ -39,6 +39,7 @@ class CommitGate {
   [[nodiscard]] Index released() const { return released_; }
   [[nodiscard]] std::size_t uncommitted_bytes() const { return uncommitted_bytes_ + batch_.size(); }
   [[nodiscard]] bool has_unsealed() const { return !batch_.empty() || !actions_.empty(); }
+  [[nodiscard]] bool has_actions() const { return !actions_.empty(); }
 
   /// Runs `action` once everything logged so far is committed. If this leader is deposed first, never.
   void after_commit(std::function<void()> action) { actions_.push_back(std::move(action)); }

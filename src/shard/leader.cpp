@@ -22,6 +22,8 @@ constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
 // open a little longer.
 constexpr Duration spacing_per_uncommitted = 250us;
 constexpr Index most_spacings = 4;
+// A batch that nobody waits for, such as arrivals that complete no tag, stays open for more.
+constexpr Duration unawaited_spacing = 20ms;
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
 constexpr std::size_t waits_in_status = 8;
@@ -154,9 +156,17 @@ void Leader::work(Time heard) {
   seal();
 }
 
+bool Leader::is_awaited() {
+  return engine_.frontiers().has_news() || engine_.results() != sealed_results_ || gate_.has_actions() ||
+         subscriptions_.any() || parts_.state.stop;
+}
+
 Duration Leader::next_seal_at() {
   const std::size_t waiting = gate_.batch().size();
   if (waiting == 0 || waiting >= batch_bytes) return Duration::min();
+  if (!is_awaited()) return sealed_at_ + std::max(seat_.spec.commit_spacing, unawaited_spacing);
+  // Under a lease the wait is one round trip, and a second batch on its way would only cost packets.
+  if (parts_.tables.lease.in_force() && gate_.sealed() > gate_.let_out()) return sealed_at_ + seat_.spec.hop;
   const auto ahead = static_cast<int>(std::min(gate_.sealed() - gate_.let_out(), most_spacings));
   return sealed_at_ + std::max(seat_.spec.commit_spacing, ahead * spacing_per_uncommitted);
 }
@@ -170,6 +180,7 @@ void Leader::seal() {
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
                                        engine_.furthest().time, subscriptions_.any());
   if (bytes > 0) sealed_at_ = now;
+  sealed_results_ = engine_.results();
   if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity())
     last_active_ = gate_.sealed();
   links_.sealed(gate_.sealed());

@@ -83,6 +83,8 @@ class Leader {
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
   void run_federates(Time heard, Time start);
   bool may_catch_up();
+  /// Whether anything outside the shard waits for the open batch.
+  bool is_awaited();
   Duration next_seal_at();
   void seal();
 
@@ -107,6 +109,7 @@ class Leader {
   std::optional<Time> caught_up_by_;  // Set while it is far behind: when it should no longer be.
   Duration snapshot_at_ = forever;
   Duration sealed_at_ = Duration::min();
+  std::uint64_t sealed_results_ = 0;
   std::uint64_t sealed_activity_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;

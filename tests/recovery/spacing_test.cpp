@@ -45,7 +45,8 @@ TEST(CommitSpacing, SpacedCommitsAreFewerAndLoseNothingInACrash) {
 
 TEST(CommitSpacing, ALeaderSealsFewerBatchesWhileItsDiskIsBehind) {
   const auto entries = [](Duration sync) {
-    const std::string file = R"(federate.counter = { type = "Counter", timers.tick.period = "50us" })";
+    const std::string file = R"(federate.counter = { type = "Counter", timers.tick.period = "50us" }
+                                budget.soon = { federates = "counter", within = "40ms" })";
     sim::Cluster cluster{file, catalog_of<Counter>(), 1, 1};
     cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = sync;
     cluster.start_all();
@@ -70,6 +71,59 @@ TEST(CatchUp, AShardGainsOnTheClockEvenIfItsCommitsAreSlow) {
   cluster.run_until(3500ms);
   const auto status = std::get<protocol::ShardStatus>(cluster.ask(0, protocol::GetStatus{}).value());
   EXPECT_GE(status.furthest.time, 3490ms);
+}
+
+TEST(CommitSpacing, WorkThatNobodyAwaitsSharesCommits) {
+  const abi::Catalog catalog = catalog_of<Counter>();
+  const auto commits = [&](const std::string& budget) {
+    const std::string file = "[federate.counter]\ntype = 'Counter'\ntimers.tick.period = '2ms'\n" + budget;
+    const Plan plan = config::prepare_text(file, catalog, config::local_cluster(1)).plan;
+    sim::Cluster cluster{plan, catalog};
+    cluster.start_all();
+    cluster.run_until(1s);
+    EXPECT_TRUE(cluster.stop_at({1100ms}));
+    EXPECT_EQ(cluster.verify(true).violations.count, 0U);
+    return cluster.history(0).size();
+  };
+  EXPECT_GT(commits("[budget.soon]\nfederates = 'counter'\nwithin = '40ms'"), 5 * commits(""));
+}
+
+TEST(LinkSpacing, AHubWithoutADeadlineHearsLessOftenFromEachOfManyLinks) {
+  const abi::Catalog catalog = catalog_of<Counter, Adder>();
+  const auto plan_for = [&](int senders, const std::string& maxwait) {
+    const std::string file = fmt::format(R"(
+[federate.counter]
+type = "Counter"
+count = {0}
+pin = {{ start = 1, step = 1 }}
+[federate.adder]
+type = "Adder"
+count = {0}
+pin = 0
+maxwait = "{1}"
+[[connect]]
+from = "counter.count"
+to = "adder"
+)",
+                                         senders, maxwait);
+    return config::prepare_text(file, catalog, config::local_cluster(senders + 1)).plan;
+  };
+  const auto spacing = [](const Plan& plan) { return plan.shards.back().outbound.at(0).spacing; };
+  EXPECT_EQ(spacing(plan_for(8, "forever")), 0ms);
+  EXPECT_EQ(spacing(plan_for(20, "30ms")), 0ms);
+  const Plan plan = plan_for(20, "forever");
+  EXPECT_EQ(spacing(plan), 40ms);
+
+  sim::Cluster cluster{plan, catalog};
+  cluster.start_all();
+  ASSERT_TRUE(cluster.stop_at({1s}));
+  const audit::Findings findings = cluster.verify(true);
+  EXPECT_EQ(findings.violations.count, 0U);
+  EXPECT_EQ(findings.messages_checked(), 20U * 101);
+  std::size_t parcels = 0;
+  for (const storage::Entry& entry : cluster.history(0))
+    history::scan_batch(*entry.payload, [&](const history::LinkPosition&) { ++parcels; });
+  EXPECT_LT(parcels, 20U * 30);
 }
 
 }  // namespace
