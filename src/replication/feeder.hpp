@@ -22,6 +22,7 @@ class Feeder {
 
   [[nodiscard]] Nonce pull() const { return pull_; }
   [[nodiscard]] bool responsive() const;
+  [[nodiscard]] Duration sent_at() const { return sent_at_; }
 
  private:
   void skip_if_far_behind();

@@ -37,7 +37,11 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
   if (!ack.counts) return;
   supported_at_ = local_.now();
   peer.counted = std::max(peer.counted, ack.synced);
-  if (ack.held > held() && local_.log().term_at(ack.held) == local_.term()) held_ = ack.held;
+  if (ack.held > held() && local_.log().term_at(ack.held) == local_.term()) {
+    held_ = ack.held;
+    quickest_ = from;
+    unheld_since_ = forever;
+  }
   if (peer.counted >= peer.goal) {
     peer.goal = local_.log().last();
     peer.caught_up_at = peer.counted == peer.goal ? local_.now() : peer.goal_set_at;
@@ -69,10 +73,25 @@ void Leadership::advance_commit() {
   }
 }
 
+/// Packets are what a small node is short of. So while all that is awaited is a second holder, and the
+/// quickest follower stays quick, the other gets its entries together, in place of its heartbeats.
+bool Leadership::one_follower_will_do() {
+  const Awaiting awaiting = local_.awaiting();
+  unheld_since_ = held() < awaiting.receipt ? std::min(unheld_since_, local_.now()) : forever;
+  if (quickest_ == none || handover_ || awaiting.receipt <= awaiting.sync ||
+      awaiting.sync > local_.committed())
+    return false;
+  if (!std::ranges::all_of(followers_, [this](const Follower& peer) { return current(peer); })) return false;
+  return unheld_since_ == forever || !local_.due(unheld_since_ + local_.settings().heartbeat / 4);
+}
+
 bool Leadership::poll(bool retiring) {
   if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
   advance_commit();
+  const bool thrifty = one_follower_will_do();
   for (Follower& peer : followers_) {
+    if (thrifty && peer.id != quickest_ && !local_.due(peer.feeder.sent_at() + local_.settings().heartbeat))
+      continue;
     const auto stands_in = [&](const Follower& other) { return other.id != peer.id && current(other); };
     peer.feeder.poll(std::ranges::none_of(followers_, stands_in));
   }

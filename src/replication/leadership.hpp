@@ -41,6 +41,7 @@ class Leadership {
 
   Follower& follower(CopyId copy);
   void advance_commit();
+  bool one_follower_will_do();
   [[nodiscard]] bool current(const Follower& follower) const;
   [[nodiscard]] bool overloaded() const;
   std::optional<CopyId> choose_successor(bool retiring);
@@ -49,7 +50,9 @@ class Leadership {
   Local& local_;
   std::vector<Follower> followers_;
   Index held_ = 0;
-  Duration supported_at_;  // When a follower that counts was last heard.
+  CopyId quickest_ = none;           // The follower that last was the first to hold an entry.
+  Duration unheld_since_ = forever;  // Since when `held` has stood short of an awaited entry.
+  Duration supported_at_;            // When a follower that counts was last heard.
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;
 };
