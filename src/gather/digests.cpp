@@ -15,18 +15,21 @@ namespace {
 constexpr std::size_t latest_marks = 16;
 constexpr Index mark_every = 1024;
 
-void compare_ends(ShardId from, ShardId to, audit::Bundle sent, audit::Bundle received, bool stop_completed,
-                  audit::Findings& findings) {
+void compare_ends(const ShardSpec& sender, ShardId to, audit::Bundle sent, audit::Bundle received,
+                  bool stop_completed, audit::Findings& findings) {
   if (sent.count == received.count && sent.sum == received.sum) return;
-  if (sent.count > received.count && !stop_completed) {
-    findings.pending += sent.count - received.count;
+  // Under a lease a message may also arrive before it is on its sender's disks.
+  const bool may_differ =
+      sent.count > received.count || (sent.count < received.count && sender.lease > Duration{});
+  if (may_differ && !stop_completed) {
+    findings.pending += sent.count - std::min(sent.count, received.count);
     findings.shards[to].messages_unchecked += received.count;
     return;
   }
   findings.violations.add(
       {audit::Promise::delivery, to, 0,
        fmt::format("the {} messages that arrived from shard {} are not the {} that it emitted",
-                   received.count, from, sent.count)});
+                   received.count, sender.id, sent.count)});
 }
 
 }  // namespace
@@ -92,7 +95,8 @@ void compare_links(const Plan& plan, std::span<const Digests* const> shards, boo
       const ShardId from = shard.inbound[link].from;
       const audit::Bundle received = shards[shard.id]->received.at(link);
       if (usable(from)) {
-        compare_ends(from, shard.id, sent.at({from, shard.id}), received, stop_completed, findings);
+        compare_ends(plan.shards[from], shard.id, sent.at({from, shard.id}), received, stop_completed,
+                     findings);
       } else {
         findings.shards[shard.id].messages_unchecked += received.count;
       }

@@ -93,11 +93,22 @@ std::vector<CopySummary*> choose_copies(const Plan& plan, std::vector<Summary>& 
   return chosen;
 }
 
+/// Shows which machines a budget's misses come from.
+std::uint64_t count_late(const Plan& plan, const ReleaseColumns& releases, report::Span span) {
+  std::uint64_t late = 0;
+  releases.visit([&](const history::ReleaseSample& sample) {
+    const Budget& budget = plan.budgets.at(plan.shards.at(sample.shard).federates.at(sample.federate).budget);
+    late += span.contains(sample.tag) && sample.released - sample.tag > budget.within ? 1 : 0;
+  });
+  return late;
+}
+
 Json machines(const Plan& plan, const std::vector<Summary>& summaries, const report::RunRecord& run) {
   Json each = Json::object();
   for (const Summary& summary : summaries) {
-    each[plan.cluster.nodes.at(summary.node).name] =
-        to_json(usage_within(summary.readings, {run.started, run.stopped}));
+    Json& figures = each[plan.cluster.nodes.at(summary.node).name];
+    figures = to_json(usage_within(summary.readings, {run.started, run.stopped}));
+    figures["late_releases"] = count_late(plan, summary.releases, {run.started, run.stopped});
   }
   Json json{{"missing", Json::array()}};
   for (const NodeSpec& node : plan.cluster.nodes) {
@@ -127,6 +138,7 @@ Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions&
   for (CopySummary* copy : choose_copies(plan, summaries, findings)) {
     if (copy == nullptr) continue;
     tallies[copy->shard] = std::move(copy->tally);
+    std::erase_if(tallies[copy->shard].slices, [&](const auto& slice) { return slice.first > run.stopped; });
     digests[copy->shard] = &copy->digests;
     findings.shards[copy->shard] = copy->coverage;
     findings.violations.add(copy->violations);
@@ -137,10 +149,8 @@ Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions&
   const ScratchFolder scratch;
   run.releases = scratch.path();
   history::ReleaseWriter releases{run.releases};
-  for (Summary& summary : summaries)
-    std::exchange(summary.releases, {}).visit([&](const history::ReleaseSample& sample) {
-      releases.record(sample);
-    });
+  for (const Summary& summary : summaries)
+    summary.releases.visit([&](const history::ReleaseSample& sample) { releases.record(sample); });
 
   Json json = report::build(plan, audit::Graph{plan}, tallies, run, std::move(findings));
   json["stop_completed"] = run.stop_completed;
