@@ -21,6 +21,8 @@ class AttachedInstance final : public abi::Instance {
   void react(const abi::Turn& turn, abi::Effects& effects) override {
     inner_->react(turn, effects);
     throw_if_failing();
+    if (devices_.read_clocks)
+      devices_.reactions.insert({{id_, turn.tag}, {devices_.timeline->now(), devices_.read_clocks()}});
     Tag& furthest = devices_.furthest[id_];
     furthest = std::max(furthest, turn.tag);
     if (in_lull(turn.tag)) effects.writes.clear();

@@ -22,7 +22,15 @@ struct Devices {
     }
   };
 
+  /// When a federate's code really ran, on any copy, and what each host's clock read then.
+  struct Reaction {
+    Time time{};
+    std::vector<Time> clocks;
+  };
+
   const sim::Timeline* timeline = nullptr;
+  std::function<std::vector<Time>()> read_clocks;
+  std::multimap<std::pair<FederateId, Tag>, Reaction> reactions;
   std::map<Delivery, Time> deliveries;  // When each first came.
   std::uint64_t repeated_deliveries = 0;
   std::map<FederateId, Tag> furthest;

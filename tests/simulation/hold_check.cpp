@@ -12,7 +12,7 @@ using history::OverrunCause;
 /// One that fails is given up after an election timeout.
 constexpr Duration longest_handover = std::chrono::milliseconds{45};
 /// While earlier batches are uncommitted.
-constexpr Duration longest_open = std::chrono::milliseconds{1} + history::clock_grain;
+constexpr Duration commit_spacing = std::chrono::milliseconds{1};
 
 class HoldCheck {
  public:
@@ -28,6 +28,7 @@ class HoldCheck {
   void feed(const Written& written) {
     after_silence_ = written_ != nullptr && written.time - written_->time >= longest_handover;
     previous_ = std::exchange(written_, &written);
+    leased_ = lease_.in_force();
     history::scan_batch(*written.entry.payload, *this);
   }
 
@@ -75,9 +76,10 @@ class HoldCheck {
 
   void operator()(const history::Step& step) {
     if (step.tag.time < lease_.bound) unbound_[step.federate] = clock_;
-    if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain ||
-        waited_in_open_batch())
-      return;
+    if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
+    const FederateSpec& federate = shard_.federates[step.federate];
+    const bool has_code = shard_.types[federate.type].kind == abi::Kind::federate;
+    if (has_code ? really_ran_then(federate.id, step.tag) : waited_in_open_batch()) return;
     fail(step.federate, step.tag,
          fmt::format("when its clock really read {}", to_text(written_->local_time)));
   }
@@ -120,10 +122,21 @@ class HoldCheck {
     Duration length{};
   };
 
-  /// A batch is written when its steps run, except that it may stay open just after the one before. Only a
-  /// freeze or a handover keeps it open for longer.
+  /// Its code was seen to run while this batch was open, no later than the log says.
+  [[nodiscard]] bool really_ran_then(FederateId federate, Tag tag) const {
+    const auto [first, last] = world_.devices.reactions.equal_range({federate, tag});
+    return std::any_of(first, last, [this](const auto& seen) {
+      return (previous_ == nullptr || seen.second.time >= previous_->time) &&
+             seen.second.clocks[written_->author] <= clock_ + history::clock_grain;
+    });
+  }
+
+  /// A sink's step runs no code. Its batch is written at once, except that it may stay open just after the
+  /// one before. Only a freeze or a handover keeps it open for longer.
   [[nodiscard]] bool waited_in_open_batch() const {
     if (previous_ == nullptr || previous_->entry.term != written_->entry.term) return false;
+    const Duration longest_open =
+        (leased_ ? std::max(shard_.hop, commit_spacing) : commit_spacing) + history::clock_grain;
     const Duration open_for = written_->time - previous_->time;
     if (open_for <= longest_open)
       return written_->local_time <= clock_ + history::clock_grain + open_for || frozen_meanwhile();
@@ -176,6 +189,7 @@ class HoldCheck {
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
   history::Lease lease_;
+  bool leased_ = false;        // When the batch was opened.
   std::vector<Time> unbound_;  // When each federate last ran a tag that a lease had bound.
   const Written* written_ = nullptr;
   const Written* previous_ = nullptr;

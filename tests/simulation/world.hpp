@@ -16,6 +16,11 @@ struct World {
         scenario(make_scenario(seed)),
         cluster(scenario.plan, attach(scenario, devices), seed) {
     devices.timeline = &cluster.timeline;
+    devices.read_clocks = [this] {
+      std::vector<Time> clocks(nodes());
+      for (NodeId node = 0; node < clocks.size(); ++node) clocks[node] = local_time(node);
+      return clocks;
+    };
   }
 
   [[nodiscard]] const std::vector<ShardSpec>& shards() const { return cluster.plan().shards; }
