@@ -28,7 +28,7 @@ The other shapes took at most 2.5 times the cores and 3.5 times the memory, and 
 
 **Wide fan-in.** Three designs were weighed on paper. A heap of the inputs' next tags costs a push and a pop for each message, which would slow the port's zones, where all inputs share a tag.
 A list of the events that are ready, refilled by one pass, helps the engine but not replay or recovery. A tree of *lower bounds* over blocks of 16 inputs needs to hear only of a new message, since
-`known` and a queue's first tag otherwise only rise, and where all inputs share a tag it is one pass, as before. With it ("Find a wide federate's next event without a pass over its inputs", 2db4fc4) `hub` has a p50 of 4 ms.
+`known` and a queue's first tag otherwise only rise, and where all inputs share a tag it is one pass, as before. With it ("Find a wide federate's next event without a pass over its inputs", 2db4fc4) `hub` had a p50 of 4 ms, and later 1 ms.
 The random federations of the tests have little fan-in, so it was also built once with a tree for every federate and blocks of one: 2,000 seeds against the sequential reference and 1,000 in the simulator passed.
 A federate still takes the full pass while it has a timeout pending, and for an output that is in a loop or that only some inputs trigger.
 

@@ -42,7 +42,7 @@ struct RelayOf : tw::Federate {
   tw::Output<T> out{this, "out"};
 
   void declare(tw::Reactions<>& react) const {
-    react.on(in).writes(out).run([](tw::Event<T> event, tw::Writer<T> writer) { writer.set(*event); });
+    react.on(in).writes(out).run([](const tw::Event<T>& event, tw::Writer<T> writer) { writer.set(*event); });
   }
 };
 
