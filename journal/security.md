@@ -55,12 +55,26 @@ in all, since a shared limit would let one stranger lock out the cluster's own n
 
 A client's work is rationed by time and not by bytes, because five bytes are enough to ask for a whole status. It is
 counted for each holder, or more connections would buy more. Half a thread was chosen to stay clear of the 95% at which a worker
-loses its real-time priority. `client_bench` still gets 1,000,000 messages a second each way, on 1.14 cores against 1.03 before.
+loses its real-time priority; it is now a quarter for all but operators. `client_bench` still gets 1,000,000 messages a second each way, on 1.14 cores against 1.03 before.
 
 Subscribers' work happens outside their requests, where each scanned up to 256 KiB a round, so they now share a bound. With 550
 connections that subscribe from the start, the brakes' p99.9 was 26.7 ms with a bound of 1 MiB and 27.7 ms with 256 KiB, against 6.7 ms
-in calm. So the scan is not what is left of that cost, and its cause was not found. The other runs are in the
-[manual](../docs/security.md#what-it-costs).
+in calm. So the scan was not what was left of that cost.
+
+`client_flood` then showed three causes, on the port at scale 0.25. Brakes' p99.9, in single runs where calm gave 4 to 5 ms:
+
+| After | Status without pause | 240 subscriptions, read | From the start |
+|---|---|---|---|
+| Neither of these, on a noisier machine (calm: 11 ms) | 16 ms | 16 ms | 14 ms |
+| Subscribers share a pass; writes are rationed, and a flood's stretches are 0.25 ms | 4.6 ms | 28 ms | 48 ms |
+| Hang-ups are rationed too | | 9, 13 ms | 11 ms |
+
+- Encrypting and writing for a client was not counted at all.
+- The worst stall was not the flood but its end: giving back the buffers of 240 connections in one round.
+- The shared pass copies an entry for each subscriber, and its bound counted only what it read.
+
+The first guess for the stall was that all subscriptions join the shared pass at once. Admitting one a round changed nothing (42 ms), and was dropped.
+What is left is one entry copied 80 times in one go.
 
 ## Fuzzing
 libFuzzer with ASan and UBSan found nothing:

@@ -5,7 +5,60 @@ Workers exchange frames that their protocols can afford to lose, but not to wait
 no delay, hold bounded memory, and notice quickly that a connection is useless. Figures are from a shared 32-core virtual
 machine with a load average near 50.
 
+## Packet loss
+Measured with `./dev lossy 1% --scale 0.25 --for 12s --fault at=0s,node=all,delay=1ms`, on four nodes and twelve cores with logs in memory, one
+run a row. This kernel has no netem, so the delay is the built-in one. That flatters TCP: its acknowledgements and repairs were not delayed, while
+those of datagrams are.
+
+| Transport | `avoid` on time | Informed | p50 | p99 | p99.9 | `yard` on time | Cores | Packets |
+|---|---|---|---|---|---|---|---|---|
+| TCP, BBR | 3.9% | 2.8% | 579 ms | 4,100 ms | 4,200 ms | 1.9% | 3.95 | 1.33 million |
+| TCP, CUBIC | 99.33% | 87.5% | 11.1 ms | 37 ms | 68 ms | 99.1% | 3.57 | 1.08 million |
+| TCP with a low timer, BBR | 98.06% | 82.1% | 21.2 ms | 42 ms | 50 ms | 61% | 4.32 | 1.09 million |
+| TCP with a low timer, CUBIC | 99.975% | 99.42% | 10.0 ms | 23 ms | 35 ms | 100% | 3.46 | 1.10 million |
+| **Datagrams with selective acknowledgement** | **100%** | **100%** | 10.9 ms | 20 ms | 24 ms | 100% | 3.33 | 0.99 million |
+
+The low timer is "Lower TCP's retransmit timer" (80d687e), and the next commit (4724864) replaces it. It is two socket options, and came close with
+CUBIC. But it needs Linux 6.15, where Debian 12 has 6.1, and it is rounded up to two ticks, 8 ms here. It also depends on the host's congestion control:
+BBR paces each tick's burst, and had a p50 of 19 ms with no loss at all.
+
+Two candidates were not built. A datagram copy beside TCP needs the same acknowledgements, keys and reassembly as datagrams alone, and keeps TCP's
+packets and congestion control as well. Debian 12's ngtcp2 (0.12) would bring in GnuTLS beside OpenSSL, and QUIC's usual congestion controls are TCP's.
+
+In calm the two cost the same, within this machine's noise:
+
+| Calm | TCP | Datagrams |
+|---|---|---|
+| Scale 1, 4 nodes, loopback's own MTU, in turn: cores | 4.94, 4.82, 4.80 | 4.21, 5.06, 5.06 |
+| The same: p50 | 9.2, 8.4, 8.9 ms | 7.1, 10.2, 8.6 ms |
+| The same, side by side on six cores each, which is too few: cores | 4.60, 4.69 | 4.62, 4.66 |
+| Side by side: on time | 33%, 2% | 37%, 99.99% |
+| Scale 0.1, 16 nodes, MTU 1,500, 8 s: packets | 531,000 | 465,000 |
+| The same: cores, p99.9 | 6.7, 26 ms | 6.1, 15 ms |
+
+In one of the three datagram runs a node was recorded as frozen for 0.4 s, with the machine's load average near 80. The cause was not established.
+
+### The design
+- **TCP stays** for the handshake, the keys and the news of a death, which it brings at once and without pings. It also carries the same packets
+  when datagrams do not get through, so a firewall costs time and not the link. With UDP dropped in mid-run, the longest gap was 240 ms.
+- **A UDP socket for each link**, on the TCP connection's own addresses and ports. One for each worker would save system calls with many peers, but would
+  need more ports, let a stranger fill the buffer, and leave no way to say how much each peer may send ahead.
+- **Keys from TLS's exporter, and AES-GCM as QUIC uses it.** OpenSSL 3.0 has only DTLS 1.2, which needs a second handshake for each link.
+- **Acknowledgements hurry only after a loss.** Answering each packet would double the packets of a sparse link.
+- **Lanes by the frame's envelope**, shortest first. Nothing above has to say what is bulk. Behind 40 MiB on a simulated gigabit path with a delay
+  of 1 ms, live frames take at most 7 ms.
+
+### What went wrong
+- Loopback carries 64 KiB at a time whatever its MTU, so `tools/lossy` turns that off, or 1% would be of bursts.
+- Congestion was first six losses in 64 packets. At 5% of scattered loss that happens in a tenth of the samples, the window fell to its floor, and 3% of
+  the brakes were on time. It is now 26 in 256, and the window grows slowly after a cut to make up for the later reaction.
+- A lane's window first grew by a quarter at a step, and overshot to a queue of 7.6 ms.
+- libFuzzer found one packet number whose acknowledgement was out of range. 220,000 more inputs found nothing.
+
 ## Getting out of TCP's backoff
+These figures are from when TCP carried the frames. A link still ends this way, once its unanswered packets have turned to TCP. After a cut of 3.5 s
+all were back within 0.17 s.
+
 After a partition TCP retries at doubling intervals, so the outage nearly doubles. Measured in a network namespace with
 nftables dropping every packet, from the end of the cut to the first byte or committed output:
 
@@ -23,9 +76,6 @@ nftables dropping every packet, from the end of the cut to the first byte or com
 - The short cuts are the slow ones, because the old connection survives and waits out its own retransmit timer.
 - The same option ends a connection whose peer has had a full buffer for 0.8 s. That frees the queue, and the protocols resend.
 
-Packet loss is not addressed: one lost packet on a quiet link still costs TCP's 200 ms. The `loss=` fault drops whole frames
-instead, so it exercises the protocols' retries and says nothing about TCP.
-
 ## Who calls
 Letting only the lower address call is simplest, but a restarted or moved node would wait for the others' next try, or for
 their cluster files to change. So either side calls, which brings two problems:
@@ -41,7 +91,7 @@ Connections are made ahead between a shard's copies and between planned leaders.
 on their first frame.
 
 ## Buffers
-Heads and bodies under 2 KiB are copied side by side; larger bodies are shared with the log and written by gathering. Each
+On TCP, heads and bodies under 2 KiB are copied side by side; larger bodies are shared with the log and written by gathering. Each
 socket is written once a round. A read buffer grows with the bytes that arrive, never with the size that a frame claims.
 
 ## What went wrong

@@ -29,12 +29,15 @@ class Allowance {
 
 /// What one certificate's holder may take of a thread, over all its connections.
 struct Ration {
-  static Ration for_operator() { return {Allowance{2}, std::nullopt}; }
-  /// Finding and encoding what it is sent takes about twice as long again as writing it.
-  static Ration for_client() { return {Allowance{4}, Allowance{12}}; }
+  static Ration for_operator() { return {Allowance{2}}; }
+  static Ration for_client() { return {Allowance{4}, Allowance{12}, Allowance{8}}; }
+
+  /// Gathering what a client is sent is the shard's work and cannot be timed here, so it is charged by size.
+  static constexpr Duration gathering_a_byte = std::chrono::nanoseconds{2};
 
   Allowance requests;
   std::optional<Allowance> writes;
+  std::optional<Allowance> gathering;
 };
 
 }  // namespace tw::net

@@ -60,6 +60,10 @@ std::shared_ptr<Connection> Connection::open(EventLoop& loop, Stream stream, Han
 bool Connection::send(ByteView head, const SharedBytes& body) {
   if (queue_.size() > max_unsent_bytes) return false;
   queue_.push(head, body);
+  if (ration_ && ration_->gathering) {
+    const Duration now = monotonic();
+    ration_->gathering->charge(now, now + Ration::gathering_a_byte * std::ssize(head));
+  }
   flush_later();
   return true;
 }
@@ -107,12 +111,12 @@ void Connection::flush() {
     if (!failed) self->flush();
   };
   while (sealed_bytes() > 0 || (queue_.size() > 0 && (!stream_.session || is_secured()))) {
-    if (is_throttled()) {
+    const Duration began = monotonic();
+    if (ration_ && ration_->writes && ration_->writes->is_spent(began)) {
       flush_due_ = true;
       write_pause_.expires_at(instant(ration_->writes->renewed_at()));
       return write_pause_.async_wait(flush_again);
     }
-    const Duration began = monotonic();
     const ErrorCode error = write_some();
     if (ration_ && ration_->writes) ration_->writes->charge(began, monotonic());
     if (error == asio::error::would_block) {

@@ -64,9 +64,9 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
 
   /// From now on it works only within the ration, and handles frames only while its answers are being read.
   void ration(std::shared_ptr<Ration> ration) { ration_ = std::move(ration); }
-  /// Whether writes have to wait for the ration.
+  /// Whether the ration allows nothing more to be gathered for it just now.
   [[nodiscard]] bool is_throttled() const {
-    return ration_ && ration_->writes && ration_->writes->is_spent(monotonic());
+    return ration_ && ration_->gathering && ration_->gathering->is_spent(monotonic());
   }
 
   /// No handler is called after these two. `release` is for use in the frame handler.
