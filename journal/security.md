@@ -61,20 +61,24 @@ Subscribers' work happens outside their requests, where each scanned up to 256 K
 connections that subscribe from the start, the brakes' p99.9 was 26.7 ms with a bound of 1 MiB and 27.7 ms with 256 KiB, against 6.7 ms
 in calm. So the scan was not what was left of that cost.
 
-`client_flood` then showed three causes, on the port at scale 0.25. Brakes' p99.9, in single runs where calm gave 4 to 5 ms:
+`client_flood` then showed these causes, on the port at scale 0.25. Brakes' p99.9, in single runs where calm gave 4 to 5 ms:
 
 | After | Status without pause | 240 subscriptions, read | From the start |
 |---|---|---|---|
 | Neither of these, on a noisier machine (calm: 11 ms) | 16 ms | 16 ms | 14 ms |
 | Subscribers share a pass; writes are rationed, and a flood's stretches are 0.25 ms | 4.6 ms | 28 ms | 48 ms |
 | Hang-ups are rationed too | | 9, 13 ms | 11 ms |
+| Subscribers that are behind share a pass as well | | 87 ms | 8 ms |
+| What is gathered is charged by size | | 28 ms | 13 ms |
+| A pass serves each output about twice at most | | 17 ms | 18 ms |
 
 - Encrypting and writing for a client was not counted at all.
 - The worst stall was not the flood but its end: giving back the buffers of 240 connections in one round.
+- Charging for writes came too late, since each connection could first pile up a mebibyte.
 - The shared pass copies an entry for each subscriber, and its bound counted only what it read.
 
 The first guess for the stall was that all subscriptions join the shared pass at once. Admitting one a round changed nothing (42 ms), and was dropped.
-What is left is one entry copied 80 times in one go.
+The cause of the last 10 ms was not found.
 
 ## Fuzzing
 libFuzzer with ASan and UBSan found nothing:

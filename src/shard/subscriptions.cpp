@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 /// For all subscribers together, so that many of them lag before any federate does.
 constexpr std::uint64_t scanned_bytes_per_poll = std::uint64_t{256} << 10U;
 constexpr std::size_t shared_bytes_per_poll = std::size_t{4} << 20U;
+constexpr std::size_t least_shared_channels = 1024;
 constexpr std::size_t max_unsent_bytes = std::size_t{1} << 20U;
 constexpr Duration heartbeat = 100ms;
 constexpr Duration congestion_retry = 2ms;
@@ -152,12 +153,16 @@ void Subscriptions::advance_head() {
 }
 
 std::optional<std::size_t> Subscriptions::share(Index index) {
+  // A pass cannot stop midway, so it serves each output about twice at most. Other feeds wait for their turn.
+  const std::size_t most_channels = std::max<std::size_t>(2 * readers_.size(), least_shared_channels);
+  std::size_t channels = 0;
   bool wanted = false;
   for (auto& [client, feed] : feeds_) {
-    feed.sharing =
-        feed.place.cursor.index == index && feed.answered && !feed.place.seeking && !is_congested(client);
+    feed.sharing = channels < most_channels && feed.place.cursor.index == index && feed.answered &&
+                   !feed.place.seeking && !is_congested(client);
     feed.taken = 0;
     wanted = wanted || feed.sharing;
+    if (feed.sharing) channels += feed.reading.channels().size();
   }
   const auto entry = wanted && index >= parts_.log.first() ? parts_.log.read(index) : std::nullopt;
   if (!entry || entry->thin) return std::nullopt;
