@@ -96,7 +96,7 @@ bool Group::propose(Member& member) {
   for (std::uint32_t i = 0; i < count; ++i) {
     Bytes payload = to_bytes(++proposals_);
     payload.resize(payload_bytes, 0);
-    consensus.propose(std::make_shared<const Bytes>(std::move(payload)), needed_from, {});
+    consensus.propose(std::make_shared<const Bytes>(std::move(payload)), needed_from, awaited);
   }
   return count > 0;
 }
