@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <map>
+
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "client/canvass.hpp"
@@ -13,9 +15,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration exit_wait = 2s;
+constexpr Duration exit_wait_per_node = 10ms;
+/// With more handshakes under way each would take so long that it was given up and begun again.
+constexpr std::size_t most_calls = 32;
 
-/// Polling slows with the number of shards, so that it stays under 20,000 requests a second.
-Duration poll_interval(std::size_t shards) { return 10ms + 50us * shards; }
+/// Polling slows with the number of shards, so that it stays under 5,000 requests a second.
+Duration poll_interval(std::size_t shards) { return 10ms + 200us * shards; }
 
 /// Carries a StopTally's requests to the shards' leaders. It lives on the hub's thread.
 class Coordinator {
@@ -26,17 +31,11 @@ class Coordinator {
         result_(result),
         shards_(hub.topology().shards.size()),
         interval_(poll_interval(shards_.size())),
+        patience_(200ms + 2 * interval_),
         tally_(shards_.size(), options.at, 50ms + 4 * interval_),
         deadline_(instant_in(options.timeout)),
         alarm_(hub.io(), [this] { poll(); }) {
-    const LeaderLink::Options link_options{.patience = 200ms + 2 * interval_, .pings = false};
-    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-      shards_[shard].link = std::make_unique<LeaderLink>(
-          hub.io(), hub.topology(), shard, link_options,
-          LeaderLink::Handlers{
-              .connected = [this, shard](const auto& status) { on_connected(shard, status); },
-              .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
-    }
+    call_leaders();
     hub.listen_for_exit(this, [this](protocol::StopOutcome outcome) { finish(outcome); });
     alarm_.set(interval_);
   }
@@ -50,9 +49,41 @@ class Coordinator {
     std::unique_ptr<LeaderLink> link;
     bool asked = false;
     std::string refusal;
+    std::optional<protocol::ShardStatus> greeting;  // Kept until the stop begins.
+    Instant greeted_at;
   };
 
+  /// No tag is proposed until every leader has had its chance to answer. Otherwise the first would reach the
+  /// tag and stand still, with others timing them out, while the last were still being called.
+  void call_leaders() {
+    std::erase_if(calling_, [this](const auto& call) { return steady_now() - call.second > patience_; });
+    for (; called_ < shards_.size() && calling_.size() < most_calls; ++called_) {
+      const ShardId shard = called_;
+      calling_[shard] = steady_now();
+      shards_[shard].link = std::make_unique<LeaderLink>(
+          hub_.io(), hub_.topology(), shard, LeaderLink::Options{.patience = patience_, .pings = false},
+          LeaderLink::Handlers{
+              .connected = [this, shard](const auto& status) { on_connected(shard, status); },
+              .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
+    }
+    if (!calling_.empty() || finished_) return;
+    begun_ = true;
+    deadline_ = instant_in(options_.timeout);
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      std::optional<protocol::ShardStatus> status = std::exchange(shards_[shard].greeting, std::nullopt);
+      if (!status) continue;
+      status->now += steady_now() - shards_[shard].greeted_at;
+      on_connected(shard, *status);
+    }
+  }
+
   void on_connected(ShardId shard, const protocol::ShardStatus& status) {
+    if (!begun_) {
+      shards_[shard].greeting = status;
+      shards_[shard].greeted_at = steady_now();
+      calling_.erase(shard);
+      return call_leaders();
+    }
     tally_.connected(shard, status);
     shards_[shard].asked = false;
     ask(shard);
@@ -76,13 +107,14 @@ class Coordinator {
 
   void ask(ShardId shard) {
     Shard& target = shards_[shard];
-    if (finished_ || target.link->leader() == nullptr || std::exchange(target.asked, true)) return;
+    if (!begun_ || finished_ || target.link->leader() == nullptr || std::exchange(target.asked, true)) return;
     target.link->send(tally_.ask(shard));
   }
 
   void poll() {
+    if (!begun_) call_leaders();
     const Instant now = steady_now();
-    if (tally_.complete() || now >= deadline_ || options_.give_up.stop_requested()) {
+    if (tally_.complete() || (begun_ && now >= deadline_) || options_.give_up.stop_requested()) {
       return finish({tally_.tag().value_or(Tag{}), tally_.complete()});
     }
     for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
@@ -99,6 +131,7 @@ class Coordinator {
 
   /// Unreachable shards come first, since they are the likely cause of the rest.
   [[nodiscard]] std::vector<std::string> obstacles() const {
+    if (!begun_) return {fmt::format("{} of {} shards have been called", called_, shards_.size())};
     std::vector<std::string> lines;
     for (const Shard& shard : shards_) {
       if (shard.link->searching()) lines.push_back(shard.link->trouble());
@@ -130,6 +163,10 @@ class Coordinator {
   std::promise<StopResult>& result_;
   std::vector<Shard> shards_;
   Duration interval_;
+  Duration patience_;
+  ShardId called_ = 0;
+  std::map<ShardId, Instant> calling_;  // Since when. Each is waited for until patience runs out.
+  bool begun_ = false;
   StopTally tally_;
   Instant deadline_;
   Instant next_progress_ = instant_in(1s);
@@ -154,7 +191,7 @@ void tell_nodes_to_exit(Hub& hub, const StopResult& result) {
   errands.reserve(nodes);
   for (NodeId node = 0; node < nodes; ++node)
     errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
-  canvass(hub, errands, exit_wait + poll_interval(nodes));
+  canvass(hub, errands, exit_wait + exit_wait_per_node * nodes);
 }
 
 }  // namespace

@@ -178,6 +178,7 @@ TEST_F(Commands, StatusSaysWhichNodeIsSafeToRestart) {
   };
   await("three safe nodes", [&] { return safe() == std::vector<json>(3, true); });
   kill_node(1);
+  await("the dead node's shard to have a leader", [&] { return safe()[1] == true; });
   EXPECT_THAT(safe(), ElementsAre(false, true, false));
 }
 
