@@ -23,7 +23,8 @@ constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
 constexpr Duration spacing_per_uncommitted = 250us;
 constexpr Index most_spacings = 4;
 // A batch that nobody waits for, such as arrivals that complete no tag, stays open for more.
-constexpr Duration unawaited_spacing = 20ms;
+// This is off the usual 10 ms grid, or it would often be sealed just ahead of an urgent one.
+constexpr Duration unawaited_spacing = 25ms;
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
 constexpr std::size_t waits_in_status = 8;
