@@ -40,6 +40,7 @@ void run_bridge(Client& client, const Settings& settings, Counts& counts, std::s
                 const std::function<void(const std::string&)>& say) {
   const Shared shared{settings.broker, counts, say};
   std::vector<std::unique_ptr<Leg>> legs;
+  legs.reserve(settings.out.size() + 1);
   for (const OutRoute& route : settings.out)
     legs.push_back(make_outbound(client, route,
                                  fmt::format("{}-out{}", settings.broker.client_id, legs.size()), shared));

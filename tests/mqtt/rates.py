@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Times the MQTT bridge on a backlog, in each direction. Its one argument is a folder for scratch data."""
+"""Times the MQTT bridge on a backlog, in each direction. Its argument is a folder for scratch data."""
 
 import contextlib
 import json
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
+LOADS = (("json", 20, 30_000), ("json", 256 << 10, 300), ("encoded", 256 << 10, 300))
 FEDERATION = """module = "books.so"
 ingress.gate = {}
 federate.ledger.type = "Ledger"
@@ -30,7 +32,7 @@ class Rig:
         (folder / "books.toml").write_text(FEDERATION)
         (folder / "broker.conf").write_text(
             f"user root\nlistener {self.port} 127.0.0.1\nallow_anonymous true\n"
-            "max_queued_messages 0\nlog_dest none\nset_tcp_nodelay true\n")
+            "max_queued_messages 0\nmax_inflight_messages 256\nlog_dest none\nset_tcp_nodelay true\n")
         self.start("/usr/sbin/mosquitto", "-c", "broker.conf", stderr=subprocess.DEVNULL)
         up = self.start(BUILD / "bin/tagwarden", "up", "books.toml", "--data=.", "--nodes=3",
                         stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
@@ -55,16 +57,18 @@ class Rig:
         return bridge
 
 
-def seconds_for(rig: Rig, way: str, line: str, count: int) -> float:
+def seconds_for(rig: Rig, way: str, form: str, note: str, count: int) -> float:
+    line = json.dumps({"amount": 12, "note": note})
     if way == "in":
-        bridge = rig.paused_bridge("[[in]]\nport = 'gate'")
+        bridge = rig.paused_bridge(f"[[in]]\nport = 'gate'\nformat = '{form}'")
         reader = rig.tagwarden("tail", "ledger", "--from-start", "--count", count, stderr=subprocess.DEVNULL)
-        (rig.folder / "line").write_text(line)
+        encoded = struct.pack("<q?I", 12, True, len(note)) + note.encode()
+        (rig.folder / "line").write_bytes(encoded if form == "encoded" else line.encode())
         writer = rig.start("mosquitto_pub", *rig.broker, "-q", 1,
                            "-f", "line", "--repeat", count, "--nodelay")
     else:
         source = "durable = 'charges'" if way == "events" else "port = 'gate.out'\ndeadline = '1h'"
-        bridge = rig.paused_bridge(f"[[out]]\n{source}")
+        bridge = rig.paused_bridge(f"[[out]]\n{source}\nformat = '{form}'")
         reader = rig.start("mosquitto_sub", *rig.broker, "-C", count, "-F", "%l", "-W", 60)
         (rig.folder / "lines").write_text((line + "\n") * count)
         writer = rig.tagwarden("publish", "gate", "--input=lines")
@@ -76,14 +80,12 @@ def seconds_for(rig: Rig, way: str, line: str, count: int) -> float:
 
 
 def main() -> None:
-    for way in sys.argv[2:] or ("in", "commands", "events"):
-        for size, count in ((20, 30_000), (256 << 10, 300)):
-            line = json.dumps({"amount": 12, "note": "x" * size})
+    for way in ("in", "commands", "events"):
+        for form, size, count in LOADS:
             with contextlib.ExitStack() as stack:
                 folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=sys.argv[1])))
-                rate = count / seconds_for(Rig(stack, folder), way, line, count)
-            print(f"{way:8} {len(line):7} B: {rate:8,.0f} messages/s, {rate * len(line) / 1e6:5.1f} MB/s",
-                  flush=True)
+                rate = count / seconds_for(Rig(stack, folder), way, form, "x" * size, count)
+            print(f"{way:8} {form:7} {size:6} B of text: {rate:8,.0f} messages/s", flush=True)
 
 
 if __name__ == "__main__":

@@ -61,7 +61,7 @@ Uplink::Uplink(tw::Client& client, const Orders& orders)
   });
   const tw::Time start = std::max(client.now(), tw::Time{});
   find_first_ticks(start);
-  for (const LateFeed& feed : orders.late) plan_lateness(feed, start);
+  for (const LateFeed& feed : orders.late) plan_lateness(client, feed, start);
 }
 
 /// Readings start with the present. Moves go on from the last that the federation has, however long ago.
@@ -77,11 +77,12 @@ void Uplink::find_first_ticks(tw::Time start) {
   }
 }
 
-void Uplink::plan_lateness(const LateFeed& feed, tw::Time start) {
-  std::set<std::uint32_t> late;
-  for (const tw::RawPort& port : publisher_->raw_ports(feed.ports)) late.insert(port.handle);
+void Uplink::plan_lateness(tw::Client& client, const LateFeed& feed, tw::Time start) {
+  // The pattern may name other gateways' ports, whose shards would turn this gateway's own publisher away.
+  std::set<std::string> late;
+  for (const tw::RawPort& port : client.publisher()->raw_ports(feed.ports)) late.insert(port.name);
   for (Sensor& sensor : sensors_) {
-    if (!late.contains(sensor.port.handle)) continue;
+    if (!late.contains(sensor.port.name)) continue;
     sensor.lateness.push_back({start + tw::Duration{feed.from_ns}, start + tw::Duration{feed.until_ns},
                                tw::Duration{feed.delay_ns}});
   }

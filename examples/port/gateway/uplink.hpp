@@ -46,7 +46,7 @@ class Uplink {
   void add(const Orders& orders, const std::string& bank, tw::Duration period, std::int64_t Machine::*phase,
            Make make_reader);
   void find_first_ticks(tw::Time start);
-  void plan_lateness(const LateFeed& feed, tw::Time start);
+  void plan_lateness(tw::Client& client, const LateFeed& feed, tw::Time start);
   /// Returns whether the sensor may go on to its next tick.
   bool send(const Sensor& sensor);
 

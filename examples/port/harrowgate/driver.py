@@ -15,7 +15,7 @@ from .files import write_federation
 from .gateways import Gateways, summary
 from .home import Home, Refusal, Settings
 from .layout import Layout, lay_out
-from .processes import BUILD, ENDS_WITH_US, EXIT_SUSPENDED, GATEWAY, TAGWARDEN, Clients, run_cluster
+from .processes import BUILD, EXIT_SUSPENDED, TAGWARDEN, Clients, run_cluster
 from .statements import check_statements
 
 
@@ -85,7 +85,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
         f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
-        *(["--verify"] if options.verify else [])], lambda: gateways.start([*ENDS_WITH_US, GATEWAY]))
+        *(["--verify"] if options.verify else [])], gateways.start)
 
     at_gateways, failures = gateways.finish()
     failures += clients.finish() if clients else []

@@ -7,11 +7,11 @@ import subprocess
 import tomllib
 from collections import Counter
 from collections.abc import Iterator
-from pathlib import Path
 
 from .files import machine_rows
 from .home import Home, Refusal
 from .layout import Layout
+from .processes import ENDS_WITH_US, GATEWAY, TAGWARDEN
 
 SENSOR_FAULT = re.compile(r"federates\s*=\s*((?:lidar|radar|pose|move)\b(?:\[[^\]]*\])?)")
 UNITS_NS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9, "min": 60 * 10**9, "h": 3600 * 10**9,
@@ -54,7 +54,18 @@ class Gateways:
                         for number in range(count)]
         self._processes: list[subprocess.Popen[str]] = []
 
-    def start(self, command: list[str | Path]) -> None:
+    def _certify(self, name: str, share: list[dict[str, object]]) -> str:
+        """A node rations its time by certificate, so gateways that shared one would share one ration."""
+        identity = self._home.data / "keys" / f"client-{name}.pem"
+        own = f"[{share[0]['number']}..{share[-1]['number']}]"
+        if not identity.exists():
+            subprocess.run([TAGWARDEN, "certify", "--cluster", self._home.data / "cluster.toml",
+                            "--client", name,
+                            *(f"--publish={bank}{own}" for bank in ("lidar", "radar", "pose", "move")),
+                            f"--subscribe=guard{own}", f"--session={name}"], check=True, capture_output=True)
+        return str(identity)
+
+    def start(self) -> None:
         data = self._home.data
         nodes = tomllib.loads((data / "cluster.toml").read_text())["node"] if self._shares else []
         for number, share in enumerate(self._shares):
@@ -62,12 +73,12 @@ class Gateways:
             orders.write_text(json.dumps({
                 "session": f"gateway{number}",
                 "addresses": [f"{node['host']}:{node['port']}" for node in nodes],
-                "identity": str(data / "keys" / "operator-admin.pem"), "data": str(data), "seed": self._seed,
+                "identity": self._certify(f"gateway{number}", share), "data": str(data), "seed": self._seed,
                 "machines": share, "late": list(late_feeds(self._faults))}))
             with orders.open() as file:
                 self._processes.append(subprocess.Popen(
-                    command, stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
-                    start_new_session=True))
+                    [*ENDS_WITH_US, GATEWAY], stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                    text=True, start_new_session=True))
 
     def finish(self) -> tuple[dict[str, float], list[str]]:
         """Ends them all. Returns the sums of their figures, and their failures."""
