@@ -96,7 +96,7 @@ tw::Time Uplink::Sensor::due(tw::Time now) const {
   return time;
 }
 
-bool Uplink::send(const Sensor& sensor) {
+bool Uplink::send(Sensor& sensor) {
   reading_.clear();
   tw::Outgoing message{.progress = tw::Tag{sensor.next + sensor.period}};
   if (sensor.read(sensor.next, reading_)) {
@@ -107,8 +107,10 @@ bool Uplink::send(const Sensor& sensor) {
   }
   // Waiting for one shard's window would hold up the readings for all the others.
   const bool taken = publisher_->try_send(sensor.port, message).has_value();
-  if (!sensor.billed) ++(taken ? sent_ : dropped_);
-  return taken || !sensor.billed;
+  if (sensor.billed) return taken;
+  ++(taken ? sent_ : sensor.dropped);
+  if (taken) dropped_ += std::exchange(sensor.dropped, 0);
+  return true;
 }
 
 tw::Time Uplink::send_due(tw::Time now) {

@@ -20,6 +20,7 @@ class Uplink {
 
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
   /// Readings for which there was no room, because their shard had saved nothing for a long time.
+  /// Those after the federation has stopped are left out.
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
  private:
@@ -38,6 +39,7 @@ class Uplink {
     /// A reading that cannot be sent now is of no use later, but a move is money.
     bool billed = false;
     std::vector<Lateness> lateness;
+    std::uint64_t dropped = 0;  // Since its last reading that was sent.
 
     [[nodiscard]] tw::Time due(tw::Time now) const;
   };
@@ -48,7 +50,7 @@ class Uplink {
   void find_first_ticks(tw::Time start);
   void plan_lateness(tw::Client& client, const LateFeed& feed, tw::Time start);
   /// Returns whether the sensor may go on to its next tick.
-  bool send(const Sensor& sensor);
+  bool send(Sensor& sensor);
 
   std::unique_ptr<tw::Publisher> publisher_;
   std::vector<Sensor> sensors_;
