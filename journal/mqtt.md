@@ -1,0 +1,33 @@
+# The MQTT bridge
+
+## Acknowledging only what is saved
+
+libmosquitto 2.0.11 has no manual acknowledgement. In `lib/handle_publish.c` it makes the PUBACK of a QoS 1 message *before* it calls the message callback, so blocking in the callback until the message is
+saved, the obvious design, protects nothing in a plain loop. (Later source calls back first, but that would still be one commit for each message.)
+
+`packet__queue` writes at once only if the client is not marked as threaded. So the bridge marks it, never starts the library's thread, and calls read and write itself: read a burst, wait until it is saved, write.
+A burst shares one commit. The cost is that pings wait too, so a long outage of the federation ends the broker's connection. The test pauses the node and reads the broker's own log for PUBACKs, then kills both.
+
+QoS 2 would not give exactly once: the library keeps its half of that handshake in memory. Packet ids cannot tell a repeat either, since they are reused and the library hides the DUP flag.
+A tag chosen by the device can, so that is the way to exactly once. The bridge compares it with the port's progress itself, because a refusal by the node costs a reconnection.
+
+A node's refusal ends the bridge with the message unacknowledged. Skipping it would let a wrong certificate drain the broker's queue into nothing.
+
+## Commands
+
+"Never again" and "never lost" cannot both hold without the device's help, so there are two kinds of route. Commands go at QoS 0, from a subscription that starts at the present, on a connection that is never
+resumed: nothing has a copy to resend. Events go at QoS 1 from a durable subscriber. A command's deadline is required, since no default is safe for both a brake and a gate.
+
+## Speed
+
+`tests/mqtt/rates.py`, single runs with logs in memory on a loaded machine, in messages a second:
+
+| Change | Small, in | Small commands | Small events |
+|---|---|---|---|
+| Bursts, a segment for each packet | 90,000 | 72,000 | 29,000 |
+| `TCP_CORK` around each write (1f7b9c0) | 105,000 | 67,000 | 33,000 |
+
+Small events are the worst gap, and I did not close it. I guessed at the library's window of 20 unconfirmed messages, but a window of 1,024 gave 21,000 against 20,000 (on busier cores). Sleeping 200 µs
+so that confirmations gather halved the CPU of both sides and was slower, at 17,000-19,000. I kept neither. The broker alone used 2.0 s of CPU in a run of 2.9 s, so about 30,000 is its limit there.
+
+Large messages are bound by JSON, at about 100-200 MB/s. The `encoded` and `raw` formats avoid it: 256 KiB commands went from 635 to 2,027 a second, and events from 405 to 800. Inbound is unclear: 591 and 527 in one run, 286 and 562 in another.
