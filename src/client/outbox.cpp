@@ -24,15 +24,34 @@ struct PublishHead {
 }  // namespace
 
 void Outbox::add(std::uint64_t number, const protocol::ItemView& item) {
+  if (const auto port = to_pass_.find(item.federate); port != to_pass_.end()) {
+    if (--port->second == 0) to_pass_.erase(port);
+    return passed_.push_back(number);
+  }
   const std::size_t before = bytes_.size();
   protocol::put_item(bytes_, item);
   entries_.push_back({number, static_cast<std::uint32_t>(bytes_.size() - before)});
 }
 
-void Outbox::opened(std::uint64_t saved) {
+void Outbox::pass_over(const std::vector<history::PortCount>& ports) {
+  for (const auto [federate, items] : ports) {
+    if (items > 0) to_pass_[federate] = items;
+  }
+  const Bytes waiting = std::exchange(bytes_, {});
+  ByteView items = waiting;
+  for (const Entry& entry : std::exchange(entries_, {})) add(entry.number, protocol::take_item(items));
+}
+
+std::optional<std::uint64_t> Outbox::oldest() const {
+  if (passed_.empty()) return number_at(first_);
+  return std::min(passed_.front(), number_at(first_).value_or(passed_.front()));
+}
+
+void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& ports) {
   if (!saved_earlier_) {
     saved_earlier_ = ever_sent_ = saved;
-    if (!replays_) first_ = saved + 1;
+    if (!replays_ || !ports.empty()) first_ = saved + 1;
+    if (replays_) pass_over(ports);
   }
   if (saved < saved_) {
     throw ClientError(fmt::format(
@@ -48,6 +67,8 @@ void Outbox::opened(std::uint64_t saved) {
 void Outbox::saved(std::uint64_t through) { saved_ = std::max(saved_, std::min(through, ever_sent_)); }
 
 void Outbox::settle(std::vector<Receipt>& receipts) {
+  for (const std::uint64_t number : passed_) receipts.push_back({number, true});
+  passed_.clear();
   for (; !entries_.empty() && first_ <= saved_; ++first_) {
     const Entry entry = entries_.front();
     entries_.pop_front();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -21,7 +22,7 @@ class Outbox {
 
   /// The session was opened, perhaps again, so all that is not saved will be sent. Throws ClientError if the
   /// shard's count cannot be squared with this publisher's.
-  void opened(std::uint64_t saved);
+  void opened(std::uint64_t saved, const std::vector<history::PortCount>& ports = {});
   void saved(std::uint64_t through);
 
   /// Removes the items that are saved, and appends their receipts.
@@ -37,7 +38,7 @@ class Outbox {
   /// Drops that item and all after it.
   void truncate(std::uint64_t place);
 
-  [[nodiscard]] std::optional<std::uint64_t> oldest() const { return number_at(first_); }
+  [[nodiscard]] std::optional<std::uint64_t> oldest() const;
   [[nodiscard]] std::size_t bytes() const { return bytes_.size() - head_ + entries_.size() * sizeof(Entry); }
   /// What the session had saved when this publisher first opened it.
   [[nodiscard]] std::optional<std::uint64_t> saved_earlier() const { return saved_earlier_; }
@@ -49,7 +50,12 @@ class Outbox {
     bool skipped = false;
   };
 
+  void pass_over(const std::vector<history::PortCount>& ports);
+
   bool replays_;
+  // A replay is passed over port by port, since a change may have brought ports together from several shards.
+  std::map<std::uint32_t, std::uint64_t> to_pass_;
+  std::vector<std::uint64_t> passed_;  // Numbers whose receipts are owed.
   std::deque<Entry> entries_;
   Bytes bytes_;  // The encoded items, from `head_` on.
   std::size_t head_ = 0;

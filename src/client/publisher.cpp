@@ -309,7 +309,7 @@ class SessionPublisher final : public Publisher {
       on_refused(lane, *refused);
     } else {
       const std::scoped_lock lock(mutex_);
-      std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened.saved); },
+      std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened); },
                             [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
                             [&](const protocol::PortProgress& told) { on_progress(lane, told.tags); },
                             [&](const protocol::SessionClosed&) { lane.closed = true; }, [](const auto&) {}},
@@ -325,10 +325,10 @@ class SessionPublisher final : public Publisher {
     lane.question.reset();
   }
 
-  void on_opened(Lane& lane, std::uint64_t saved) {
+  void on_opened(Lane& lane, const protocol::SessionOpened& opened) {
     if (closing_) return lane.link->send(protocol::CloseSession{});
     try {
-      lane.outbox.opened(saved);
+      lane.outbox.opened(opened.saved, opened.ports);
       lane.open = true;
     } catch (const ClientError& error) {
       break_session(lane, error.what());

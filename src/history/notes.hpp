@@ -115,6 +115,9 @@ struct StopAt {
 struct Gap {
   Time stopped{};
   Time resumed{};
+
+  /// A single tick at this time is put off until `resumed`. A change gives it to a new federate's timer.
+  [[nodiscard]] Time deferred() const { return stopped + Duration{1}; }
 };
 
 struct StopRequest {
@@ -158,12 +161,20 @@ struct Overtaken {
   bool arriving = false;  // The arrivals up to that LinkPosition are some that it lacked.
 };
 
+struct PortCount {
+  std::uint32_t federate = 0;
+  std::uint64_t items = 0;
+};
+
 /// A client's messages are saved through this number.
 struct Session {
   std::string name;
   std::uint64_t saved = 0;
   std::uint64_t holder = 0;  // The publisher that opened it last.
   bool closed = false;       // It is forgotten.
+  /// What it has saved on each port since its last record; in a checkpoint, in all. A change may take the
+  /// ports to different shards. A session without a name of the user's has none.
+  std::vector<PortCount> ports;
 };
 
 /// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.

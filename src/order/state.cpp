@@ -155,6 +155,7 @@ void State::advance_timer(Timer& timer, Time until) const {
   pass(until);
   if (gaps.empty() || timer.next >= gaps.back().resumed) return;
   for (const history::Gap& gap : gaps) {
+    if (timer.period == Duration{} && timer.next == gap.deferred()) timer.next = gap.resumed;
     if (timer.next > gap.stopped) pass(gap.resumed);
   }
 }

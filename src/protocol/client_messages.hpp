@@ -22,6 +22,9 @@ struct OpenSession {
   bool resuming = false;     // It has held the session before. It is refused if another has held it since.
 };
 
+/// Such a name is made up by a publisher, and nobody opens the session once that is gone.
+inline bool is_nameless(std::string_view session) { return session.size() == 33 && session.front() == '~'; }
+
 struct PublishItem {
   std::uint32_t federate = 0;  // An ingress port.
   std::optional<Bytes> payload;
@@ -89,6 +92,7 @@ struct NotLeader {
 
 struct SessionOpened {
   std::uint64_t saved = 0;
+  std::vector<history::PortCount> ports;  // How those are divided. Empty for a nameless session.
 };
 
 struct Saved {

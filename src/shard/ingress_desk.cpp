@@ -54,7 +54,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
   record({request.name, saved, request.holder});
-  parts_.reply_after_commit(client, protocol::SessionOpened{saved});
+  parts_.reply_after_commit(client, protocol::SessionOpened{saved, sessions.at(request.name).ports});
 }
 
 IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
@@ -116,7 +116,9 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
                           const std::optional<std::string>& no_room) {
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  const history::Session before = parts_.tables.sessions.at(connection->session);
+  const history::Session& before = parts_.tables.sessions.at(connection->session);
+  const bool counts_ports = !protocol::is_nameless(before.name);
+  std::vector<history::PortCount> ports;
   protocol::Saved saved{before.saved};
   std::optional<protocol::Refused> refusal;
   ByteView items = request.items;
@@ -138,9 +140,13 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       }
       if (item.progress) parts_.engine.promise(item.federate, *item.progress);
       saved.through = number;
+      if (!counts_ports || item.federate >= ports_.size()) continue;
+      if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
+      ++ports.back().items;
     }
   }
-  if (saved.through != before.saved) record({before.name, saved.through, before.holder});
+  if (saved.through != before.saved)
+    record({before.name, saved.through, before.holder, false, std::move(ports)});
   if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
   if (!refusal) return;
   connection->refused = true;
@@ -161,7 +167,8 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
   }
   // Only a commit shows that this leader has not been deposed.
-  parts_.engine.note(parts_.tables.sessions.at(connection->session));
+  const history::Session& session = parts_.tables.sessions.at(connection->session);
+  record({session.name, session.saved, session.holder});
   parts_.reply_after_commit(client, std::move(answer));
 }
 

@@ -1,5 +1,7 @@
 #include "shard/tables.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 
 namespace tw::shard {
@@ -48,8 +50,19 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
 void Tables::apply(const history::Session& session) {
   if (session.closed) {
     sessions.erase(session.name);
-  } else {
-    sessions[session.name] = session;
+    return;
+  }
+  history::Session& known = sessions[session.name];
+  known.name = session.name;
+  known.saved = session.saved;
+  known.holder = session.holder;
+  auto port = known.ports.begin();
+  for (const auto [federate, items] : session.ports) {
+    // A gateway goes through its ports in order.
+    if (port == known.ports.end() || port->federate != federate)
+      port = std::ranges::lower_bound(known.ports, federate, {}, &history::PortCount::federate);
+    if (port == known.ports.end() || port->federate != federate) port = known.ports.insert(port, {federate});
+    port++->items += items;
   }
 }
 
