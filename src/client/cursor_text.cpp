@@ -31,7 +31,10 @@ std::vector<history::Cursor> parse_cursor(std::string_view text, std::uint64_t f
     throw ClientError(fmt::format("\"{:.80}\" is not a cursor", text));
   }
   if (owner != fingerprint || places.size() != shards) {
-    throw ClientError("the cursor comes from another federation, or from a subscription to other ports");
+    throw ClientError(
+        "the cursor comes from another federation, or from a subscription to other ports, or from before a "
+        "change to the federation. A durable subscriber keeps its place through a change, and needs no "
+        "cursor");
   }
   return places;
 }

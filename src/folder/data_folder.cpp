@@ -130,6 +130,12 @@ void DataFolder::make(const fs::path& path, const Kit& kit, const Identity& iden
 
 DataFolder::DataFolder(const fs::path& path, const Expected& expected)
     : FolderView(path), lock_(std::make_unique<Lock>(path)) {
+  if (!expected.may_be_frozen && fs::exists(path / frozen_file)) {
+    throw Error(
+        "{} is frozen for a change. Finish that with `tagwarden change`, or call it off with `tagwarden "
+        "change cancel`",
+        path.string());
+  }
   if (expected.identity && *expected.identity != identity()) {
     throw Error("{} belongs to another federation: {}, not {}", path.string(), identity().text(),
                 expected.identity->text());

@@ -19,6 +19,8 @@ struct Identity {
   std::array<std::uint8_t, 16> id{};  // Random.
   std::int64_t origin_ns = 0;         // Wall clock, since 1970. Tags count from here.
   std::uint64_t plan_fingerprint = 0;
+  std::uint32_t generation = 0;  // How many changes it has been through.
+  std::uint32_t change = 0;      // Random for each, so that two attempts at one change never mix.
   friend bool operator==(const Identity&, const Identity&) = default;
 
   /// The id in hexadecimal.
@@ -57,6 +59,9 @@ class FolderView {
 
 [[nodiscard]] bool is_data_folder(const std::filesystem::path& path);
 
+/// Where a node's folder keeps a generation that a change has ended. That is a data folder too.
+std::filesystem::path earlier_generation(const std::filesystem::path& folder, std::uint32_t generation);
+
 /// Each path is a node's folder or holds nodes' folders. Returns them all, by node. Throws Error if a path
 /// has none, or if they are of different federations.
 std::vector<FolderView> find_folders(const std::vector<std::filesystem::path>& paths);
@@ -65,6 +70,7 @@ std::vector<FolderView> find_folders(const std::vector<std::filesystem::path>& p
 struct Expected {
   std::optional<std::string> node_name;
   std::optional<Identity> identity;
+  bool may_be_frozen = false;  // By a change that is under way.
 };
 
 struct OpenedLog {

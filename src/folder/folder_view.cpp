@@ -36,6 +36,10 @@ bool is_data_folder(const fs::path& path) {
   return fs::is_regular_file(path / label_file, error);
 }
 
+fs::path earlier_generation(const fs::path& folder, std::uint32_t generation) {
+  return folder / fmt::format("generation-{}", generation);
+}
+
 FolderView::FolderView(const fs::path& path) : path_(path) {
   Label label = load_label(path);
   identity_ = label.identity;
@@ -66,6 +70,13 @@ std::vector<FolderView> find_folders(const std::vector<fs::path>& paths) {
     for (const fs::path& found : folders_at(path)) {
       if (!seen.insert(fs::canonical(found)).second) continue;
       const FolderView& folder = folders.emplace_back(found);
+      if (folder.identity().id == folders.front().identity().id &&
+          folder.identity() != folders.front().identity()) {
+        throw Error(
+            "{} and {} are from different sides of a change. Finish it with `tagwarden change`, or use "
+            "`tagwarden init --replace` for an old disk",
+            folders.front().path().string(), found.string());
+      }
       if (folder.identity() != folders.front().identity()) {
         throw Error("{} and {} belong to different federations", folders.front().path().string(),
                     found.string());

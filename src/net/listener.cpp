@@ -152,7 +152,8 @@ std::optional<std::string> Listener::objection_to(ByteView frame, const trust::P
                        station_.federation, hello.federation.value_or(0));
   }
   if (!peer) return std::nullopt;
-  if (peer->plan != station_.plan) return "the two nodes were created from different plans";
+  if (peer->plan != station_.plan)
+    return "the two nodes were created from different plans, or one has missed a change";
   if (peer->to.node != station_.node) {
     return fmt::format("the address is node {}'s, but the caller's cluster file gives it to another",
                        station_.cluster.nodes[station_.node].name);

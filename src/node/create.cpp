@@ -64,7 +64,7 @@ folder::Identity parse_ticket(const std::string& ticket) {
     boost::algorithm::unhex(ticket, std::back_inserter(bytes));
     return from_bytes<folder::Identity>(bytes);
   } catch (const std::exception&) {
-    throw Error("\"{}\" is not a ticket: that is the 64 hexadecimal digits that `tagwarden init` prints",
+    throw Error("\"{}\" is not a ticket: that is the 80 hexadecimal digits that `tagwarden init` prints",
                 ticket);
   }
 }

@@ -162,8 +162,10 @@ void compare_wiring(const Federation& federation, const Plan& plan, Findings& fi
 
 void require_none(const std::vector<std::string>& differences, const std::string& what) {
   if (differences.empty()) return;
-  throw Error("{} no longer fits the stored federation:\n  {}\nUndo the change, or use a new data folder.",
-              what, fmt::join(differences, "\n  "));
+  throw Error(
+      "{} no longer fits the stored federation:\n  {}\nUndo the change, or carry the saved data over with "
+      "`tagwarden change`.",
+      what, fmt::join(differences, "\n  "));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/system_clock.hpp"
+#include "storage/sealed.hpp"
 
 namespace tw::node {
 namespace {
@@ -78,7 +79,8 @@ Setup::Setup(const Options& options)
 
   const folder::Identity& identity = folder.identity();
   station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
-  station.plan = identity.plan_fingerprint;
+  station.plan =
+      storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
   station.origin = Duration{identity.origin_ns};
   station.now = [this] {
     const Time now = wall_time() - station.origin;
