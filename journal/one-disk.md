@@ -46,7 +46,18 @@ and **with that default this run fails on this disk**.
 - **B shows no gain.** Both sides got worse from run to run as the host's load rose, by more than they differ. The change stays only because it asks less of the disk.
 - **Everything after A is worse than A**, and it is not known how much of that is TLS and how much is other hosts. They were never run side by side.
 
-## Not tried
+## Fewer bytes
 
-Packing snapshots (82 bytes of each 140 are not the user's state), leaving the payload out of a sink's record, compression, and feeding the verifier without a disk read.
-The bolder commit design would take most of these bytes off the path to the brakes.
+"Pack notes, and give ids by their distance" (2759df7) took a copy from about 190 to 174 MB/s. Snapshots are now 15 MB/s, of which 7.9 is users' state and 3.3 queued messages. Steps and heads are 7.
+What remains is payload: 102 emitted, 42 accepted and 7 for sinks.
+
+| Not done | Why |
+|---|---|
+| LZ4 | On a segment from before the packing it saved 24% at 1,040 MB/s, or 20% at 1,520. That is 0.13 to 0.19 cores on the way to the brakes, and the packing takes some of the same bytes for nothing. |
+| zstd, level 1 | 33% at 320 MB/s, which is 0.6 cores. |
+| A sink's record that points to the payload | At most 4% of the bytes. |
+| A shorter replay window on followers | A subscriber's cursor would be refused after a failover. |
+| A verifier that reads from memory | One copy would have to write through the page cache, at twice the CPU (log.md). |
+
+**The default window still does not fit this disk.** It is 31 GB of new space, against the 17 that the disk takes at full speed, so the driver still shortens it. Leases took the disk off the path to the brakes,
+but only for a second at a time, and a 60 s window has not been run again at scale 1.

@@ -1,0 +1,42 @@
+# Waiting for memory
+
+## The problem
+
+The port on one node took 0.7 cores on a quiet host, and 1.1 to 1.3 when the host's other cores were busy, for the same work. A profile put the time in the
+ordering core, and there on single loads: 81% of `Stepper::gather` was the read of a queued message's header. A tick touches about 16 MB, each line once, and every
+input had a buffer of its own somewhere on the heap.
+
+## Method
+
+The virtual machine has no hardware counters, and its load average was 30 to 95. So two builds ran **at the same moment** on six cores each, with logs in memory:
+`--nodes 1`, 3 or 4 s, at scale 0.7 or 0.8. Only figures in one cell can be compared.
+
+| Change | Cores, before and after | Lag p50, ms |
+|---|---|---|
+| One copy of a message in a pool of pages, shared by its readers | 0.96, 0.71 | 7.4, 3.9 |
+| Prefetching a fixed number of federates ahead | 0.88, 0.74 | 6.6, 5.3 |
+| Prefetching along the agenda instead; the same for sinks; structs filled in place | 0.85, 0.71 and 0.88, 0.72 | 6.0, 4.9 and 6.2, 4.7 |
+| Huge pages for the whole heap. Not kept. | 0.67, 0.70 and 0.70, 0.63 | 4.3, 4.6 and 4.8, 4.4 |
+| The pool and the agenda's prefetching, on later code (d883dd5) | 1.15, 0.70 and 1.06, 0.68 | 10.2, 4.8 and 8.5, 4.6 |
+
+- **The pool** takes only the first message of a queue. One waiting message keeps a whole page, so a shard's pool stops at 8 MiB, and the rest is copied as before.
+- **A fixed distance** misses where a sweep takes every fourth federate, as for the lidars. Following the agenda costs a second search of it.
+- **Filling in place.** Several hot lines were a 16-byte load of what had just been stored in smaller pieces, which the processor cannot forward. `std::min` on tags did it too.
+
+## A wrong guess: that the gain carries over to a quiet machine
+
+It mostly does not. Scale 1 on the disk of an otherwise idle machine, alternately against 4eec27b, in two sittings:
+
+| | Cores | Lag p99.9, ms |
+|---|---|---|
+| Before | 0.89, 1.07, 1.06 | 14, 67, 157 |
+| After | 0.90, 1.03, 0.65 | 14, 18, 8 |
+| Before | 0.72, 0.64, 0.92 | 19, 12, 17 |
+| After | 0.68, 0.67, 0.71 | 10, 11, 9 |
+
+The best runs are equal, presumably because the shared cache then holds a tick. What changed is the bad runs. The later side also has other new work in it, whose cost was not measured apart.
+
+## What is left
+
+The profile is flat. The prefetching itself is 8% of the worker, reading the clock before each timed step 5%, and the two passes that links and sinks make over each batch 4% together.
+Link-time optimisation was not tried.
