@@ -61,3 +61,9 @@ What remains is payload: 102 emitted, 42 accepted and 7 for sinks.
 
 **The default window still does not fit this disk.** It is 31 GB of new space, against the 17 that the disk takes at full speed, so the driver still shortens it. Leases took the disk off the path to the brakes,
 but only for a second at a time, and a 60 s window has not been run again at scale 1.
+
+## Thirty minutes with the default window
+
+Scale 0.25 on 4 nodes, from before leases, on a machine whose load average was 40 and more throughout. So its 93% on time says little.
+The logs reached 8,381 MiB within four minutes, and stayed there. From the seventh minute on, the nodes together held 519 to 542 MiB, the most at first.
+`tagwarden up` itself was not flat. Its memory grew from 112 to 193 MiB over 2.8 million timeouts, and its files by 7.5 MiB a minute.

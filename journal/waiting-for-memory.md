@@ -36,6 +36,14 @@ It mostly does not. Scale 1 on the disk of an otherwise idle machine, alternatel
 
 The best runs are equal, presumably because the shared cache then holds a tick. What changed is the bad runs. The later side also has other new work in it, whose cost was not measured apart.
 
+## Deep queues: tried, and not kept
+
+After every node is killed for a second at scale 1, the shards lead again 0.3 s after the restart. But on a busy host the port had not caught up 5 s later, nor in one run 10 s later. At scale 0.3 it had after about a second.
+One run's logs show no shard getting past the tag of the kill for 1.5 s, while the lidars' backlog came in and the sensors ran on. The queues were then seconds deep, and reading and writing
+them, outside the pool, was the top of the profile. The worst lag was 4.3 to 5.6 s, against 1.8 s in one run of 4eec27b.
+
+Prefetching in those queues as well brought it to 2.6-3.8 s. That is no cure, and it cost 0 to 13% in calm, so it was dropped. The wait for the backlog is the thing to fix.
+
 ## What is left
 
 The profile is flat. The prefetching itself is 8% of the worker, reading the clock before each timed step 5%, and the two passes that links and sinks make over each batch 4% together.

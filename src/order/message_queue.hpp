@@ -49,7 +49,9 @@ class MessageQueue {
 
   void push(const Message& message, Shelf& shelf);
   void push(Tag tag, Shipment& shipment, Shelf& shelf) {
-    if (!empty() || (first_ = shipment.pooled()) == nullptr) return push(shipment.at(tag), shelf);
+    const PayloadPool::Item* pooled = empty() ? shipment.pooled() : nullptr;
+    if (pooled == nullptr) return push(shipment.at(tag), shelf);
+    first_ = pooled;
     first_->hold();
     first_size_ = static_cast<std::uint32_t>(shipment.at(tag).payload.size());
     next_tag_ = tag;

@@ -24,7 +24,8 @@ class Scout {
 
   /// Call once for each visit.
   void step_on() {
-    if (at_ == Agenda::npos || (at_ = agenda_.find_next(at_)) == Agenda::npos) return;
+    if (at_ != Agenda::npos) at_ = agenda_.find_next(at_);
+    if (at_ == Agenda::npos) return;
     const Member* newest = met_[++count_ % met_.size()] = &state_.members[at_];
     prefetch<3>(newest);
     wakes_.prefetch(at_);
