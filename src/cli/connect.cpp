@@ -46,10 +46,8 @@ Duration ConnectOptions::timeout() const {
 
 std::filesystem::path ConnectOptions::identity() const {
   if (!identity_.empty() || cluster_.empty()) return identity_;
-  const std::filesystem::path keys = trust::keys_beside(cluster_);
-  if (!std::filesystem::exists(keys)) return {};
-  std::filesystem::path usual = trust::identity_file(keys, trust::first_operator());
-  if (!std::filesystem::exists(usual))
+  std::filesystem::path usual = trust::usual_identity(cluster_);
+  if (!usual.empty() && !std::filesystem::exists(usual))
     throw Error("there is no {}; say whose key to use, with --identity FILE", usual.string());
   return usual;
 }
@@ -66,9 +64,5 @@ void set_client_callback(CLI::App& command, std::function<void()> work) {
 }
 
 void remark(const std::string& text) { fmt::print(stderr, "tagwarden: {}\n", text); }
-
-nlohmann::ordered_json tag_json(Tag tag) {
-  return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}};
-}
 
 }  // namespace tw::cli

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/command.hpp"
+#include "client/status_json.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::cli {
@@ -38,7 +39,7 @@ void set_client_callback(CLI::App& command, std::function<void()> work);
 /// Prints a line on standard error.
 void remark(const std::string& text);
 
-nlohmann::ordered_json tag_json(Tag tag);
+using client::tag_json;
 
 /// One line of JSON, in which bytes that are not UTF-8 are replaced.
 template <class Json>

@@ -35,6 +35,8 @@ struct ShardState {
 struct NodeState {
   protocol::NodeEntry entry;
   std::optional<std::string> failure;  // Why it could not be reached.
+
+  [[nodiscard]] std::string address() const { return Address{entry.host, entry.port}.text(); }
 };
 
 struct Survey {

@@ -24,4 +24,10 @@ inline Holder node_holder(const std::string& name) { return {Role::node, name, G
 /// The operator that every authority starts with, and that commands act as by default.
 inline Holder first_operator() { return {Role::operator_, "admin", Grants::everything()}; }
 
+/// That operator's file beside a cluster file, or nothing for a cluster without keys.
+inline fs::path usual_identity(const fs::path& cluster_file) {
+  const fs::path keys = keys_beside(cluster_file);
+  return fs::exists(keys) ? identity_file(keys, first_operator()) : fs::path{};
+}
+
 }  // namespace tw::trust

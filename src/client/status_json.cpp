@@ -1,0 +1,105 @@
+#include "client/status_json.hpp"
+
+#include <fmt/core.h>
+
+namespace tw::client {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+class StatusJson {
+ public:
+  StatusJson(Operator& federation, const Survey& survey)
+      : federation_(federation), survey_(survey), risks_(restart_risks(survey)), clocks_(clocks(survey)) {}
+
+  Json json() {
+    Json report{{"federation", survey_.name},
+                {"id", fmt::format("{:016x}", survey_.federation)},
+                {"healthy", survey_.healthy()},
+                {"nodes", Json::array()},
+                {"shards", Json::array()}};
+    for (NodeId node = 0; node < survey_.nodes.size(); ++node) report["nodes"].push_back(node_json(node));
+    for (ShardId shard = 0; shard < survey_.shards.size(); ++shard)
+      report["shards"].push_back(shard_json(shard));
+    return report;
+  }
+
+ private:
+  [[nodiscard]] const std::string& name_of(NodeId node) const { return survey_.nodes[node].entry.name; }
+
+  [[nodiscard]] Json clock_json(const protocol::ClockStatus& clock) const {
+    Json alarms = Json::array();
+    for (const auto& [peer, offset] : clock.alarms) {
+      alarms.push_back(
+          {{"peer", name_of(peer)}, {"offset_ns", offset.value.count()}, {"bound_ns", offset.bound.count()}});
+    }
+    return {{"offset_ns", clock.bearing.offset.value.count()},
+            {"bound_ns", clock.bearing.offset.bound.count()},
+            {"shift_ns", clock.bearing.shift.count()},
+            {"far_off", clock.far_off},
+            {"alarms", alarms}};
+  }
+
+  [[nodiscard]] Json node_json(NodeId node) const {
+    const std::optional<std::string>& failure = survey_.nodes[node].failure;
+    return {{"name", name_of(node)},
+            {"address", survey_.nodes[node].address()},
+            {"up", !failure},
+            {"failure", failure ? Json(*failure) : Json()},
+            {"safe_to_restart", !risks_[node]},
+            {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()},
+            {"clock", clocks_[node] ? clock_json(*clocks_[node]) : Json()}};
+  }
+
+  [[nodiscard]] Json copy_json(const CopyState& copy) const {
+    if (!copy.status)
+      return {{"node", name_of(copy.node)}, {"role", "unreachable"}, {"detail", copy.failure}};
+    return {{"node", name_of(copy.node)},          {"role", copy.status->role},
+            {"detail", copy.status->detail},       {"term", copy.status->term},
+            {"committed", copy.status->committed}, {"stored_bytes", copy.status->stored_bytes}};
+  }
+
+  Json shard_json(ShardId id) {
+    const ShardState& shard = survey_.shards[id];
+    Json report{{"id", id},
+                {"healthy", shard.healthy()},
+                {"pinned", shard.pinned},
+                {"leader", nullptr},
+                {"copies", Json::array()},
+                {"waits", Json::array()},
+                {"quarantined", Json::array()}};
+    for (const CopyState& copy : shard.copies) report["copies"].push_back(copy_json(copy));
+    if (shard.leader() == nullptr) return report;
+
+    const protocol::ShardStatus& status = *shard.leader()->status;
+    report["leader"] = name_of(shard.leader()->node);
+    report["current_copies"] = status.current_copies;
+    report["now_ns"] = status.now.count();
+    report["stop"] = status.stop ? tag_json(*status.stop) : Json();
+    for (const protocol::Wait& wait : status.waits) {
+      report["waits"].push_back({{"federate", wait.federate},
+                                 {"tag", tag_json(wait.tag)},
+                                 {"source", wait.source},
+                                 {"ever_heard", wait.ever_heard}});
+    }
+    for (const history::Quarantine& quarantine : status.quarantined) {
+      report["quarantined"].push_back({{"federate", federation_.federate_name(id, quarantine.federate)},
+                                       {"tag", tag_json(quarantine.tag)},
+                                       {"reason", quarantine.reason}});
+    }
+    return report;
+  }
+
+  Operator& federation_;
+  const Survey& survey_;
+  std::vector<std::optional<std::string>> risks_;
+  std::vector<std::optional<protocol::ClockStatus>> clocks_;
+};
+
+}  // namespace
+
+Json tag_json(Tag tag) { return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}}; }
+
+Json status_json(Operator& federation, const Survey& survey) { return StatusJson{federation, survey}.json(); }
+
+}  // namespace tw::client
