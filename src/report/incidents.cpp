@@ -1,10 +1,10 @@
 #include "report/incidents.hpp"
 
 #include <algorithm>
-#include <boost/icl/interval_map.hpp>
 #include <optional>
 
 #include "report/outages.hpp"
+#include "report/time_index.hpp"
 #include "skew/text.hpp"
 
 namespace tw::report {
@@ -42,7 +42,7 @@ class Inquiry {
     for (std::size_t place = 0; place < outages_.size(); ++place) {
       const Outage& outage = outages_[place];
       incidents_.push_back({names.at(static_cast<std::size_t>(outage.kind)), outage.node});
-      for (const Outage::Break& pause : outage.breaks) index(outages_at_, reach(outage, pause.time), place);
+      for (const Outage::Break& pause : outage.breaks) outages_at_.add(reach(outage, pause.time), place);
     }
   }
 
@@ -60,21 +60,6 @@ class Inquiry {
   }
 
  private:
-  using Index = boost::icl::interval_map<Time::rep, std::set<std::size_t>>;
-
-  static void index(Index& index, Span time, std::size_t place) {
-    index.add({Index::interval_type::closed(time.first.count(), time.last.count()), std::set{place}});
-  }
-
-  /// The last place that is indexed at that time and passes the test.
-  template <class Test>
-  static std::optional<std::size_t> last_at(const Index& index, Time time, const Test& test) {
-    const auto places = index.find(time.count());
-    if (places == index.end()) return std::nullopt;
-    const auto found = std::find_if(places->second.rbegin(), places->second.rend(), test);
-    return found == places->second.rend() ? std::nullopt : std::optional{*found};
-  }
-
   [[nodiscard]] NodeId leader(ShardId shard, Time time) const {
     return leader_at(plan_.shards[shard], tallies_[shard], time);
   }
@@ -107,7 +92,7 @@ class Inquiry {
   Episode blame_outages(const Episode& episode) {
     Episode rest{episode.receiver, episode.feed};
     const std::optional<std::size_t> whole =
-        last_at(outages_at_, episode.total.tags.first, [&](std::size_t place) {
+        outages_at_.last_at(episode.total.tags.first, [&](std::size_t place) {
           const Outage& outage = outages_[place];
           const bool ends_with_it = episode.total.tags.last <= reach(outage, outage.extent).last;
           return (ends_with_it || (is_major(outage) && !episode.feed.sources)) &&
@@ -116,7 +101,7 @@ class Inquiry {
     for (const auto& [cell, lateness] : episode.cells) {
       // An episode with a cause of its own still yields the part that a major outage falls on.
       const std::optional<std::size_t> part =
-          last_at(outages_at_, lateness->tags.first, [&, at = cell](std::size_t place) {
+          outages_at_.last_at(lateness->tags.first, [&, at = cell](std::size_t place) {
             const Outage& outage = outages_[place];
             return is_major(outage) &&
                    (episode.feed.sources ? is_direct(place, at) : fallout_.reaches(outage.node, episode));
@@ -134,8 +119,8 @@ class Inquiry {
     for (const Episode& episode : episodes) {
       if (commonest_verdict(episode.total) != Verdict::network) continue;
       const auto [sender, receiver] = ends_of(episode);
-      index(bad_links_[sender], around(episode.total.tags), receiver);
-      index(bad_links_[receiver], around(episode.total.tags), sender);
+      bad_links_[sender].add(around(episode.total.tags), receiver);
+      bad_links_[receiver].add(around(episode.total.tags), sender);
     }
   }
 
@@ -144,7 +129,7 @@ class Inquiry {
   NodeId suspect(const Episode& episode) {
     const auto [sender, receiver] = ends_of(episode);
     const Lateness& total = episode.total;
-    const auto bad_links = [&](NodeId node) { return bad_links_[node](total.tags.first.count()).size(); };
+    const auto bad_links = [&](NodeId node) { return bad_links_[node].count_at(total.tags.first); };
     switch (commonest_verdict(total)) {
       case Verdict::stalled_receiver:
         return receiver;
@@ -168,22 +153,22 @@ class Inquiry {
     std::ranges::stable_sort(episodes, {}, [&](const Episode& episode) {
       return std::tuple{may_be_victim(episode), slice_of(episode.total.tags.first), episode.total.first_rank};
     });
-    Index open;
+    TimeIndex open;
     for (const Episode& episode : episodes) {
       const NodeId node = suspect(episode);
       const Time start = episode.total.tags.first;
       std::optional<std::size_t> place =
-          last_at(open, start, [&](std::size_t one) { return incidents_[one].node == node; });
+          open.last_at(start, [&](std::size_t one) { return incidents_[one].node == node; });
       if (!place && may_be_victim(episode)) {
-        place = last_at(open, start,
-                        [&](std::size_t one) { return fallout_.reaches(incidents_[one].node, episode); });
+        place = open.last_at(
+            start, [&](std::size_t one) { return fallout_.reaches(incidents_[one].node, episode); });
       }
       if (!place) {
         place = incidents_.size();
         incidents_.push_back({.node = node});
       }
       give(*place, episode);
-      if (incidents_[*place].node == node) index(open, around(episode.total.tags), *place);
+      if (incidents_[*place].node == node) open.add(around(episode.total.tags), *place);
     }
   }
 
@@ -191,9 +176,9 @@ class Inquiry {
   const std::vector<Tally>& tallies_;
   std::vector<Outage> outages_;
   Fallout fallout_;
-  Index outages_at_;
-  std::map<NodeId, Index> bad_links_;  // The peers with which a node had network trouble.
-  std::vector<Incident> incidents_;    // First one for each outage.
+  TimeIndex outages_at_;
+  std::map<NodeId, TimeIndex> bad_links_;  // The peers with which a node had network trouble.
+  std::vector<Incident> incidents_;        // First one for each outage.
 };
 
 }  // namespace

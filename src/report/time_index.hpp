@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <ranges>
+#include <set>
+
+#include "report/spans.hpp"
+
+namespace tw::report {
+
+/// Finds the numbered things that cover an instant. An interval map would copy its sets at every boundary,
+/// which is quadratic when a thousand nodes have trouble at once.
+class TimeIndex {
+ public:
+  void add(Span time, std::size_t place) {
+    spans_[place] += Spans::interval_type{time.first.count(), time.last.count() + 1};
+    for (auto second = second_of(time.first); second <= second_of(time.last); ++second)
+      candidates_[second].insert(place);
+  }
+
+  /// The highest that covers the time and passes the test.
+  template <class Test>
+  [[nodiscard]] std::optional<std::size_t> last_at(Time time, const Test& test) const {
+    const auto found = candidates_.find(second_of(time));
+    if (found == candidates_.end()) return std::nullopt;
+    for (const std::size_t place : found->second | std::views::reverse) {
+      if (boost::icl::contains(spans_.at(place), time.count()) && test(place)) return place;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::size_t count_at(Time time) const {
+    return static_cast<std::size_t>(std::ranges::count_if(
+        spans_, [&](const auto& entry) { return boost::icl::contains(entry.second, time.count()); }));
+  }
+
+ private:
+  static std::chrono::seconds second_of(Time time) { return std::chrono::floor<std::chrono::seconds>(time); }
+
+  std::map<std::size_t, Spans> spans_;
+  std::map<std::chrono::seconds, std::set<std::size_t>> candidates_;
+};
+
+}  // namespace tw::report
