@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(Tagwarden VERSION 0.1.0 LANGUAGES C CXX)
 
 option(TAGWARDEN_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(TAGWARDEN_PYTHON "Build the Python package" ${PROJECT_IS_TOP_LEVEL})
 option(TAGWARDEN_FUZZ "Build the fuzzer, which needs Clang" OFF)
 set(TAGWARDEN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
@@ -19,6 +20,10 @@ target_link_libraries(tagwarden_sdk INTERFACE Boost::headers)
 tagwarden_add_folders(src)
 tagwarden_add_folders(examples)
 tagwarden_product()
+# Python itself is not built with sanitizers, so it could not load the extension.
+if(TAGWARDEN_PYTHON AND NOT TAGWARDEN_SANITIZE)
+  add_subdirectory(python)
+endif()
 if(PROJECT_IS_TOP_LEVEL)
   add_subdirectory(bench)
 endif()

@@ -1,0 +1,39 @@
+# The build folder has the same layout as an installation. A wheel has only the package.
+set(package_folder lib/python3/dist-packages/tagwarden)
+set(destination ${package_folder})
+if(SKBUILD)
+  set(destination tagwarden)
+endif()
+set(built_package ${PROJECT_BINARY_DIR}/${package_folder})
+
+if(NOT Python_EXECUTABLE)
+  set(Python_EXECUTABLE /usr/bin/python3)
+endif()
+find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+find_path(PYBIND11_INCLUDE pybind11/pybind11.h REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
+Python_add_library(python_core MODULE WITH_SOABI ${sources})
+set_target_properties(python_core PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${built_package}
+                                             CXX_VISIBILITY_PRESET hidden)
+target_include_directories(python_core PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} SYSTEM PRIVATE ${PYBIND11_INCLUDE})
+target_compile_definitions(python_core PRIVATE TAGWARDEN_VERSION="${PROJECT_VERSION}")
+target_link_libraries(python_core PRIVATE tw_client tw_config)
+target_link_options(python_core PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
+install(TARGETS python_core DESTINATION ${destination} COMPONENT python)
+
+file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/tagwarden tagwarden/*.py tagwarden/*.pyi
+     tagwarden/py.typed)
+file(MAKE_DIRECTORY ${built_package})
+foreach(file IN LISTS files)
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/tagwarden/${file} ${built_package}/${file} SYMBOLIC)
+  install(FILES tagwarden/${file} DESTINATION ${destination} COMPONENT python)
+endforeach()
+
+add_custom_target(python_package)
+add_dependencies(python_package python_core)
+add_dependencies(product python_package)
+
+if(TAGWARDEN_TESTS)
+  add_subdirectory(tests)
+endif()

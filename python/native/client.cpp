@@ -1,0 +1,78 @@
+#include "native/client.hpp"
+
+#include "client/status_json.hpp"
+#include "client/stop.hpp"
+#include "config/load.hpp"
+#include "trust/keys_folder.hpp"
+
+namespace tw::python {
+namespace {
+
+using Addresses = std::vector<std::string>;
+using Path = std::filesystem::path;
+
+PythonClient connect(const Addresses& addresses, const Path& identity, Duration timeout, Duration patience) {
+  const auto trouble = std::make_shared<Mailbox<std::string>>();
+  const ClientOptions options{
+      .timeout = timeout,
+      .patience = patience,
+      .on_trouble = [trouble](const std::string& text) { trouble->open([&](auto& last) { last = text; }); },
+      .identity = identity};
+  return {{"client", interruptibly([=] { return std::make_shared<Client>(addresses, options); })}, trouble};
+}
+
+std::pair<Addresses, std::string> read_cluster(const Path& file) {
+  Addresses addresses;
+  for (const NodeSpec& node : config::read_cluster(file).nodes)
+    addresses.push_back(client::Address{node.host, node.port}.text());
+  return {addresses, trust::usual_identity(file).string()};
+}
+
+std::string status(const Addresses& addresses, const Path& identity, Duration timeout) {
+  return interruptibly([=] {
+    client::Operator federation{addresses, {.timeout = timeout, .identity = identity}};
+    return client::status_json(federation, federation.survey())
+        .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  });
+}
+
+/// Ctrl-C ends only the wait. Giving up would suspend a federation that was about to stop cleanly.
+auto stop(const Addresses& addresses, const Path& identity, Duration timeout, std::optional<Tag> at) {
+  const client::StopResult result = interruptibly([=] {
+    return client::stop_federation(addresses, {.at = at, .timeout = timeout, .identity = identity});
+  });
+  return std::tuple{result.complete, result.tag, result.obstacles};
+}
+
+Addresses release(const Addresses& addresses, const Path& identity, Duration timeout,
+                  const std::string& pattern) {
+  return interruptibly([=] {
+    client::Operator federation{addresses, {.timeout = timeout, .identity = identity}};
+    std::vector<std::string> names;
+    for (const auto& released : federation.release(pattern)) names.push_back(released.name);
+    return names;
+  });
+}
+
+}  // namespace
+
+void bind_client(py::module_& core) {
+  core.def("read_cluster", read_cluster);
+  core.def("status", status);
+  core.def("stop", stop);
+  core.def("release", release);
+  py::class_<PythonClient>(core, "Client")
+      .def(py::init(&connect))
+      .def("name", [](const PythonClient& self) { return self.client.get()->federation_name(); })
+      .def(
+          "origin",
+          [](const PythonClient& self) -> Duration { return self.client.get()->origin().time_since_epoch(); })
+      .def("now", [](const PythonClient& self) { return self.client.get()->now(); })
+      .def("trouble",
+           [](const PythonClient& self) {
+             return text_of(self.trouble->open([](const std::string& last) { return last; }));
+           })
+      .def("close", [](PythonClient& self) { self.client.close(); });
+}
+
+}  // namespace tw::python

@@ -1,0 +1,92 @@
+#include "base/error.hpp"
+#include "native/bindings.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::python {
+namespace {
+
+template <class... More>
+void raise(const char* type, const std::exception& error, More... more) {
+  const py::object kind = py::module_::import("tagwarden.errors").attr(type);
+  PyErr_SetObject(kind.ptr(), kind(text_of(error.what()), more...).ptr());
+}
+
+void translate(std::exception_ptr thrown) {  // NOLINT(performance-unnecessary-value-param): pybind11's type.
+  try {
+    std::rethrow_exception(thrown);
+  } catch (const MessageRefused& error) {
+    raise("MessageRefused", error, error.number);
+  } catch (const Unavailable& error) {
+    raise("Unavailable", error);
+  } catch (const ClientError& error) {
+    raise("ClientError", error);
+  } catch (const Error& error) {
+    raise("ClientError", error);
+  } catch (const DecodeError& error) {
+    raise("DecodeError", error);
+  }
+}
+
+void bind_codec(py::module_& core) {
+  using Kind = Schema::Kind;
+  py::enum_<Kind>(core, "Kind")
+      .value("boolean", Kind::boolean)
+      .value("i8", Kind::i8)
+      .value("i16", Kind::i16)
+      .value("i32", Kind::i32)
+      .value("i64", Kind::i64)
+      .value("u8", Kind::u8)
+      .value("u16", Kind::u16)
+      .value("u32", Kind::u32)
+      .value("u64", Kind::u64)
+      .value("f32", Kind::f32)
+      .value("f64", Kind::f64)
+      .value("duration", Kind::duration)
+      .value("string", Kind::string)
+      .value("list", Kind::list)
+      .value("optional", Kind::optional)
+      .value("array", Kind::array)
+      .value("record", Kind::record);
+  py::enum_<Form>(core, "Form")
+      .value("plain", Form::plain)
+      .value("bytes", Form::bytes)
+      .value("view", Form::view)
+      .value("tuple", Form::tuple)
+      .value("mapping", Form::mapping)
+      .value("member", Form::member)
+      .value("dataclass", Form::dataclass)
+      .value("frozen", Form::frozen);
+
+  const auto writing = [](auto method) {
+    return [method](const Codec& codec, py::handle value) {
+      Bytes out;
+      (codec.*method)(out, value);
+      return bytes_of(out);
+    };
+  };
+  const auto reading = [](auto method) {
+    return [method](const Codec& codec, const py::bytes& bytes) { return (codec.*method)(view_of(bytes)); };
+  };
+  py::class_<Codec, SharedCodec>(core, "Codec")
+      .def(py::init<std::string, py::handle>())
+      .def("encode", writing(&Codec::encode))
+      .def("decode", reading(&Codec::decode))
+      .def("save", writing(&Codec::save))
+      .def("restore", reading(&Codec::restore));
+}
+
+}  // namespace
+}  // namespace tw::python
+
+PYBIND11_MODULE(_core, core) {
+  using namespace tw::python;
+  py::object tag = py::module_::import("tagwarden.time").attr("Tag");
+  py::detail::type_caster<tw::Tag>::python_type = reinterpret_cast<PyTypeObject*>(tag.release().ptr());
+  py::register_local_exception_translator(translate);
+  core.attr("version") = TAGWARDEN_VERSION;
+  bind_codec(core);
+  bind_client(core);
+  bind_publisher(core);
+  bind_subscription(core);
+  bind_watchdog(core);
+}

@@ -1,0 +1,133 @@
+#include "native/layout.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::python {
+namespace {
+
+using Kind = Schema::Kind;
+
+template <Purpose For>
+class Decoder {
+  static constexpr bool exact = For == Purpose::state;
+
+ public:
+  explicit Decoder(ByteView bytes) : in_(bytes) {}
+
+  py::object run(const Shape& shape) {
+    py::object value = read(shape);
+    if (!in_.empty()) throw DecodeError("bytes are left over after the value");
+    return value;
+  }
+
+ private:
+  template <class T>
+  T next() {
+    T value{};
+    tw::decode(in_, value);
+    return value;
+  }
+
+  py::object read(const Shape& shape) {
+    if (!exact || !is_mutable(shape)) return read_content(shape);
+    if (const auto earlier = next<std::uint32_t>()) {
+      if (earlier > seen_.size() || !seen_[earlier - 1]) throw DecodeError("a reference leads nowhere");
+      return seen_[earlier - 1];
+    }
+    const std::size_t position = seen_.size();
+    seen_.emplace_back();
+    py::object value = read_content(shape);
+    return seen_[position] = std::move(value);
+  }
+
+  py::object read_content(const Shape& shape) {
+    switch (shape.kind) {
+      case Kind::boolean:
+        return py::bool_(next<bool>());
+      case Kind::duration:
+        return read_number<std::int64_t>();
+      case Kind::string: {
+        const ByteView text = take(in_, next<std::uint32_t>());
+        return owned(PyUnicode_DecodeUTF8(reinterpret_cast<const char*>(text.data()), std::ssize(text),
+                                          unicode_errors(For)));
+      }
+      case Kind::optional:
+        return next<bool>() ? read(shape.children[0]) : py::none();
+      case Kind::list:
+        return read_items(shape, next<std::uint32_t>());
+      case Kind::array:
+        return read_items(shape, shape.count);
+      case Kind::record:
+        return read_record(shape);
+      default:
+        py::object number;
+        module::with_number(shape.kind, [&]<class T>(T) { number = read_number<T>(); });
+        return shape.form == Form::member ? shape.type(number) : number;
+    }
+  }
+
+  template <class T>
+  py::object read_number() {
+    if constexpr (std::is_integral_v<T>) {
+      return py::int_(next<T>());
+    } else if constexpr (exact) {
+      return next<bool>() ? read_number<std::int64_t>() : py::float_(next<double>());
+    } else {
+      return py::float_(static_cast<double>(next<T>()));
+    }
+  }
+
+  py::object read_items(const Shape& shape, std::size_t count) {
+    const Shape& child = shape.children[0];
+    if (shape.form == Form::bytes) return bytes_of(take(in_, count));
+    if (shape.form == Form::view) {
+      const Item item = item_of(child);
+      return py::memoryview{bytes_of(take(in_, count * item.size))}.attr("cast")(item.format);
+    }
+    if (shape.kind == Kind::list && count > in_.size()) throw DecodeError("a list is longer than its bytes");
+    if (shape.form == Form::mapping) {
+      const py::dict entries;
+      for (std::size_t i = 0; i < count; ++i) {
+        const py::object key = read(child.children[0]);
+        entries[key] = read(child.children[1]);
+      }
+      return entries;
+    }
+    const py::list items{count};
+    for (std::size_t i = 0; i < count; ++i) PyList_SET_ITEM(items.ptr(), i, read(child).release().ptr());
+    return shape.form == Form::tuple ? owned(PyList_AsTuple(items.ptr())) : py::object{items};
+  }
+
+  /// No constructor runs, so nothing but the bytes decides what comes out.
+  py::object read_record(const Shape& shape) {
+    if (shape.form == Form::plain) {
+      if (shape.children.empty()) return py::none();
+      const py::dict entries;
+      for (const Shape& field : shape.children) entries[field.field] = read(field);
+      return entries;
+    }
+    auto* const type = reinterpret_cast<PyTypeObject*>(shape.type.ptr());
+    if (shape.form == Form::tuple) {
+      py::object record = owned(type->tp_alloc(type, shape.count));
+      for (std::size_t i = 0; i < shape.count; ++i)
+        PyTuple_SET_ITEM(record.ptr(), i, read(shape.children[i]).release().ptr());
+      return record;
+    }
+    py::object record = owned(PyBaseObject_Type.tp_new(type, py::tuple{}.ptr(), nullptr));
+    for (const Shape& field : shape.children) {
+      if (PyObject_GenericSetAttr(record.ptr(), field.field.ptr(), read(field).ptr()) != 0)
+        throw py::error_already_set();
+    }
+    return record;
+  }
+
+  ByteView in_;
+  std::vector<py::object> seen_;
+};
+
+}  // namespace
+
+py::object Codec::decode(ByteView bytes) const { return Decoder<Purpose::message>{bytes}.run(root_); }
+
+py::object Codec::restore(ByteView bytes) const { return Decoder<Purpose::state>{bytes}.run(root_); }
+
+}  // namespace tw::python

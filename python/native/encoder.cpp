@@ -1,0 +1,287 @@
+#include <fmt/format.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
+#include <utility>
+
+#include "native/layout.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::python {
+namespace {
+
+using Kind = Schema::Kind;
+
+/// A value that does not fit. The path grows as this passes up through the encoder.
+struct Misfit {
+  bool wrong_type = false;
+  std::string why;
+  std::string path;
+};
+
+[[noreturn]] void expected(std::string_view what, py::handle got) {
+  throw Misfit{true, fmt::format("expected {}, got {}", what, Py_TYPE(got.ptr())->tp_name)};
+}
+
+/// Takes over the result of a conversion, which is null if `from` is not `what`.
+py::object converted(PyObject* result, std::string_view what, py::handle from) {
+  if (result != nullptr || PyErr_ExceptionMatches(PyExc_TypeError) == 0) return owned(result);
+  PyErr_Clear();
+  expected(what, from);
+}
+
+bool is_exactly(py::handle value, const py::object& type) { return py::type::handle_of(value).is(type); }
+
+/// 'l' and 'q' are the same here, and so are '<f' and 'f'.
+bool same_format(std::string_view given, std::string_view wanted) {
+  if (given.find_first_of("@=<") == 0) given.remove_prefix(1);
+  return given == wanted || (given == "l" && wanted == "q") || (given == "L" && wanted == "Q");
+}
+
+template <Purpose For>
+class Encoder {
+  static constexpr bool exact = For == Purpose::state;
+
+ public:
+  explicit Encoder(Bytes& out) : out_(out) {}
+
+  void run(const std::string& name, const Shape& shape, py::handle value) {
+    try {
+      write(shape, value);
+    } catch (const Misfit& misfit) {
+      const std::string text = fmt::format("{}{}: {}", name, misfit.path, misfit.why);
+      if (misfit.wrong_type) throw py::type_error(text);
+      throw py::value_error(text);
+    }
+  }
+
+ private:
+  void write(const Shape& shape, py::handle value) {
+    if (exact && is_mutable(shape) && refer_back(value)) return;
+    switch (shape.kind) {
+      case Kind::boolean:
+        return write_bool(value);
+      case Kind::duration:
+        return write_number<std::int64_t>(value);
+      case Kind::string:
+        return write_text(value);
+      case Kind::optional:
+        tw::encode(out_, !value.is_none());
+        if (!value.is_none()) write(shape.children[0], value);
+        return;
+      case Kind::list:
+      case Kind::array:
+        return write_items(shape, value);
+      case Kind::record:
+        return write_record(shape, value);
+      default:
+        const py::object number = shape.form == Form::member ? value_of_member(shape, value) : py::object{};
+        module::with_number(shape.kind,
+                            [&]<class T>(T) { write_number<T>(number ? py::handle{number} : value); });
+    }
+  }
+
+  bool refer_back(py::handle value) {
+    const auto [earlier, added] = seen_.try_emplace(value.ptr(), seen_.size() + 1);
+    tw::encode(out_, added ? std::uint32_t{0} : earlier->second);
+    return !added;
+  }
+
+  static py::object value_of_member(const Shape& shape, py::handle value) {
+    if (!is_exactly(value, shape.type)) expected(shape.type.attr("__name__").cast<std::string>(), value);
+    return value.attr("_value_");
+  }
+
+  void write_bool(py::handle value) {
+    const bool numpy = !exact && std::string_view{Py_TYPE(value.ptr())->tp_name}.starts_with("numpy.bool");
+    if (!PyBool_Check(value.ptr()) && !numpy) expected("a bool", value);
+    tw::encode(out_, PyObject_IsTrue(value.ptr()) == 1);
+  }
+
+  template <std::integral T>
+  void write_number(py::handle value) {
+    if (!PyLong_CheckExact(value.ptr())) {
+      if (exact) expected("an int", value);
+      return write_number<T>(converted(PyNumber_Index(value.ptr()), "an int", value));
+    }
+    const auto number = [&] {
+      if constexpr (std::is_signed_v<T>) {
+        return PyLong_AsLong(value.ptr());
+      } else {
+        return PyLong_AsUnsignedLong(value.ptr());
+      }
+    }();
+    if (!std::in_range<T>(number) || (number + 1 == 0 && PyErr_Occurred() != nullptr)) {
+      PyErr_Clear();
+      using Limits = std::numeric_limits<T>;
+      throw Misfit{false, fmt::format("expected a number from {} to {}", +Limits::min(), +Limits::max())};
+    }
+    tw::encode(out_, static_cast<T>(number));
+  }
+
+  template <std::floating_point T>
+  void write_number(py::handle value) {
+    if constexpr (exact) {
+      const bool whole = PyLong_CheckExact(value.ptr());
+      if (!whole && !PyFloat_CheckExact(value.ptr())) expected("a float", value);
+      tw::encode(out_, whole);
+      if (whole) return write_number<std::int64_t>(value);
+    }
+    const double number = PyFloat_AsDouble(value.ptr());
+    if (number == -1 && PyErr_Occurred() != nullptr) converted(nullptr, "a float", value);
+    using Stored = std::conditional_t<exact, double, T>;
+    using Limits = std::numeric_limits<Stored>;
+    if (std::isfinite(number) && std::abs(number) > Limits::max())
+      throw Misfit{false, fmt::format("expected a number no larger than {}", Limits::max())};
+    // Processors, and the interpreter's two ways to add, differ in which NaN they give.
+    tw::encode(out_, std::isnan(number) ? Limits::quiet_NaN() : static_cast<Stored>(number));
+  }
+
+  void write_text(py::handle value) {
+    if (exact ? !PyUnicode_CheckExact(value.ptr()) : !PyUnicode_Check(value.ptr())) expected("a str", value);
+    py::object escaped;
+    Py_ssize_t size = 0;
+    const char* text = PyUnicode_AsUTF8AndSize(value.ptr(), &size);
+    if (text == nullptr) {
+      PyErr_Clear();
+      escaped = owned(PyUnicode_AsEncodedString(value.ptr(), "utf-8", unicode_errors(For)));
+      text = PyBytes_AS_STRING(escaped.ptr());
+      size = PyBytes_GET_SIZE(escaped.ptr());
+    }
+    tw::encode(out_, static_cast<std::uint32_t>(size));
+    append(out_, view_of({text, static_cast<std::size_t>(size)}));
+  }
+
+  void write_count(const Shape& shape, std::size_t count) {
+    if (shape.kind == Kind::list) return tw::encode(out_, static_cast<std::uint32_t>(count));
+    if (count != shape.count)
+      throw Misfit{false, fmt::format("expected {} items, got {}", shape.count, count)};
+  }
+
+  static void require_container(const Shape& shape, py::handle value) {
+    PyTypeObject* const type = shape.form == Form::bytes     ? &PyBytes_Type
+                               : shape.form == Form::view    ? &PyMemoryView_Type
+                               : shape.form == Form::tuple   ? &PyTuple_Type
+                               : shape.form == Form::mapping ? &PyDict_Type
+                                                             : &PyList_Type;
+    if (!Py_IS_TYPE(value.ptr(), type)) expected(fmt::format("a {}", type->tp_name), value);
+  }
+
+  /// Copies numbers whole, if they lie in memory just as they are encoded.
+  bool write_buffer(const Shape& shape, py::handle value) {
+    if (PyObject_CheckBuffer(value.ptr()) == 0) return false;
+    Py_buffer buffer;
+    if (PyObject_GetBuffer(value.ptr(), &buffer, PyBUF_FULL_RO) != 0) throw py::error_already_set();
+    const std::unique_ptr<Py_buffer, decltype(&PyBuffer_Release)> release{&buffer, PyBuffer_Release};
+    const Item item = item_of(shape.children[0]);
+    if (buffer.ndim != 1 || std::cmp_not_equal(buffer.itemsize, item.size) ||
+        !same_format(buffer.format, item.format) || (exact && buffer.readonly == 0))
+      return false;
+    write_count(shape, buffer.len / buffer.itemsize);
+    if (PyBuffer_ToContiguous(grow(out_, buffer.len), &buffer, buffer.len, 'C') != 0)
+      throw py::error_already_set();
+    return true;
+  }
+
+  void write_items(const Shape& shape, py::handle value) {
+    if (exact || shape.form == Form::mapping) require_container(shape, value);
+    if (shape.form == Form::mapping) return write_mapping(shape, value);
+    if (write_buffer(shape, value)) return;
+    if (exact && shape.form == Form::view)
+      throw Misfit{true, "expected a read-only memoryview of the declared numbers"};
+    // A set has no order that another process would share.
+    if (PySequence_Check(value.ptr()) == 0 || PyUnicode_Check(value.ptr())) expected("a sequence", value);
+    const auto items = py::reinterpret_steal<py::tuple>(owned(PySequence_Tuple(value.ptr())).release());
+    write_count(shape, items.size());
+    std::size_t position = 0;
+    try {
+      for (; position < items.size(); ++position)
+        write(shape.children[0], PyTuple_GET_ITEM(items.ptr(), position));
+    } catch (Misfit& misfit) {
+      misfit.path.insert(0, fmt::format("[{}]", position));
+      throw;
+    }
+  }
+
+  void write_mapping(const Shape& shape, py::handle value) {
+    const py::dict entries = owned(PyDict_Copy(value.ptr()));
+    write_count(shape, entries.size());
+    for (const auto& [key, item] : entries) {
+      try {
+        write(shape.children[0].children[0], key);
+        write(shape.children[0].children[1], item);
+      } catch (Misfit& misfit) {
+        misfit.path.insert(0, fmt::format("[{}]", std::string{py::repr(key)}));
+        throw;
+      }
+    }
+  }
+
+  void write_record(const Shape& shape, py::handle value) {
+    if (shape.children.empty() && shape.form == Form::plain && value.is_none()) return;
+    const bool by_key = !exact && PyDict_Check(value.ptr());
+    const bool by_position = shape.form == Form::tuple && PyTuple_Check(value.ptr());
+    if (exact && !is_exactly(value, shape.type))
+      expected(py::str(shape.type.attr("__name__")).cast<std::string>(), value);
+    if (by_position && py::len(value) != shape.count)
+      throw Misfit{false, fmt::format("expected {} items, got {}", shape.count, py::len(value))};
+    if (by_key) {
+      refuse_unknown_keys(shape, value);
+    } else if (exact && shape.form == Form::dataclass) {
+      const py::object attributes = py::getattr(value, "__dict__", py::none());
+      if (!attributes.is_none()) refuse_unknown_keys(shape, attributes);
+    }
+    for (std::size_t i = 0; i < shape.children.size(); ++i) {
+      const Shape& field = shape.children[i];
+      try {
+        if (by_position) {
+          write(field, PyTuple_GET_ITEM(value.ptr(), i));
+        } else {
+          write(field, by_key ? entry_of(value, field) : attribute_of(value, field));
+        }
+      } catch (Misfit& misfit) {
+        misfit.path.insert(0, "." + field.field.cast<std::string>());
+        throw;
+      }
+    }
+  }
+
+  static void refuse_unknown_keys(const Shape& shape, py::handle entries) {
+    for (const auto& [key, item] : py::reinterpret_borrow<py::dict>(entries)) {
+      const auto same = [&key = key](const Shape& field) { return field.field.is(key); };
+      const auto equal = [&key = key](const Shape& field) { return field.field.equal(key); };
+      if (std::ranges::none_of(shape.children, same) && std::ranges::none_of(shape.children, equal))
+        throw Misfit{false, fmt::format("{} is not one of its fields", std::string{py::repr(key)})};
+    }
+  }
+
+  static py::object entry_of(py::handle entries, const Shape& field) {
+    if (PyObject* const found = PyDict_GetItem(entries.ptr(), field.field.ptr()))
+      return py::reinterpret_borrow<py::object>(found);
+    if (field.kind != Kind::optional) throw Misfit{false, "it is missing"};
+    return py::none();
+  }
+
+  static py::object attribute_of(py::handle record, const Shape& field) {
+    PyObject* const found = PyObject_GetAttr(record.ptr(), field.field.ptr());
+    if (found != nullptr || PyErr_ExceptionMatches(PyExc_AttributeError) == 0) return owned(found);
+    PyErr_Clear();
+    throw Misfit{true,
+                 fmt::format("the {} that was given has no such field", Py_TYPE(record.ptr())->tp_name)};
+  }
+
+  Bytes& out_;
+  boost::unordered_flat_map<PyObject*, std::uint32_t> seen_;
+};
+
+}  // namespace
+
+void Codec::encode(Bytes& out, py::handle value) const {
+  Encoder<Purpose::message>{out}.run(schema_.name, root_, value);
+}
+
+void Codec::save(Bytes& out, py::handle state) const {
+  Encoder<Purpose::state>{out}.run(schema_.name, root_, state);
+}
+
+}  // namespace tw::python

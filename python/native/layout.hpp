@@ -1,0 +1,39 @@
+#pragma once
+
+// What the encoder and the decoder must agree on, beyond the SDK's encoding.
+
+#include "module/shape.hpp"
+#include "native/codec.hpp"
+
+namespace tw::python {
+
+enum class Purpose : std::uint8_t { message, state };
+
+/// In a state, each such object is preceded by a u32: zero if its content follows, or else the number, from
+/// one, of the earlier such object that it is.
+inline bool is_mutable(const Shape& shape) {
+  const bool sequence = shape.kind == Schema::Kind::list || shape.kind == Schema::Kind::array;
+  return shape.form == Form::mapping || shape.form == Form::dataclass ||
+         (sequence && shape.form == Form::plain);
+}
+
+/// In a state, a stray byte and the character that stands for it are not the same.
+constexpr const char* unicode_errors(Purpose purpose) {
+  return purpose == Purpose::state ? "surrogatepass" : "surrogateescape";
+}
+
+/// A number as the `struct` module and buffers know it.
+struct Item {
+  std::string format;
+  std::size_t size = 0;  // Zero if it is not a number.
+};
+
+inline Item item_of(const Shape& shape) {
+  Item item;
+  module::with_number(shape.kind, [&]<class T>(T) {
+    item = {py::format_descriptor<T>::format(), sizeof(T)};
+  });
+  return item;
+}
+
+}  // namespace tw::python

@@ -1,0 +1,127 @@
+#include "native/client.hpp"
+
+namespace tw::python {
+namespace {
+
+struct PythonPort {
+  RawPort raw;
+  SharedCodec codec;
+};
+
+class PythonPublisher {
+  using Refusals = std::vector<std::pair<std::string, std::uint64_t>>;
+
+ public:
+  PythonPublisher(const PythonClient& client, std::string session, bool replays, std::size_t window_bytes,
+                  bool skips_refused)
+      : publisher_("publisher",
+                   client.client.get()->publisher({.session = std::move(session),
+                                                   .replays = replays,
+                                                   .window_bytes = window_bytes,
+                                                   .on_refused = skips_refused ? collector() : nullptr})) {}
+
+  /// Makes a call that may wait.
+  template <class Call>
+  auto waiting(Call call) const {
+    return interruptibly([publisher = publisher_.get(), call = std::move(call)] { return call(*publisher); });
+  }
+
+  [[nodiscard]] std::vector<PythonPort> ports(const std::string& pattern, SharedCodec declared) const {
+    Codecs codecs{std::move(declared)};
+    std::vector<PythonPort> ports;
+    for (const RawPort& port : waiting([pattern, expected = codecs.expected()](Publisher& publisher) {
+           return publisher.raw_ports(pattern, expected.get());
+         })) {
+      ports.push_back({port, codecs.of(*port.schema)});
+    }
+    return ports;
+  }
+
+  /// Nothing comes back if the window is full and it is not to `wait`.
+  std::optional<std::uint64_t> publish(const PythonPort& port, py::handle value, std::optional<Tag> tag,
+                                       std::optional<Tag> progress, bool wait) {
+    // Encoding may run Python code, and so let another thread in here.
+    Bytes payload = std::move(spare_);
+    payload.clear();
+    port.codec->encode(payload, value);
+    const auto number = publisher_.get()->try_send(port.raw, {payload, tag, progress});
+    if (number || !wait) {
+      spare_ = std::move(payload);
+      return number;
+    }
+    return waiting([raw = port.raw, payload = std::move(payload), tag, progress](Publisher& publisher) {
+      return publisher.send(raw, {payload, tag, progress});
+    });
+  }
+
+  std::uint64_t publish_many(const PythonPort& port, const py::tuple& values,
+                             const std::optional<std::vector<Tag>>& tags) {
+    if (tags && tags->size() != values.size()) throw py::value_error("there must be one tag for each value");
+    std::uint64_t last = 0;
+    together([&] {
+      for (std::size_t i = 0; i < values.size(); ++i)
+        last =
+            publish(port, values[i], tags ? std::optional{(*tags)[i]} : std::nullopt, {}, true).value_or(0);
+    });
+    return last;
+  }
+
+  void together(const std::function<void()>& sends) const {
+    std::shared_ptr { publisher_.get() } -> together(sends);
+  }
+  [[nodiscard]] std::uint64_t saved() const { return publisher_.get()->saved(); }
+  Refusals take_refusals() {
+    return refusals_->open([](Refusals& all) { return std::exchange(all, {}); });
+  }
+  void close() { publisher_.close(); }
+
+ private:
+  [[nodiscard]] std::function<void(const MessageRefused&)> collector() const {
+    return [refusals = refusals_](const MessageRefused& refused) {
+      refusals->open([&](Refusals& all) { all.emplace_back(refused.what(), refused.number); });
+    };
+  }
+
+  std::shared_ptr<Mailbox<Refusals>> refusals_ = std::make_shared<Mailbox<Refusals>>();
+  Closable<Publisher> publisher_;
+  Bytes spare_;
+};
+
+}  // namespace
+
+void bind_publisher(py::module_& core) {
+  using Self = const PythonPublisher&;
+  py::class_<PythonPort>(core, "Port")
+      .def_property_readonly("name", [](const PythonPort& port) { return port.raw.name; })
+      .def_property_readonly("client_tags", [](const PythonPort& port) { return port.raw.client_tags; });
+  py::class_<PythonPublisher>(core, "Publisher")
+      .def(py::init<const PythonClient&, std::string, bool, std::size_t, bool>())
+      .def("ports", &PythonPublisher::ports)
+      .def("publish", &PythonPublisher::publish)
+      .def("publish_many", &PythonPublisher::publish_many)
+      .def("together", [](Self self, const py::function& sends) { self.together([&] { sends(); }); })
+      .def("saved", &PythonPublisher::saved)
+      .def("take_refusals", &PythonPublisher::take_refusals)
+      .def("close", &PythonPublisher::close)
+      .def("advance",
+           [](Self self, const PythonPort& port, Tag tag) {
+             return self.waiting([raw = port.raw, tag](Publisher& it) { return it.advance(raw, tag); });
+           })
+      .def("wait_saved",
+           [](Self self, std::uint64_t number) {
+             self.waiting([number](Publisher& it) { it.wait_saved(number); });
+           })
+      .def("flush", [](Self self) { self.waiting([](Publisher& it) { it.flush(); }); })
+      .def("close_session", [](Self self) { self.waiting([](Publisher& it) { it.close_session(); }); })
+      .def("saved_earlier",
+           [](Self self, const PythonPort& port) {
+             return self.waiting([raw = port.raw](Publisher& it) { return it.saved_earlier(raw); });
+           })
+      .def("progress", [](Self self, const std::vector<PythonPort>& ports) {
+        std::vector<RawPort> raw;
+        std::ranges::transform(ports, std::back_inserter(raw), &PythonPort::raw);
+        return self.waiting([raw](Publisher& it) { return it.progress(raw); });
+      });
+}
+
+}  // namespace tw::python

@@ -1,0 +1,18 @@
+"""Clients, federates and sinks for Tagwarden. docs/python.md is the manual."""
+
+from ._core import version as __version__
+from .client import Client, StopResult
+from .errors import ClientError, DeclarationError, DecodeError, Error, MessageRefused, Unavailable
+from .publisher import Port, Publisher
+from .subscription import Message, Subscription
+from .time import Tag, forever, ms, never, second, us
+from .values import Duration, Length, f32, f64, i8, i16, i32, i64, u8, u16, u32, u64
+from .watchdog import Device, Watchdog
+
+__all__ = [
+    "__version__",
+    "Client", "StopResult", "Port", "Publisher", "Message", "Subscription", "Device", "Watchdog",
+    "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "Unavailable",
+    "Tag", "forever", "ms", "never", "second", "us",
+    "Duration", "Length", "f32", "f64", "i8", "i16", "i32", "i64", "u8", "u16", "u32", "u64",
+]

@@ -1,0 +1,98 @@
+"""For programs outside the federation. Timeouts are seconds, and every wait lets other threads run."""
+
+import json
+import os
+from dataclasses import dataclass
+from typing import Any, TypeVar, overload
+
+from . import _core
+from ._scope import Scoped
+from ._shapes import codec_of
+from .publisher import Publisher
+from .subscription import Message, Subscription
+from .time import Tag, wait_of
+
+T = TypeVar("T")
+File = str | os.PathLike[str]
+WINDOW_BYTES = 4 << 20
+
+
+@dataclass(frozen=True)
+class StopResult:
+    complete: bool  # Otherwise the federation is suspended: nothing saved is lost, but work is left.
+    tag: Tag
+    obstacles: list[str]
+
+
+class Client(Scoped):
+    """A connection to a federation. Any thread may call it, and what it makes may outlive it."""
+
+    def __init__(self, *addresses: str, cluster: File | None = None, identity: File | None = None,
+                 timeout: float | None = 30, patience: float = 0.05) -> None:
+        """Give "host:port" of any of the nodes, or the cluster file. Waits until a node answers.
+
+        `identity` is a file from `tagwarden certify`. With `cluster`, it is by default the first operator's.
+        A call raises Unavailable after `timeout` without progress.
+        """
+        if bool(addresses) == (cluster is not None):
+            raise TypeError("say where the federation is, with either addresses or cluster=FILE")
+        nodes, usual = (list(addresses), "") if cluster is None else _core.read_cluster(os.fspath(cluster))
+        self._where = nodes, usual if identity is None else os.fspath(identity)
+        self._core = _core.Client(*self._where, wait_of(timeout), wait_of(patience))
+        self.federation = self._core.name()
+        self.origin = self._core.origin()  # As time.time_ns() gives it.
+
+    def now(self) -> int:
+        """This host's clock as a tag's time."""
+        return self._core.now()
+
+    @property
+    def trouble(self) -> str:
+        """Why the client was last kept waiting, if it ever was."""
+        return self._core.trouble()
+
+    def publisher(self, session: str = "", *, replays: bool = False, skip_refused: bool = False,
+                  window_bytes: int = WINDOW_BYTES) -> Publisher:
+        """`session` is the name under which the federation remembers what is saved.
+
+        With `replays`, the program sends the session's messages again from the first, and the saved ones are
+        passed over. Without `skip_refused`, a refused message fails the publisher.
+        """
+        return Publisher(_core.Publisher(self._core, session, replays, window_bytes, skip_refused))
+
+    @overload
+    def subscribe(self, *ports: str, of: type[T], durable: str = ..., cursor: str = ...,
+                  from_start: bool = ..., until_stop: bool = ...,
+                  window_bytes: int = ...) -> Subscription[T]: ...
+
+    @overload
+    def subscribe(self, *ports: str, of: object = ..., durable: str = ..., cursor: str = ...,
+                  from_start: bool = ..., until_stop: bool = ...,
+                  window_bytes: int = ...) -> Subscription[Any]: ...
+
+    def subscribe(self, *ports: str, of: Any = None, durable: str = "", cursor: str = "",
+                  from_start: bool = False, until_stop: bool = False,
+                  window_bytes: int = WINDOW_BYTES) -> Subscription[Any]:
+        """Give patterns such as "guard[0..9].brake", or the name of a `durable` subscriber.
+
+        Values have the type `of`. Without it, records are dicts. Returns once the subscription has begun.
+        """
+        declared = None if of is None else codec_of(of)
+        return Subscription(_core.Subscription(self._core, list(ports), durable, cursor, from_start,
+                                               until_stop, window_bytes, declared, Message))
+
+    def status(self, timeout: float = 3) -> dict[str, Any]:
+        """What `tagwarden status --json` prints. A node that is silent for `timeout` is unreachable."""
+        status: dict[str, Any] = json.loads(_core.status(*self._where, wait_of(timeout)))
+        return status
+
+    def stop(self, at: Tag | None = None, timeout: float = 10) -> StopResult:
+        """Brings every shard to one tag, and has the nodes exit."""
+        return StopResult(*_core.stop(*self._where, wait_of(timeout), at))
+
+    def release(self, federates: str, timeout: float = 10) -> list[str]:
+        """Lets those of the federates that are in quarantine go on, and returns their names."""
+        return _core.release(*self._where, wait_of(timeout), federates)
+
+    def close(self) -> None:
+        self._core.close()

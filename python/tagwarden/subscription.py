@@ -1,0 +1,69 @@
+"""Reading committed messages."""
+
+from collections.abc import Iterator
+from typing import Generic, NamedTuple, TypeVar
+
+from . import _core
+from ._scope import Scoped
+from .time import Tag, forever, wait_of
+
+T = TypeVar("T")
+
+
+class Message(NamedTuple, Generic[T]):
+    value: T
+    tag: Tag
+    port: str
+
+    @property
+    def id(self) -> str:
+        """The same however often, and from whichever copy, the message is read."""
+        return _core.message_id(self.port, self.tag)
+
+
+class Subscription(Scoped, Generic[T]):
+    """Gives each message once, and each port's in tag order, across any failure. It is for one thread.
+
+    A `with` block ends with a flush, but acknowledges nothing by itself.
+    """
+
+    def __init__(self, core: _core.Subscription) -> None:
+        self._core = core
+        self.ports = core.ports()
+
+    def __iter__(self) -> Iterator[Message[T]]:
+        """Ends only with `until_stop`."""
+        take = self._core.next
+        while message := take(forever):
+            yield message
+
+    def next(self, timeout: float | None = None) -> Message[T] | None:
+        """None if `timeout` seconds pass first, or the subscription has ended."""
+        return self._core.next(wait_of(timeout))
+
+    def take(self, most: int = 1000, timeout: float | None = None) -> list[Message[T]]:
+        """Waits for one message as `next` does, and adds those that have come already."""
+        return self._core.take(most, wait_of(timeout))
+
+    @property
+    def ended(self) -> bool:
+        return self._core.ended()
+
+    @property
+    def cursor(self) -> str:
+        """The place just after the last message that was given out."""
+        return self._core.cursor()
+
+    def acknowledge(self) -> None:
+        """For a durable subscriber: all that was given out is dealt with. It does not wait."""
+        self._core.acknowledge()
+
+    def flush(self) -> None:
+        """Waits until the last acknowledgement is saved."""
+        self._core.flush()
+
+    def close(self) -> None:
+        self._core.close()
+
+    def _finish(self) -> None:
+        self.flush()

@@ -1,0 +1,174 @@
+import array
+import itertools
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import unittest
+from dataclasses import dataclass
+from typing import Annotated
+
+import tagwarden as tw
+from harness import PATIENCE, cluster_of, first, wait_for
+
+FEDERATION = """
+module = "python_neighbours.so"
+ingress.gate = {}
+ingress.meter = { tags = "client" }
+ingress.camera = {}
+federate.ledger.type = "Ledger"
+federate.metered.type = "Ledger"
+federate.mirror.type = "Mirror"
+subscriber.books.from = "ledger.balance"
+connect = [{ from = "gate", to = "ledger.charge" }, { from = "meter", to = "metered.charge" },
+           { from = "camera", to = "mirror.cloud" }]
+"""
+
+
+@dataclass
+class Charge:
+    amount: int
+    note: str = ""
+
+
+@dataclass(frozen=True)
+class Balance:
+    amount: int
+    total: int
+
+
+@dataclass
+class Cloud:
+    number: tw.u32
+    ranges: Annotated[memoryview, tw.f32]
+    image: bytes
+    corner: Annotated[tuple[tw.i16, ...], tw.Length(2)]
+    exposure: tw.Duration | None
+
+
+class ClientTest(unittest.TestCase):
+    def start(self, *options):
+        self.cluster = self.enterContext(cluster_of(FEDERATION))
+        self.client = self.enterContext(self.cluster.start(*options))
+
+    def test_values_cross_to_cpp_and_back(self):
+        self.start()
+        typed = self.client.subscribe("mirror", of=Cloud)
+        plain = self.client.subscribe("mirror")
+        with self.client.publisher() as publisher:
+            ranges = memoryview(array.array("f", [1.5, -2]))
+            sent = Cloud(7, ranges, b"\0\xff", (-3, 4), 40 * tw.ms)
+            self.assertEqual(publisher.port("camera", Cloud).publish(sent), 1)
+            publisher.port("camera").publish({"number": 8, "ranges": [1], "image": [9], "corner": (0, 1)})
+        self.assertEqual(first(typed, 1)[0].value, sent)
+        _, message = first(plain, 2)
+        self.assertEqual(message.value,
+                         {"number": 8, "ranges": [1.0], "image": b"\t", "corner": [0, 1], "exposure": None})
+        self.assertEqual(message.id, f"mirror.seen@{message.tag.time}+{message.tag.microstep}")
+
+    def test_mistakes_are_named(self):
+        self.start()
+        publisher = self.client.publisher()
+        with self.assertRaisesRegex(tw.ClientError, "gaet"):
+            publisher.port("gaet")
+        with self.assertRaisesRegex(tw.ClientError, 'carries Charge.*"note"'):
+            publisher.port("gate", Balance)
+        gate = publisher.port("gate", Charge)
+        with self.assertRaisesRegex(TypeError, "Charge.amount: expected an int, got str"):
+            gate.publish(Charge("12"))
+        with self.assertRaisesRegex(tw.ClientError, "over the limit"):
+            gate.publish(Charge(1, "x" * (1 << 20)))
+        with self.assertRaisesRegex(tw.ClientError, "takes no tag"):
+            gate.publish(Charge(1), tw.Tag(5))
+        self.assertEqual(gate.publish(Charge(1)), 1)
+        publisher.close()
+        with self.assertRaisesRegex(tw.ClientError, "closed"):
+            gate.publish(Charge(1))
+        with socket.socket() as deaf, self.assertRaises(tw.Unavailable):
+            deaf.bind(("127.0.0.1", 0))
+            tw.Client(f"127.0.0.1:{deaf.getsockname()[1]}", timeout=0.2)
+
+    def test_client_tags_and_refusals(self):
+        self.start()
+        totals = self.client.subscribe("metered", of=Balance)
+        now = max(self.client.now(), 1)  # The origin may still be a moment ahead.
+        with self.client.publisher(skip_refused=True) as publisher:
+            meter = publisher.port("meter", Charge)
+            meter.publish_many(map(Charge, [1, 2, 4]), [tw.Tag(now), tw.Tag(now - 1), tw.Tag(now, 3)])
+            publisher.wait_saved(meter.advance(tw.Tag(now + 9)))
+            self.assertEqual([refusal.number for refusal in publisher.take_refusals()], [2])
+            self.assertEqual(publisher.progress([meter]), [tw.Tag(now + 9)])
+            meter.end_stream()
+        self.assertEqual([(got.tag, got.value.total) for got in first(totals, 2)],
+                         [((now, 0), 1), ((now, 3), 5)])
+        with self.assertRaises(tw.MessageRefused) as caught, self.client.publisher() as publisher:
+            publisher.port("meter").publish(Charge(1), tw.Tag(now + 10))
+        self.assertEqual(caught.exception.number, 1)
+
+    def test_sessions_cursors_and_durable_subscribers_resume(self):
+        self.start()
+        for count in 3, 5:
+            with self.client.publisher("monday", replays=True) as publisher:
+                gate = publisher.port("gate", Charge)
+                self.assertEqual(gate.saved_earlier(), 0 if count == 3 else 3)
+                publisher.together(lambda: [gate.publish(Charge(n + 1)) for n in range(count)])
+        with self.client.subscribe("ledger", from_start=True) as early:
+            first(early, 2)
+            later = self.client.subscribe("ledger", of=Balance, cursor=early.cursor)
+        self.assertEqual([got.value.total for got in first(later, 3)], [6, 10, 15])
+        with self.client.subscribe(durable="books") as books:
+            first(books, 1)
+            books.acknowledge()
+            first(books, 1)
+        with self.client.subscribe(durable="books", of=Balance, until_stop=True) as books:
+            self.assertTrue(self.client.stop().complete)
+            self.assertEqual([got.value.amount for got in books], [2, 3, 4, 5])
+
+    def test_nothing_is_lost_or_repeated_when_the_leader_is_killed(self):
+        self.start("--nodes=3")
+        wait_for("health", lambda: self.client.status()["healthy"])
+        books = self.client.subscribe(durable="books", of=Balance)
+        leader = self.client.status()["shards"][0]["leader"]
+        with self.client.publisher(window_bytes=2000) as publisher:
+            gate = publisher.port("gate", Charge)
+            for amount in range(2000):
+                gate.publish(Charge(amount))
+                if amount == 1000:
+                    self.cluster.kill(leader)
+        self.assertEqual([got.value.total for got in first(books, 2000)],
+                         list(itertools.accumulate(range(2000))))
+
+    def test_waits_let_threads_run_and_hear_ctrl_c(self):
+        self.start()
+        quiet = self.client.subscribe("mirror")
+        self.assertIsNone(quiet.next(0.01))
+        publisher = self.client.publisher()
+        gate = publisher.port("gate", Charge)
+        node = self.cluster.nodes()["node0"]
+        os.kill(node, signal.SIGSTOP)
+        gate.publish(Charge(1))
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
+        for wait in quiet.next, publisher.flush, self.cluster.connect:
+            with self.assertRaises(KeyboardInterrupt):
+                threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
+                wait()
+        os.kill(node, signal.SIGCONT)
+        publisher.flush()
+        self.assertEqual(publisher.saved, 1)
+
+    def test_a_program_may_exit_while_a_thread_waits(self):
+        self.start()
+        program = f"""if True:
+            import threading, time, tagwarden as tw
+            class Slow:
+                def __del__(self, sleep=time.sleep): sleep(0.2)
+            quiet = tw.Client(cluster="{self.cluster.data}/cluster.toml").subscribe("mirror")
+            threading.Thread(target=quiet.next, daemon=True).start()
+            slow = Slow()"""
+        subprocess.run([sys.executable, "-B", "-c", program], check=True, timeout=PATIENCE)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,106 @@
+import array
+import enum
+import math
+import struct
+import unittest
+from dataclasses import dataclass, field
+from typing import Annotated, NamedTuple
+
+import tagwarden as tw
+from tagwarden._shapes import codec_of
+
+
+class Gear(enum.Enum):
+    LOW = 1
+
+
+class Point(NamedTuple):
+    x: tw.f32
+    y: tw.u8
+
+
+@dataclass
+class Box:
+    items: list[int] = field(default_factory=list)
+
+
+@dataclass
+class Yard:
+    last: Box | None = None
+    boxes: dict[str, Box] = field(default_factory=dict)
+    level: tw.f32 = 0
+    seen: tw.Tag = tw.Tag(0)
+
+
+@dataclass
+class Tree:
+    branches: list["Tree"]
+
+
+class MessageTest(unittest.TestCase):
+    def test_the_bytes_are_the_sdks(self):
+        for hint, value, encoded in [
+            (bool, True, b"\1"), (tw.i8, -1, b"\xff"), (tw.u64, 2**64 - 1, b"\xff" * 8), (None, None, b""),
+            (int, -1, b"\xff" * 8), (str, "é\udcff", b"\3\0\0\0\xc3\xa9\xff"), (tw.u8 | None, None, b"\0"),
+            (Annotated[Gear, tw.u8], Gear.LOW, b"\1"), (Point, Point(1.5, 2), struct.pack("<fB", 1.5, 2)),
+            (dict[tw.u8, bool], {2: True, 1: False}, b"\2\0\0\0\2\1\1\0"),
+            (tuple[bool, tw.u8], (True, 3), b"\1\3"), (Annotated[bytes, tw.Length(2)], b"ab", b"ab"),
+        ]:
+            with self.subTest(hint):
+                self.assertEqual(codec_of(hint).encode(value), encoded)
+                self.assertEqual(repr(codec_of(hint).decode(encoded)), repr(value))
+
+    def test_buffers_give_the_same_bytes_as_lists(self):
+        encode = codec_of(list[tw.f32]).encode
+        for given in array.array("f", [1, 3]), array.array("d", [1, 3]), array.array("i", [1, 3]), \
+                memoryview(array.array("f", [1, 2, 3]))[::2]:
+            self.assertEqual(encode(given), encode([1, 3]))
+
+    def test_every_nan_is_the_same(self):
+        self.assertEqual(codec_of(float).encode(-math.nan), codec_of(float).encode(math.nan))
+
+    def test_misfits_name_their_place(self):
+        for hint, value, why in [
+            (Box, Box([1, 2.5]), r"Box.items\[1\]: expected an int, got float"), (tw.u8, 256, "0 to 255"),
+            (tw.u64, -1, "from 0"), (int, 2**63, "from -9"), (tw.f32, 1e39, "no larger"), (bool, 1, "a bool"),
+            (Box, {"itmes": []}, "'itmes' is not one of its fields"), (Box, {}, "items: it is missing"),
+            (list[int], {1, 2}, "a sequence, got set"), (Point, (1,), "2 items"), (Gear, 1, "expected Gear"),
+        ]:
+            with self.subTest(why), self.assertRaisesRegex((TypeError, ValueError), why):
+                codec_of(hint).encode(value)
+
+    def test_wrong_bytes_are_refused(self):
+        for encoded in b"", b"\xff\xff\xff\xff", b"\0\0\0\0\0":
+            with self.assertRaises(tw.DecodeError):
+                codec_of(Box).decode(encoded)
+
+    def test_types_without_one_encoding_are_refused(self):
+        for hint, why in (set[int], "order"), (Tree, "contains itself"), (int | str, "cannot"):
+            with self.assertRaisesRegex(tw.DeclarationError, why):
+                codec_of(hint)
+
+
+class StateTest(unittest.TestCase):
+    codec = codec_of(Yard)
+
+    def test_a_restored_state_cannot_be_told_from_the_original(self):
+        shared = Box([1])
+        for level in 0, 0.0, -0.0, 0.1:
+            state = Yard(shared, {"z": Box([1]), "\udcc3\udca9": shared}, level)
+            saved = self.codec.save(state)
+            again = self.codec.restore(saved)
+            self.assertEqual(repr(again), repr(state))
+            self.assertEqual([box is again.last for box in again.boxes.values()], [False, True])
+            self.assertEqual(self.codec.save(again), saved)
+
+    def test_what_would_come_back_changed_is_refused(self):
+        stray = Yard()
+        stray.extra = 1
+        for state, why in [(stray, "'extra' is not one of its fields"), (Yard(Box((1,))), "got tuple"),
+                           (Yard(Box([True])), "an int, got bool"), (Yard(seen=(0, 0)), "expected Tag")]:
+            with self.assertRaisesRegex((TypeError, ValueError), why):
+                self.codec.save(state)
+
+
+if __name__ == "__main__":
+    unittest.main()
