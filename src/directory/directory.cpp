@@ -141,7 +141,8 @@ protocol::Answer Directory::answer(const protocol::Question& question) {
             [&](const protocol::FindPorts& find) -> Answer { return find_ports(find.patterns); },
             [&](const protocol::FindSubscriber& find) -> Answer { return find_subscriber(find.name); },
             [&](const protocol::FindFederates& find) -> Answer { return find_federates(find.pattern); },
-            [&](const protocol::Exit& exit) -> Answer { return protocol::Exiting{exit.outcome}; }},
+            [&](const protocol::Exit& exit) -> Answer { return protocol::Exiting{exit.outcome}; },
+            [](const auto&) -> Answer { throw Error("that is a question for a running node"); }},
         question);
   } catch (const Error& error) {
     return protocol::Unknown{error.what()};

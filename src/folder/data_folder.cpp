@@ -157,6 +157,15 @@ OpenedLog DataFolder::open_log(ShardId shard, const storage::LogOptions& options
   return {std::move(log), origin};
 }
 
+bool DataFolder::drained() const { return fs::exists(path() / drained_file); }
+
+void DataFolder::set_drained(bool drained) const {
+  const auto disk = storage::open_disk(path());
+  if (drained) return storage::write_atomically(*disk, drained_file, {});
+  fs::remove(path() / drained_file);
+  disk->sync_names();
+}
+
 fs::path DataFolder::set_log_aside(ShardId shard) {
   const fs::path directory = log_path(shard);
   const auto disk = storage::open_disk(path());

@@ -102,6 +102,10 @@ class DataFolder : public FolderView {
   /// an empty one, for the other copies to refill.
   std::filesystem::path set_log_aside(ShardId shard);
 
+  /// An operator has taken leadership off this node.
+  [[nodiscard]] bool drained() const;
+  void set_drained(bool drained) const;
+
  private:
   class Lock;
   static void make(const std::filesystem::path& path, const Kit& kit, const Identity& identity,

@@ -32,6 +32,7 @@ class Exports {
   bool catch_up(storage::Log& log, Duration now);
 
   [[nodiscard]] bool delivered(Index index) const;
+  [[nodiscard]] const std::vector<Outbound>& links() const { return links_; }
   [[nodiscard]] bool has_absent_receiver(Duration now) const;
 
  private:

@@ -29,6 +29,9 @@ class Inbound {
   /// since those can hold a frontier back.
   void hold_back(bool held) { held_ = held; }
 
+  /// The sender has answered, and has not been silent for long since.
+  [[nodiscard]] bool in_touch() const { return sender_.has_value(); }
+
   /// A parcel is about to leave for the sender's shard.
   void offer_company() { company_ = true; }
 

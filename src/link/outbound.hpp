@@ -76,6 +76,8 @@ class Outbound {
   [[nodiscard]] bool is_abandoned(Duration now) const {
     return receipt_.clear < last_message_ && heard_at_ < now - silence_limit;
   }
+  /// The entries from the receiver's position to the last with a message for it.
+  [[nodiscard]] Index backlog() const { return last_message_ - std::min(last_message_, receipt_.clear); }
   [[nodiscard]] const OutboundLinkSpec& spec() const { return spec_; }
 
  private:

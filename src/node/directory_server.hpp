@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "net/transport.hpp"
+#include "node/controls.hpp"
 #include "node/permits.hpp"
 
 namespace tw::node {
@@ -14,7 +15,8 @@ class DirectoryServer {
   using OnExit = std::function<void(const protocol::StopOutcome&)>;
 
   /// Both functions are called on the server's thread.
-  DirectoryServer(const net::Station& station, std::function<Plan()> load_plan, OnExit on_exit);
+  DirectoryServer(const net::Station& station, std::function<Plan()> load_plan, Controls& controls,
+                  OnExit on_exit);
   ~DirectoryServer();
   DirectoryServer(const DirectoryServer&) = delete;
   DirectoryServer& operator=(const DirectoryServer&) = delete;
@@ -30,6 +32,7 @@ class DirectoryServer {
 
   const net::Station& station_;
   std::function<Plan()> load_plan_;
+  Controls& controls_;
   OnExit on_exit_;
   net::EventLoop loop_;
   net::ClientTable clients_;

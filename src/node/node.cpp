@@ -47,6 +47,7 @@ class Node final : Overseer {
   void coordinate_stop(std::optional<Tag> at);
   void on_halted(ShardId shard, const std::string& reason);
   void retire();
+  void restart(std::string_view reason);
   void stay_down();
   void quit();
   [[noreturn]] void exit_without(const std::string& what);
@@ -70,6 +71,8 @@ class Node final : Overseer {
   net::Listener listener_;
   std::map<std::uint32_t, WorkerThread> workers_;
   std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
+  Controls controls_{setup_.folder, workers_, worker_of_,
+                     [this] { loop_.post([this] { restart("as an operator asks"); }); }};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -93,7 +96,7 @@ Node::Node(const Options& options, Legacy& legacy)
       fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this)),
       directory_(
-          setup_.station, [this] { return setup_.load_plan(); },
+          setup_.station, [this] { return setup_.load_plan(); }, controls_,
           [this](const protocol::StopOutcome& outcome) {
             loop_.post([this, outcome] {
               spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
@@ -191,6 +194,13 @@ void Node::retire() {
   after(time_to_retire, [this] { quit(); });
 }
 
+void Node::restart(std::string_view reason) {
+  if (leaving_) return;
+  spdlog::warn("restarting, {}", reason);
+  restarting_ = true;
+  retire();
+}
+
 void Node::stay_down() {
   restarting_ = false;
   containment_.legacy().forbid_restart();
@@ -198,12 +208,7 @@ void Node::stay_down() {
 
 void Node::memory_suspect(Duration delay) {
   loop_.post([this, delay] {
-    after(delay, [this] {
-      if (leaving_) return;
-      spdlog::warn("restarting, since a federate's failure may have damaged this process's memory");
-      restarting_ = true;
-      retire();
-    });
+    after(delay, [this] { restart("since a federate's failure may have damaged this process's memory"); });
   });
 }
 

@@ -98,6 +98,21 @@ void WorkerThread::retire() {
   });
 }
 
+void WorkerThread::set_drained(bool drained) {
+  loop_.post([this, drained] { worker_->set_drained(drained_ = drained); });
+}
+
+std::future<std::map<ShardId, protocol::ShardStatus>> WorkerThread::ask_status(bool brief) {
+  const auto answer = std::make_shared<std::promise<std::map<ShardId, protocol::ShardStatus>>>();
+  auto future = answer->get_future();
+  loop_.post([this, brief, answer] {
+    std::map<ShardId, protocol::ShardStatus> all;
+    for (const auto& [id, copy] : copies_) all[id] = worker_->status(id, brief);
+    answer->set_value(std::move(all));
+  });
+  return future;
+}
+
 void WorkerThread::quit() {
   loop_.post([this] { quitting_ = true; });
 }
@@ -139,6 +154,7 @@ void WorkerThread::add(const Copy& copy) {
   for (const WorkerAddress holder : copy.spec->copies)
     replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);
   worker_->add(*copy.spec, *copy.opened.log, replica);
+  worker_->set_drained(drained_);
   connect_ahead(*copy.spec);
   for (const Verdict& verdict : around_.containment.legacy().verdicts()) {
     const std::uint32_t federate = position_in(*copy.spec, verdict.federate);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -58,6 +59,10 @@ class WorkerThread final : net::Receiver, shard::Observer {
   /// Ends the thread after its current round.
   void quit();
 
+  void set_drained(bool drained);
+  /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
+  std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
+
   /// At most a tenth of a second old.
   [[nodiscard]] shard::Counters counters() const;
 
@@ -111,6 +116,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
 
   bool realtime_ = false;
+  bool drained_ = around_.folder.drained();
   bool retiring_ = false;
   bool quitting_ = false;
   Time conditions_until_ = Time::min();

@@ -303,24 +303,4 @@ bool Engine::reached_stop() const {
   return reached_stop_;
 }
 
-std::vector<Blocked> Engine::blocked(std::size_t most) const {
-  std::vector<Blocked> all;
-  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
-    const Member& member = state_.members[federate];
-    const Tag event = member.next_event();
-    if (event.time > now() || member.quarantined || is_past_stop(event)) continue;
-    for (const Input& input : member.inputs) {
-      if (input.settled_before(member.needed(input, event))) continue;
-      const ChannelState& source = state_.channels[input.channel];
-      all.push_back({federate, event, input.channel, source.frontier > Tag{} || source.messages > 0});
-    }
-  }
-  const auto kept = all.begin() + static_cast<std::ptrdiff_t>(std::min(most, all.size()));
-  std::partial_sort(all.begin(), kept, all.end(), [](const Blocked& a, const Blocked& b) {
-    return std::tie(a.event, a.federate, a.channel) < std::tie(b.event, b.federate, b.channel);
-  });
-  all.erase(kept, all.end());
-  return all;
-}
-
 }  // namespace tw::order

@@ -15,14 +15,6 @@
 
 namespace tw::order {
 
-/// A federate that holds an event, and one input that it waits for.
-struct Blocked {
-  std::uint32_t federate = 0;
-  Tag event;
-  Channel channel = 0;
-  bool ever_heard = false;  // Its sender has sent or promised anything at all.
-};
-
 class Engine {
  public:
   /// Goes on from `state`, which is new or replayed to the end of the log. One engine for each State.
@@ -66,8 +58,7 @@ class Engine {
   [[nodiscard]] Tag oldest_event() const;
   /// The clock and every federate are past the stop.
   [[nodiscard]] bool reached_stop() const;
-  /// Up to `most` of the waits, the oldest first.
-  [[nodiscard]] std::vector<Blocked> blocked(std::size_t most) const;
+  [[nodiscard]] const Mishaps& mishaps() const { return recorder_.mishaps(); }
   /// Steps, arrivals and promises so far, leaving out those beyond a stop.
   [[nodiscard]] std::uint64_t activity() const { return activity_; }
   /// Steps so far of sinks, and of federates with a budget.

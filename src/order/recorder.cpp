@@ -32,6 +32,7 @@ void Recorder::note_tardy(history::Tardy tardy, Duration wait, Duration shift, D
   state_bearing();
   if (!passage_ || !std::exchange(passage_stated_, true)) batch_.note(passage);
   batch_.note(tardy);
+  mishaps_.add(tardy, now_);
 }
 
 }  // namespace tw::order

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "history/batch.hpp"
+#include "order/mishaps.hpp"
 
 namespace tw::order {
 
@@ -38,6 +39,7 @@ class Recorder {
     timed(now_);
     state_bearing();
     batch_.note(note);
+    mishaps_.add(note, now_);
   }
   /// Adds the verdict and its evidence. `wait` is the input's before the `shift`.
   void note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway);
@@ -48,6 +50,7 @@ class Recorder {
     passage_ = passage;
     passage_stated_ = false;
   }
+  [[nodiscard]] const Mishaps& mishaps() const { return mishaps_; }
 
  private:
   /// Logs it, unless the batch has one that still holds.
@@ -63,6 +66,7 @@ class Recorder {
   std::uint64_t stated_in_ = 0;  // The batch's run.
   std::optional<history::Passage> passage_;
   bool passage_stated_ = false;
+  Mishaps mishaps_;
 };
 
 }  // namespace tw::order

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "history/notes.hpp"
+#include "protocol/explanation.hpp"
 #include "skew/clock_watch.hpp"
 
 namespace tw::protocol {
@@ -62,7 +63,7 @@ struct Acknowledge {
 
 /// Any copy answers with a ShardStatus.
 struct GetStatus {
-  bool brief = false;  // Only who leads, and whether it serves. The rest costs a pass over the federates.
+  bool brief = false;  // Leaves out what costs a pass over the federates.
 };
 
 /// Asks the shard to run no further than `tag`. The answer is a ShardStatus, once that is committed; its
@@ -83,7 +84,7 @@ struct GetProgress {
 };
 
 using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
-                             Release, GetProgress>;
+                             Release, GetProgress, Explain>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -147,6 +148,17 @@ struct ClockStatus {
   bool far_off = false;                  // The copy does no work until it is set.
 };
 
+/// Why a leader runs nothing new, or runs late.
+enum class Hold : std::uint8_t { free, quota, uncommitted, handover, catching_up };
+
+/// Committed entries that a reader has yet to take.
+struct Backlog {
+  std::string subscriber;  // A durable subscriber's name, or empty for the shard `receiver`.
+  ShardId receiver = 0;
+  Index entries = 0;
+  bool absent = false;  // A receiver that does not answer.
+};
+
 struct ShardStatus {
   std::string role;  // recovering, follower, candidate, leader or halted
   std::string detail;
@@ -156,6 +168,9 @@ struct ShardStatus {
   std::uint32_t current_copies = 0;
   std::uint64_t stored_bytes = 0;
   ClockStatus clock;
+  std::uint64_t quota_bytes = 0;
+  bool disk_full = false;
+  std::vector<NodeId> behind;  // As a leader sees it: the copies that are not current.
   // The rest is filled in by a leader that has finished recovering.
   bool serving = false;
   Time now{};
@@ -168,6 +183,23 @@ struct ShardStatus {
   std::uint64_t activity = 0;  // Changes with every step, accepted message and new leader.
   std::vector<Wait> waits;     // The oldest few.
   std::vector<history::Quarantine> quarantined;
+  Duration lag{};                  // How long its oldest event has been due.
+  std::uint32_t waiting = 0;       // Federates that hold a due event for an input.
+  std::uint64_t queued_bytes = 0;  // At the federates that have a due event.
+  std::uint64_t uncommitted_bytes = 0;
+  Hold hold = Hold::free;
+  Time bound = Time::min();       // After a power cut, no earlier tag is timed out.
+  std::vector<Backlog> backlogs;  // The longest few.
+  std::vector<ShardId> unheard;   // Senders' shards that are out of touch.
+  // Since this leader took over.
+  std::uint64_t timeouts = 0;
+  std::uint64_t tardy = 0;
+  std::uint64_t overruns = 0;
+};
+
+struct Explanation {
+  ShardStatus shard;
+  FederateStatus federate;
 };
 
 struct PortProgress {
@@ -175,6 +207,6 @@ struct PortProgress {
 };
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
-                           Acknowledged, ShardStatus, PortProgress>;
+                           Acknowledged, ShardStatus, PortProgress, Explanation>;
 
 }  // namespace tw::protocol

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "protocol/client_messages.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
 
@@ -44,7 +45,25 @@ struct Exit {
   StopOutcome outcome;
 };
 
-using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit>;
+/// The answer is a NodeStatus.
+struct GetNode {
+  bool brief = false;   // As in GetStatus.
+  Duration patience{};  // How long the node waits for its threads; 5 s at most.
+};
+
+/// The node leads no shard that another copy can, until this is undone. It is kept on its disk. The answer is
+/// a NodeStatus without copies.
+struct Drain {
+  bool drained = true;
+};
+
+/// The node hands its shards over, and replaces its process with a fresh one. The answer is as for Drain.
+struct Restart {
+  std::uint64_t process = 0;  // From its NodeStatus. A later process ignores the request.
+};
+
+using Question =
+    std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart>;
 
 struct NodeEntry {
   std::string name;
@@ -97,11 +116,23 @@ struct Exiting {
   StopOutcome outcome;
 };
 
+struct CopyStatus {
+  ShardId shard = 0;
+  std::optional<ShardStatus> status;  // None: its thread did not answer in time.
+};
+
+struct NodeStatus {
+  std::uint64_t process = 0;  // Different at every start.
+  Duration uptime{};
+  bool drained = false;
+  std::vector<CopyStatus> copies;  // Those whose logs are open.
+};
+
 /// The question was malformed or named something that does not exist.
 struct Unknown {
   std::string reason;
 };
 
-using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown>;
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus>;
 
 }  // namespace tw::protocol

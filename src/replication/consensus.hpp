@@ -44,6 +44,7 @@ struct Status {
   Role role = Role::recovering;
   std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, itself included.
   std::string detail;                // What it waits for, or why it halted.
+  std::vector<CopyId> behind;        // As a leader sees it: those that are not current.
 };
 
 /// What the owner will do with an entry, which decides when the other copies answer for it.
@@ -89,6 +90,8 @@ class Consensus {
   /// For that long, neither stand nor help another copy to, unless the leader resigns or its connection
   /// breaks.
   virtual void be_patient(Duration duration) = 0;
+  /// While reluctant, a copy hands leadership on, and stands only if no other copy is elected.
+  virtual void set_reluctant(bool /*reluctant*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
 };

@@ -150,7 +150,13 @@ bool Leadership::accepts_proposals() const { return !handover_ && !overloaded();
 
 Status Leadership::status() const {
   Status status{Role::leader, 1, {}};
-  for (const Follower& peer : followers_) status.current_copies += current(peer) ? 1 : 0;
+  for (const Follower& peer : followers_) {
+    if (current(peer)) {
+      ++status.current_copies;
+    } else {
+      status.behind.push_back(peer.id);
+    }
+  }
   if (handover_) {
     status.detail = fmt::format("handing over to {}", local_.name_of(handover_->to));
   } else if (!local_.has_room()) {

@@ -135,7 +135,7 @@ Duration PeerCopy::poll(Duration now) {
     election_.join();
   }
   if (!leadership_) poll_as_follower();
-  if (leadership_ && !leadership_->poll(retiring_)) {
+  if (leadership_ && !leadership_->poll(retiring_ || reluctant_)) {
     leadership_.reset();
     local_.step_again();
   }
@@ -153,6 +153,12 @@ bool PeerCopy::catch_up(Duration now) {
 
 void PeerCopy::poll_as_follower() {
   const Term term_before = term();
+  // It may have the only log that can win, so it cannot stay out for good.
+  if (!reluctant_ || recovery_ || election_.leader()) {
+    others_turn_until_ = forever;
+  } else {
+    others_turn_until_ = std::min(others_turn_until_, local_.now() + 2 * local_.settings().election_timeout);
+  }
   const bool won = election_.poll(eligible());
   if (won || term() != term_before) intake_.reset();
   // Nobody else can lead a pinned shard, so its leader fetches a better log instead of yielding to it.
@@ -172,6 +178,7 @@ void PeerCopy::poll_as_follower() {
 
 bool PeerCopy::eligible() const {
   if (recovery_ || retiring_ || !local_.has_room()) return false;
+  if (reluctant_ && local_.now() < others_turn_until_) return false;
   return local_.settings().pinned ? local_.settings().self == 0 : holds_all_needed(local_.log());
 }
 

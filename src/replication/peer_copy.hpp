@@ -36,6 +36,7 @@ class PeerCopy final : public Consensus {
 
   void set_ready_to_lead(bool ready) override { ready_ = ready; }
   void be_patient(Duration duration) override { election_.be_patient(duration); }
+  void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
 
  private:
@@ -72,6 +73,8 @@ class PeerCopy final : public Consensus {
   std::optional<std::string> halted_;
   bool ready_ = false;
   bool retiring_ = false;
+  bool reluctant_ = false;
+  Duration others_turn_until_ = forever;  // For a reluctant copy that has no leader.
 };
 
 }  // namespace tw::replication

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
+#include "shard/explain.hpp"
 
 namespace tw::shard {
 namespace {
@@ -27,7 +28,7 @@ constexpr Index most_spacings = 4;
 constexpr Duration unawaited_spacing = 25ms;
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
-constexpr std::size_t waits_in_status = 8;
+constexpr std::size_t backlogs_in_status = 8;
 
 Duration until(Duration at, Duration from) { return at == forever ? forever : std::max(at, from) - from; }
 
@@ -111,9 +112,10 @@ void Leader::apply_quota() {
                          behind({parts_.tables.sinks_done + 1}) ||
                          std::ranges::any_of(parts_.tables.subscribers, behind);
   held_by_quota_ = full && !seat_.spec.realtime && abandoned;
-  if (engine_.pause_after(
-          throttle_.review(full && !seat_.spec.realtime, links_.exports(), parts_.state, gate_.released())))
-    has_work_ = true;
+  const Tag last =
+      throttle_.review(full && !seat_.spec.realtime, links_.exports(), parts_.state, gate_.released());
+  throttled_ = last != Tag::never();
+  if (engine_.pause_after(last)) has_work_ = true;
   links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
 }
 
@@ -250,7 +252,7 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
           [&](const protocol::CloseSession&) { ingress_.close(client); },
           [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
           [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
-          [&](const protocol::GetStatus&) { answer(); },
+          [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
           [&](const protocol::StopAt& stop) {
             stop_at(stop.tag);
             gate_.after_commit(std::move(answer));
@@ -284,20 +286,58 @@ bool Leader::sealed_through_stop() const {
   return sealed_activity_ == engine_.activity() && engine_.reached_stop();
 }
 
-void Leader::describe(protocol::ShardStatus& status) const {
-  status.serving = serving();
+protocol::Hold Leader::hold() const {
+  using protocol::Hold;
+  if (held_by_quota_ || throttled_) return Hold::quota;
+  if (gate_.uncommitted_bytes() >= max_uncommitted_bytes) return Hold::uncommitted;
+  if (!may_log()) return Hold::handover;
+  return caught_up_by_ ? Hold::catching_up : Hold::free;
+}
+
+std::vector<protocol::Backlog> Leader::backlogs() const {
+  std::vector<protocol::Backlog> all;
+  const Duration now = seat_.clock.source().monotonic();
+  for (const link::Outbound& link : links_.exports().links()) {
+    if (link.backlog() > 0)
+      all.push_back(
+          {.receiver = link.spec().to, .entries = link.backlog(), .absent = link.is_abandoned(now)});
+  }
+  for (std::size_t subscriber = 0; subscriber < seat_.spec.subscribers.size(); ++subscriber) {
+    const Index next = parts_.tables.subscribers[subscriber].index;
+    if (next <= gate_.released())
+      all.push_back(
+          {.subscriber = seat_.spec.subscribers[subscriber].name, .entries = gate_.released() + 1 - next});
+  }
+  std::ranges::stable_sort(all, std::greater{}, &protocol::Backlog::entries);
+  all.resize(std::min(all.size(), backlogs_in_status));
+  return all;
+}
+
+void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.now = seat_.clock.local();
   status.furthest = engine_.furthest();
   status.stop = parts_.state.stop;
+  status.uncommitted_bytes = gate_.uncommitted_bytes();
+  status.hold = hold();
+  status.bound = parts_.tables.lease.bound;
+  status.backlogs = backlogs();
+  for (const InboundLinkSpec& link : seat_.spec.inbound) {
+    if (!links_.hears(link.from)) status.unheard.push_back(link.from);
+  }
+  status.timeouts = engine_.mishaps().timeouts;
+  status.tardy = engine_.mishaps().tardy;
+  status.overruns = engine_.mishaps().overruns;
+  if (brief) return;
   status.drained = sealed_through_stop() && snapshotter_.covers_everything() &&
                    parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
                    subscriptions_.sent(last_active_);
   status.activity = (epoch_ << 32U) + engine_.activity();
-  for (const order::Blocked& blocked : engine_.blocked(waits_in_status)) {
-    status.waits.push_back({seat_.spec.federates[blocked.federate].name, blocked.event,
-                            seat_.spec.channel_name(blocked.channel), blocked.ever_heard});
-  }
-  for (const auto& [federate, note] : parts_.state.quarantined) status.quarantined.push_back(note);
+  take_census(parts_, status);
+}
+
+std::optional<protocol::FederateStatus> Leader::explain(const protocol::Explain& asked) {
+  read_clock();
+  return shard::explain(parts_, links_, asked);
 }
 
 }  // namespace tw::shard

@@ -70,7 +70,9 @@ class Leader {
   /// A federate was released, and its state can only come from a fresh replay.
   [[nodiscard]] bool wants_replay() const { return wants_replay_ && !gate_.has_unsealed() && settled(); }
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
-  void describe(protocol::ShardStatus& status) const;
+  /// `brief` leaves out what costs a pass over the federates.
+  void describe(protocol::ShardStatus& status, bool brief) const;
+  [[nodiscard]] std::optional<protocol::FederateStatus> explain(const protocol::Explain& asked);
 
  private:
   Duration monotonic() { return seat_.clock.source().monotonic(); }
@@ -80,6 +82,8 @@ class Leader {
   [[nodiscard]] bool may_log() const;
   [[nodiscard]] std::optional<std::string> no_room() const;
   [[nodiscard]] bool sealed_through_stop() const;
+  [[nodiscard]] protocol::Hold hold() const;
+  [[nodiscard]] std::vector<protocol::Backlog> backlogs() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
   void run_federates(Time heard, Time start);
   bool may_catch_up();
@@ -114,6 +118,7 @@ class Leader {
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;
   Throttle throttle_;
+  bool throttled_ = false;
   bool held_by_quota_ = false;
   bool winding_down_ = false;
   bool wants_replay_ = false;

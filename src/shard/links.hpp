@@ -28,6 +28,7 @@ class Links final : private link::Wire {
   /// Does a little of what can wait for live work. Returns whether it did anything, and so needs a poll.
   bool catch_up(Duration now);
 
+  [[nodiscard]] bool hears(ShardId sender) const { return inbound_.at(sender).in_touch(); }
   link::Exports& exports() { return exports_; }
   [[nodiscard]] const link::Exports& exports() const { return exports_; }
 

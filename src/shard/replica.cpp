@@ -124,6 +124,11 @@ void Replica::on_client_frame(ClientId client, ByteView frame, const protocol::P
     return reply(network_, client, permit.censor(status(asked->brief || !permit.operates)));
   const auto answer = [this, client] { reply(network_, client, status()); };
   if (!serving_) return reply(network_, client, protocol::NotLeader{status(true).leader});
+  if (const auto* asked = std::get_if<protocol::Explain>(&request)) {
+    std::optional<protocol::FederateStatus> found = leader_->explain(*asked);
+    if (!found) return reply(network_, client, protocol::Refused{.reason = "the shard has no such federate"});
+    return reply(network_, client, protocol::Explanation{status(true), std::move(*found)});
+  }
   clients_.insert(client);
   leader_->on_request(client, request, permit, answer);
 }
@@ -344,7 +349,10 @@ protocol::ShardStatus Replica::status(bool brief) const {
                                .stored_bytes = log_.stored_bytes()};
   status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
   status.serving = leader_ && leader_->serving();
-  if (leader_ && !brief) leader_->describe(status);
+  status.quota_bytes = trimmer_.quota();
+  status.disk_full = log_.disk_full();
+  for (const replication::CopyId behind : copy.behind) status.behind.push_back(spec_.copies[behind].node);
+  if (leader_) leader_->describe(status, brief);
   return status;
 }
 

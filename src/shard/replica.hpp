@@ -39,6 +39,8 @@ class Replica {
   [[nodiscard]] bool has_joined() const;
   /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.
   void step_down();
+  void set_drained(bool drained) { consensus_->set_reluctant(drained); }
+  [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
   void retire();
   [[nodiscard]] bool retired() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -63,7 +65,6 @@ class Replica {
   void halt(const std::string& reason);
   void trim();
   void keep_house(Duration now);
-  [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
 
   const ShardSpec& spec_;
   WorkerAddress self_;

@@ -102,6 +102,14 @@ void Worker::bar(ShardId shard, std::uint32_t federate, std::string reason) {
 
 bool Worker::has_joined(ShardId shard) const { return replicas_.at(shard)->has_joined(); }
 
+protocol::ShardStatus Worker::status(ShardId shard, bool brief) const {
+  return replicas_.at(shard)->status(brief);
+}
+
+void Worker::set_drained(bool drained) {
+  for (auto& [shard, replica] : replicas_) replica->set_drained(drained);
+}
+
 void Worker::retire() {
   for (auto& [shard, replica] : replicas_) replica->retire();
 }

@@ -73,6 +73,10 @@ class Worker {
   /// Whether that copy has passed the restart rule, and has not halted.
   [[nodiscard]] bool has_joined(ShardId shard) const;
 
+  [[nodiscard]] protocol::ShardStatus status(ShardId shard, bool brief) const;
+  /// While it is drained, it leads only what no other copy can.
+  void set_drained(bool drained);
+
   /// Begins an orderly exit: leadership moves to other copies where it can.
   void retire();
   /// Whether leaving now would drop no work in progress.
