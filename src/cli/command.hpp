@@ -28,5 +28,6 @@ void add_node(CLI::App& app);
 void add_sum_up(CLI::App& app);
 void add_merge(CLI::App& app);
 void add_up(CLI::App& app);
+void add_change(CLI::App& app);
 
 }  // namespace tw::cli

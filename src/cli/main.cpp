@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   tw::cli::add_sum_up(app);
   tw::cli::add_merge(app);
   tw::cli::add_up(app);
+  tw::cli::add_change(app);
 
   try {
     app.parse(argc, argv);

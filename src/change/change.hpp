@@ -1,0 +1,42 @@
+#pragma once
+
+// `tagwarden change`. Each call throws Error, and may be repeated after a crash.
+
+#include <optional>
+
+#include "change/carry.hpp"
+#include "change/node_folder.hpp"
+
+namespace tw::change {
+
+struct Options {
+  std::filesystem::path federation;
+  std::filesystem::path cluster;  // Empty: the stored one, reshaped by the next three.
+  std::optional<std::uint32_t> nodes;
+  std::optional<std::uint32_t> copies;
+  std::optional<std::uint32_t> threads;
+  std::filesystem::path old_module;
+  std::vector<std::string> without;  // Nodes whose folders are lost.
+  Drops drops;
+  bool dry_run = false;
+  Progress progress = [](const std::string&) {};
+};
+
+/// The whole change, where `data` holds every node's folder. One that was cut short is finished first.
+Review change_in_place(const std::filesystem::path& data, const Options& options);
+/// Thaws the folders, and forgets a change in place that has touched none. Returns how many were frozen.
+std::size_t cancel(const std::filesystem::path& path);
+
+// Where each host has its own folder: these two, and then `install`.
+
+void export_folder(const std::filesystem::path& folder, const std::filesystem::path& file,
+                   const Options& options);
+
+struct Combined {
+  Review review;
+  folder::Identity identity;  // After the change, if it was made.
+};
+Combined combine(const std::vector<std::filesystem::path>& exports, const std::filesystem::path& pack,
+                 const Options& options);
+
+}  // namespace tw::change

@@ -1,0 +1,41 @@
+#pragma once
+
+// The files that go from host to host during a change. docs/formats.md describes them.
+
+#include "change/seed.hpp"
+#include "folder/files.hpp"
+
+namespace tw::change {
+
+/// A folder that has been read for a change. It has the same token for as long as it has not run since.
+struct Frozen {
+  std::string node;
+  std::uint64_t token = 0;
+};
+
+/// What one node has saved.
+struct Export {
+  folder::Identity identity;
+  Frozen folder;
+  Bytes plan;  // The plan's file, from the nodes that have a copy of the first shard.
+  std::vector<SavedShard> shards;
+};
+
+/// Written last into a change's pack, beside the plan, its parts and the seeds.
+struct Manifest {
+  folder::Identity before;
+  folder::Identity after;
+  std::vector<Frozen> exported;
+  std::vector<std::string> nodes;  // After the change.
+};
+
+inline constexpr const char* manifest_file = "change";
+inline constexpr std::uint64_t export_seed = 0x6578706f7274;  // So that no other file passes for these.
+inline constexpr std::uint64_t manifest_seed = 0x6368616e6765;
+
+inline std::string seed_file(ShardId shard) { return fmt::format("shard-{}.seed", shard); }
+
+/// Told of each step, as a line for a person.
+using Progress = std::function<void(const std::string&)>;
+
+}  // namespace tw::change

@@ -1,0 +1,28 @@
+#pragma once
+
+// What a change does to one node's folder. Each step may be cut short at any point, and is then repeated.
+// All throw Error.
+
+#include "change/files.hpp"
+#include "storage/descriptor.hpp"
+
+namespace tw::change {
+
+/// Keeps other changes, and `tagwarden up`, out of a directory.
+storage::Descriptor lock_directory(const std::filesystem::path& directory);
+
+/// Keeps the node from starting, until the change is installed or called off.
+Frozen freeze(const folder::DataFolder& folder);
+/// Returns whether it was frozen.
+bool thaw(const std::filesystem::path& folder);
+
+/// Changes nothing, and leaves `folder.token` at zero.
+Export read_folder(const folder::DataFolder& folder, const OldCode& code);
+
+enum class Installed : std::uint8_t { now, already, retired };
+
+/// Gives the node its new shards. What it had moves to the folder `generation-N` inside.
+Installed install(const std::filesystem::path& pack, const std::filesystem::path& folder,
+                  const std::string& node);
+
+}  // namespace tw::change

@@ -1,0 +1,61 @@
+#pragma once
+
+// All that one copy of a shard still owes the future, read from its log. It uses the shard's own numbers.
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/shelf.hpp"
+#include "history/notes.hpp"
+#include "model/shard_spec.hpp"
+#include "storage/log_reader.hpp"
+
+namespace tw::change {
+
+/// The `state_version` of a snapshot whose federate has never run, and so starts from its initial state.
+inline constexpr std::uint32_t never_ran = none;
+
+/// A message that another shard may not have.
+struct Sent {
+  Index entry = 0;
+  Channel channel = 0;
+  history::QueuedMessage message;
+};
+
+/// A message that a sink may not have had.
+struct Owed {
+  std::uint32_t federate = 0;
+  std::uint32_t input = 0;
+  bool tardy = false;
+  history::QueuedMessage message;
+};
+
+/// A federate whose state could not be brought up to the end of the log. Its inputs are right all the same.
+struct Unreadable {
+  std::uint32_t federate = 0;
+  std::string reason;
+};
+
+struct SavedShard {
+  ShardId id = 0;
+  Term term = 0;  // Of the last entry. Of two copies, the one that ends later is the better.
+  Index last = 0;
+  std::string trouble;  // Why nothing below could be read.
+  history::Checkpoint tables;
+  std::vector<history::Snapshot> federates;
+  std::vector<Unreadable> unreadable;
+  std::vector<Sent> sent;
+  std::vector<Channel> overtakable;  // In order; only if a link lacks anything.
+  std::vector<std::vector<history::QueuedMessage>> unacknowledged;  // For each durable subscriber.
+  std::vector<Owed> owed;
+};
+
+/// Gives the code that ran. It is asked only if a federate has taken steps since its last snapshot. It may
+/// throw Error.
+using OldCode = std::function<abi::Catalog()>;
+
+SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf);
+
+}  // namespace tw::change

@@ -1,0 +1,41 @@
+#include "change/stand_in.hpp"
+
+#include "base/error.hpp"
+
+namespace tw::change {
+namespace {
+
+class Holder final : public abi::Instance {
+ public:
+  void react(const abi::Turn& /*turn*/, abi::Effects& /*effects*/) override {
+    throw Error("it has taken steps since its last snapshot");
+  }
+  void save(Bytes& out) const override { append(out, state_); }
+  void load(ByteView state, std::uint32_t /*state_version*/) override { state_ = copy_of(state); }
+
+ private:
+  Bytes state_;
+};
+
+class StandIn final : public abi::Type {
+ public:
+  explicit StandIn(abi::TypeInfo info) : info_(std::move(info)) {}
+
+  [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
+  [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& /*identity*/) const override {
+    return std::make_unique<Holder>();
+  }
+
+ private:
+  abi::TypeInfo info_;
+};
+
+}  // namespace
+
+abi::Catalog stand_ins(std::span<const abi::TypeInfo> types) {
+  abi::Catalog catalog;
+  for (const abi::TypeInfo& info : types) catalog.types.push_back(std::make_shared<StandIn>(info));
+  return catalog;
+}
+
+}  // namespace tw::change

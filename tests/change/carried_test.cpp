@@ -1,0 +1,278 @@
+// Each kind of saved thing, through a change of the simulated relay.
+
+#include <numeric>
+
+#include "change/simulated.hpp"
+#include "config/load.hpp"
+#include "protocol/client_frames.hpp"
+#include "recovery/relay.hpp"
+
+namespace tw::changes {
+namespace {
+
+using recovery::outside;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Adds up what clients send, and notes when it started.
+struct Till : Federate {
+  struct State {
+    std::uint64_t total = 0;
+    std::vector<Time> started;
+  };
+  WideInput<std::uint64_t> coins{this, "coins"};
+  Timer start{this, "start", {}};
+  Timer tick{this, "tick", {.period = 10ms}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(start).run([](State& state, Context context) { state.started.push_back(context.tag().time); });
+    react.on(tick).run([](State&) {});
+    react.on(coins).run([](State& state, const Event<std::uint64_t>& coin) { state.total += *coin; });
+  }
+};
+
+class Carried : public testing::Test {
+ protected:
+  Plan plan(const std::string& file, std::uint32_t nodes) const {
+    return config::prepare_text(file, code_, config::local_cluster(nodes)).plan;
+  }
+
+  void start(const std::string& file) {
+    outside = {};
+    cluster_ = std::make_unique<sim::Cluster>(plan(file, 3), code_);
+    cluster_->options.snapshot_interval = 100ms;
+    cluster_->start_all();
+  }
+
+  change::Review review(const std::string& file, const change::Drops& drops = {}) {
+    return carry(*cluster_, code_, plan(file, 4), code_, drops).review;
+  }
+
+  /// The nodes start half a second before the timers.
+  change::Review change_to(const std::string& file, Time resume, const change::Drops& drops = {}) {
+    const Plan next = plan(file, cluster_->plan().cluster.nodes.size() + 1);
+    const change::Carried carried = carry(*cluster_, code_, next, code_, drops);
+    if (carried.seeds.empty()) throw Error("{}", to_text(carried.review));
+    cluster_ = start_after_change(next, code_, carried, resume - 500ms, resume);
+    cluster_->run_until(resume + 100ms);
+    return carried.review;
+  }
+
+  static void expect_sums(std::size_t ticks) {
+    ASSERT_EQ(outside.sums.size(), ticks);
+    std::uint64_t count = 0;
+    for (const auto& [tag, sum] : outside.sums) ASSERT_EQ(sum, (++count, count * (count + 1) / 2));
+    EXPECT_EQ(outside.contradictions, 0U);
+  }
+
+  /// What a durable subscriber of the adder is sent. It acknowledges that many.
+  std::vector<std::uint64_t> read(const std::string& name, std::size_t acknowledged) {
+    std::vector<protocol::Message> messages;
+    const ShardId shard = cluster_->find("adder").shard;
+    const auto client = cluster_->connect(shard, cluster_->leader_of(shard).value(), [&](const auto& reply) {
+      if (const auto* more = reply ? std::get_if<protocol::Messages>(&*reply) : nullptr)
+        messages.insert(messages.end(), more->messages.begin(), more->messages.end());
+    });
+    cluster_->request(client, protocol::Subscribe{.durable = name});
+    cluster_->run_for(100ms);
+    if (acknowledged > 0)
+      cluster_->request(client, protocol::Acknowledge{messages.at(acknowledged - 1).after});
+    cluster_->run_for(50ms);
+    cluster_->disconnect(client);
+    cluster_->run_for(10ms);
+    std::vector<std::uint64_t> sums(messages.size());
+    std::ranges::transform(messages, sums.begin(),
+                           [](const auto& each) { return from_bytes<std::uint64_t>(each.payload); });
+    return sums;
+  }
+
+  /// Sends one coin at each of those tags, then promises silence up to `progress`. Returns what the session
+  /// had before.
+  protocol::SessionOpened pay(const std::string& port, const std::vector<Time>& tags, Time progress) {
+    const Placement place = cluster_->find(port);
+    std::optional<protocol::SessionOpened> opened;
+    const auto client =
+        cluster_->connect(place.shard, cluster_->leader_of(place.shard).value(), [&](const auto& reply) {
+          if (const auto* news = reply ? std::get_if<protocol::SessionOpened>(&*reply) : nullptr)
+            opened = *news;
+          if (const auto* refused = reply ? std::get_if<protocol::Refused>(&*reply) : nullptr)
+            ADD_FAILURE() << refused->reason;
+        });
+    cluster_->request(client, protocol::OpenSession{"purse"});
+    cluster_->run_for(50ms);
+    std::vector<protocol::PublishItem> items;
+    items.reserve(tags.size() + 1);
+    for (const Time tag : tags) items.push_back({place.federate, to_bytes(std::uint64_t{1}), Tag{tag}});
+    items.push_back({.federate = place.federate, .progress = Tag{progress}});
+    cluster_->request(client, protocol::publish_of(opened.value().saved + 1, items));
+    cluster_->run_for(50ms);
+    cluster_->disconnect(client);
+    cluster_->run_for(10ms);
+    return opened.value();
+  }
+
+  Till::State till(const std::string& name) {
+    const change::Atlas atlas{cluster_->plan()};
+    return from_bytes<Till::State>(
+        change::settle(atlas, read_copies(*cluster_, code_)).snapshot(atlas, atlas.find(name)).state);
+  }
+
+  abi::Catalog code_ = catalog_of<recovery::Counter, recovery::Adder, recovery::Recorder, Till>();
+  std::unique_ptr<sim::Cluster> cluster_;
+};
+
+std::string tills(const std::string& settings = "", const std::string& more = "") {
+  return fmt::format(R"(
+    ingress.front = {{ tags = "client", pin = 1 }}
+    federate.till = {{ type = "Till", pin = 0 {} }}
+    [[connect]]
+    from = "front"
+    to = "till"
+    {})",
+                     settings, more);
+}
+
+TEST_F(Carried, ARunThatWasKilledIsRefused) {
+  start(recovery::relay_file());
+  cluster_->run_until(1s);
+  const change::Review refused = review(recovery::relay_file());
+  EXPECT_TRUE(refused.refused());
+  EXPECT_THAT(to_text(refused), HasSubstr("does not end in a stop"));
+}
+
+TEST_F(Carried, OneOldDiskIsOutvotedAndTwoEmptyOnesAreRefused) {
+  start(recovery::relay_file());
+  expect_clean_stop(*cluster_, 500ms);
+  read_copies(*cluster_, code_);
+  const sim::Volumes old = cluster_->host(0).back_up();
+  cluster_->options.resume_at = 2s;
+  cluster_->start_all();
+  expect_clean_stop(*cluster_, 2'500ms);
+  cluster_->kill(0);
+  cluster_->host(0).put_back(old);
+  EXPECT_EQ(review(recovery::relay_file()).stop, Tag{2'500ms});
+  cluster_->host(1).wipe();
+  cluster_->host(2).wipe();
+  EXPECT_THAT(to_text(review(recovery::relay_file())), HasSubstr("1 of the 3 copies"));
+}
+
+TEST_F(Carried, DurableSubscribersKeepTheirOwnPlaces) {
+  const std::string both = "subscriber.ahead.from = \"adder.sum\"\nsubscriber.behind.from = \"adder.sum\"\n";
+  start(recovery::relay_file(both));
+  expect_clean_stop(*cluster_, 500ms);
+  read("ahead", 40);
+  read("behind", 3);
+  EXPECT_THAT(to_text(review(recovery::relay_file())), HasSubstr("48 messages for behind"));
+
+  change_to(recovery::relay_file(both + "subscriber.fresh.from = \"adder.sum\"\n"), 5s);
+  expect_clean_stop(*cluster_, 5'500ms);
+  change_to(recovery::relay_file(both + "subscriber.fresh.from = \"adder.sum\"\n"), 10s);
+  expect_clean_stop(*cluster_, 10'500ms);
+  expect_sums(153);
+  std::vector<std::uint64_t> sums(153);
+  std::iota(sums.begin(), sums.end(), 1);
+  std::partial_sum(sums.begin(), sums.end(), sums.begin());
+  for (const auto& [name, had] : std::map<std::string, int>{{"ahead", 40}, {"behind", 3}, {"fresh", 51}})
+    EXPECT_EQ(read(name, 0), std::vector(sums.begin() + had, sums.end())) << name;
+}
+
+TEST_F(Carried, ASinkGetsWhatItCouldNotTakeBefore) {
+  start(recovery::relay_file());
+  cluster_->run_until(200ms);
+  outside.recorder_throws = true;
+  ASSERT_FALSE(cluster_->stop_at({500ms}, 1s));
+  outside.recorder_throws = false;
+  EXPECT_GE(change_to(recovery::relay_file(), 5s).kept.sink_messages, 30U);
+  expect_clean_stop(*cluster_, 5'500ms);
+  expect_sums(102);
+}
+
+TEST_F(Carried, AQuarantinedFederateWaitsForItsReleaseAndMissesNothing) {
+  start(recovery::relay_file());
+  outside.adder_throws_at = 27;
+  ASSERT_FALSE(cluster_->stop_at({500ms}, 1s));
+  outside.adder_throws_at = 0;
+
+  outside.adder_bias = 1;
+  EXPECT_THAT(to_text(review(recovery::relay_file())),
+              HasSubstr("the state of adder: it replays differently"));
+  outside.adder_bias = 0;
+  EXPECT_EQ(change_to(recovery::relay_file(), 5s).kept.quarantined, 1U);
+  expect_sums(26);
+  cluster_->ask(cluster_->find("adder").shard, protocol::Release{cluster_->find("adder").federate});
+  expect_clean_stop(*cluster_, 5'500ms);
+  expect_sums(102);
+}
+
+TEST_F(Carried, MessagesBeyondTheStopReachOldAndNewReceiversEvenIfTheyHadNotLeft) {
+  start(tills());
+  cluster_->run_until(1s);
+  pay("front", {1s, 20s}, 21s);
+  expect_clean_stop(*cluster_, 2s);
+  cluster_->out_of_reach = cluster_->find("till").shard;
+  pay("front", {22s, 23s}, 30s);
+
+  change_to(tills("",
+                  "[federate.audit]\ntype = \"Till\"\ncomplete = true\n[[connect]]\nfrom = \"front\"\nto = "
+                  "\"audit\""),
+            19s);
+  const protocol::SessionOpened session = pay("front", {}, 31s);
+  EXPECT_EQ(session.saved, 6U);
+  expect_clean_stop(*cluster_, 24s);
+  EXPECT_EQ(till("till").total, 4U);
+  EXPECT_EQ(till("audit").total, 3U);
+  EXPECT_THAT(till("till").started, ElementsAre(0s));
+  EXPECT_THAT(till("audit").started, ElementsAre(19s));
+}
+
+TEST_F(Carried, AMessageThatHadNotArrivedInTimeIsTardyOnce) {
+  start(tills(", maxwait = \"5ms\""));
+  cluster_->run_until(1s);
+  cluster_->out_of_reach = cluster_->find("till").shard;
+  pay("front", {1s, 1'100ms}, 30s);
+  ASSERT_FALSE(cluster_->stop_at({2s}, 1s));
+  change_to(tills(", maxwait = \"5ms\""), 5s);
+  expect_clean_stop(*cluster_, 6s);
+  std::vector<Time> tardy;
+  for (const history::Tardy& each : cluster_->records<history::Tardy>(cluster_->find("till").shard))
+    tardy.push_back(each.intended.time);
+  EXPECT_THAT(tardy, ElementsAre(1s, 1'100ms));
+  EXPECT_EQ(till("till").total, 0U);
+}
+
+TEST_F(Carried, NothingIsDroppedUnlessItIsNamed) {
+  start(tills());
+  cluster_->run_until(1s);
+  pay("front", {20s}, 21s);
+  expect_clean_stop(*cluster_, 2s);
+  const std::string other = recovery::relay_file();
+  EXPECT_THAT(to_text(review(other)),
+              testing::AllOf(HasSubstr("--drop-state 'till'"), HasSubstr("--drop-messages 'till'")));
+  EXPECT_TRUE(review(other, {.state = {"till"}}).refused());
+  EXPECT_TRUE(review(other, {.messages = {"till"}}).refused());
+  EXPECT_FALSE(review(other, {{"till"}, {"till"}}).refused());
+  EXPECT_THROW(review(other, {.state = {"tills"}}), Error);
+  EXPECT_THROW(review(other, {.state = {"*"}}), Error);
+}
+
+TEST_F(Carried, ACompleteFederateIsNotWiredToAPortThatIsBehindIt) {
+  const std::string side =
+      "[ingress.side]\ntags = \"client\"\n[federate.other]\ntype = \"Till\"\nmaxwait = \"1ms\"\n"
+      "[[connect]]\nfrom = \"side\"\nto = \"other\"\n";
+  const std::string wired = tills(", complete = true", side + "[[connect]]\nfrom = \"side\"\nto = \"till\"");
+  start(tills(", complete = true", side));
+  cluster_->run_until(1s);
+  pay("front", {}, 30s);
+  expect_clean_stop(*cluster_, 2s);
+  EXPECT_THAT(review(wired).obstacles, ElementsAre(HasSubstr("side may still send at 0s")));
+  cluster_->options.resume_at = 3s;
+  cluster_->start_all();
+  cluster_->run_until(4s);
+  pay("side", {}, 30s);
+  expect_clean_stop(*cluster_, 5s);
+  EXPECT_THAT(review(wired).obstacles, IsEmpty());
+}
+
+}  // namespace
+}  // namespace tw::changes

@@ -1,0 +1,62 @@
+#pragma once
+
+// A change between two simulated clusters.
+
+#include <gmock/gmock.h>
+
+#include "change/carry.hpp"
+#include "sim/cluster.hpp"
+
+namespace tw::changes {
+
+using namespace std::chrono_literals;
+
+/// Kills its nodes, and reads their disks.
+inline std::vector<change::SavedShard> read_copies(sim::Cluster& cluster, const abi::Catalog& code) {
+  std::vector<change::SavedShard> copies;
+  for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node) {
+    sim::Host& host = cluster.host(node);
+    if (host.running()) cluster.lose_power(node);
+    for (auto& [shard, volume] : host.volumes()) {
+      copies.push_back(change::read_shard(
+          cluster.plan().shards[shard], storage::LogReader{volume.disk}, [&] { return code; }, host.shelf));
+    }
+  }
+  return copies;
+}
+
+inline change::Carried carry(sim::Cluster& old, const abi::Catalog& old_code, const Plan& plan,
+                             const abi::Catalog& code, const change::Drops& drops = {}) {
+  storage::SimShelf shelf;
+  return change::carry(old.plan(), read_copies(old, old_code), plan, code, drops, shelf);
+}
+
+/// Its nodes are started at `now`, and its timers tick from `resume`.
+inline std::unique_ptr<sim::Cluster> start_after_change(const Plan& plan, const abi::Catalog& code,
+                                                        const change::Carried& carried, Time now, Time resume,
+                                                        std::optional<Tag> stop = {}) {
+  auto cluster = std::make_unique<sim::Cluster>(plan, code);
+  cluster->run_until(now);
+  for (NodeId node = 0; node < plan.cluster.nodes.size(); ++node) {
+    for (auto& [shard, volume] : cluster->host(node).volumes()) {
+      storage::SimRunner runner;
+      const auto log = storage::open_log(volume.disk, runner, storage::small_log_options());
+      change::plant(*log, carried.seeds.at(shard));
+      for (; !log->settled() || log->synced() < log->last(); log->poll()) runner.run_all();
+    }
+  }
+  cluster->options.resume_at = resume;
+  cluster->options.stop_at = stop;
+  cluster->options.snapshot_interval = 100ms;
+  cluster->start_all();
+  return cluster;
+}
+
+inline void expect_clean_stop(sim::Cluster& cluster, Time end) {
+  ASSERT_TRUE(cluster.stop_at({end}, 20s));
+  for (const sim::Happenings::Entry& halt : cluster.happenings.halts) ADD_FAILURE() << halt.text;
+  for (const audit::Violation& violation : cluster.verify(true).violations.first)
+    ADD_FAILURE() << violation.text;
+}
+
+}  // namespace tw::changes
