@@ -8,6 +8,7 @@
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "cli/stored_options.hpp"
+#include "folder/data_folder.hpp"
 
 namespace tw::cli {
 namespace {
@@ -47,14 +48,16 @@ std::string utc(Duration since_1970) {
   return fmt::format("{:%FT%T}Z", fmt::gmtime(std::chrono::floor<std::chrono::seconds>(since_1970).count()));
 }
 
-void print_incidents(const audit::IncidentHistory& history, const std::vector<report::Incident>& incidents,
-                     bool as_json) {
-  Json all = Json::array();
+void add_to(Json& all, const audit::IncidentHistory& history,
+            const std::vector<report::Incident>& incidents) {
   for (const report::Incident& incident : incidents) {
     all.push_back({{"number", all.size() + 1}});
     all.back().update(report::to_json(history.plan(), incident));
     all.back()["from_utc"] = utc(history.origin() + incident.lateness.tags.first);
   }
+}
+
+void print_incidents(const Json& all, bool as_json) {
   if (as_json) return fmt::print("{}\n", dump({{"incidents", all}}));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
   for (const Json& incident : all) {
@@ -112,15 +115,20 @@ void list_records(const Options& options, const audit::Graph& graph, const repor
   for (const auto& [time, line] : lines) fmt::print("{}\n", line);
 }
 
+/// Each generation has a plan of its own, and the numbers run on through them all.
 void show_incidents(const Options& options) {
-  audit::IncidentHistory history{options.folders};
-  const audit::Graph graph{history.plan()};
-  const std::vector<report::Incident> incidents =
-      report::find_incidents(history.plan(), read_tallies(history, graph), Time::min());
-  if (options.list == 0) return print_incidents(history, incidents, options.json);
-  if (options.list > incidents.size())
-    throw Error("there is no incident {}: this history has {}", options.list, incidents.size());
-  list_records(options, graph, incidents[options.list - 1]);
+  Json all = Json::array();
+  for (const auto& folders : folder::find_generations(options.folders)) {
+    audit::IncidentHistory history{folders};
+    const audit::Graph graph{history.plan()};
+    const std::vector<report::Incident> incidents =
+        report::find_incidents(history.plan(), read_tallies(history, graph), Time::min());
+    if (options.list > 0 && options.list <= all.size() + incidents.size())
+      return list_records({folders, options.json}, graph, incidents[options.list - all.size() - 1]);
+    add_to(all, history, incidents);
+  }
+  if (options.list > 0) throw Error("there is no incident {}: this history has {}", options.list, all.size());
+  print_incidents(all, options.json);
 }
 
 }  // namespace

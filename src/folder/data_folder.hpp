@@ -66,6 +66,10 @@ std::filesystem::path earlier_generation(const std::filesystem::path& folder, st
 /// has none, or if they are of different federations.
 std::vector<FolderView> find_folders(const std::vector<std::filesystem::path>& paths);
 
+/// The folders of each generation that those nodes still keep, oldest first. The last are `paths` themselves.
+std::vector<std::vector<std::filesystem::path>> find_generations(
+    const std::vector<std::filesystem::path>& paths);
+
 /// What the caller takes a folder to be. What is left out is not checked.
 struct Expected {
   std::optional<std::string> node_name;

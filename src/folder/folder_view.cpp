@@ -87,4 +87,23 @@ std::vector<FolderView> find_folders(const std::vector<fs::path>& paths) {
   return folders;
 }
 
+std::vector<std::vector<fs::path>> find_generations(const std::vector<fs::path>& paths) {
+  // A node that a change has retired has nothing but its earlier generations.
+  std::vector<fs::path> places = paths;
+  const std::uint32_t current = find_folders(paths).front().identity().generation;
+  for (const fs::path& path : paths) {
+    for (const std::string& name : storage::open_disk(path)->list()) places.push_back(path / name);
+  }
+  std::vector<std::vector<fs::path>> generations(current);
+  for (std::uint32_t generation = 0; generation < current; ++generation) {
+    for (const fs::path& place : places) {
+      if (fs::path kept = earlier_generation(place, generation); is_data_folder(kept))
+        generations[generation].push_back(std::move(kept));
+    }
+  }
+  std::erase_if(generations, [](const auto& folders) { return folders.empty(); });
+  generations.push_back(paths);
+  return generations;
+}
+
 }  // namespace tw::folder

@@ -26,7 +26,7 @@ struct Till : Federate {
   Timer tick{this, "tick", {.period = 10ms}};
 
   void declare(Reactions<State>& react) const {
-    react.on(start).run([](State& state, Context context) { state.started.push_back(context.tag().time); });
+    react.on(start).run([](State& state, Tag tag) { state.started.push_back(tag.time); });
     react.on(tick).run([](State&) {});
     react.on(coins).run([](State& state, const Event<std::uint64_t>& coin) { state.total += *coin; });
   }

@@ -71,7 +71,10 @@ class PortTest(unittest.TestCase):
     def test_a_crane_a_zone_a_node_and_new_code(self):
         small = lay_out(float(os.environ.get("TAGWARDEN_SCALE", "0.004")), 1, False)
         write_federation(small, self.folder, None)
-        self.run_port("--nodes", "3", "--for", "1300ms")
+        self.run_port("--nodes", "3", "--for", "1300ms",
+                      "--fault", "at=200ms,federates=lidar[0..1],delay=200ms,for=300ms")
+        incidents = json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
+        records = self.tagwarden("incidents", self.data, "--list", "1")
 
         large = with_crane(small)
         write_federation(large, self.folder, None)
@@ -95,7 +98,9 @@ class PortTest(unittest.TestCase):
 
         self.expect_exact(small, large, [json.loads(line) for line in lines])
         self.tagwarden("replay", "--module", BUILD / "lib" / "port_v2.so", self.data)
-        self.tagwarden("incidents", self.data)
+        kept = json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
+        self.assertEqual(kept[:len(incidents)], incidents)
+        self.assertEqual(self.tagwarden("incidents", self.data, "--list", "1"), records)
         self.assertIn("ledger", self.tagwarden("history", self.data, "--federate", "ledger", "--kind", "step"))
         self.tagwarden("verify", self.data)
         self.tagwarden("verify", *self.data.glob("*/generation-1"))

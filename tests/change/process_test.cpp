@@ -125,14 +125,6 @@ TEST_F(Change, AFederationThatRunsOrWasKilledIsRefused) {
   up();
 }
 
-TEST_F(Change, IncidentsFromBeforeItAreStillListed) {
-  up({"--nodes=3", "--fault=at=0s,federates=counter,delay=150ms"});
-  const std::string before = succeed({"incidents", "data"});
-  succeed({"change", "counting.toml", "--data=data", "--nodes=2"});
-  up();
-  EXPECT_THAT(succeed({"incidents", "data"}), testing::StartsWith(before));
-}
-
 TEST_F(Change, HostsExportAndInstallAloneAndAnOldDiskStaysOut) {
   create_on_hosts({"a", "b", "c"});
   copy("host-b", "old-b");
