@@ -66,6 +66,7 @@ class Engine {
 
   /// An earlier leader may have run the tags before `bound`, with no timeout. They are to come out the same.
   void bind(Time bound);
+  [[nodiscard]] bool has_passed_bound() const { return waits_.has_passed_bound(); }
   /// Every sender has been heard, and has made up for its timeouts, so no message can be tardy.
   [[nodiscard]] bool is_calm() const;
 

@@ -17,7 +17,7 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       loop_seen_in_(state.spec.loops.size()) {}
 
 Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
-  if (event.time < bound_) return forever;
+  if (is_bound(input)) return forever;
   const Duration wait = std::min(member.patience(), input.absent_after);
   const Time usual = later_by(std::max(event.time, recovered_), wait);
   // Senders on the same host were frozen too, and need a moment to catch up.
@@ -31,6 +31,8 @@ bool Waits::satisfied(std::uint32_t federate, Tag event) {
   member.each_input_open_at(event, [&](const Input& input) {
     if (input.settled_before(member.needed(input, event))) return;
     known = false;
+    if (is_bound(input) && std::min(member.maxwait, input.absent_after) != forever)
+      held_by_bound_ = std::max(held_by_bound_, event.time);
     earliest = std::min(earliest, deadline(member, input, event));
   });
   deadlines_.set(federate, earliest);
@@ -152,6 +154,21 @@ void Waits::shift(Duration shift) {
   }
 }
 
+bool Waits::has_passed_bound() const {
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    const Member& member = state_.members[federate];
+    const Duration least = state_.spec.federates[federate].maxwait.least;
+    const auto times_out = [least](const Input& input) {
+      return std::min(least, input.absent_after) != forever;
+    };
+    if (member.next_event().time < bound_ ||
+        (std::ranges::any_of(member.inputs, times_out) &&
+         std::ranges::any_of(member.inputs, [this](const Input& input) { return is_bound(input); })))
+      return false;
+  }
+  return true;
+}
+
 void Waits::caught_up() {
   if (excused_until_ == forever) excused_until_ = recorder_.now();
 }
@@ -161,7 +178,7 @@ void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
   const Time due =
       std::max({later_by(tag.time, member.patience()), first_arrival, member.haste.excuses_until(tag)});
   const Duration held = recorder_.now() - due;
-  if (tag.time < bound_) {
+  if (tag.time < bound_ || tag.time <= held_by_bound_) {
     // The recovery lasts until the federate has made up for this wait.
     cause_ = first_cause_ = history::OverrunCause::recovering;
     excused_until_ = forever;

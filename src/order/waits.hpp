@@ -37,6 +37,8 @@ class Waits {
   void excuse(history::OverrunCause cause, Duration outage);
   /// No input is timed out for a tag before `bound`.
   void bind(Time bound) { bound_ = bound; }
+  /// No tag before the bound is left to run, or to be closed by a timeout.
+  [[nodiscard]] bool has_passed_bound() const;
   /// Moves every maxwait that has leeway. The shift has just been logged.
   void shift(Duration shift);
   /// Nothing is left to run, so the last outage is made up for.
@@ -46,6 +48,9 @@ class Waits {
   [[nodiscard]] const Calendar& deadlines() const { return deadlines_; }
 
  private:
+  /// A timeout closes every tag that is still open, however much later its own event is.
+  [[nodiscard]] bool is_bound(const Input& input) const { return input.known.time < bound_; }
+
   struct Expired {
     Tag event;
     std::uint32_t rank = 0;
@@ -71,6 +76,7 @@ class Waits {
   Agenda is_urgent_;
 
   Time bound_ = Time::min();
+  Time held_by_bound_ = Time::min();  // The latest event that has waited for such an input.
   Time recovered_ = Time::min();
   Time thawed_ = Time::min();
   Duration frozen_for_{};

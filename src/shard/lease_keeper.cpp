@@ -20,6 +20,7 @@ LeaseKeeper::LeaseKeeper(const LeaderParts& parts, bool may_lack) : parts_(parts
 void LeaseKeeper::update(Time limit) {
   history::Writer& batch = parts_.gate.batch();
   const Time now = parts_.engine.now();
+  if (!batch.empty()) end_bound(now);
   if (batch.weight() == history::Weight::upset) {
     if (parts_.tables.lease.in_force()) write(Time::min());
     next_try_ = now + retry_delay;
@@ -34,6 +35,16 @@ void LeaseKeeper::update(Time limit) {
       std::ranges::all_of(parts_.tables.overtaken, &history::Ranges::empty) && parts_.engine.is_calm();
   next_try_ = now + (calm ? length / renewals_per_lease : retry_delay);
   if (calm) write(std::min(now + length, limit));
+}
+
+// Frontiers are not logged, so a later leader could not tell that a quiet input had got past the bound.
+void LeaseKeeper::end_bound(Time now) {
+  history::Lease& lease = parts_.tables.lease;
+  if (lease.bound == Time::min() || now < std::max(lease.bound, next_look_)) return;
+  next_look_ = now + retry_delay;
+  if (!parts_.engine.has_passed_bound()) return;
+  lease.bound = Time::min();
+  parts_.engine.note(lease);
 }
 
 void LeaseKeeper::write(Time until) {

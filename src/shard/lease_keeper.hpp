@@ -14,10 +14,12 @@ class LeaseKeeper {
   void update(Time limit);
 
  private:
+  void end_bound(Time now);
   void write(Time until);
 
   LeaderParts parts_;
   Time next_try_ = Time::min();
+  Time next_look_ = Time::min();  // At whether the bound is passed.
 };
 
 }  // namespace tw::shard

@@ -18,20 +18,38 @@ struct TimedAdder : Federate {
   }
 };
 
-std::string timed_relay(const std::string& counter_settings) {
+/// An adder whose only events of its own are far apart.
+struct SeldomAdder : Federate {
+  struct State {
+    std::uint64_t sum = 0;
+  };
+  Timer tick{this, "tick", {.period = 2s}};
+  Input<std::uint64_t> count{this, "count"};
+  Output<std::uint64_t> sum{this, "sum"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).writes(sum).run([](State& state, Event<std::uint64_t> value, Writer<std::uint64_t> out) {
+      out.set(state.sum += *value);
+    });
+    react.on(tick).run([](State& /*state*/) {});
+  }
+};
+
+std::string timed_relay(const std::string& counter_settings, const std::string& adder) {
   std::string file = relay_file();
   const auto replace = [&](const std::string& old, const std::string& with) {
     file.replace(file.find(old), old.size(), with);
   };
-  replace("\"Adder\"", "\"TimedAdder\"\nmaxwait = \"20ms\"");
+  replace("\"Adder\"", "\"" + adder + "\"\nmaxwait = \"20ms\"");
   replace("\"Counter\"", "\"Counter\"\n" + counter_settings);
   return file;
 }
 
 class Leased : public Relay {
  public:
-  explicit Leased(const std::string& counter_settings = "")
-      : Relay(timed_relay(counter_settings), catalog_of<Counter, TimedAdder, Recorder>(), 3) {
+  explicit Leased(const std::string& counter_settings = "", const std::string& adder = "TimedAdder")
+      : Relay(timed_relay(counter_settings, adder), catalog_of<Counter, TimedAdder, SeldomAdder, Recorder>(),
+              3) {
     run_until(500ms + 5ms);
   }
 
@@ -47,8 +65,9 @@ class Leased : public Relay {
     run_for(300ms);
   }
 
+  /// The furthest that any of its leaders was bound to.
   Time bound_of(std::string_view federate) {
-    return records<history::Lease>(find(federate).shard).back().bound;
+    return std::ranges::max(records<history::Lease>(find(federate).shard), {}, &history::Lease::bound).bound;
   }
   std::size_t timeouts() { return records<history::Timeout>(find("adder").shard).size(); }
   static Time last_sum() { return outside.sums.rbegin()->first.time; }
@@ -109,6 +128,39 @@ TEST(Lease, ABoundLeaderWaitsForItsSenderAndSaysSo) {
     EXPECT_EQ(overrun.cause, history::OverrunCause::recovering);
   EXPECT_EQ(outside.contradictions, 0U);
   EXPECT_EQ(outside.sums.at({700ms}), 71U * 72 / 2);
+}
+
+TEST(Lease, ATimeoutPastTheBoundClosesNoTagBeforeIt) {
+  Leased relay{"", "SeldomAdder"};
+  relay.lose_what_was_let_out();
+  ASSERT_EQ(Leased::last_sum(), 700ms);
+  relay.out_of_reach = relay.find("adder").shard;
+  relay.start_all();
+  relay.run_until(2500ms);
+  EXPECT_EQ(relay.timeouts(), 0U);
+  relay.out_of_reach.reset();
+  relay.run_until(3s);
+  const auto overruns = relay.records<history::Overrun>(relay.find("adder").shard);
+  ASSERT_FALSE(overruns.empty());
+  for (const history::Overrun& overrun : overruns)
+    EXPECT_EQ(overrun.cause, history::OverrunCause::recovering);
+  // Past the bound its maxwait holds again, so what the backlog brings for those tags may be tardy.
+  const auto before_bound = static_cast<std::uint64_t>(relay.bound_of("adder") / 10ms);
+  for (std::uint64_t count = 1; count <= before_bound + 1; ++count)
+    ASSERT_EQ(outside.sums[{static_cast<int>(count - 1) * 10ms}], count * (count + 1) / 2);
+  ASSERT_TRUE(relay.stop_at({3500ms}));
+  EXPECT_EQ(outside.sums.size() + relay.records<history::Tardy>(relay.find("adder").shard).size(), 351U);
+  EXPECT_EQ(outside.contradictions, 0U);
+  EXPECT_TRUE(relay.verify(true).violations.first.empty());
+}
+
+TEST(Lease, ABoundEndsOnceItsTagsHaveRunAgain) {
+  Leased relay;
+  relay.lose_what_was_let_out();
+  relay.start_all();
+  relay.run_until(3s);
+  EXPECT_GT(relay.bound_of("adder"), 700ms);
+  EXPECT_EQ(relay.records<history::Lease>(relay.find("adder").shard).back().bound, Time::min());
 }
 
 TEST(Lease, OneDeadNodeBindsNobodyEvenIfASenderDiesWithIt) {

@@ -21,7 +21,8 @@ class HoldCheck {
         faults_(faults),
         shard_(shard),
         waits_(shard.federates.size()),
-        unbound_(shard.federates.size(), Time::min()) {
+        unbound_(shard.federates.size(), Time::min()),
+        last_steps_(unbound_) {
     for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
   }
 
@@ -62,7 +63,10 @@ class HoldCheck {
 
   /// Only the lease that the last leader left can bind the next.
   void operator()(const history::Lease& lease) {
-    if (lease.bound != lease_.bound) {
+    if (lease.bound == Time::min() && lease_.bound != Time::min()) {
+      world_.count("reached: bounds that were passed and ended");
+      passed_bound_ = lease_.bound;
+    } else if (lease.bound != lease_.bound) {
       world_.count("reached: leaders bound by a lease");
       if (lease.bound != lease_.until || recovered_ != clock_)
         world_.outcome.fail("P3 true time", "shard {} is bound by no lease that it had", shard_.id);
@@ -71,11 +75,15 @@ class HoldCheck {
   }
 
   void operator()(const history::Timeout& timeout) {
-    if (timeout.event.time < lease_.bound) fail(timeout.federate, timeout.event, "timing out under a lease");
+    if (timeout.from.time < lease_.bound)
+      fail(timeout.federate, timeout.event, "closing a tag that is bound");
   }
 
   void operator()(const history::Step& step) {
-    if (step.tag.time < lease_.bound) unbound_[step.federate] = clock_;
+    note_if_bound(step.federate);
+    last_steps_[step.federate] = step.tag.time;
+    if (step.tag.time < passed_bound_ && maxwaits_[step.federate] != forever)
+      fail(step.federate, step.tag, "after its shard had ended the bound for that tag");
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
     const FederateSpec& federate = shard_.federates[step.federate];
     const bool has_code = shard_.types[federate.type].kind == abi::Kind::federate;
@@ -88,7 +96,7 @@ class HoldCheck {
     const std::string_view cause = audit::to_text(overrun.cause);
     world_.count(fmt::format("overruns: {}", cause));
     // Such a tag waits for its inputs, and the federate's later tags for it.
-    if (overrun.tag.time < lease_.bound) unbound_[overrun.federate] = clock_;
+    note_if_bound(overrun.federate);
     const Time unbound = unbound_[overrun.federate];
     if (overrun.cause == OverrunCause::recovering && clock_ <= later_by(unbound, history::hold_tolerance))
       return;
@@ -121,6 +129,11 @@ class HoldCheck {
     Time since{};
     Duration length{};
   };
+
+  /// Its inputs may be short of the bound until it has run a tag past it.
+  void note_if_bound(std::uint32_t federate) {
+    if (last_steps_[federate] < lease_.bound) unbound_[federate] = clock_;
+  }
 
   /// Its code was seen to run while this batch was open, no later than the log says.
   [[nodiscard]] bool really_ran_then(FederateId federate, Tag tag) const {
@@ -191,6 +204,8 @@ class HoldCheck {
   history::Lease lease_;
   bool leased_ = false;        // When the batch was opened.
   std::vector<Time> unbound_;  // When each federate last ran a tag that a lease had bound.
+  std::vector<Time> last_steps_;
+  Time passed_bound_ = Time::min();
   const Written* written_ = nullptr;
   const Written* previous_ = nullptr;
   Time clock_{};
