@@ -37,7 +37,11 @@ void allow_leases(const Topology& topology, std::span<const Maxwait> maxwaits, P
       const Connection& wire = topology.connection(outgoing);
       const Maxwait& maxwait = maxwaits[wire.to];
       if (std::min(maxwait.least, wire.absent_after) != forever) refuse(wire.to);
-      if (std::min(maxwait.most, wire.absent_after) == forever) hang(wire.to);
+      // Only an event times an input out, so without ticks the silence is passed on.
+      const bool ticks = std::ranges::any_of(topology.federate(wire.to).timers, [](const TimerSpec& timer) {
+        return timer.period > Duration{} && timer.period <= lease;
+      });
+      if (!ticks || std::min(maxwait.most, wire.absent_after) == forever) hang(wire.to);
     }
   }
 }

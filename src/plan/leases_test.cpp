@@ -36,13 +36,25 @@ TEST(Leases, AreForShardsWithDeadlinesAndASecondCopy) {
   EXPECT_FALSE(chain.leases(chain.guard));
 }
 
-TEST(Leases, AreNotForTheFirstShardThatCanTimeOutAClient) {
+TEST(Leases, AreNotForAShardThatAClientCanHoldBackWithoutLimit) {
   Chain chain;
   chain.federates[chain.source].ingress.client_tags = true;
   EXPECT_FALSE(chain.leases(chain.guard));
   chain.set_maxwait(chain.middle, 10ms);
   EXPECT_FALSE(chain.leases(chain.middle));
-  EXPECT_TRUE(chain.leases(chain.guard));
+  // With no event, the relay times nothing out, so its silence goes no further than the client's.
+  EXPECT_FALSE(chain.leases(chain.guard));
+}
+
+TEST(Leases, AreForAShardBehindAFederateThatTimesTheClientOutAtEachTick) {
+  Chain chain;
+  chain.federates[chain.source].ingress.client_tags = true;
+  const FederateId last = chain.add("last", chain.ticker);
+  chain.connect(chain.guard, last);
+  chain.apart.push_back({{chain.guard, last}});
+  chain.set_maxwait(last, 60ms);
+  EXPECT_FALSE(chain.leases(chain.guard));
+  EXPECT_TRUE(chain.leases(last));
 }
 
 TEST(Leases, AreNotForAShardThatSkipsTicks) {
