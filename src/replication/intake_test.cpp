@@ -30,6 +30,16 @@ TEST_F(Intakes, APulledLogOverrulesOursOnlyIfItIsBetter) {
   EXPECT_EQ(end_of(log), (Position{4, 2}));
 }
 
+TEST_F(Intakes, ACopyIsWholeNoLongerIfItDropsTheEntryThatMadeItSo) {
+  local.become_whole();
+  local.append({.index = 4, .term = 3}, {});
+  local.truncate_after(3);
+  EXPECT_TRUE(local.whole());
+  Intake intake(local, 1, from_leader);
+  offer(intake, 2);
+  EXPECT_FALSE(local.whole());
+}
+
 TEST_F(Intakes, NotEvenALeaderOverrulesACommittedEntry) {
   local.commit(2);
   Intake intake(local, 1, from_leader);

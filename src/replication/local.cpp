@@ -87,6 +87,7 @@ void Local::restart_after(Position position) {
 }
 
 void Local::note_cut(Index kept) {
+  if (whole() && whole_by_ > std::max(kept, committed_)) doubt_ = new_nonce();
   unsynced_.drop_after(kept);
   uncommitted_need_.reset();
   ++cuts_;

@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <random>
+#include <utility>
 
 #include "replication/backlog.hpp"
 #include "replication/consensus.hpp"
@@ -72,7 +73,10 @@ class Local {
   /// It has every entry that it ever said it held, or a later leader's word on them. A restart ends that.
   [[nodiscard]] bool whole() const { return doubt_ == 0; }
   [[nodiscard]] Nonce doubt() const { return doubt_; }
-  void become_whole() { doubt_ = 0; }
+  /// It rests on the log as it is now, and ends if a later leader cuts that short.
+  void become_whole() {
+    if (std::exchange(doubt_, 0) != 0) whole_by_ = log_.last();
+  }
 
   void await(Index index, Awaited awaited);
   [[nodiscard]] Awaiting awaiting() const { return awaiting_; }
@@ -94,6 +98,7 @@ class Local {
   std::mt19937_64 random_;
 
   Nonce doubt_ = new_nonce();
+  Index whole_by_ = 0;
   Awaiting awaiting_;
 
   Duration owner_now_;
