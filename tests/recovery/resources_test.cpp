@@ -132,7 +132,9 @@ TEST(Quota, AFullReceiverTakesOneMoreWindowAndThenItsSenderWaitsToo) {
   relay.run_until(540s);
   const std::uint64_t sent_meanwhile = std::uint64_t{4000} * 500;
   EXPECT_LT(relay.status_of("adder").stored_bytes, receiver + sent_meanwhile / 10);
+  EXPECT_LT(relay.status_of("adder").stored_bytes, (quota + (std::uint64_t{16} << 20U)) * 5 / 4);
   EXPECT_LT(relay.status_of("counter").stored_bytes, quota * 5 / 4);
+  EXPECT_LT(relay.status_of("counter").furthest.time, 500s);
   relay.start_all();
   relay.run_until(580s);
   relay.expect_exact(581s, 58'101);

@@ -18,6 +18,18 @@ std::optional<Tag> last_tag(const Written& last, Channel channel) {
   return found;
 }
 
+/// Whether a later leader was bound past every step of that entry, be its inputs late or not.
+bool was_made_up_for(const Written& lost, const History& history) {
+  bool bound = false;
+  for (Index index = 0; index < history.entries.size() && !bound; ++index) {
+    const storage::Entry& entry = history.entries[index].entry;
+    if (entry.term <= lost.entry.term) continue;
+    history::scan_batch(*entry.payload,
+                        [&](const history::Lease& lease) { bound |= lease.bound > lost.clearance.furthest; });
+  }
+  return bound;
+}
+
 }  // namespace
 
 Wiretap::Wiretap(World& world) : world_(world) {
@@ -65,6 +77,8 @@ void Wiretap::check(const Claim& claim, const History& history) {
   const Written* lost = found_lost == history.lost.end() ? nullptr : *found_lost;
   if ((lost != nullptr ? lost->may_leave_at : history.may_leave_at(claim.through)) > claim.time)
     fail("release", "before that entry was on a majority of disks or under a lease");
+  if (lost != nullptr && !was_made_up_for(*lost, history))
+    fail("lease", "which was lost, and no later leader was bound to run it again");
   if (lost != nullptr) world_.count("reached: messages and frontiers from entries that were then lost");
   const std::vector<Sent>& sent = history.channels[claim.channel];
   if (claim.content) {
