@@ -37,7 +37,21 @@ struct Echo {
   std::vector<Seen> present;  // In the order of the handler's calls.
   std::vector<std::uint32_t> timed_out;
   std::vector<Late> late;
-  std::int64_t heard_ns = 0;  // Every connection has brought a message for this time or a later one.
+  std::int64_t heard_ns = 0;  // Every connection has brought all its messages through this time.
+};
+
+/// Fresh messages may overtake old ones, so the latest proves nothing until the count agrees with it.
+struct Heard {
+  std::uint64_t count = 0;
+  std::uint64_t latest_n = 0;
+  std::int64_t latest_ns = 0;
+  std::int64_t all_through_ns = 0;
+
+  void add(Token token, std::int64_t time_ns) {
+    latest_n = std::max(latest_n, token.n);
+    latest_ns = std::max(latest_ns, time_ns);
+    if (++count >= latest_n) all_through_ns = latest_ns;
+  }
 };
 
 namespace {
@@ -63,11 +77,7 @@ struct Witness : tw::Federate {
 
   struct State {
     Echo next;
-    std::vector<std::int64_t> heard_ns;
-
-    void hear(std::uint32_t slot, std::int64_t time_ns) {
-      heard_ns[slot] = std::max(heard_ns[slot], time_ns);
-    }
+    std::vector<Heard> heard;
   };
 
   tw::WideInput<Token> in{this, "in"};
@@ -77,13 +87,13 @@ struct Witness : tw::Federate {
   tw::Output<Echo> echo{this, "echo"};
 
   [[nodiscard]] State initial(const tw::Self& self) const {
-    return {.next = {}, .heard_ns = std::vector<std::int64_t>(self.width(in))};
+    return {.next = {}, .heard = std::vector<Heard>(self.width(in))};
   }
 
   void declare(tw::Reactions<State>& react) const {
     react.on(in).run([](State& state, tw::Event<Token> got) {
       state.next.present.push_back({got.slot, *got});
-      state.hear(got.slot, got.tag.time.count());
+      state.heard[got.slot].add(*got, got.tag.time.count());
     });
     react.on(tick).run([](State& state) { state.next.ticked = true; });
     if constexpr (HandlesTardy) {
@@ -93,7 +103,7 @@ struct Witness : tw::Federate {
     }
     react.on(late).run([](State& state, tw::Event<Late> got) {
       state.next.late.push_back(*got);
-      state.hear(got->seen.slot, got->intended.time_ns);
+      state.heard[got->seen.slot].add(got->seen.token, got->intended.time_ns);
     });
     react.on_any(in, tick, late)
         .writes(out, echo)
@@ -103,7 +113,9 @@ struct Witness : tw::Federate {
           for (std::uint32_t slot = 0; slot < inputs.size(); ++slot) {
             if (inputs[slot].timed_out()) next.timed_out.push_back(slot);
           }
-          next.heard_ns = state.heard_ns.empty() ? tag.time.count() : std::ranges::min(state.heard_ns);
+          next.heard_ns = state.heard.empty()
+                              ? tag.time.count()
+                              : std::ranges::min(state.heard, {}, &Heard::all_through_ns).all_through_ns;
           next.sent = {next.sent.n + 1, digest(next, tag)};
           token.set(next.sent);
           report.set(next);

@@ -20,6 +20,8 @@ def check_progress(record: Record, verdict: Verdict) -> None:
         verdict.fail("progress", "the last stop did not complete")
     for event in record.events("fault"):
         verdict.checked[f"faults: {event['kind']}"] += 1
+    for event in record.events("leases"):
+        verdict.checked["shards killed under a lease"] += len(event["shards"])
 
 
 def check(record: Record, skew: int) -> Verdict:

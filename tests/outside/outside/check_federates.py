@@ -1,5 +1,7 @@
 """The promises to a federate, judged from its echoes and those of its senders."""
 
+from bisect import bisect_right
+
 from .record import Late, Message, Token
 from .verdict import Verdict
 from .wiring import Connection, Federate, Tag
@@ -49,6 +51,7 @@ def check_connection(name: str, slot: int, connection: Connection, sent: list[Me
     present: dict[Tag, Token] = {echo.tag: token for echo in echoes
                                  for at, token in echo.present if at == slot}
     tardy: dict[Tag, Late] = {}
+    present_tags = sorted(present)
     for late in (late for echo in echoes for late in echo.late if late.slot == slot):
         if late.intended in tardy:
             verdict.fail("exactly once", f"{link}: {late.intended} was tardy twice")
@@ -57,6 +60,8 @@ def check_connection(name: str, slot: int, connection: Connection, sent: list[Me
         if late.delivered < late.intended:
             verdict.fail("not tardy", f"{link}: {late.intended} was tardy at the earlier {late.delivered}")
         tardy[late.intended] = late
+        if bisect_right(present_tags, late.intended) < bisect_right(present_tags, late.delivered):
+            verdict.checked["tardy messages that fresh ones had overtaken"] += 1
 
     place, tag = 0, (-1, 0)
     for message in sent:

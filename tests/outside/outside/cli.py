@@ -19,7 +19,7 @@ from .wiring import MS
 
 HERE = Path(__file__).resolve().parent.parent
 FEDERATION = HERE / "federation.toml"
-SECONDS_A_ROUND = 25  # Roughly. It only spreads the network's faults.
+SECONDS_A_ROUND = 45  # Roughly. It only spreads the network's faults.
 
 
 def run_local(program: Path, work: Path, count: int, rounds: int, load: Load) -> Path:

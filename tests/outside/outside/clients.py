@@ -12,6 +12,14 @@ from typing import IO
 from .record import Json, last_line, note
 from .wiring import MS, SECOND
 
+READERS_CYCLE_S, READERS_AWAY_S = 6, 1.5
+
+
+def readers_away_for() -> float | None:
+    """A subscriber makes its shard write at once. So all are away now and then, and writes wait in memory."""
+    phase = time.monotonic() % READERS_CYCLE_S
+    return phase if phase < READERS_AWAY_S else None
+
 
 @dataclass(frozen=True)
 class Target:

@@ -5,9 +5,12 @@ import signal
 import time
 from typing import Callable
 
+from .clients import readers_away_for
 from .nodes import Nodes
 from .record import note
 from .recorder import Stuck, stop, wait_for
+
+BEAT_PIN = 3  # As in federation.toml.
 
 
 def network_faults(seed: int, count: int, seconds: float) -> list[str]:
@@ -16,10 +19,10 @@ def network_faults(seed: int, count: int, seconds: float) -> list[str]:
     faults = [f"at=0s,node={node},skew={dice.randint(-2000, 2000)}us" for node in range(count)]
     at_ms = dice.randint(500, 3000)
     while at_ms < seconds * 1000:
-        length = f"{dice.choice([50, 300, 1000, 3000])}ms"
+        length = f"{dice.choice([50, 300, 1000, 3000, 6000])}ms"
         kind = dice.choice(["cut", "cut", "loss=10%,for", "delay=30ms,for"])
         faults.append(f"at={at_ms}ms,node={dice.randrange(count)},{kind}={length}")
-        at_ms += dice.randint(1000, 9000)
+        at_ms += dice.randint(1000, 12000)
     return faults
 
 
@@ -32,7 +35,8 @@ class Faults:
         self.deck: list[Callable[[str], None]] = [
             self.kill, self.kill_two, self.kill_all, self.kill_while_recovering, self.terminate, self.pause,
             self.pause_all, self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
-            self.stop_and_start]
+            self.stop_and_start, self.kill_all_under_lease, self.kill_two_under_lease,
+            self.kill_all_and_keep_a_sender_away]
 
     def run(self, rounds: int) -> None:
         for _ in range(rounds):
@@ -53,6 +57,9 @@ class Faults:
                how: signal.Signals | None = signal.SIGKILL) -> None:
         self.nodes.end(names, how, self.patience_s)
         meanwhile()
+        self.bring_back(names)
+
+    def bring_back(self, names: list[str]) -> None:
         self.linger()
         for name in self.dice.sample(names, len(names)):
             self.nodes.start(name)
@@ -73,6 +80,14 @@ class Faults:
         self.bounce([victim], lambda: self.nodes.back_up(victim))
         self.linger()
 
+    def kill_under_lease(self, names: list[str]) -> None:
+        """Their sinks and receivers have then had work that no disk has."""
+        self.await_health()
+        time.sleep(1)  # For tardy messages to end, and leases to be taken again.
+        wait_for("the subscribers to be away", self.patience_s, lambda: (readers_away_for() or 0) > 0.2)
+        self.nodes.end(names, signal.SIGKILL, self.patience_s)
+        self.nodes.note_leases(names)
+
     def kill(self, victim: str) -> None:
         self.bounce([victim])
 
@@ -81,6 +96,24 @@ class Faults:
 
     def kill_all(self, _: str) -> None:
         self.bounce(self.nodes.names)
+
+    def kill_all_under_lease(self, _: str) -> None:
+        self.kill_under_lease(self.nodes.names)
+        self.bring_back(self.nodes.names)
+
+    def kill_two_under_lease(self, _: str) -> None:
+        first = self.dice.randrange(len(self.nodes.names))
+        neighbours = [self.nodes.names[first - 1], self.nodes.names[first]]
+        self.kill_under_lease(neighbours)
+        self.bring_back(neighbours)
+
+    def kill_all_and_keep_a_sender_away(self, _: str) -> None:
+        """For longer than a lease, and then the sentry's next tick, take."""
+        sender = self.nodes.names[BEAT_PIN % len(self.nodes.names)]
+        self.kill_under_lease(self.nodes.names)
+        self.bring_back([name for name in self.nodes.names if name != sender])
+        time.sleep(3.5)
+        self.nodes.start(sender)
 
     def kill_while_recovering(self, victim: str) -> None:
         self.bounce([victim])

@@ -1,5 +1,6 @@
 """Node processes on this machine, and what an operator does with them (docs/running.md)."""
 
+import json
 import random
 import re
 import shutil
@@ -18,9 +19,10 @@ def free_ports(count: int) -> list[int]:
     """Below the range for outgoing connections, which could take a port while its node is down."""
     ports: list[int] = []
     for port in random.SystemRandom().sample(range(10_000, 30_000), 1000):
-        with socket.socket() as probe:
+        with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagrams:
             try:
-                probe.bind(("127.0.0.1", port))
+                stream.bind(("127.0.0.1", port))
+                datagrams.bind(("127.0.0.1", port))
             except OSError:
                 continue
         ports.append(port)
@@ -79,6 +81,14 @@ class Nodes:
 
     def healthy(self) -> bool:
         return bool(self.target.ask("status").get("healthy"))
+
+    def note_leases(self, names: list[str]) -> None:
+        """What those nodes' logs end with. It shows what a fault reached, and no promise is judged by it."""
+        folders = [str(self.data / name) for name in names]
+        listing = subprocess.run([str(self.target.program), "history", *folders, "--kind", "lease"],
+                                 capture_output=True, text=True).stdout
+        last = {lease["shard"]: lease for lease in map(json.loads, listing.splitlines())}
+        note(self.record, "leases", shards=[shard for shard, lease in last.items() if lease["until_ns"]])
 
     def backup_of(self, name: str) -> Path:
         return self.data.with_name(f"{self.data.name}-backups") / name

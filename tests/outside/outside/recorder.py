@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from .clients import Client, CursorSubscriber, DurableSubscriber, Publisher, Setting, Target
+from .clients import Client, CursorSubscriber, DurableSubscriber, Publisher, Setting, Target, readers_away_for
 from .record import Json, note
 from .wiring import SECOND, read_wiring
 
@@ -84,7 +84,10 @@ class Recorder:
                 for publisher in self.publishers:
                     publisher.produce()
                 for client in self.clients:
-                    client.tend(faults=True)
+                    if isinstance(client, Publisher) or readers_away_for() is None:
+                        client.tend(faults=True)
+                    else:
+                        client.kill()
                 time.sleep(0.004)
             note(folder, "settled", horizon_ns=self.settle())
             stop(self.setting.target, folder, self.load.patience_s)
