@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/text.hpp"
 #include "change/carry.hpp"
 #include "sim/cluster.hpp"
 
@@ -52,8 +53,19 @@ inline std::unique_ptr<sim::Cluster> start_after_change(const Plan& plan, const 
   return cluster;
 }
 
+inline std::string waits(sim::Cluster& cluster) {
+  std::string text;
+  for (const ShardSpec& shard : cluster.plan().shards) {
+    const std::optional<protocol::Reply> reply = cluster.ask(shard.id, protocol::GetStatus{});
+    for (const protocol::Wait& wait :
+         reply ? std::get<protocol::ShardStatus>(*reply).waits : std::vector<protocol::Wait>{})
+      text += fmt::format("{} holds {} for {}\n", wait.federate, to_text(wait.tag), wait.source);
+  }
+  return text;
+}
+
 inline void expect_clean_stop(sim::Cluster& cluster, Time end) {
-  ASSERT_TRUE(cluster.stop_at({end}, 20s));
+  ASSERT_TRUE(cluster.stop_at({end}, 20s)) << waits(cluster);
   for (const sim::Happenings::Entry& halt : cluster.happenings.halts) ADD_FAILURE() << halt.text;
   for (const audit::Violation& violation : cluster.verify(true).violations.first)
     ADD_FAILURE() << violation.text;
