@@ -8,6 +8,7 @@ tagwarden_library(cli USES
   tw_config
   tw_module
   tw_mqtt
+  tw_operate
   tw_replay
   tw_report
 )

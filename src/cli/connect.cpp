@@ -63,6 +63,26 @@ void set_client_callback(CLI::App& command, std::function<void()> work) {
   });
 }
 
+void add_duration(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
+  const auto read = [name, &value](const std::string& text) {
+    try {
+      value = parse_duration(text);
+    } catch (const Error& error) {
+      throw Error("{}: {}", name, error.what());
+    }
+    if (value < Duration{} || value > std::chrono::hours{24}) throw Error("{} must be from 0s to 24h", name);
+  };
+  command.add_option_function<std::string>(name, read, help)
+      ->type_name("DURATION")
+      ->default_str(to_text(value));
+}
+
+void print_reasons(const std::vector<std::string>& reasons) {
+  constexpr std::size_t most = 20;
+  for (std::size_t i = 0; i < std::min(most, reasons.size()); ++i) fmt::print("  {}\n", reasons[i]);
+  if (reasons.size() > most) fmt::print("  and {} more, which --json lists\n", reasons.size() - most);
+}
+
 void remark(const std::string& text) { fmt::print(stderr, "tagwarden: {}\n", text); }
 
 }  // namespace tw::cli

@@ -2,6 +2,8 @@
 
 // What the commands that talk to a running federation have in common.
 
+#include <fmt/core.h>
+
 #include <filesystem>
 #include <functional>
 #include <nlohmann/json.hpp>
@@ -25,6 +27,10 @@ class ConnectOptions {
   [[nodiscard]] Duration timeout() const;
   /// Empty if there are no certificates.
   [[nodiscard]] std::filesystem::path identity() const;
+  /// Waits for a node to answer.
+  [[nodiscard]] client::Operator as_operator() const {
+    return {addresses(), {.timeout = timeout(), .identity = identity()}};
+  }
 
  private:
   std::string cluster_;
@@ -35,6 +41,12 @@ class ConnectOptions {
 
 /// Makes `work` the command's callback, and turns an Unavailable into its exit code.
 void set_client_callback(CLI::App& command, std::function<void()> work);
+
+/// An option that is no less than zero. `value` is its default, and outlives the command.
+void add_duration(CLI::App& command, const std::string& name, Duration& value, const std::string& help);
+
+/// Prints the first few, indented.
+void print_reasons(const std::vector<std::string>& reasons);
 
 /// Prints a line on standard error.
 void remark(const std::string& text);

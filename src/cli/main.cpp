@@ -13,6 +13,9 @@ int main(int argc, char** argv) {
   tw::cli::add_mqtt(app);
   tw::cli::add_stop(app);
   tw::cli::add_status(app);
+  tw::cli::add_why(app);
+  tw::cli::add_drain(app);
+  tw::cli::add_restart(app);
   tw::cli::add_release(app);
   tw::cli::add_plan(app);
   tw::cli::add_verify(app);
@@ -27,11 +30,16 @@ int main(int argc, char** argv) {
   tw::cli::add_merge(app);
   tw::cli::add_up(app);
   tw::cli::add_change(app);
+  app.footer(
+      "`tagwarden COMMAND --help` gives an example. Every command exits with 0 if all is well, with 1 for a\n"
+      "mistake or a failure, and with 2 if the federation is out of reach or unwell, when waiting may help.");
 
   try {
     app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& outcome) {
+    return outcome.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    return std::min(app.exit(error), 1);
   } catch (const std::exception& error) {
     fmt::print(stderr, "tagwarden: {}\n", error.what());
     return 1;

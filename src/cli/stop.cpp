@@ -8,8 +8,6 @@
 namespace tw::cli {
 namespace {
 
-constexpr std::size_t obstacles_shown = 20;
-
 struct StopCommandOptions {
   ConnectOptions connect;
   std::string at;
@@ -20,12 +18,7 @@ void print(const client::StopResult& result) {
   if (result.complete) return fmt::print("stopped at {}\n", to_text(result.tag));
   fmt::print("suspended before {} was complete; nothing saved is lost, and the next start goes on\n",
              to_text(result.tag));
-  for (std::size_t i = 0; i < std::min(obstacles_shown, result.obstacles.size()); ++i) {
-    fmt::print("  {}\n", result.obstacles[i]);
-  }
-  if (result.obstacles.size() > obstacles_shown) {
-    fmt::print("  and {} more, which --json lists\n", result.obstacles.size() - obstacles_shown);
-  }
+  print_reasons(result.obstacles);
 }
 
 void stop(const StopCommandOptions& options) {
@@ -57,9 +50,13 @@ void add_stop(CLI::App& app) {
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->connect.add_to(command, "10s", "Suspend if the shards have not drained by then");
   command.footer(
-      "Exit codes: 0 stopped; 1 an error, or no node answers; 2 suspended, because a shard is unreachable or "
-      "a\n"
-      "federate still waits. The nodes that can be reached exit in either case.");
+      R"(The nodes that can be reached exit, whether it has stopped or is suspended. Nothing saved is lost.
+To take one node away and leave the rest running, use `drain`.
+
+Example: tagwarden stop --cluster cluster.toml --timeout 30s
+
+Exit codes: 0 stopped; 1 an error; 2 no node answers, or it is suspended because a shard is unreachable or a
+federate still waits.)");
   set_client_callback(command, [options] { stop(*options); });
 }
 

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <atomic>
+
 namespace tw::client {
 
 void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
@@ -11,6 +13,8 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
   std::size_t unfinished = errands.size();
   std::promise<void> finished;
   const std::future<void> all_finished = finished.get_future();
+  std::atomic<Instant> answered_at = steady_now();
+  timeout = std::min<Duration>(timeout, std::chrono::hours{24});
   const auto finish = [&](std::size_t errand) {
     connections[errand].reset();
     if (--unfinished == 0) finished.set_value();
@@ -20,6 +24,7 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
     for (std::size_t i = 0; i < errands.size(); ++i) {
       const auto on_frame = [&, i](ByteView frame) {
         errands[i].answer = copy_of(frame);
+        answered_at = steady_now();
         finish(i);
       };
       const auto on_closed = [&, i](const std::string& cause) {
@@ -32,7 +37,10 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
       append(connections[i]->outgoing(), errands[i].frames);
     }
   });
-  all_finished.wait_until(instant_in(timeout));
+  // A thousand handshakes take this thread a while, and that is not the nodes' fault.
+  while (all_finished.wait_until(answered_at.load() + timeout) != std::future_status::ready &&
+         steady_now() < answered_at.load() + timeout)
+    continue;
   hub.run([&] { connections.clear(); });
 }
 

@@ -25,7 +25,8 @@ Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& mess
   return errand;
 }
 
-/// Runs all the errands at once, and returns when each is answered or has failed, or after `timeout`.
+/// Runs all the errands at once, and returns when each is answered or has failed, or when none has been
+/// answered for `timeout`.
 void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout);
 
 /// Lets this process open as many sockets as it is allowed, since it may need some for each of 1,000 nodes.

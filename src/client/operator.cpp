@@ -2,19 +2,26 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
+#include "base/overloaded.hpp"
 #include "client/canvass.hpp"
 
 namespace tw::client {
 namespace {
 
-/// The status that answers an errand. If there is none, the errand's failure says why.
-std::optional<protocol::ShardStatus> status_from(Errand& errand) {
+/// If the errand has no answer of that kind, its failure says why.
+template <class Frame, class Expected>
+std::optional<Expected> answer_to(Errand& errand) {
   if (!errand.answer) return std::nullopt;
   try {
-    auto reply = from_bytes<protocol::Reply>(*errand.answer);
-    if (auto* status = std::get_if<protocol::ShardStatus>(&reply)) return std::move(*status);
-    const auto* refused = std::get_if<protocol::Refused>(&reply);
-    errand.failure = refused != nullptr ? refused->reason : "it does not lead the shard";
+    auto frame = from_bytes<Frame>(*errand.answer);
+    if (auto* expected = std::get_if<Expected>(&frame)) return std::move(*expected);
+    errand.failure =
+        std::visit(Overloaded{[](const protocol::Refused& refused) { return refused.reason; },
+                              [](const protocol::Unknown& unknown) { return unknown.reason; },
+                              [](const auto&) { return std::string{"it does not lead the shard"}; }},
+                   frame);
   } catch (const DecodeError& error) {
     errand.failure = error.what();
   }
@@ -38,37 +45,80 @@ Operator::Operator(const std::vector<std::string>& addresses, const ClientOption
 Operator::~Operator() = default;
 
 Survey Operator::survey() {
-  const Topology topology = hub_->run([&] { return hub_->topology(); });
-  std::vector<Errand> errands;
-  errands.reserve(topology.nodes.size() + topology.shards.size());
-  // An empty lookup shows that a node is there, and has a short answer.
-  const protocol::Question anyone_there = protocol::FindPorts{};
-  for (NodeId node = 0; node < topology.nodes.size(); ++node) {
-    errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, anyone_there));
-  }
-  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-    for (const NodeId node : topology.shards[shard].copies) {
-      errands.push_back(
-          make_errand(node, protocol::ShardPurpose{shard}, protocol::Request{protocol::GetStatus{}}));
-    }
-  }
-  canvass(*hub_, errands, hub_->options().timeout);
+  Survey survey = outline();
+  std::vector<NodeId> nodes(survey.nodes.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  update(survey, nodes, false);
+  return survey;
+}
 
+Survey Operator::outline() {
+  const Topology topology = hub_->run([&] { return hub_->topology(); });
   Survey survey{.name = topology.name, .federation = topology.federation};
-  auto errand = errands.begin();
-  for (const protocol::NodeEntry& node : topology.nodes) {
-    survey.nodes.push_back({node, errand->answer ? std::nullopt : std::optional{errand->failure}});
-    ++errand;
-  }
+  for (const protocol::NodeEntry& node : topology.nodes) survey.nodes.push_back({node, "not asked"});
   for (const protocol::ShardEntry& entry : topology.shards) {
-    ShardState& shard = survey.shards.emplace_back(ShardState{.pinned = entry.pinned});
-    for (const NodeId node : entry.copies) {
-      CopyState& copy = shard.copies.emplace_back(CopyState{.node = node, .status = status_from(*errand)});
-      if (!copy.status) copy.failure = errand->failure;
-      ++errand;
-    }
+    ShardState& shard = survey.shards.emplace_back(
+        ShardState{.pinned = entry.pinned, .realtime = entry.realtime, .federates = entry.federates});
+    for (const NodeId node : entry.copies) shard.copies.push_back({.node = node});
   }
   return survey;
+}
+
+void Operator::update(Survey& survey, const std::vector<NodeId>& nodes, bool brief) {
+  // A node with one stuck thread must still have time to say so.
+  const protocol::Question question = protocol::GetNode{brief, hub_->options().timeout / 3 * 2};
+  std::vector<Errand> errands;
+  errands.reserve(nodes.size());
+  for (const NodeId node : nodes)
+    errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
+  canvass(*hub_, errands, hub_->options().timeout);
+
+  std::map<NodeId, std::vector<protocol::CopyStatus>> told;
+  for (Errand& errand : errands) {
+    NodeState& node = survey.nodes[errand.node];
+    node = {node.entry};
+    std::vector<protocol::CopyStatus>& copies = told[errand.node];
+    if (auto status = answer_to<protocol::Answer, protocol::NodeStatus>(errand)) {
+      node = {node.entry, std::nullopt, status->drained, status->process, status->uptime};
+      copies = std::move(status->copies);
+    } else {
+      node.failure = errand.failure;
+    }
+  }
+  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+    for (CopyState& copy : survey.shards[shard].copies) {
+      const auto copies = told.find(copy.node);
+      if (copies == told.end()) continue;
+      const auto found = std::ranges::find(copies->second, shard, &protocol::CopyStatus::shard);
+      const bool open = found != copies->second.end();
+      copy.status = open ? std::move(found->status) : std::nullopt;
+      copy.failure = survey.nodes[copy.node].failure.value_or(open ? "its thread does not answer"
+                                                                   : "its log could not be opened");
+    }
+  }
+}
+
+void Operator::tell(NodeId node, const protocol::Question& order) {
+  std::vector errands{make_errand(node, protocol::DirectoryPurpose{}, order)};
+  canvass(*hub_, errands, hub_->options().timeout);
+  if (answer_to<protocol::Answer, protocol::NodeStatus>(errands[0])) return;
+  throw Unavailable(fmt::format("{} did not confirm the request: {}",
+                                hub_->run([&] { return hub_->topology().nodes[node].name; }),
+                                errands[0].failure));
+}
+
+protocol::FederateEntry Operator::locate(const std::string& name) {
+  const std::vector<protocol::FederateEntry> named = hub_->find_federates(name).federates;
+  if (named.size() == 1) return named.front();
+  throw ClientError(fmt::format("\"{}\" names {} federates; choose one{}", name, named.size(),
+                                named.empty() ? "" : ", such as '" + named.front().name + "'"));
+}
+
+std::optional<protocol::Explanation> Operator::explain(ShardId shard, NodeId leader,
+                                                       const protocol::Explain& asked) {
+  std::vector errands{make_errand(leader, protocol::ShardPurpose{shard}, protocol::Request{asked})};
+  canvass(*hub_, errands, hub_->options().timeout);
+  return answer_to<protocol::Reply, protocol::Explanation>(errands[0]);
 }
 
 std::string Operator::federate_name(ShardId shard, std::uint32_t federate) {
@@ -100,7 +150,8 @@ std::vector<Operator::Released> Operator::release(const std::string& pattern) {
 
   std::vector<Released> released;
   for (std::size_t i = 0; i < errands.size(); ++i) {
-    const std::optional<protocol::ShardStatus> status = status_from(errands[i]);
+    const std::optional<protocol::ShardStatus> status =
+        answer_to<protocol::Reply, protocol::ShardStatus>(errands[i]);
     if (!status) {
       throw Unavailable(
           fmt::format("the release of {} was not confirmed: {}", chosen[i]->name, errands[i].failure));

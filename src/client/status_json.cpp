@@ -46,6 +46,8 @@ class StatusJson {
             {"address", survey_.nodes[node].address()},
             {"up", !failure},
             {"failure", failure ? Json(*failure) : Json()},
+            {"drained", survey_.nodes[node].drained},
+            {"uptime_ns", failure ? Json() : Json(survey_.nodes[node].uptime.count())},
             {"safe_to_restart", !risks_[node]},
             {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()},
             {"clock", clocks_[node] ? clock_json(*clocks_[node]) : Json()}};
@@ -54,9 +56,38 @@ class StatusJson {
   [[nodiscard]] Json copy_json(const CopyState& copy) const {
     if (!copy.status)
       return {{"node", name_of(copy.node)}, {"role", "unreachable"}, {"detail", copy.failure}};
-    return {{"node", name_of(copy.node)},          {"role", copy.status->role},
-            {"detail", copy.status->detail},       {"term", copy.status->term},
-            {"committed", copy.status->committed}, {"stored_bytes", copy.status->stored_bytes}};
+    return {{"node", name_of(copy.node)},
+            {"role", copy.status->role},
+            {"detail", copy.status->detail},
+            {"term", copy.status->term},
+            {"committed", copy.status->committed},
+            {"stored_bytes", copy.status->stored_bytes},
+            {"quota_bytes", copy.status->quota_bytes},
+            {"disk_full", copy.status->disk_full}};
+  }
+
+  void add_progress(Json& report, const protocol::ShardStatus& status) const {
+    constexpr std::array holds{"quota", "uncommitted", "handover", "catching_up"};
+    report["behind"] = Json::array();
+    for (const NodeId node : status.behind) report["behind"].push_back(name_of(node));
+    report["lag_ns"] = status.lag.count();
+    report["waiting"] = status.waiting;
+    report["queued_bytes"] = status.queued_bytes;
+    report["uncommitted_bytes"] = status.uncommitted_bytes;
+    report["hold"] = status.hold == protocol::Hold::free
+                         ? Json()
+                         : Json(holds.at(static_cast<std::size_t>(status.hold) - 1));
+    report["unheard_shards"] = status.unheard;
+    report["timeouts"] = status.timeouts;
+    report["tardy"] = status.tardy;
+    report["overruns"] = status.overruns;
+    report["backlogs"] = Json::array();
+    for (const protocol::Backlog& backlog : status.backlogs) {
+      Json reader = backlog.subscriber.empty() ? Json{{"shard", backlog.receiver}, {"absent", backlog.absent}}
+                                               : Json{{"subscriber", backlog.subscriber}};
+      reader["entries"] = backlog.entries;
+      report["backlogs"].push_back(std::move(reader));
+    }
   }
 
   Json shard_json(ShardId id) {
@@ -64,6 +95,8 @@ class StatusJson {
     Json report{{"id", id},
                 {"healthy", shard.healthy()},
                 {"pinned", shard.pinned},
+                {"realtime", shard.realtime},
+                {"federates", shard.federates},
                 {"leader", nullptr},
                 {"copies", Json::array()},
                 {"waits", Json::array()},
@@ -76,6 +109,7 @@ class StatusJson {
     report["current_copies"] = status.current_copies;
     report["now_ns"] = status.now.count();
     report["stop"] = status.stop ? tag_json(*status.stop) : Json();
+    add_progress(report, status);
     for (const protocol::Wait& wait : status.waits) {
       report["waits"].push_back({{"federate", wait.federate},
                                  {"tag", tag_json(wait.tag)},

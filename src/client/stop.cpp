@@ -209,6 +209,8 @@ StopResult stop_federation(const std::vector<std::string>& addresses, const Stop
     StopResult result = coordinate(hub, options);
     if (options.exit_nodes) tell_nodes_to_exit(hub, result);
     return result;
+  } catch (const Unavailable&) {
+    throw;
   } catch (const ClientError& error) {
     throw Error("{}", error.what());
   }

@@ -33,7 +33,7 @@ struct StopResult {
 
 /// Brings every shard to one tag, waits until all are drained, and tells the nodes to exit. It blocks.
 /// Several may run at once. `addresses` are "host:port" of any of the nodes.
-/// Throws Error if none of them answers.
+/// Throws Unavailable if none of them answers.
 StopResult stop_federation(const std::vector<std::string>& addresses, const StopOptions& options = {});
 
 }  // namespace tw::client

@@ -7,30 +7,17 @@
 namespace tw::client {
 namespace {
 
-/// A restarted copy must hear from all the others before it counts again, and they must commit without it.
-std::optional<std::string> risk_to(const Survey& survey, ShardId id, const CopyState& restarted) {
-  const ShardState& shard = survey.shards[id];
-  if (shard.copies.size() == 1) return fmt::format("it has the only copy of shard {}", id);
-  if (shard.copies.size() == 2) return fmt::format("shard {} needs both of its copies", id);
-  for (const CopyState& copy : shard.copies) {
-    if (copy.sound() || &copy == &restarted) continue;
-    return fmt::format("the copy of shard {} on {} is {}", id, survey.nodes[copy.node].entry.name,
-                       copy.status ? copy.status->role : "unreachable");
-  }
-  if (shard.pinned && &restarted == &shard.copies.front()) return fmt::format("shard {} is pinned to it", id);
-  const CopyState* leader = shard.leader();
-  if (leader == nullptr) return fmt::format("shard {} has no leader", id);
-  // The leader does not say which copy is behind, so only one that is plainly out can be taken for it.
-  const std::size_t needed = shard.copies.size() - (restarted.sound() ? 0 : 1);
-  if (leader->status->current_copies < needed) return fmt::format("a copy of shard {} is behind", id);
-  return std::nullopt;
-}
-
-bool has_clock_alarm(const CopyState& copy) {
-  return copy.status && (copy.status->clock.far_off || !copy.status->clock.alarms.empty());
+bool has_alarm(const CopyState& copy) {
+  return copy.status &&
+         (copy.status->clock.far_off || !copy.status->clock.alarms.empty() || lacks_room(*copy.status));
 }
 
 }  // namespace
+
+const CopyState* ShardState::copy_on(NodeId node) const {
+  const auto found = std::ranges::find(copies, node, &CopyState::node);
+  return found == copies.end() ? nullptr : &*found;
+}
 
 const CopyState* ShardState::leader() const {
   const CopyState* best = nullptr;
@@ -45,7 +32,7 @@ bool ShardState::healthy() const {
   const CopyState* leading = leader();
   return leading != nullptr && leading->status->current_copies == copies.size() &&
          leading->status->quarantined.empty() && std::ranges::all_of(copies, &CopyState::sound) &&
-         std::ranges::none_of(copies, has_clock_alarm);
+         std::ranges::none_of(copies, has_alarm);
 }
 
 bool Survey::healthy() const {
@@ -74,11 +61,49 @@ std::vector<std::optional<protocol::ClockStatus>> clocks(const Survey& survey) {
   return all;
 }
 
+bool lacks_room(const protocol::ShardStatus& status) {
+  return status.disk_full || (status.stored_bytes > 0 && status.stored_bytes >= status.quota_bytes);
+}
+
+std::optional<std::string> trouble_of(const Survey& survey, ShardId shard, const CopyState& copy) {
+  const CopyState* leader = survey.shards[shard].leader();
+  const bool behind = leader != nullptr && std::ranges::count(leader->status->behind, copy.node) > 0;
+  if (copy.sound() && !behind) return std::nullopt;
+  std::string state = "unreachable";
+  if (copy.status) state = copy.sound() ? "behind" : copy.status->role;
+  const std::string& detail = copy.status ? copy.status->detail : copy.failure;
+  return fmt::format("the copy of shard {} on {} is {}{}", shard, survey.nodes[copy.node].entry.name, state,
+                     detail.empty() || survey.nodes[copy.node].failure ? "" : " (" + detail + ")");
+}
+
+std::optional<std::string> certain_outage(const Survey& survey, ShardId id, NodeId node) {
+  const ShardState& shard = survey.shards[id];
+  if (shard.copies.size() == 1) return fmt::format("it has the only copy of shard {}", id);
+  if (shard.pinned && shard.copies.front().node == node) return fmt::format("shard {} is pinned to it", id);
+  if (shard.copies.size() == 2) return fmt::format("shard {} needs both of its copies", id);
+  return std::nullopt;
+}
+
+// A restarted copy must hear from all the others before it counts again, and they must commit without it.
+std::optional<std::string> passing_risk(const Survey& survey, ShardId id, NodeId node) {
+  const ShardState& shard = survey.shards[id];
+  for (const CopyState& copy : shard.copies) {
+    if (copy.node == node) continue;
+    if (auto trouble = trouble_of(survey, id, copy)) return trouble;
+  }
+  const bool needs_it = certain_outage(survey, id, node).has_value();
+  if (shard.leader() == nullptr && (!needs_it || shard.copy_on(node)->status))
+    return fmt::format("shard {} has no leader", id);
+  return std::nullopt;
+}
+
 std::vector<std::optional<std::string>> restart_risks(const Survey& survey) {
   std::vector<std::optional<std::string>> risks(survey.nodes.size());
   for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
     for (const CopyState& copy : survey.shards[shard].copies) {
-      if (!risks[copy.node]) risks[copy.node] = risk_to(survey, shard, copy);
+      std::optional<std::string>& risk = risks[copy.node];
+      if (!risk) risk = certain_outage(survey, shard, copy.node);
+      if (!risk) risk = passing_risk(survey, shard, copy.node);
     }
   }
   return risks;

@@ -25,16 +25,23 @@ struct CopyState {
 struct ShardState {
   bool pinned = false;
   std::vector<CopyState> copies;  // The planned leader first.
+  bool realtime = false;
+  std::uint32_t federates = 0;
 
+  /// Null if that node has none.
+  [[nodiscard]] const CopyState* copy_on(NodeId node) const;
   /// The copy that serves in the latest term, or null.
   [[nodiscard]] const CopyState* leader() const;
-  /// It has a leader, all its copies are current, it has nothing in quarantine, and no clock alarm.
+  /// It has a leader, all its copies are current, it has room, nothing in quarantine, and no clock alarm.
   [[nodiscard]] bool healthy() const;
 };
 
 struct NodeState {
   protocol::NodeEntry entry;
   std::optional<std::string> failure;  // Why it could not be reached.
+  bool drained = false;
+  std::uint64_t process = 0;
+  Duration uptime{};
 
   [[nodiscard]] std::string address() const { return Address{entry.host, entry.port}.text(); }
 };
@@ -50,6 +57,18 @@ struct Survey {
 
 /// Each node's clock, from all its copies' answers. None: it gave no answer.
 std::vector<std::optional<protocol::ClockStatus>> clocks(const Survey& survey);
+
+/// It is at its quota, or its disk is full.
+bool lacks_room(const protocol::ShardStatus& status);
+
+/// Why that copy does not count toward commits, or is not current.
+std::optional<std::string> trouble_of(const Survey& survey, ShardId shard, const CopyState& copy);
+
+/// Why the shard stands still whenever that node is away. This follows from the plan alone.
+std::optional<std::string> certain_outage(const Survey& survey, ShardId shard, NodeId node);
+
+/// Why the shard might not get over a restart of that node just now.
+std::optional<std::string> passing_risk(const Survey& survey, ShardId shard, NodeId node);
 
 /// For each node, why some shard of its would not commit while it restarts. None: it is safe.
 std::vector<std::optional<std::string>> restart_risks(const Survey& survey);

@@ -40,18 +40,17 @@ TEST(Survey, ARecoveringCopyMayNotRestartUnlessItsShardGoesOnWithoutIt) {
   std::vector<CopyState>& copies = survey.shards[0].copies;
   copies[0].status = protocol::ShardStatus{.role = "recovering"};
   EXPECT_EQ(restart_risks(survey)[0], "shard 0 has no leader");
-  copies[1].status = protocol::ShardStatus{.role = "leader", .current_copies = 1, .serving = true};
-  EXPECT_EQ(restart_risks(survey)[0], "a copy of shard 0 is behind");
-  survey.shards[0].pinned = true;
-  EXPECT_EQ(restart_risks(survey)[0], "shard 0 is pinned to it");
+  copies[1].status = protocol::ShardStatus{.role = "leader", .behind = {0, 2}, .serving = true};
+  EXPECT_EQ(restart_risks(survey)[0], "the copy of shard 0 on n2 is behind");
   copies[2].status.reset();
   EXPECT_EQ(restart_risks(survey)[0], "the copy of shard 0 on n2 is unreachable");
 }
 
 TEST(Survey, ACopyThatIsBehindMakesRestartsRisky) {
   Survey survey = one_shard(3);
-  survey.shards[0].copies[0].status->current_copies = 2;
-  EXPECT_THAT(restart_risks(survey), Each("a copy of shard 0 is behind"));
+  survey.shards[0].copies[0].status->behind = {1};
+  const std::string risk = "the copy of shard 0 on n1 is behind";
+  EXPECT_THAT(restart_risks(survey), ElementsAre(risk, safe, risk));
 }
 
 TEST(Survey, APinnedOrOnlyCopyTakesItsShardWithIt) {

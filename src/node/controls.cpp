@@ -7,6 +7,7 @@
 namespace tw::node {
 namespace {
 
+constexpr Duration glance = std::chrono::milliseconds{10};
 constexpr Duration longest_patience = std::chrono::seconds{5};
 
 }  // namespace
@@ -49,8 +50,12 @@ protocol::NodeStatus Controls::status(const protocol::GetNode& asked) const {
   std::vector<std::future<decltype(told)>> answers;
   answers.reserve(workers_.size());
   for (auto& [number, worker] : workers_) answers.push_back(worker.ask_status(asked.brief));
-  for (auto& answer : answers) {
-    if (answer.wait_until(deadline) == std::future_status::ready) told.merge(answer.get());
+  auto answer = answers.begin();
+  for (const auto& [number, worker] : workers_) {
+    const auto ready = [&](Duration wait) { return answer->wait_for(wait) == std::future_status::ready; };
+    while (!ready(glance) && !worker.ended() && std::chrono::steady_clock::now() < deadline) continue;
+    if (ready({})) told.merge(answer->get());
+    ++answer;
   }
   protocol::NodeStatus status = without_copies();
   for (const auto& [shard, worker] : worker_of_) {

@@ -140,6 +140,7 @@ void WorkerThread::run() {
     failure = error.what();
   }
   worker_.reset();
+  ended_ = true;
   around_.overseer.worker_ended(std::move(failure));
 }
 

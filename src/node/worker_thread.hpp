@@ -63,6 +63,8 @@ class WorkerThread final : net::Receiver, shard::Observer {
   /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
   std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
 
+  [[nodiscard]] bool ended() const { return ended_; }
+
   /// At most a tenth of a second old.
   [[nodiscard]] shard::Counters counters() const;
 
@@ -119,6 +121,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   bool drained_ = around_.folder.drained();
   bool retiring_ = false;
   bool quitting_ = false;
+  std::atomic<bool> ended_ = false;
   Time conditions_until_ = Time::min();
 
   mutable std::mutex counters_mutex_;

@@ -83,8 +83,14 @@ TEST_F(Commands, ABadLineIsNamedAndThoseBeforeItAreSaved) {
 
 TEST_F(Commands, WithNoNodeEachSaysWhereItLooked) {
   create(1);
-  for (const Arguments& words :
-       {Arguments{"status"}, {"tail", "ledger"}, {"publish", "gate"}, {"release", "ledger"}}) {
+  for (const Arguments& words : {Arguments{"status"},
+                                 {"tail", "ledger"},
+                                 {"publish", "gate"},
+                                 {"release", "ledger"},
+                                 {"stop"},
+                                 {"why", "ledger"},
+                                 {"drain", "node0"},
+                                 {"restart"}}) {
     Arguments arguments = words;
     arguments.emplace_back("--timeout=100ms");
     Program& program = command(arguments);
@@ -195,7 +201,7 @@ TEST_F(Commands, StatusNamesTheNodeThatARestartedOneWaitsFor) {
     shown = status.out();
     return shown.find("waiting to hear from node2, or for an operator") != std::string::npos;
   });
-  EXPECT_THAT(shown, testing::Not(HasSubstr("up, safe to restart")));
+  EXPECT_THAT(shown, testing::Not(testing::ContainsRegex(" up [^\n]* yes\n")));
 }
 
 TEST_F(Commands, AQuarantinedFederateIsShownAndReleased) {

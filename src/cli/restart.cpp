@@ -1,0 +1,85 @@
+#include "cli/connect.hpp"
+#include "operate/rolling_restart.hpp"
+#include "operate/text.hpp"
+
+namespace tw::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct RestartCommandOptions {
+  ConnectOptions connect;
+  operate::RestartOptions restart{.progress = remark};
+  std::string unit;
+  std::vector<std::string> program;
+  bool json = false;
+};
+
+Json to_json(const operate::RestartResult& result) {
+  Json restarted = Json::array();
+  for (const auto& [node, took] : result.restarted)
+    restarted.push_back({{"node", node}, {"took_ns", took.count()}});
+  return {{"restarted", restarted},
+          {"stopped_at", result.stopped_at.empty() ? Json() : Json(result.stopped_at)},
+          {"obstacles", result.obstacles},
+          {"left_drained", result.left_drained}};
+}
+
+void print(const operate::RestartResult& result) {
+  fmt::print("restarted {}", operate::count_of(result.restarted.size(), "node"));
+  if (result.stopped_at.empty()) return fmt::print("\n");
+  fmt::print(", and stopped at {}:\n", result.stopped_at);
+  print_reasons(result.obstacles);
+  if (result.needs_outage)
+    fmt::print("Such a shard stands still while the node is away. --allow-outage accepts that.\n");
+  if (result.left_drained)
+    fmt::print("Once it is well, run `tagwarden drain {} --undo`.\n", result.stopped_at);
+}
+
+void restart(RestartCommandOptions& options) {
+  if (!options.unit.empty()) options.restart.restarter = operate::by_systemd(options.unit);
+  if (!options.program.empty()) options.restart.restarter = operate::by_command(options.program);
+  client::Operator federation = options.connect.as_operator();
+  const operate::RestartResult result = operate::rolling_restart(federation, options.restart);
+  options.json ? fmt::print("{}\n", json_line(to_json(result))) : print(result);
+  if (!result.stopped_at.empty()) throw CLI::RuntimeError(result.command_failed ? 1 : exit_unavailable);
+}
+
+}  // namespace
+
+void add_restart(CLI::App& app) {
+  const auto options = std::make_shared<RestartCommandOptions>();
+  CLI::App& command =
+      *app.add_subcommand("restart", "Restart the nodes one at a time, while the federation runs");
+  command.add_option("--node", options->restart.nodes, "Only this one. May be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  CLI::Option* systemd =
+      command.add_option("--systemd", options->unit, "Restart this unit, through ssh on other hosts")
+          ->type_name("UNIT");
+  command
+      .add_option("program", options->program, "After --, a program that restarts a node, and its arguments")
+      ->excludes(systemd);
+  command.add_flag("--allow-outage", options->restart.allow_outage,
+                   "Go on although pinned shards, or those with under three copies, will pause");
+  add_duration(command, "--wait", options->restart.limit,
+               "How long a node may take to become safe, or to return");
+  add_duration(command, "--trial", options->restart.trial,
+               "How long the others must keep up before a node leaves");
+  command.add_flag("--json", options->json, "Print the result as JSON");
+  options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
+  command.footer(
+      R"(Each node is drained, restarted, and given its shards back before the next is touched. By default a node
+replaces its own process, which works under `up` too and loads the module afresh. In a unit's name and in a
+program's arguments, {name}, {host} and {port} become the node's. No shell is used.
+
+Example: tagwarden restart --cluster cluster.toml
+         tagwarden restart --cluster cluster.toml --systemd 'tagwarden@{name}'
+         tagwarden restart --cluster cluster.toml -- ssh '{host}' sudo reboot
+
+Exit codes: 0 all were restarted; 1 an error, or the program failed; 2 it stopped at a node that was not safe
+to restart or did not return.)");
+  set_client_callback(command, [options] { restart(*options); });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,107 @@
+#include "operate/rolling_restart.hpp"
+
+#include <fmt/core.h>
+
+#include "base/error.hpp"
+#include "operate/text.hpp"
+
+namespace tw::operate {
+namespace {
+
+/// One node's turn. It fills in the result's obstacles if it cannot finish.
+class Turn {
+ public:
+  Turn(Neighbourhood& around, const RestartOptions& options, RestartResult& result)
+      : around_(around), options_(options), result_(result) {}
+
+  void take() {
+    if (blocked(around_.await_safety(options_.limit))) return;
+    const client::NodeState before = around_.node();
+    if (before.failure && !options_.restarter) {
+      result_.obstacles = {fmt::format("it is unreachable ({})", *before.failure)};
+      return;
+    }
+    if (!before.failure && !before.drained) {
+      around_.set_drained(true);
+      result_.left_drained = true;
+    }
+    if (blocked(around_.await_handover(options_.limit)) ||
+        blocked(around_.watch_for_overload(options_.trial)))
+      return undrain();
+    if (!restart(before) || blocked(around_.await_return(before.process, options_.limit))) return;
+    // One that an operator had drained stays so.
+    if (!result_.left_drained && around_.node().drained) return;
+    undrain();
+    blocked(around_.await_handback(options_.limit, false));
+  }
+
+ private:
+  bool blocked(std::vector<std::string> obstacles) {
+    result_.obstacles = std::move(obstacles);
+    return !result_.obstacles.empty();
+  }
+
+  void undrain() {
+    if (result_.left_drained) around_.set_drained(false);
+    result_.left_drained = false;
+  }
+
+  bool restart(const client::NodeState& before) {
+    if (!options_.restarter) {
+      try {
+        around_.restart(before.process);
+      } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): it may leave before its answer does.
+      }
+      return true;
+    }
+    try {
+      options_.restarter(before.entry);
+      return true;
+    } catch (const Error& error) {
+      result_.obstacles = {error.what()};
+      result_.command_failed = true;
+    }
+    if (!around_.look().failure && around_.node().process == before.process) undrain();
+    return false;
+  }
+
+  Neighbourhood& around_;
+  const RestartOptions& options_;
+  RestartResult& result_;
+};
+
+}  // namespace
+
+RestartResult rolling_restart(client::Operator& federation, const RestartOptions& options) {
+  std::vector<std::string> names = options.nodes;
+  if (names.empty()) {
+    for (const client::NodeState& node : federation.outline().nodes) names.push_back(node.entry.name);
+  }
+  for (const std::string& name : names) {
+    std::vector<std::string> outages = Neighbourhood{federation, name, {}}.outages();
+    if (!outages.empty() && !options.allow_outage)
+      return {.stopped_at = name, .obstacles = std::move(outages), .needs_outage = true};
+  }
+  const Progress say = options.progress ? options.progress : [](const std::string&) {};
+  RestartResult result;
+  for (const std::string& name : names) {
+    const std::string label = fmt::format("[{}/{}] {}", result.restarted.size() + 1, names.size(), name);
+    say(label + ": draining and restarting");
+    const auto began = std::chrono::steady_clock::now();
+    Neighbourhood around{federation, name, say};
+    try {
+      Turn{around, options, result}.take();
+    } catch (const Unavailable& error) {
+      result.obstacles.emplace_back(error.what());
+    }
+    if (!result.obstacles.empty()) {
+      result.stopped_at = name;
+      break;
+    }
+    result.restarted.push_back({name, std::chrono::steady_clock::now() - began});
+    say(fmt::format("{}: back after {}", label, rough(result.restarted.back().took)));
+  }
+  return result;
+}
+
+}  // namespace tw::operate
