@@ -38,6 +38,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--seed", type=number_from(int, 0, 2**63 - 1), metavar="N", help="of zones, customers and motion [1]")
     add("--nodes", type=number_from(int, 1, 256), metavar="N", help="node processes [4]")
     add("--copies", type=number_from(int, 1, 3), metavar="N", help="of each shard, at most one a node [3]")
+    add("--threads", type=number_from(int, 1, 64), metavar="N",
+        help="of each node, for shards with deadlines [1]")
     add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
     add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
     add("--pinned", action="store_true", default=None, help="pin sensors and drives to their nodes")
@@ -85,6 +87,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
         f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
+        *([f"--threads={options.threads}"] if options.threads else []),
         *(["--verify"] if options.verify else [])], gateways.start)
 
     at_gateways, failures = gateways.finish()
