@@ -12,10 +12,13 @@ class Arrivals {
     return number >= forgotten_ && !numbers_.covers({number, number + 1});
   }
 
-  void add(const PacketHead& head, Duration now) {
+  void add(const PacketHead& head, Duration now, Duration unread) {
     numbers_.add({head.number, head.number + 1});
     forgotten_ = std::max(forgotten_, numbers_.keep_highest(remembered_ranges));
-    if (head.number + 1 == numbers_.all().back().end) highest_at_ = now;
+    if (head.number + 1 == numbers_.all().back().end) {
+      highest_at_ = now;
+      highest_unread_ = unread;
+    }
     peer_floor_ = std::max(peer_floor_, head.floor);
     if (head.haste == Haste::never) return;
     due_ = std::min(due_, now + ack_delay(head.haste));
@@ -36,7 +39,7 @@ class Arrivals {
     if (repeats_ == 0) return std::nullopt;
     --repeats_;
     due_ = forever;
-    Acknowledgement ack{.delay = now - highest_at_};
+    Acknowledgement ack{.delay = now - highest_at_, .unread = highest_unread_};
     for (auto range = numbers_.all().rbegin(); range != numbers_.all().rend(); ++range) {
       if (ack.ranges.size() == max_ack_ranges || (!ack.ranges.empty() && range->end <= peer_floor_)) break;
       ack.ranges.push_back(*range);
@@ -54,6 +57,7 @@ class Arrivals {
   PacketNumber peer_floor_ = 0;
   PacketNumber last_gap_end_ = 0;
   Duration highest_at_{};
+  Duration highest_unread_{};
   Duration due_ = forever;
   unsigned repeats_ = 0;
 };

@@ -72,7 +72,7 @@ void Conduit::send(Flow flow, ByteView head, const SharedBytes& body) {
 
 void Conduit::on_stream_frame(ByteView frame) {
   const auto self = shared_from_this();
-  if (started_) return receive(frame, Route::stream, monotonic());
+  if (started_) return receive(frame, Route::stream, monotonic(), {});
   handlers_.greeting(frame);
 }
 
@@ -91,27 +91,30 @@ bool Conduit::read() {
     end(Connection::lapsed, true);
     return false;
   }
-  const Duration now = monotonic();
-  const auto take_in = [this, &now](std::span<std::uint8_t> datagram) { on_datagram(datagram, now); };
+  Duration now{};
+  const auto take_in = [this, &now](std::span<std::uint8_t> datagram, Duration unread) {
+    on_datagram(datagram, now, unread);
+  };
   if (std::exchange(round_, loop_.round()) != loop_.round()) reads_in_round_ = 0;
   while (++reads_in_round_ <= reads_per_round) {
+    now = monotonic();
     if (!socket_.receive(exchange_.arriving, take_in)) return false;
   }
   return true;
 }
 
 /// A replayed datagram costs a look-up, and a forged one its decryption. Neither gets an answer.
-void Conduit::on_datagram(std::span<std::uint8_t> datagram, Duration now) {
+void Conduit::on_datagram(std::span<std::uint8_t> datagram, Duration now, Duration unread) {
   if (closed_ || datagram.size() < sizeof(PacketNumber)) return;
   if (!courier_.is_fresh(from_bytes<PacketNumber>(datagram.first(sizeof(PacketNumber))))) return;
   const std::optional<ByteView> packet = cipher_ ? cipher_->open(datagram) : datagram;
-  if (packet) receive(*packet, Route::datagram, now);
+  if (packet) receive(*packet, Route::datagram, now, unread);
 }
 
-void Conduit::receive(ByteView packet, Route route, Duration now) {
+void Conduit::receive(ByteView packet, Route route, Duration now, Duration unread) {
   due_ = Duration::min();
   try {
-    courier_.receive(packet, route, now, handlers_.frame);
+    courier_.receive(packet, route, now, handlers_.frame, unread);
   } catch (const DecodeError& error) {
     end(error.what(), true);
   }

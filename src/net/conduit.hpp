@@ -69,8 +69,8 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
 
   void on_stream_frame(ByteView frame);
   bool read();
-  void on_datagram(std::span<std::uint8_t> datagram, Duration now);
-  void receive(ByteView packet, Route route, Duration now);
+  void on_datagram(std::span<std::uint8_t> datagram, Duration now, Duration unread);
+  void receive(ByteView packet, Route route, Duration now, Duration unread);
   void end(const std::string& reason, bool fault);
 
   void write_packets(Duration now);

@@ -11,7 +11,7 @@ constexpr Duration wary_for = 30s;
 constexpr Duration opening = 100ms;
 constexpr std::size_t most_unprompted_bytes = std::size_t{128} << 10U;
 /// No head is longer, so a packet of this size that has one still takes a chunk.
-constexpr std::size_t longest_head_bytes = 32 + 20 * max_ack_ranges;
+constexpr std::size_t longest_head_bytes = 36 + 20 * max_ack_ranges;
 static_assert(longest_head_bytes + max_chunk_head_bytes < small_packet_bytes);
 
 bool covers(const Acknowledgement& ack, PacketNumber number) {
@@ -21,14 +21,14 @@ bool covers(const Acknowledgement& ack, PacketNumber number) {
 
 }  // namespace
 
-void Courier::receive(ByteView packet, Route route, Duration now, const Deliver& deliver) {
+void Courier::receive(ByteView packet, Route route, Duration now, const Deliver& deliver, Duration unread) {
   const auto size = static_cast<std::uint32_t>(packet.size());
   const PacketHead head = unpack_head(packet);
   if (!arrivals_.is_fresh(head.number)) return;
-  arrivals_.add(head, now);
+  arrivals_.add(head, now, unread);
   first_heard_at_ = std::min(first_heard_at_, now);
   route_.on_heard();
-  if (head.ack) on_ack(*head.ack, now);
+  if (head.ack) on_ack(*head.ack, now, unread);
   if (head.echo) on_echo(*head.echo, now);
   if (head.trial) trial_to_echo_ = std::max(trial_to_echo_, size);
   // The peer may have turned to TCP because it is our datagrams that do not arrive.
@@ -41,7 +41,7 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   }
 }
 
-void Courier::on_ack(const Acknowledgement& ack, Duration now) {
+void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) {
   const PacketNumber end = ack.ranges.front().end;
   if (end > next_number_) throw DecodeError("a packet acknowledges one that was never sent");
   for (auto number = given_up_.begin(); number != given_up_.end();) {
@@ -57,7 +57,7 @@ void Courier::on_ack(const Acknowledgement& ack, Duration now) {
       continue;
     }
     if (flight.number + 1 == end)
-      gauge_.on_round_trip(std::max(Duration{}, now - flight.sent_at - ack.delay), now);
+      gauge_.on_round_trip(std::max(Duration{}, now - flight.sent_at - ack.delay), ack.unread + unread, now);
     gauge_.on_acknowledged(flight.bytes, flight.sent_at, in_flight_, now);
     for (const Load& load : flight.loads) outbox_.acknowledge(load);
     settle(flight);

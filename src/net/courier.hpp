@@ -33,8 +33,9 @@ class Courier {
 
   /// Whether `receive` would look at the packet with this number.
   [[nodiscard]] bool is_fresh(PacketNumber number) const { return arrivals_.is_fresh(number); }
-  /// `deliver` may call `send`. Throws DecodeError, after which the courier is of no more use.
-  void receive(ByteView packet, Route route, Duration now, const Deliver& deliver);
+  /// The packet lay `unread` in the socket. `deliver` may call `send`. Throws DecodeError, after which the
+  /// courier is of no more use.
+  void receive(ByteView packet, Route route, Duration now, const Deliver& deliver, Duration unread = {});
 
   /// Gives up the packets that are overdue. All that arrived before `heard` has been received.
   void expire(Duration heard);
@@ -59,7 +60,7 @@ class Courier {
     Loads loads;
   };
 
-  void on_ack(const Acknowledgement& ack, Duration now);
+  void on_ack(const Acknowledgement& ack, Duration now, Duration unread);
   void on_echo(const Echo& echo, Duration now);
   void give_up_overtaken(Duration now);
   bool resend(Flight& flight, Duration now);

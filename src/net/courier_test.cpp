@@ -259,7 +259,7 @@ TEST(Courier, ShrinksItsDatagramsWhenLargeOnesVanish) {
 
 TEST(Arrivals, ANumberIsFreshOnlyOnceHoweverLongAgoItCame) {
   Arrivals arrivals;
-  for (PacketNumber number = 0; number < 2000; number += 2) arrivals.add({.number = number}, {});
+  for (PacketNumber number = 0; number < 2000; number += 2) arrivals.add({.number = number}, {}, {});
   for (PacketNumber number = 0; number < 2000; number += 2) EXPECT_FALSE(arrivals.is_fresh(number));
   EXPECT_TRUE(arrivals.is_fresh(1901));
   EXPECT_TRUE(arrivals.is_fresh(2000));

@@ -11,17 +11,27 @@ constexpr std::size_t read_bytes = std::size_t{64} << 10U;
 constexpr std::size_t v4_header_bytes = 28;
 constexpr std::size_t v6_header_bytes = 48;
 
-/// Room for the one control message that gives the size of a burst's datagrams.
+/// Room for the size of a burst's datagrams, and for when it came.
 struct Control {
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> bytes{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes{};
 };
 
-std::size_t size_of_each(msghdr& message, std::size_t bytes) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message);
-  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) return bytes;
-  int each = 0;
-  std::memcpy(&each, CMSG_DATA(control), sizeof each);
-  return each;
+template <class Value>
+std::optional<Value> find_control(msghdr& message, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+Duration unread_for(msghdr& message, Duration wall_time) {
+  const auto came = find_control<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!came) return {};
+  return std::max(Duration{}, wall_time - std::chrono::seconds{came->tv_sec} - Duration{came->tv_nsec});
 }
 
 }  // namespace
@@ -39,6 +49,7 @@ DatagramSocket::DatagramSocket(EventLoop& loop, const Tcp::socket& twin) : socke
     if (!set(SOL_SOCKET, SO_SNDBUFFORCE, wanted_buffer_bytes))
       set(SOL_SOCKET, SO_SNDBUF, wanted_buffer_bytes);
     set(SOL_UDP, UDP_GRO, 1);
+    set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
     set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
     if (v6_) set(IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
     socket_.bind({local.address(), local.port()});
@@ -104,7 +115,7 @@ int DatagramSocket::send_once(ByteView burst, std::size_t each) {
   return ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT) < 0 ? errno : 0;
 }
 
-bool DatagramSocket::receive(Bytes& space, const std::function<void(std::span<std::uint8_t>)>& on_datagram) {
+bool DatagramSocket::receive(Bytes& space, const OnDatagram& on_datagram) {
   space.resize(reads_at_once * read_bytes);
   std::array<mmsghdr, reads_at_once> reads{};
   std::array<iovec, reads_at_once> pieces{};
@@ -119,12 +130,14 @@ bool DatagramSocket::receive(Bytes& space, const std::function<void(std::span<st
   const int count = ::recvmmsg(socket_.native_handle(), reads.data(), reads_at_once, MSG_DONTWAIT, nullptr);
   // Any other error is the network's report on something that was sent, and stands ahead of the datagrams.
   if (count < 0) return errno != EAGAIN && is_open();
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
   for (int i = 0; i < count; ++i) {
     std::span<std::uint8_t> burst = std::span{space}.subspan(i * read_bytes, reads[i].msg_len);
-    const std::size_t each = size_of_each(reads[i].msg_hdr, burst.size());
+    const std::size_t each = find_control<int>(reads[i].msg_hdr, SOL_UDP, UDP_GRO).value_or(burst.size());
+    const Duration unread = unread_for(reads[i].msg_hdr, wall_time);
     for (std::size_t size = 0; !burst.empty(); burst = burst.subspan(size)) {
       size = std::min(each, burst.size());
-      on_datagram(burst.first(size));
+      on_datagram(burst.first(size), unread);
     }
   }
   return count == reads_at_once;

@@ -13,6 +13,8 @@ class DatagramSocket {
   static constexpr std::size_t max_burst_bytes = 65'487;
   static constexpr std::size_t max_burst_datagrams = 64;
 
+  using OnDatagram = std::function<void(std::span<std::uint8_t> datagram, Duration unread)>;
+
   enum class Outcome : std::uint8_t { gone, no_room, too_large };
 
   /// It stays closed if the system will not have it.
@@ -27,7 +29,7 @@ class DatagramSocket {
   /// Sends `burst` as datagrams of `each` bytes, in one call. The last may be shorter.
   Outcome send(ByteView burst, std::size_t each);
   /// Reads once into `space`, and passes on each datagram. Returns whether more may be waiting.
-  bool receive(Bytes& space, const std::function<void(std::span<std::uint8_t>)>& on_datagram);
+  bool receive(Bytes& space, const OnDatagram& on_datagram);
 
   template <class Handler>
   void when_readable(Handler&& handler) {

@@ -25,8 +25,9 @@ std::uint64_t take_at_most(ByteView& in, std::uint64_t most, const char* what) {
 }
 
 void pack(Bytes& out, const Acknowledgement& ack) {
-  append_varint(
-      out, std::min<std::uint64_t>(std::chrono::floor<microseconds>(ack.delay).count(), longest_delay_us));
+  for (const Duration wait : {ack.delay, ack.unread})
+    append_varint(out,
+                  std::min<std::uint64_t>(std::chrono::floor<microseconds>(wait).count(), longest_delay_us));
   append_varint(out, ack.ranges.size());
   std::optional<std::uint64_t> above;
   for (const Range& range : ack.ranges) {
@@ -37,7 +38,8 @@ void pack(Bytes& out, const Acknowledgement& ack) {
 }
 
 void unpack(ByteView& in, Acknowledgement& ack) {
-  ack.delay = microseconds{take_at_most(in, longest_delay_us, "delay")};
+  for (Duration* wait : {&ack.delay, &ack.unread})
+    *wait = microseconds{take_at_most(in, longest_delay_us, "delay")};
   const std::uint64_t count = take_at_most(in, max_ack_ranges, "number of ranges");
   if (count == 0) throw DecodeError("a packet acknowledges nothing");
   for (std::uint64_t above = greatest_number; ack.ranges.size() < count; above = ack.ranges.back().begin) {

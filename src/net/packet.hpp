@@ -34,7 +34,8 @@ constexpr Duration ack_delay(Haste haste) {
 }
 
 struct Acknowledgement {
-  Duration delay{};                                               // Since the highest number came.
+  Duration delay{};                                               // Since the highest number was read.
+  Duration unread{};                                              // Before that, in the socket.
   boost::container::static_vector<Range, max_ack_ranges> ranges;  // Highest first, and at least one.
 };
 

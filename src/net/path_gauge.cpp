@@ -25,8 +25,8 @@ constexpr Duration era = 10s;
 
 }  // namespace
 
-void PathGauge::on_round_trip(Duration sample, Duration now) {
-  watch_queue(sample, now);
+void PathGauge::on_round_trip(Duration sample, Duration unread, Duration now) {
+  if (unread <= sample) watch_queue(sample - unread, now);
   if (!round_trip_) round_trip_ = sample;
   // A peer that was paused says nothing about the path.
   sample = std::min(sample, 2 * *round_trip_ + 2ms);

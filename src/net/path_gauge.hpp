@@ -13,7 +13,8 @@ namespace tw::net {
 /// A queue that stands in the path shrinks each lane's window first, so that one lane cannot delay the rest.
 class PathGauge {
  public:
-  void on_round_trip(Duration sample, Duration now);
+  /// For `unread` of it, the packet or its answer waited for a busy worker. That is no queue in the path.
+  void on_round_trip(Duration sample, Duration unread, Duration now);
   /// `in_flight` includes the packet.
   void on_acknowledged(std::size_t bytes, Duration sent_at, std::size_t in_flight, Duration now);
   void on_lost(Duration sent_at, std::size_t in_flight, Duration now);
