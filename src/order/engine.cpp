@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 constexpr int visits_per_run = 32;
 /// Alarms this close together share a sweep.
 constexpr Duration sweep_width = 1ms;
+/// A tick that is this late already waits for the work before it, for up to so many sweeps.
+constexpr Duration late_tick = 20ms;
+constexpr int most_draining_sweeps = 8;
 /// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
 /// failover.
 constexpr Duration ceiling_lease = 50ms;
@@ -89,8 +92,14 @@ bool Engine::run_urgent(Time heard) {
 
 bool Engine::begin_sweep(Time heard) {
   const Time first_alarm = wakes_.next();
-  const Time until = std::min(now(), later_by(first_alarm, sweep_width));
-  horizon_ = std::max(horizon_, until);
+  // A sweep gives each federate one tag, so readers would never gain on their sources while each let a tick
+  // in.
+  const bool drains =
+      first_alarm < now() - late_tick && agenda_.any() && ++draining_sweeps_ < most_draining_sweeps;
+  if (!drains) {
+    draining_sweeps_ = 0;
+    horizon_ = std::max(horizon_, std::min(now(), later_by(first_alarm, sweep_width)));
+  }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));

@@ -116,6 +116,7 @@ class Engine {
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Tag paused_after_ = Tag::never();
+  int draining_sweeps_ = 0;
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;
   std::uint64_t results_ = 0;
