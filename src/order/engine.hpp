@@ -33,6 +33,8 @@ class Engine {
   bool run(Time heard);
   /// Ticks up to this time have been let through. It is behind the clock while the shard catches up.
   [[nodiscard]] Time horizon() const { return horizon_; }
+  /// When the clock next lets a federate start a tag.
+  [[nodiscard]] Time next_event() { return wakes_.next(); }
   /// When `run` next has work, if nothing arrives.
   [[nodiscard]] Time next_wake() { return std::min(wakes_.next(), waits_.next_deadline()); }
 

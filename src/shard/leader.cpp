@@ -23,6 +23,7 @@ constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
 // open a little longer.
 constexpr Duration spacing_per_uncommitted = 250us;
 constexpr Index most_spacings = 4;
+constexpr Duration longest_crowded_spacing = 1ms;
 // A batch that nobody waits for, such as arrivals that complete no tag, stays open for more.
 // This is off the usual 10 ms grid, or it would often be sealed just ahead of an urgent one.
 constexpr Duration unawaited_spacing = 25ms;
@@ -170,6 +171,10 @@ Duration Leader::next_seal_at() {
   if (!is_awaited()) return sealed_at_ + std::max(seat_.spec.commit_spacing, unawaited_spacing);
   // Under a lease the wait is one round trip, and a second batch on its way would only cost packets.
   if (parts_.tables.lease.in_force() && gate_.sealed() > gate_.let_out()) return sealed_at_ + seat_.spec.hop;
+  // Where tags are not aligned, each would otherwise have a batch and its packets to itself.
+  if (const Duration crowded = std::min(seat_.spec.hop / 4, longest_crowded_spacing);
+      !has_work_ && !gate_.has_actions() && engine_.next_event() < sealed_time_ + crowded)
+    return sealed_at_ + std::max(seat_.spec.commit_spacing, crowded);
   const auto ahead = static_cast<int>(std::min(gate_.sealed() - gate_.let_out(), most_spacings));
   return sealed_at_ + std::max(seat_.spec.commit_spacing, ahead * spacing_per_uncommitted);
 }
@@ -182,7 +187,10 @@ void Leader::seal() {
   lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever);
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
                                        engine_.furthest().time, subscriptions_.any());
-  if (bytes > 0) sealed_at_ = now;
+  if (bytes > 0) {
+    sealed_at_ = now;
+    sealed_time_ = engine_.now();
+  }
   sealed_results_ = engine_.results();
   if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity())
     last_active_ = gate_.sealed();

@@ -113,6 +113,7 @@ class Leader {
   std::optional<Time> caught_up_by_;  // Set while it is far behind: when it should no longer be.
   Duration snapshot_at_ = forever;
   Duration sealed_at_ = Duration::min();
+  Time sealed_time_ = Time::min();  // The same moment, in local time.
   std::uint64_t sealed_results_ = 0;
   std::uint64_t sealed_activity_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
