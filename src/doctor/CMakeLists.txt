@@ -1,0 +1,1 @@
+tagwarden_library(doctor USES tw_node)
