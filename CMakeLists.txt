@@ -9,16 +9,26 @@ set(TAGWARDEN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as addres
 include(cmake/Settings.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
+include(cmake/Module.cmake)
 
 # The public headers: all that a user's module needs.
 add_library(tagwarden_sdk INTERFACE)
 add_library(Tagwarden::sdk ALIAS tagwarden_sdk)
-target_include_directories(tagwarden_sdk INTERFACE ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(tagwarden_sdk INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                           $<INSTALL_INTERFACE:include>)
 target_compile_features(tagwarden_sdk INTERFACE cxx_std_20)
+# Fused multiply-add would let two hosts compute different bytes from the same inputs.
+target_compile_options(tagwarden_sdk INTERFACE -ffp-contract=off)
 target_link_libraries(tagwarden_sdk INTERFACE Boost::headers)
 
+# `tagwarden new` looks for it beside bin/.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/tagwarden)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/packaging/template ${PROJECT_BINARY_DIR}/share/tagwarden/template SYMBOLIC)
+
 tagwarden_add_folders(src)
-tagwarden_add_folders(examples)
+if(PROJECT_IS_TOP_LEVEL)
+  tagwarden_add_folders(examples)
+endif()
 tagwarden_product()
 # Python itself is not built with sanitizers, so it could not load the extension.
 if(TAGWARDEN_PYTHON AND NOT TAGWARDEN_SANITIZE)
@@ -26,6 +36,8 @@ if(TAGWARDEN_PYTHON AND NOT TAGWARDEN_SANITIZE)
 endif()
 if(PROJECT_IS_TOP_LEVEL)
   add_subdirectory(bench)
+  include(cmake/Install.cmake)
+  add_subdirectory(packaging)
 endif()
 if(TAGWARDEN_TESTS)
   tagwarden_add_folders(tests)

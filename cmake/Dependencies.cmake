@@ -11,6 +11,7 @@ find_library(MOSQUITTO_LIBRARY mosquitto REQUIRED)
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
 find_library(ZSTD_LIBRARY zstd REQUIRED)
+find_library(SYSTEMD_LIBRARY systemd REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 
 if(TAGWARDEN_TESTS)

@@ -39,13 +39,6 @@ function(tagwarden_library name)
   tagwarden_tests(${name} tw_${name} ${ARG_TESTS_USE})
 endfunction()
 
-# Builds federate types into lib/`name`.so, for a node to load.
-function(tagwarden_module name)
-  add_library(${name} MODULE ${ARGN})
-  set_target_properties(${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden)
-  target_link_libraries(${name} PRIVATE Tagwarden::sdk)
-endfunction()
-
 # Adds the target `product`: the program and the examples, without any tests.
 function(tagwarden_product)
   add_custom_target(product)

@@ -4,6 +4,7 @@ tagwarden_library(cli USES
   tw_base
   tw_change
   tw_client
+  tw_doctor
   tw_launch
   tw_config
   tw_module
@@ -14,5 +15,6 @@ tagwarden_library(cli USES
 )
 
 add_executable(tagwarden main.cpp)
+add_executable(Tagwarden::tagwarden ALIAS tagwarden)
 target_link_libraries(tagwarden PRIVATE tw_cli)
 target_compile_definitions(tagwarden PRIVATE TAGWARDEN_VERSION="${PROJECT_VERSION}")

@@ -9,6 +9,8 @@ namespace tw::cli {
 // Each command adds itself as a subcommand whose callback does the work. A callback reports a failure by
 // throwing: tw::Error to print a cause and exit with 1, or CLI::RuntimeError to exit with a code of its own.
 
+void add_new(CLI::App& app);
+void add_doctor(CLI::App& app);
 void add_check(CLI::App& app);
 void add_publish(CLI::App& app);
 void add_tail(CLI::App& app);

@@ -7,6 +7,8 @@ int main(int argc, char** argv) {
                "tagwarden"};
   app.set_version_flag("--version", TAGWARDEN_VERSION);
   app.require_subcommand(1);
+  tw::cli::add_new(app);
+  tw::cli::add_doctor(app);
   tw::cli::add_check(app);
   tw::cli::add_publish(app);
   tw::cli::add_tail(app);

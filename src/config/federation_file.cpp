@@ -1,5 +1,6 @@
 #include <functional>
 
+#include "base/installation.hpp"
 #include "base/text.hpp"
 #include "config/draft.hpp"
 #include "config/limits.hpp"
@@ -13,8 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 fs::path find_module(const std::string& name, const fs::path& folder) {
-  const fs::path programs = fs::read_symlink("/proc/self/exe").parent_path();
-  const std::array candidates{folder / name, programs.parent_path() / "lib" / name};
+  const std::array candidates{folder / name, installation() / "lib" / name};
   for (const fs::path& candidate : candidates) {
     std::error_code ignored;
     if (fs::is_regular_file(candidate, ignored)) return fs::canonical(candidate);

@@ -1,3 +1,3 @@
 tagwarden_library(node USES
-  spdlog::spdlog tw_client tw_config tw_directory tw_folder tw_gather tw_net tw_report tw_shard
+  spdlog::spdlog tw_client tw_config tw_directory tw_folder tw_gather tw_net tw_report tw_shard ${SYSTEMD_LIBRARY}
 )

@@ -19,6 +19,7 @@
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/meter.hpp"
+#include "node/service_manager.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
 
@@ -76,6 +77,7 @@ class Node final : Overseer {
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
+  ServiceManager service_;
 
   std::size_t ready_workers_ = 0;
   std::size_t running_workers_ = 0;
@@ -180,6 +182,7 @@ void Node::await_signal() {
   signals_.async_wait([this](net::ErrorCode cancelled, int /*signal*/) {
     if (cancelled) return;
     await_signal();
+    service_.reach(ServiceManager::Stage::leaving);
     stay_down();
     if (leaving_) return quit();
     spdlog::info("retiring");
@@ -214,6 +217,9 @@ void Node::memory_suspect(Duration delay) {
 
 void Node::tick() {
   containment_.still_alive();
+  const bool recovered =
+      std::ranges::all_of(workers_, [](auto& worker) { return worker.second.recovered(); });
+  service_.reach(recovered && !failed_ ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
   tell_counters();
   // One node sees an agreed stop through, unless the process that started the nodes does.
   if (options_.stop_at && !options_.status_fd && leads_first_shard_ &&

@@ -213,6 +213,9 @@ void WorkerThread::loop() {
     const Duration until_packet = transport_.flush();
     if (retiring_ && worker_->retired()) return;
 
+    if (!recovered_)
+      recovered_ =
+          std::ranges::all_of(copies_, [this](auto& copy) { return worker_->has_joined(copy.first); });
     if (polled - published > 100ms) {
       publish_counters();
       published = polled;

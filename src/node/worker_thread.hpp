@@ -67,6 +67,8 @@ class WorkerThread final : net::Receiver, shard::Observer {
 
   /// At most a tenth of a second old.
   [[nodiscard]] shard::Counters counters() const;
+  /// Whether all its copies have, at some time, passed the restart rule.
+  [[nodiscard]] bool recovered() const { return recovered_; }
 
  private:
   struct Copy {
@@ -124,6 +126,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   std::atomic<bool> ended_ = false;
   Time conditions_until_ = Time::min();
 
+  std::atomic<bool> recovered_ = false;
   mutable std::mutex counters_mutex_;
   shard::Counters counters_;
   std::jthread thread_;

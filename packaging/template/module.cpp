@@ -1,0 +1,4 @@
+#include "federates.hpp"
+
+// The types that federation.toml may name.
+TAGWARDEN_MODULE(Thermometer, Thermostat, Heater)

@@ -1,0 +1,72 @@
+"""Runs the unit's own command line, with this test in systemd's place."""
+
+import re
+import signal
+import socket
+import unittest
+
+from scratch import BUILD, SOURCE, ScratchTest
+
+UNIT = (SOURCE / "packaging/tagwarden@.service").read_text()
+NAMES = ["quay", "yard", "gate"]
+
+
+class Service:
+    def __init__(self, test, name):
+        address = test.folder / f"{name}.socket"
+        address.unlink(missing_ok=True)
+        self.socket = test.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        self.socket.bind(str(address))
+        command = re.search("^ExecStart=(.*)", UNIT, re.M)[1].replace("%i", name)
+        command = command.replace("$TAGWARDEN_ARGUMENTS", re.search("^Environment=.*?=(.*)", UNIT, re.M)[1])
+        self.process = test.start(command.replace(" /", " ./"), NOTIFY_SOCKET=str(address))
+
+    def hear(self, timeout=120):
+        self.socket.settimeout(timeout)
+        return self.socket.recv(1000).decode()
+
+    def await_ready(self):
+        while "READY=1" not in self.hear():
+            pass
+
+
+class ServiceTest(ScratchTest):
+    def create(self):
+        self.use(BUILD)
+        self.shell(f"mkdir -p etc/tagwarden && cp '{SOURCE}/examples/hello/federation.toml' etc/tagwarden")
+        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in NAMES]
+        (self.folder / "etc/tagwarden/cluster.toml").write_text("".join(
+            f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {listener.getsockname()[1]}\n'
+            for name, listener in zip(NAMES, listeners)))
+        self.shell("""cd etc/tagwarden
+                      tagwarden certify --cluster cluster.toml
+                      tagwarden init federation.toml --cluster cluster.toml --data ../../var/lib/tagwarden""")
+        for listener in listeners:
+            listener.close()
+
+    def test_a_node_is_ready_only_once_it_has_recovered_and_leaves_in_order(self):
+        self.create()
+        services = [Service(self, name) for name in NAMES]
+        for service in services:
+            service.await_ready()
+        self.shell("tagwarden tail greeter.line --count 1 --cluster etc/tagwarden/cluster.toml")
+        for service in services[:2]:
+            service.process.kill()
+            service.process.wait()
+
+        # A restarted copy must hear from both of the others.
+        quay = Service(self, "quay")
+        self.assertRegex(quay.hear(), "^STATUS=Recovering")
+        self.assertRaises(TimeoutError, quay.hear, timeout=1.5)
+        yard = Service(self, "yard")
+        quay.await_ready()
+        yard.await_ready()
+
+        quay.process.send_signal(signal.SIGTERM)
+        self.assertRegex(quay.hear(), "^STOPPING=1")
+        self.assertEqual(quay.process.wait(), 0)
+        self.shell("tagwarden tail greeter.line --count 1 --cluster etc/tagwarden/cluster.toml")
+
+
+if __name__ == "__main__":
+    unittest.main()
