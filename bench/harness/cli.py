@@ -16,6 +16,7 @@ from .interfaces import GROUPS
 from .ours import Failure, run_shape
 from .peers import DRIVERS
 from .plots import draw
+from .port_settings import COLUMNS, SETTINGS, run_setting
 from .shapes import SHAPES
 from .side_by_side import CORES, SYSTEMS, WORKLOADS, compare, loads
 from .tables import RUN, Table, growth, plain
@@ -59,7 +60,7 @@ def record(options: argparse.Namespace, runs: Iterator[Figures]) -> list[Figures
 def shapes(arguments: list[str]) -> bool:
     parser = parser_for("", __doc__, 6, "\n".join([
         "shapes:", *(f"  {name:9} {shape.about} [{shape.size}]" for name, shape in SHAPES.items()),
-        "", "other commands, each with a --help:", "  ./dev bench interfaces | peers | plot"]))
+        "", "other commands, each with a --help:", "  ./dev bench faults | interfaces | peers | plot"]))
     add = parser.add_argument
     add("shapes", nargs="*", type=one_of(list(SHAPES)), metavar="SHAPE", help="[all]")
     add("--size", type=number_from(int, 1, 200_000), metavar="N", help="[the shape's]")
@@ -91,6 +92,23 @@ def shapes(arguments: list[str]) -> bool:
                     large in zip(runs[::2], runs[1::2])),
               sep="\n")
     return not any(run["failure"] for run in runs)
+
+
+def faults(arguments: list[str]) -> bool:
+    parser = parser_for("faults", "Runs the whole port in calm and under each fault, and verifies it.", 8)
+    parser.add_argument("settings", nargs="*", type=one_of(list(SETTINGS)), metavar="SETTING",
+                        help=f"{', '.join(SETTINGS)} [all]")
+    options = parser.parse_args(arguments)
+    trial = Trial(options.seed, options.seconds, options.data)
+
+    def run_all() -> Iterator[Figures]:
+        print(f"seed {trial.seed}\n")
+        table = Table(COLUMNS)
+        for name in options.settings or SETTINGS:
+            table.add(run := run_setting(name, trial))
+            yield run
+
+    return not any(run["failure"] for run in record(options, run_all()))
 
 
 def interfaces(arguments: list[str]) -> bool:
@@ -175,7 +193,7 @@ def plot(arguments: list[str]) -> bool:
 
 
 def main(arguments: list[str]) -> int:
-    commands = {"interfaces": interfaces, "peers": peers, "plot": plot}
+    commands = {"faults": faults, "interfaces": interfaces, "peers": peers, "plot": plot}
     try:
         if arguments and arguments[0] in commands:
             return 0 if commands[arguments[0]](arguments[1:]) else 1

@@ -1,0 +1,78 @@
+"""Runs the port in calm and under each fault that it has to stand, with every message checked."""
+
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+from harrowgate.processes import BUILD
+
+from .ours import Failure
+from .tables import Column, plain, share
+from .trial import Figures, Trial
+
+DELAY = "--fault=at=0s,node=all,delay=1ms"
+SKEWS = [f"--fault=at=0s,node={node},{kind}" for node, kinds in enumerate([
+    ("skew=-2500us", "drift=50ppm"), ("skew=2500us", "drift=-50ppm"), ("skew=1ms",), ("skew=-1ms",)])
+    for kind in kinds]
+
+
+def on_one_of_eight(fault: str) -> list[str]:
+    return ["--nodes=8", f"--fault=at=3s,node=1,{fault}"]
+
+
+# Each has the seconds that its fault lasts, and the driver's arguments.
+SETTINGS: dict[str, tuple[int, list[str]]] = {
+    "calm": (0, []),
+    "one-node": (0, ["--nodes=1"]),
+    "unaligned": (0, ["--unaligned"]),
+    "gateways": (0, ["--gateways=16"]),
+    "late": (2, ["--fault=at=3s,federates=lidar[0..299],delay=60ms,for=4s"]),
+    "pause": (0, on_one_of_eight("pause=300ms")),
+    "kill": (2, on_one_of_eight("kill=2s")),
+    "wipe": (2, on_one_of_eight("wipe=2s")),
+    "cut": (10, on_one_of_eight("cut=10s")),
+    "pinned": (10, ["--pinned", *on_one_of_eight("cut=10s")]),
+    "blackout": (5, ["--fault=at=3s,node=all,kill=1s"]),
+    "loss": (0, ["--scale=0.25", DELAY]),
+    "skew": (0, [DELAY, *SKEWS, "--fault=at=5s,node=2,skew=-3ms"]),
+}
+
+
+def part(key: str, of: str) -> Column:
+    return key.replace("_", " "), 7, lambda row: share(key)({key: row.get(key), "owed": row.get(of)})
+
+
+COLUMNS: list[Column] = [
+    ("setting", 9, plain("setting")), part("on_time", "owed"), part("informed", "owed"),
+    part("bystanders", "bystander_owed"), part("then_on_time", "recovered_owed"),
+    part("then_informed", "recovered_owed"), part("yard", "yard_owed"), ("p50 ms", 4, plain("p50_ms", ".1f")),
+    ("p99.9", 5, plain("p999_ms", ".1f")), ("gap", 4, plain("longest_gap_ms", ".0f")),
+    ("cores", 4, plain("cores", ".2f")), ("MiB", 4, plain("peak_rss_mib", ".0f")),
+    ("timeouts", 5, plain("timeouts")), part("direct", "incident_timeouts"),
+    ("incidents", 2, plain("incidents")), ("held p99", 4, plain("held_p99_ms", ".1f")),
+    ("overruns", 8, plain("overruns"))]
+
+
+def run_setting(name: str, trial: Trial) -> Figures:
+    lasts, arguments = SETTINGS[name]
+    root = BUILD.parent
+    with tempfile.TemporaryDirectory(prefix="port-", dir=trial.data) as folder:
+        file = Path(folder) / "report.json"
+        done = subprocess.run([
+            *([root / "tools/lossy", "1%"] if name == "loss" else []), root / "examples/port/run",
+            f"--seed={trial.seed}", f"--for={trial.seconds + lasts:g}s", f"--data={folder}/data", "--verify",
+            f"--report={file}", *arguments], capture_output=True, text=True, check=False)
+        if not file.exists() or not (text := file.read_text()):
+            raise Failure(f"the port did not run: {done.stderr}")
+    report = json.loads(text)
+    avoid, yard, incidents = report["budgets"]["avoid"], report["budgets"]["yard"], report["incidents"]
+    return {
+        **report, **avoid, "setting": name, "bystanders": avoid.get("bystander_on_time"),
+        "then_on_time": avoid.get("recovered_on_time"), "then_informed": avoid.get("recovered_informed"),
+        "yard": yard["on_time"], "yard_owed": yard["owed"], "incidents": len(incidents),
+        "direct": sum(each["direct_timeouts"] for each in incidents),
+        "incident_timeouts": sum(each["timeouts"] for each in incidents),
+        "held_p99_ms": report["holds"].get("p99_ms"),
+        "overruns": " ".join(f"{each['count']} {cause}" for cause, each in report["holds"]["overruns"].items()),
+        "failure": done.stderr.strip().splitlines()[-1] if done.returncode else ""}
