@@ -24,8 +24,13 @@ struct Topology : protocol::Overview {
   std::uint64_t plan = 0;
   Duration origin{};                                // Since the Unix epoch.
   std::shared_ptr<trust::Credentials> credentials;  // Null if the nodes have no certificates.
+  std::uint32_t generation = 0;
+  mutable bool outdated = false;  // A connection has met a later generation, so none of this holds.
 
   [[nodiscard]] Address address_of(NodeId node) const { return {nodes[node].host, nodes[node].port}; }
 };
+
+inline constexpr const char* outdated_client =
+    "the federation has changed since this client connected, so start the client again";
 
 }  // namespace tw::client

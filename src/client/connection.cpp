@@ -133,8 +133,10 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   void greet(const protocol::HelloReply& reply) {
     if (const auto* rejection = std::get_if<protocol::Rejection>(&reply)) return refuse(rejection->reason);
     welcome = std::get<protocol::Welcome>(reply);
-    if (expected_ != nullptr && expected_->plan != welcome->plan)
-      return fail("the federation has changed since this client connected, so start the client again");
+    if (expected_ != nullptr && expected_->plan != welcome->plan) {
+      expected_->outdated |= welcome->generation > expected_->generation;
+      return fail(expected_->outdated ? outdated_client : "it has missed a change to the federation");
+    }
     if (session_ && expected_ != nullptr && !is_named(session_->peer()->name))
       return refuse(fmt::format("its certificate is {}'s", session_->peer()->label()));
     reader_.set_limit(max_reply_bytes);

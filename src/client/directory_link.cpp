@@ -113,7 +113,8 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
     return;
   }
   const protocol::Welcome& welcome = connection.welcome();
-  topology_ = Topology{std::move(overview), welcome.federation, welcome.plan, welcome.origin, credentials_};
+  topology_ = Topology{std::move(overview), welcome.federation, welcome.plan,
+                       welcome.origin,      credentials_,       welcome.generation};
   handlers_.ready();
 }
 

@@ -87,6 +87,7 @@ Expected Hub::ask(protocol::Question question) {
   if (to_bytes(question).size() > protocol::max_request_bytes) throw ClientError("the names are too long");
   const auto promise = std::make_shared<std::promise<protocol::Answer>>();
   std::future<protocol::Answer> future = promise->get_future();
+  if (run([&] { return topology().outdated; })) throw ClientError(outdated_client);
   run([&] {
     directory_.ask(std::move(question),
                    [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });

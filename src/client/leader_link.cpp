@@ -56,6 +56,10 @@ std::string LeaderLink::trouble() const {
 }
 
 void LeaderLink::tick() {
+  if (topology_.outdated && !std::exchange(told_outdated_, true)) {
+    protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
+    handlers_.reply(refusal);
+  }
   if (leader_ && leader()->silence() > stuck_leader + options_.patience) drop(*leader_, "");
   if (leader_ && options_.pings && leader()->silence() >= options_.patience / 2) ask(*leader_);
   if (!searching()) {

@@ -76,6 +76,7 @@ class LeaderLink {
   std::vector<Copy> copies_;
   std::optional<std::size_t> leader_;
   Term term_ = 0;
+  bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};
   Alarm alarm_;

@@ -47,6 +47,25 @@ std::vector<std::uint64_t> settle(Outbox& outbox, bool earlier = false) {
   return numbers;
 }
 
+// After a change, one shard may have two ports of which only the second had saved anything.
+TEST(Outbox, AReplayIsPassedOverPortByPort) {
+  Outbox outbox{true};
+  outbox.add(1, {.federate = 7, .progress = Tag{}});
+  outbox.add(2, item(20));
+  outbox.opened(2, {{.federate = 3, .items = 2}});
+  outbox.add(3, item(30));
+  outbox.add(4, item(40));
+  EXPECT_EQ(outbox.oldest(), 1U);
+  EXPECT_THAT(settle(outbox, true), ElementsAre(2, 3));
+  const Frame frame = next_frame(outbox).value();
+  EXPECT_EQ(frame.first_number, 3U);
+  ASSERT_EQ(frame.items.size(), 2U);
+  EXPECT_EQ(frame.items[0].federate, 7U);
+  EXPECT_EQ(frame.items[1].payload, to_bytes(std::uint64_t{40}));
+  outbox.saved(4);
+  EXPECT_THAT(settle(outbox), ElementsAre(1, 4));
+}
+
 Outbox with_three(bool replays) {
   Outbox outbox(replays);
   for (const std::uint64_t number : {2, 4, 6}) outbox.add(number, item(number));

@@ -16,6 +16,7 @@ class Dialer;
 struct Station {
   std::uint64_t federation = 0;
   std::uint64_t plan = 0;
+  std::uint32_t generation = 0;
   NodeId node = 0;
   Duration origin{};
   Cluster cluster;
@@ -27,7 +28,9 @@ struct Station {
   /// Before any connection is made. From then on all are encrypted, and both ends prove who they are.
   void secure_with(std::shared_ptr<trust::Credentials> own);
 
-  [[nodiscard]] protocol::Welcome welcome() const { return {federation, plan, node, origin, now()}; }
+  [[nodiscard]] protocol::Welcome welcome() const {
+    return {federation, plan, node, origin, now(), generation};
+  }
   /// "node berth (10.0.0.2:7400)"
   [[nodiscard]] std::string describe(NodeId other) const;
 };

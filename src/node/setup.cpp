@@ -81,6 +81,7 @@ Setup::Setup(const Options& options)
   station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
   station.plan =
       storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
+  station.generation = identity.generation;
   station.origin = Duration{identity.origin_ns};
   station.now = [this] {
     const Time now = wall_time() - station.origin;

@@ -51,8 +51,9 @@ struct Welcome {
   std::uint64_t federation = 0;
   std::uint64_t plan = 0;
   NodeId node = 0;
-  Duration origin{};  // Since the Unix epoch.
-  Time now{};         // The node's local time.
+  Duration origin{};             // Since the Unix epoch.
+  Time now{};                    // The node's local time.
+  std::uint32_t generation = 0;  // How many changes the federation has been through.
 };
 
 /// The node closes the connection after this.

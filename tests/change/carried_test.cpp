@@ -4,8 +4,10 @@
 
 #include "change/simulated.hpp"
 #include "config/load.hpp"
+#include "link/messages.hpp"
 #include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
+#include "shard/envelope.hpp"
 
 namespace tw::changes {
 namespace {
@@ -239,6 +241,38 @@ TEST_F(Carried, AMessageThatHadNotArrivedInTimeIsTardyOnce) {
     tardy.push_back(each.intended.time);
   EXPECT_THAT(tardy, ElementsAre(1s, 1'100ms));
   EXPECT_EQ(till("till").total, 0U);
+}
+
+TEST_F(Carried, MessagesThatWereOvertakenAreTardyOnce) {
+  const std::string file = R"(
+    federate.counter = { type = "Counter", pin = 1 }
+    federate.till = { type = "Till", pin = 0, maxwait = "5ms" }
+    connect = [{ from = "counter.count", to = "till" }])";
+  start(file);
+  const ShardId shard = cluster_->find("till").shard;
+  cluster_->run_until(1s);
+  cluster_->out_of_reach = shard;
+  cluster_->run_until(3s);
+  cluster_->out_of_reach.reset();
+  // Cut it off again as soon as fresh messages have passed the old ones.
+  cluster_->wiretap = [&](ByteView frame) {
+    if (shard::Envelope::unpack(frame).kind == shard::Envelope::Kind::parcel &&
+        link::unpack_parcel(frame).repays)
+      cluster_->out_of_reach = shard;
+  };
+  cluster_->run_until(4s);
+  ASSERT_FALSE(cluster_->stop_at({4'500ms}, 1s));
+  const std::vector<history::Overtaken> notes = cluster_->records<history::Overtaken>(shard);
+  ASSERT_FALSE(notes.empty() || notes.back().ranges.empty());
+  std::vector<history::Tardy> tardy = cluster_->records<history::Tardy>(shard);
+
+  change_to(file, 10s);
+  expect_clean_stop(*cluster_, 10'500ms);
+  std::ranges::copy(cluster_->records<history::Tardy>(cluster_->find("till").shard),
+                    std::back_inserter(tardy));
+  std::uint64_t total = till("till").total;
+  for (const history::Tardy& each : tardy) total += each.intended.time / 10ms + 1;
+  EXPECT_EQ(total, 502 * 503 / 2);
 }
 
 TEST_F(Carried, NothingIsDroppedUnlessItIsNamed) {

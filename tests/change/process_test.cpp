@@ -49,8 +49,8 @@ class Change : public ProcessTest {
     succeed(options);
   }
 
-  void plan_cluster(const std::vector<std::string>& names) {
-    Cluster cluster;
+  void plan_cluster(const std::vector<std::string>& names, std::uint32_t copies = 3) {
+    Cluster cluster{.copies = copies};
     for (const std::string& name : names)
       cluster.nodes.push_back({name, "127.0.0.1", ports_.emplace_back(io_).number()});
     std::ofstream{folder_ / "cluster.toml"} << config::cluster_file_text(cluster);
@@ -188,6 +188,69 @@ TEST_F(Change, ALostNodeCanBeLeftOutAndACancelledChangeCannotBeInstalled) {
   run_and_stop({"a", "b"});
 }
 
+TEST_F(Change, ClientsMakeNoDuplicateMissNothingAndNeverMisreadACursor) {
+  // The two ports share a shard at first, and are then parted.
+  const auto write = [&](int right_node) {
+    std::ofstream{folder_ / "counting.toml"} << fmt::format(R"(
+      module = "{}"
+      ingress.left.pin = 0
+      ingress.right.pin = {}
+      federate.first.type = "Adder"
+      federate.second.type = "Adder"
+      subscriber.books.from = "second.sum"
+      connect = [{{ from = "left", to = "first" }}, {{ from = "right", to = "second" }}])",
+                                                            COUNTING_MODULE, right_node);
+  };
+  const auto run = [&]() -> Program& {
+    Program& cluster =
+        start({"up", "counting.toml", "--data=data", "--nodes=2", "--no-realtime", "--verify"});
+    cluster.await_text("ready");
+    return cluster;
+  };
+  const auto publish = [&](int lines) {
+    std::ofstream input{folder_ / "input.jsonl"};
+    for (int line = 1; line <= lines; ++line)
+      input << nlohmann::json{{"port", line % 3 == 0 ? "left" : "right"}, {"value", line}} << std::endl;
+    const std::string command = fmt::format(
+        "cd '{}' && '{}' publish --session=day --cluster=data/cluster.toml <input.jsonl >receipts",
+        folder_.string(), TAGWARDEN);
+    ASSERT_EQ(std::system(command.c_str()), 0);
+  };
+  const auto tail = [&](Arguments options) {
+    options.insert(options.begin(), {"tail", "--cluster=data/cluster.toml"});
+    return options;
+  };
+  const auto read_books = [&](int count) {
+    std::istringstream lines{succeed(tail({"--durable=books", fmt::format("--count={}", count)}))};
+    std::vector<int> sums;
+    for (std::string line; std::getline(lines, line);)
+      sums.push_back(nlohmann::json::parse(line).at("value"));
+    return sums;
+  };
+
+  write(0);
+  Program& before = run();
+  publish(6);
+  EXPECT_THAT(read_books(2), testing::ElementsAre(1, 3));
+  const std::string cursor =
+      nlohmann::json::parse(succeed(tail({"second.sum", "--from-start", "--count=1"}))).at("cursor");
+  Program& follower = start(tail({"second.sum", "--from-start", "--follow"}));
+  follower.await_text("value");
+  before.signal(SIGINT);
+  ASSERT_EQ(before.exit_code(), 0);
+
+  write(1);
+  succeed({"change", "counting.toml", "--data=data"});
+  Program& after = run();
+  publish(8);
+  EXPECT_THAT(read_books(4), testing::ElementsAre(7, 12, 19, 27));
+  expect_refusal(tail({"second.sum", "--cursor=" + cursor}), "before a change");
+  EXPECT_EQ(follower.exit_code(), 1);
+  EXPECT_THAT(follower.err(), HasSubstr("start the client again"));
+  after.signal(SIGINT);
+  EXPECT_EQ(after.exit_code(), 0);
+}
+
 /// The latest snapshots in every copy of every shard.
 std::vector<Bytes> saved_states(const fs::path& data) {
   std::vector<Bytes> states;
@@ -199,8 +262,8 @@ std::vector<Bytes> saved_states(const fs::path& data) {
 }
 
 TEST_F(Change, KilledAfterAnyStepItIsFinishedByRunningItAgain) {
-  plan_cluster({"node0", "fresh"});
-  up({"--nodes=2"});
+  plan_cluster({"node0", "fresh"}, 1);
+  up({"--nodes=2", "--copies=1"});
   const std::uint64_t before = sums_printed();
   copy("data", "stopped");
   const change::Options options{.federation = folder_ / "counting.toml", .cluster = folder_ / "cluster.toml"};
