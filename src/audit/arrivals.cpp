@@ -29,6 +29,12 @@ std::optional<std::uint64_t> Arrivals::reach(const history::LinkPosition& to, In
   return known ? std::nullopt : std::optional{bundle.count};
 }
 
+std::uint64_t Arrivals::unconfirmed() const {
+  std::uint64_t count = 0;
+  for (const LinkCheck::Arrivals& arrivals : unconfirmed_) count += arrivals.bundle.count;
+  return count;
+}
+
 void Arrivals::confirm(Index committed) {
   for (; !unconfirmed_.empty() && unconfirmed_.front().through <= committed; unconfirmed_.pop_front()) {
     link_->received(unconfirmed_.front());

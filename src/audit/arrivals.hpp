@@ -26,6 +26,8 @@ class Arrivals {
   /// The sender is known to have committed all its entries.
   void confirm_all() { confirm(std::numeric_limits<Index>::max()); }
 
+  /// Those from entries that are not known to be committed.
+  [[nodiscard]] std::uint64_t unconfirmed() const;
   /// Those that no position has closed.
   [[nodiscard]] std::uint64_t loose() const { return bundle_.count; }
   [[nodiscard]] bool waits_for_more() const { return lacking_ || repeating_; }

@@ -9,6 +9,11 @@ namespace {
 
 std::string shortfall(const Coverage& shard) {
   if (shard.last == 0) return "not checked, since these folders have none of its history";
+  if (shard.first == 1 && shard.holes == 0 && shard.checked_after == Time::min()) {
+    return fmt::format(
+        "no stop completed, so {} arrivals could not be matched with what their senders committed",
+        shard.messages_unchecked);
+  }
   return fmt::format(
       "trimmed; entries {} to {} were read{}, and all after {} was checked; {} earlier messages were not",
       shard.first, shard.last, shard.holes == 0 ? "" : fmt::format(" with {} holes", shard.holes),

@@ -220,6 +220,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
   settle();
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
     if (stop_completed) inbound_[link].confirm_all();
+    coverage_.messages_unchecked += inbound_[link].unconfirmed();
     if (inbound_[link].loose() == 0) continue;
     if (inbound_[link].waits_for_more()) {
       leave_unchecked(inbound_[link].loose());

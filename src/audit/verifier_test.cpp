@@ -52,6 +52,13 @@ TEST_F(Verify, PassesAnHonestHistoryInEitherOrder) {
   }
 }
 
+TEST_F(Verify, SaysThatArrivalsFromUncommittedEntriesAreUncheckedUnlessAStopCompleted) {
+  receiver.at<LinkPosition>(2).uncommitted = 1;
+  EXPECT_EQ(findings().shards[1].messages_unchecked, 0U);
+  stopped = false;
+  EXPECT_EQ(findings().shards[1].messages_unchecked, 1U);
+}
+
 TEST_F(Verify, CatchesATagProcessedTwice) {
   receiver.insert_after<Effect>(1, {Step{fusion, {10ms}}});
   expect_caught("P1", "fusion processed 10ms after that tag");
