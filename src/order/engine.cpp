@@ -48,6 +48,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     }
     dispatch_.deliver_postponed(federate);
   }
+  inherited_ = furthest_.next();
   agenda_.set();
   waits_.excuse(history::OverrunCause::recovering, forever);
   if (!state.stop) skip_missed_ticks(forever);
@@ -264,10 +265,13 @@ void Engine::bind(Time bound) {
 
 bool Engine::is_calm() const {
   if (state_.stop || !state_.quarantined.empty()) return false;
-  return std::ranges::all_of(state_.channels, [](const ChannelState& channel) {
+  return std::ranges::all_of(state_.channels, [this](const ChannelState& channel) {
     return std::ranges::all_of(channel.readers, [&](const Reader& reader) {
+      // A snapshot has no timeouts from before its floor, so any tag that an earlier leader ran may have had
+      // one.
+      const Tag closed = std::min(state_.members[reader.federate].closed_until(*reader.input), inherited_);
       return channel.frontier > Tag{} &&
-             reader.delay.apply(channel.frontier) >= reader.input->timed_out_until;
+             reader.delay.apply(channel.frontier) >= std::max(closed, reader.input->timed_out_until);
     });
   });
 }

@@ -120,6 +120,7 @@ class Engine {
   Tag paused_after_ = Tag::never();
   int draining_sweeps_ = 0;
   Tag furthest_{Time::min()};
+  Tag inherited_;  // Earlier leaders ran no tag from this one on.
   std::uint64_t activity_ = 0;
   std::uint64_t results_ = 0;
   // `oldest_event` visits every federate, so `reached_stop` asks again only when its answer may have changed.

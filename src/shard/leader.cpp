@@ -184,7 +184,8 @@ void Leader::seal() {
   if (!seat_.consensus.accepts_proposals() || now < next_seal_at()) return;
   // Stale work gains nothing by leaving early, and only a committed entry can be overtaken.
   if (caught_up_by_ && !gate_.batch().empty()) gate_.leases().barrier(gate_.open_index());
-  lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever);
+  // A released federate's tardy messages are still to come.
+  if (!wants_replay_) lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever);
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
                                        engine_.furthest().time, subscriptions_.any());
   if (bytes > 0) {

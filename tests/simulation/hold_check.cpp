@@ -72,9 +72,19 @@ class HoldCheck {
         world_.outcome.fail("P3 true time", "shard {} is bound by no lease that it had", shard_.id);
     }
     lease_ = lease;
+    timed_out_since_lease_ = false;
+  }
+
+  /// A recovery could put it elsewhere among the steps that were let out, so a lease waits for all that is
+  /// owed.
+  void operator()(const history::Tardy& tardy) {
+    if (lease_.in_force() && !timed_out_since_lease_)
+      world_.outcome.fail("lease", "shard {} took one while a tardy message for {} was still to come",
+                          shard_.id, to_text(tardy.intended));
   }
 
   void operator()(const history::Timeout& timeout) {
+    timed_out_since_lease_ = true;
     if (timeout.from.time < lease_.bound)
       fail(timeout.federate, timeout.event, "closing a tag that is bound");
   }
@@ -202,6 +212,7 @@ class HoldCheck {
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
   history::Lease lease_;
+  bool timed_out_since_lease_ = false;
   bool leased_ = false;        // When the batch was opened.
   std::vector<Time> unbound_;  // When each federate last ran a tag that a lease had bound.
   std::vector<Time> last_steps_;
