@@ -71,6 +71,21 @@ with no choice that was not. What left from an entry that was then lost must be 
 | A shard that had missed a stop took it at its bound, which lay ahead, and so thought that it was still going on. | 1 in 30,000 | It resumes in any case. |
 | Tags that queued behind a bound one were blamed on an earlier freeze. | 1 in 4,000 | The recovery lasts until they have run. |
 
+## What a second reading found
+
+The code was then read for a history that breaks it. The first four have a test that failed, and the simulator found the last two once it had a rule for them.
+
+| Bug | Effect | Fix |
+|---|---|---|
+| The bound covered events before it. But a timeout closes all open tags, and a federate that seldom ticks has its next event past the bound. | **A wrong answer**: messages whose results a sink already had became tardy. | An input is not timed out until it has itself passed the bound. |
+| A bound stayed in the log for good, and frontiers are not logged. | With that fix, one dead node could later have held up a quiet federate. | The leader logs the bound's end. |
+| The planner took any finite maxwait to end a client's hold. With no ticks there is no event, so no timeout. | A shard further on could be bound until the client came back. | Only a federate that ticks within a lease ends the hold. |
+| A copy stayed whole when a later leader cut off the entry that had made it so. | With several elections in a row, a leader could lack work and be unbound. It was shown on one copy, not as a whole history. | Such a cut ends it. |
+| Snapshots leave out old timeouts, so a new leader thought that no tardy message was owed (seed 449). | A lease over a sender that was still behind. | Senders must have passed all that earlier leaders closed. |
+| A lease was taken in the batch that released a federate (seed 309). | A needless bound, at worst. | None is taken there. |
+
+A bound shard refuses a stop before its bound, as it does one before a tag that it has run. So a `--stop-at` that is new at the restart must be over a second after the power cut.
+
 ## Fewer syncs
 
 Nobody waits for the commit of leased work, so its entries are written in groups every 20 ms, and a follower reports the sync with its next answer.

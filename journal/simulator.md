@@ -124,6 +124,30 @@ One at a time, with seeds from 1. None slipped through.
 
 The verifier caught only two of the twelve at their first seed. Most leave a history that is consistent in itself.
 
+### In the leases
+
+Again one at a time, with seeds from 1.
+
+| Bug | First failing seed | Caught by |
+|---|---|---|
+| Ignore the bound | 15 | P3 true time, P5 sinks |
+| Never be bound | 15 | lease, P5 sinks |
+| A timeout is routine | 64 | release |
+| Ingress is routine (with its session's record) | 8 | release |
+| No lease needed | 2 | release |
+| No second copy needed | 4 | release |
+| Repeats are not dropped | 167 | P4 and P5 verifier |
+| No rewind | 167 | P4 and P5 verifier |
+| A restarted copy is whole at once | 15 | lease, P5 sinks |
+| End the bound too soon | 15 | P3 true time |
+| Take a lease while tardy messages are owed | 73 | lease |
+| Bind only the events before the bound (a real bug: leases.md) | 1,082, the only one in 1,500 | P3 true time; `tests/recovery` catches it at once |
+
+The `lease` checker was added for three of these. An unbound leader was caught only if it also timed out: after seed 15, not until 1,173. Now all that left from a lost entry needs
+a later bound, and the next is seed 142. A lease over owed tardy messages passed 1,500 seeds. The rule against it then failed the real code too, in seeds 309 and 449.
+
+One allowance stays loose. A bound tag may be late by any amount, since the checker does not know when a frontier arrived. Only liveness limits it.
+
 ## Figures
 
 A seed takes about 45 ms of CPU. The hunt used seeds 1 to 50,000. The first fresh seeds still found bugs:
