@@ -40,7 +40,8 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
   if (ack.held > held() && local_.log().term_at(ack.held) == local_.term()) {
     held_ = ack.held;
     quickest_ = from;
-    unheld_since_ = forever;
+    const Duration since = std::exchange(unheld_since_, forever);
+    if (since != forever) usual_wait_ += (local_.now() - since - usual_wait_) / 16;
   }
   if (peer.counted >= peer.goal) {
     peer.goal = local_.log().last();
@@ -82,7 +83,9 @@ bool Leadership::one_follower_will_do() {
       awaiting.sync > local_.committed())
     return false;
   if (!std::ranges::all_of(followers_, [this](const Follower& peer) { return current(peer); })) return false;
-  return unheld_since_ == forever || !local_.due(unheld_since_ + local_.settings().heartbeat / 4);
+  const Duration heartbeat = local_.settings().heartbeat;
+  const Duration patience = std::clamp(usual_wait_ * 3 / 2, heartbeat / 4, heartbeat / 2);
+  return unheld_since_ == forever || !local_.due(unheld_since_ + patience);
 }
 
 bool Leadership::poll(bool retiring) {

@@ -52,7 +52,8 @@ class Leadership {
   Index held_ = 0;
   CopyId quickest_ = none;           // The follower that last was the first to hold an entry.
   Duration unheld_since_ = forever;  // Since when `held` has stood short of an awaited entry.
-  Duration supported_at_;            // When a follower that counts was last heard.
+  Duration usual_wait_{};
+  Duration supported_at_;  // When a follower that counts was last heard.
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;
 };
