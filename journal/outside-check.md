@@ -107,6 +107,36 @@ nodes joined after tag 0 and were refused. No host was destroyed this time, and 
 Using the product as an operator showed two faults in `status`, both fixed. It called a node safe to restart while its copy was recovering, even if the shard had no
 leader or was pinned there. And it said "waiting to hear from copy 1", though copies' numbers are shown nowhere.
 
+## Again, with leases and overtaking
+
+The old federation would hardly have lost let-out work. Both sinks hung on a client, and a subscriber makes its shard write at once. So it gained two chains that no client feeds, each
+with a sink, and all subscribers now stay away at times. Three new faults strike then. The horizon had trusted the latest message to prove the earlier ones, which overtaking made untrue, so federates now count.
+
+That it reaches the new paths was shown with planted bugs, on five nodes.
+
+| Bug | Result |
+|---|---|
+| Never be bound | Seed 401: a sink had two commands that the history contradicts. |
+| Repeats are not dropped | Seed 401: a federate got a message twice and was quarantined, so `progress` failed. |
+| Bind only the events before the bound (a real bug: leases.md) | Missed by seeds 401 and 413. In 411 and 412 a sink had 3 and 8 commands that the history contradicts. |
+
+These runs had that bug fixed, but not the last two of leases.md. Each is two rounds, at 100 messages a second on each port, with the logs on the disk of a busy 32-core virtual machine.
+
+| | Seeds 401 to 404 | Seeds 421 to 425 |
+|---|---|---|
+| Nodes; load average | 3 and 5; about 20 to 120 | 3 to 8; 110 to 230 |
+| Ingress messages saved | 180,501 | 481,346 |
+| Deliveries to federates, on time | 1,914,149 | 5,032,247 |
+| Tardy, and of those overtaken | 444,897; 5,912 | 1,035,114; 38,825 |
+| Deliveries to sinks | 985,350 | 2,456,213 |
+| Shards killed under a lease | 132 | 136 |
+| Wrong, lost or doubled messages | 0 | 0 |
+| Runs that failed | 0 | **4 of 5** |
+
+- Seeds 422, 423 and 425 failed `clients go on`. A publisher that started while every node was down gave up after its `--timeout` of 10 s, as its help says. The outage was that long because
+  the check lists the leases before it restarts the nodes, which took up to 15 s on the starved machine. The check was left as it is, so this can recur.
+- Seed 424 failed `progress`, since three nodes died of SIGHUP as they were starting. Nothing in Tagwarden sends that signal, and the sender was not found. The run ended early, so its losses were not judged.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
