@@ -24,23 +24,27 @@ std::string as_host(const Value& value) {
   return host;
 }
 
+std::uint16_t as_port(const Value& value) { return static_cast<std::uint16_t>(as_whole(value, 1, 65'535)); }
+
 std::vector<NodeSpec> read_nodes(const std::vector<Section>& sections) {
   std::vector<NodeSpec> nodes;
   std::map<std::string, std::uint32_t> lines;  // Where each name and each address was first used.
   for (const Section& section : sections) {
-    section.allow({"name", "host", "port", "threads"});
+    section.allow({"name", "host", "port", "threads", "web_port"});
     const auto name = section.require("name", as_node_name);
     const auto host = section.require("host", as_host);
-    const auto port =
-        section.require("port", [](const Value& number) { return as_whole(number, 1, 65'535); });
+    const auto port = section.require("port", as_port);
+    const auto web_port = section.get("web_port", as_port);
     const auto threads =
         section.get("threads", [](const Value& n) { return as_whole(n, 1, limits::threads); });
     if (!name || !host || !port) continue;
-    for (const std::string& own : {"the name " + *name, fmt::format("the address {}:{}", *host, *port)}) {
+    std::vector claims{"the name " + *name, fmt::format("the address {}:{}", *host, *port)};
+    if (web_port) claims.push_back(fmt::format("the address {}:{}", *host, *web_port));
+    for (const std::string& own : claims) {
       const auto [first, is_new] = lines.emplace(own, section.location().line);
       if (!is_new) section.error({}, fmt::format("the node at line {} already has {}", first->second, own));
     }
-    nodes.push_back({*name, *host, static_cast<std::uint16_t>(*port), threads.value_or(1)});
+    nodes.push_back({*name, *host, *port, threads.value_or(1), web_port.value_or(0)});
   }
   return nodes;
 }
@@ -85,6 +89,7 @@ std::string cluster_file_text(const Cluster& cluster) {
   for (const NodeSpec& node : cluster.nodes) {
     nodes.push_back(toml::table{
         {"name", node.name}, {"host", node.host}, {"port", node.port}, {"threads", node.threads}});
+    if (node.web_port != 0) nodes.back().as_table()->insert("web_port", node.web_port);
   }
   const toml::table root{{"copies", cluster.copies},
                          {"hop", to_text(cluster.hop)},

@@ -36,6 +36,7 @@ Packer::Packer(const Plan& plan)
     : plan_(plan),
       fingerprint_(fingerprint(plan)),
       whole_(std::make_shared<const Bytes>(pack_bytes(to_bytes(plan), fingerprint_))),
+      legend_(make_legend(plan)),
       shards_of_(plan.cluster.nodes.size()) {
   for (const ShardSpec& shard : plan.shards) {
     for (const WorkerAddress copy : shard.copies) shards_of_.at(copy.node).push_back(shard.id);
@@ -44,7 +45,7 @@ Packer::Packer(const Plan& plan)
 
 Kit Packer::kit_for(NodeId node) const {
   if (node >= shards_of_.size()) throw Error("the plan has no node {}", node);
-  Kit kit{{plan_.name, fingerprint_, node, plan_.cluster}, whole_};
+  Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_}, whole_};
   for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
   return kit;
 }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "model/plan.hpp"
+#include "model/legend.hpp"
 
 namespace tw::folder {
 
@@ -17,6 +17,7 @@ struct NodePlan {
   NodeId node = 0;
   Cluster cluster;
   std::vector<ShardSpec> shards;  // Those with a copy on this node, by id.
+  Legend legend;
 };
 
 /// All that a node's folder is made from.
@@ -41,6 +42,7 @@ class Packer {
   const Plan& plan_;
   std::uint64_t fingerprint_;
   SharedBytes whole_;
+  Legend legend_;
   std::vector<std::vector<ShardId>> shards_of_;
 };
 

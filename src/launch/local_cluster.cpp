@@ -125,10 +125,11 @@ void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders)
 void LocalCluster::reserve_ports() {
   const Cluster last = config::load_cluster(cluster_file()).cluster.value_or(Cluster{});
   for (NodeSpec& node : plan_.cluster.nodes) {
-    const std::size_t position = ports_.size();
+    const std::size_t position = ports_.size() / 2;
+    const NodeSpec before = position < last.nodes.size() ? last.nodes[position] : NodeSpec{};
     node.host = "127.0.0.1";
-    node.port =
-        ports_.emplace_back(io_, position < last.nodes.size() ? last.nodes[position].port : 0).number();
+    node.port = ports_.emplace_back(io_, before.port).number();
+    node.web_port = ports_.emplace_back(io_, before.web_port).number();
   }
 }
 

@@ -6,6 +6,7 @@
 #include "launch/supervisor.hpp"
 #include "node/system_clock.hpp"
 #include "report/report.hpp"
+#include "trust/web_keys.hpp"
 
 namespace tw::launch {
 namespace {
@@ -15,6 +16,16 @@ void introduce(const LocalCluster& cluster, const Options& options) {
   fmt::print(stderr, "{} {} in {}: federates {}, shards {}, nodes {}\n",
              cluster.is_new() ? "Created" : "Resuming", plan.name, options.data.string(),
              plan.placements.size(), plan.shards.size(), plan.cluster.nodes.size());
+}
+
+/// The token is shown only on a terminal, since a log may have other readers.
+void tell_of_page(const LocalCluster& cluster) {
+  const NodeSpec& node = cluster.plan().cluster.nodes.front();
+  const std::filesystem::path token = trust::token_file(trust::keys_beside(cluster.cluster_file()));
+  const std::string address = fmt::format("http://{}:{}/", node.host, node.web_port);
+  if (::isatty(STDERR_FILENO) != 0)
+    return fmt::print(stderr, "Watch it at {}#token={}\n", address, trust::read_token(token));
+  fmt::print(stderr, "Watch it at {} with the token in {}\n", address, token.string());
 }
 
 void tell_how_it_ended(const std::optional<client::StopResult>& stop) {
@@ -41,6 +52,7 @@ int up(const Options& options) {
   const LocalCluster cluster{options};
   std::ofstream report_file = open_report(options.report);
   introduce(cluster, options);
+  tell_of_page(cluster);
 
   report::Watcher watcher{options.data, options.verify};
   const Outcome outcome = supervise(cluster, options, launched);

@@ -12,7 +12,8 @@ struct NodeSpec {
   std::string name;
   std::string host;
   std::uint16_t port = 0;
-  std::uint32_t threads = 1;  // For shards with deadlines. Bulk shards have one more.
+  std::uint32_t threads = 1;   // For shards with deadlines. Bulk shards have one more.
+  std::uint16_t web_port = 0;  // For its page and its metrics. Zero: it serves neither.
 };
 
 struct Cluster {

@@ -23,10 +23,9 @@ class Controls {
   std::optional<protocol::NodeStatus> answer(const protocol::Question& question);
   /// Several threads may call it at once.
   [[nodiscard]] protocol::NodeStatus status(const protocol::GetNode& asked) const;
-
- private:
   [[nodiscard]] protocol::NodeStatus without_copies() const;
 
+ private:
   const folder::DataFolder& folder_;
   std::map<std::uint32_t, WorkerThread>& workers_;
   const std::map<ShardId, WorkerThread*>& worker_of_;

@@ -19,6 +19,7 @@
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/meter.hpp"
+#include "node/monitor.hpp"
 #include "node/service_manager.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
@@ -74,6 +75,7 @@ class Node final : Overseer {
   std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
   Controls controls_{setup_.folder, workers_, worker_of_,
                      [this] { loop_.post([this] { restart("as an operator asks"); }); }};
+  Monitor monitor_{setup_, workers_, controls_};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -113,6 +115,7 @@ Node::Node(const Options& options, Legacy& legacy)
 std::optional<int> Node::run() {
   if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);
   open_shards();
+  monitor_.serve(options_);
   for (auto& [number, worker] : workers_) {
     for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
   }
@@ -140,7 +143,7 @@ std::optional<int> Node::run() {
 
 void Node::open_shards() {
   const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
-                                  setup_.folder, *this,          containment_};
+                                  setup_.folder, *this,          containment_,          setup_.legend};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;

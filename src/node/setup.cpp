@@ -64,6 +64,8 @@ Setup::Setup(const Options& options)
       listen_host(choose_host(options, station.cluster.nodes[station.node])) {
   folder::NodePlan part = folder.load_node_plan();
   shards = std::move(part.shards);
+  name = std::move(part.name);
+  legend = std::move(part.legend);
   if (options.federation.empty()) {
     require_fit(station.cluster, part.cluster);
     catalog = load_fitting_module(options.module, shards);

@@ -22,6 +22,8 @@ struct Setup {
   std::string listen_host;
   abi::Catalog catalog;
   std::vector<ShardSpec> shards;  // Those with a copy on this node.
+  std::string name;               // The federation's.
+  Legend legend;
   std::vector<Fault> faults;
 };
 

@@ -56,6 +56,7 @@ void WorkerThread::open(const ShardSpec& spec) {
   }
   copies_[spec.id] = {&spec, std::move(opened),
                       std::make_unique<IncidentFolder>(around_.folder, spec, [this] { loop_.wake(); })};
+  recorder_.add(spec);
   realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
 }
 
@@ -261,6 +262,8 @@ void WorkerThread::set_lags(Time now) {
 
 void WorkerThread::publish_counters() {
   if (const std::unique_lock lock{counters_mutex_, std::try_to_lock}) counters_ = worker_->counters();
+  recorder_.publish(net::monotonic(), worker_->counters(),
+                    [this](ShardId id) { return worker_->status(id, false); });
 }
 
 void WorkerThread::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -277,13 +280,27 @@ void WorkerThread::on_client_closed(shard::ClientId client, ShardId shard) {
 }
 
 void WorkerThread::released(const ShardSpec& shard, std::uint32_t federate, Tag tag) {
+  const Time now = clock_.unskewed();
+  recorder_.released(shard, federate, now - tag.time);
   if (!releases_) return;
   try {
-    releases_->record({shard.id, federate, tag.time, clock_.unskewed()});
+    releases_->record({shard.id, federate, tag.time, now});
   } catch (const std::exception& error) {
     spdlog::warn("release times are no longer recorded, so the report will count misses: {}", error.what());
     releases_.reset();
   }
+}
+
+void WorkerThread::timed_out(const ShardSpec& shard, const history::Timeout& timeout) {
+  ++recorder_.of_class(shard, timeout.federate).timeouts;
+}
+
+void WorkerThread::tardy(const ShardSpec& shard, const history::Tardy& tardy) {
+  ++recorder_.of_class(shard, tardy.federate).tardy.at(static_cast<std::size_t>(tardy.verdict));
+}
+
+void WorkerThread::overran(const ShardSpec& shard, const history::Overrun& overrun) {
+  ++recorder_.of_class(shard, overrun.federate).overruns.at(static_cast<std::size_t>(overrun.cause));
 }
 
 void WorkerThread::serving(const ShardSpec& shard, bool serving) {

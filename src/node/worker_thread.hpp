@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "folder/data_folder.hpp"
+#include "metrics/recorder.hpp"
 #include "net/transport.hpp"
 #include "node/containment.hpp"
 #include "node/fault.hpp"
@@ -41,6 +42,7 @@ struct Surroundings {
   folder::DataFolder& folder;
   Overseer& overseer;
   Containment& containment;
+  const Legend& legend;
 };
 
 /// One shard::Worker on a thread of its own, with real sockets, logs and clocks.
@@ -69,6 +71,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   [[nodiscard]] shard::Counters counters() const;
   /// Whether all its copies have, at some time, passed the restart rule.
   [[nodiscard]] bool recovered() const { return recovered_; }
+  [[nodiscard]] const metrics::Recorder& recorder() const { return recorder_; }
 
  private:
   struct Copy {
@@ -98,6 +101,9 @@ class WorkerThread final : net::Receiver, shard::Observer {
   void on_client_closed(shard::ClientId client, ShardId shard) override;
 
   void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override;
+  void timed_out(const ShardSpec& shard, const history::Timeout& timeout) override;
+  void tardy(const ShardSpec& shard, const history::Tardy& tardy) override;
+  void overran(const ShardSpec& shard, const history::Overrun& overrun) override;
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
   void quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) override;
@@ -116,6 +122,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   std::map<ShardId, Copy> copies_;
   std::set<ShardId> damaged_;
   std::optional<report::ReleaseScribe> releases_;
+  metrics::Recorder recorder_{around_.legend, net::monotonic()};
   std::unique_ptr<Shelf> shelf_;
   std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
 

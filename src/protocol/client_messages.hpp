@@ -146,6 +146,17 @@ struct ClockStatus {
   history::Bearing bearing;
   std::vector<skew::PeerOffset> alarms;  // Peers that are further from it than the declared skew.
   bool far_off = false;                  // The copy does no work until it is set.
+
+  /// Takes in what another copy on the same host says.
+  void include(const ClockStatus& told) {
+    if (std::tie(told.bearing.reference, told.bearing.offset.bound) <
+        std::tie(bearing.reference, bearing.offset.bound))
+      bearing = told.bearing;
+    far_off = far_off || told.far_off;
+    for (const skew::PeerOffset& peer : told.alarms) {
+      if (std::ranges::count(alarms, peer.node, &skew::PeerOffset::node) == 0) alarms.push_back(peer);
+    }
+  }
 };
 
 /// Why a leader runs nothing new, or runs late.

@@ -54,6 +54,10 @@ class Observer {
   /// A federate with a budget has had its work for `tag` committed and released; for a sink, its callback is
   /// next. After a crash the same tag may be reported again.
   virtual void released(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/) {}
+  /// These three records have been let out. After a crash the same one may be reported again.
+  virtual void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/) {}
+  virtual void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/) {}
+  virtual void overran(const ShardSpec& /*shard*/, const history::Overrun& /*overrun*/) {}
   /// This copy began to serve as leader, or ceased to.
   virtual void serving(const ShardSpec& /*shard*/, bool /*serving*/) {}
   /// A federate's request to stop the federation was committed.

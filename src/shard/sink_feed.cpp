@@ -86,6 +86,9 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
             if (step.second_phase == has_second_phase)
               observer.released(parts_.spec, step.federate, step.tag);
           },
+          [&](const history::Timeout& timeout) { observer.timed_out(parts_.spec, timeout); },
+          [&](const history::Tardy& tardy) { observer.tardy(parts_.spec, tardy); },
+          [&](const history::Overrun& overrun) { observer.overran(parts_.spec, overrun); },
           [&](const history::StopRequest& request) {
             observer.stop_requested(parts_.spec, request.federate);
             unrecorded_ = true;

@@ -7,6 +7,7 @@
 
 #include "trust/certificate.hpp"
 #include "trust/pem.hpp"
+#include "trust/web_keys.hpp"
 
 namespace tw::trust {
 namespace {
@@ -83,6 +84,8 @@ void Authority::provide_for(const std::vector<std::string>& nodes) {
     const fs::path file = identity_file(keys_, holder);
     if (!fs::exists(file) || time_left(read_certificate(file).get()) < renewal_margin) issue(holder);
   }
+  if (!fs::exists(token_file(keys_)))
+    write_pem(written_.emplace_back(token_file(keys_)), make_token() + '\n', Secrecy::secret);
 }
 
 void Authority::issue(const Holder& holder) {

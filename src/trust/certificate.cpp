@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "trust/web_keys.hpp"
+
 namespace tw::trust {
 namespace {
 
@@ -110,8 +112,11 @@ KeyPair make_identity(const Holder& holder, Duration valid_for, const KeyPair& a
       add_to_subject(certificate, NID_description, std::string{word} + pattern);
     }
   }
+  const std::string server_name =
+      fmt::format("DNS:{}", holder.role == Role::node ? common_server_name : "tagwarden-client");
   sign(certificate,
        {{NID_basic_constraints, "critical,CA:FALSE"},
+        {NID_subject_alt_name, server_name.c_str()},
         {NID_key_usage, "critical,digitalSignature"},
         {NID_ext_key_usage, holder.role == Role::node ? "serverAuth,clientAuth" : "clientAuth"},
         {NID_authority_key_identifier, "keyid"}},

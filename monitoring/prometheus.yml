@@ -1,0 +1,17 @@
+# Scrapes a federation's nodes. Copy web-token and trusted.pem from its keys folder to beside this file.
+rule_files: [alerts.yml]
+
+global:
+  evaluation_interval: 5s
+
+scrape_configs:
+  - job_name: tagwarden
+    scrape_interval: 5s
+    authorization:
+      credentials_file: web-token
+    scheme: https # Nodes that listen on loopback, as under `tagwarden up`, speak http.
+    tls_config:
+      ca_file: trusted.pem
+      server_name: tagwarden-node
+    static_configs:
+      - targets: ["quay.example:7480", "yard.example:7480", "gate.example:7480"] # Each host and web_port.

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "metrics/counts.hpp"
+#include "model/legend.hpp"
+#include "protocol/client_messages.hpp"
+#include "shard/environment.hpp"
+
+namespace tw::metrics {
+
+/// A node's figures, as its workers last published them.
+struct Figures {
+  Counts counts;
+  shard::Counters traffic;
+  std::map<ShardId, protocol::ShardStatus> copies;  // It leaves out those of a worker that has gone silent.
+  Duration silence{};                               // The longest since any worker published.
+};
+
+/// One worker's figures. The worker adds to plain counters and now and then publishes a copy, unless a reader
+/// is in the way: it never waits.
+class Recorder {
+ public:
+  /// A worker that has published nothing for this long is stuck. An idle one still wakes once a second.
+  static constexpr Duration patience = std::chrono::seconds{3};
+
+  /// `legend` outlives this. All times are monotonic.
+  Recorder(const Legend& legend, Duration now) : legend_(legend), published_at_(now) {}
+
+  /// Before anything is counted.
+  void add(const ShardSpec& shard);
+
+  void released(const ShardSpec& shard, std::uint32_t federate, Duration lag) {
+    const Row row = row_of(shard, federate);
+    BudgetCounts& counts = counts_.budgets[budget_rows_[row.budget]];
+    ++counts.lags.at(std::ranges::lower_bound(protocol::lag_bounds, lag) - protocol::lag_bounds.begin());
+    counts.on_time += lag <= legend_.budgets[row.budget].within ? 1 : 0;
+    counts.lag_seconds += std::chrono::duration<double>(std::max(lag, Duration{})).count();
+  }
+  ClassCounts& of_class(const ShardSpec& shard, std::uint32_t federate) {
+    return row(counts_.classes, row_of(shard, federate).federate_class);
+  }
+
+  /// It asks for statuses only once a second, since each costs a pass over the shard's federates.
+  void publish(Duration now, const shard::Counters& traffic,
+               const std::function<protocol::ShardStatus(ShardId)>& status_of);
+
+  /// Any thread may call it.
+  void add_to(Figures& figures, Duration now) const;
+
+ private:
+  struct Row {
+    std::uint32_t budget = none;
+    std::uint32_t federate_class = 0;
+  };
+
+  [[nodiscard]] Row row_of(const ShardSpec& shard, std::uint32_t federate) const {
+    return rows_.find(shard.id)->second[federate];
+  }
+
+  const Legend& legend_;
+  std::map<ShardId, std::vector<Row>> rows_;
+  std::vector<std::uint32_t> budget_rows_;  // Each budget's position in `counts_`.
+  Counts counts_;
+  Duration next_census_ = Duration::min();
+
+  mutable std::mutex mutex_;
+  Figures published_;
+  Duration published_at_;
+};
+
+}  // namespace tw::metrics

@@ -1,0 +1,42 @@
+#pragma once
+
+// What a node has counted since its process started, in the shards that it has led.
+
+#include <array>
+#include <vector>
+
+#include "history/notes.hpp"
+
+namespace tw::protocol {
+
+/// The upper ends of the lag buckets. One more takes the rest.
+inline constexpr auto lag_bounds = [] {
+  using namespace std::chrono_literals;
+  return std::to_array<Duration>({500us, 1ms,  2ms,  3ms,   4ms,   5ms,   7500us, 10ms, 15ms,   20ms, 30ms,
+                                  40ms,  50ms, 75ms, 100ms, 150ms, 250ms, 500ms,  1s,   2500ms, 10s});
+}();
+
+inline constexpr std::size_t overrun_cause_count = 4;
+
+struct BudgetCounts {
+  std::uint32_t id = 0;  // In Legend::budgets.
+  std::array<std::uint64_t, lag_bounds.size() + 1> lags{};
+  std::uint64_t on_time = 0;
+  double lag_seconds = 0;  // Their sum.
+};
+
+/// They belong to the receiver.
+struct ClassCounts {
+  std::uint32_t id = 0;  // In Legend::classes.
+  std::uint64_t timeouts = 0;
+  std::array<std::uint64_t, history::verdict_count> tardy{};
+  std::array<std::uint64_t, overrun_cause_count> overruns{};
+};
+
+/// Only for what has a copy on the node. Both are in order of id.
+struct Counts {
+  std::vector<BudgetCounts> budgets;
+  std::vector<ClassCounts> classes;
+};
+
+}  // namespace tw::protocol

@@ -1,0 +1,82 @@
+"""The shipped scrape settings and alert rules, in a real Prometheus."""
+
+import json
+import re
+import subprocess
+import unittest
+from pathlib import Path
+from urllib.parse import quote
+
+from rig import LATE, ROOT, Rig, eventually, get
+
+SHIPPED = ROOT / "monitoring"
+
+
+class PrometheusTest(Rig):
+    def start_prometheus(self):
+        """With the shipped files, but for the targets and the pace."""
+        settings = (SHIPPED / "prometheus.yml").read_text().replace("5s", "200ms")
+        targets = [f"127.0.0.1:{port}" for port in self.ports]
+        settings = re.sub(r"targets: .*", f"targets: {json.dumps(targets)}", settings)
+        (self.keys / "prometheus.yml").write_text(settings)
+        (self.keys / "alerts.yml").write_text(re.sub(r" +for: .*\n", "", (SHIPPED / "alerts.yml").read_text()))
+        prometheus = self.start("prometheus", "--config.file", self.keys / "prometheus.yml",
+                                "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:0")
+        found = eventually("Prometheus", lambda: re.search(
+            r'"Listening on" address=127.0.0.1:(\d+)(?s:.*)Server is ready', prometheus.log.read_text()))
+        self.prometheus = int(found[1])
+
+    def query(self, expression):
+        answer = json.loads(get(self.prometheus, "/api/v1/query?query=" + quote(expression)).text)
+        return [(row["metric"], float(row["value"][1])) for row in answer["data"]["result"]]
+
+    def value(self, expression):
+        return sum(value for _, value in self.query(expression))
+
+    def await_alert(self, name):
+        return eventually(name, lambda: self.query(f'ALERTS{{alertname="Tagwarden{name}"}}'))[0][0]
+
+    def test_it_scrapes_over_tls_what_the_logs_say_and_raises_alerts(self):
+        self.keys.mkdir(parents=True)
+        for node in range(3):
+            (self.keys / f"web-node{node}.pem").symlink_to(f"node-node{node}.pem")
+        up = self.up("--nodes=3", LATE)
+        self.start_prometheus()
+        eventually("every node", lambda: self.value("up") == 3)
+
+        def agrees_with_the_logs():
+            incidents = json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
+            logged = [sum(incident[kind] for incident in incidents) for kind in ("timeouts", "tardy")]
+            counted = [self.value(f'tagwarden_{kind}_total{{class="merger"}}') for kind in ("timeouts", "tardy")]
+            return min(logged) > 0 and logged == counted
+        eventually("the counts in the logs", agrees_with_the_logs)
+        self.assertGreater(self.value('tagwarden_tardy_total{verdict="late sender"}'), 0)
+        self.assertGreater(self.value('tagwarden_on_time_total{budget="beat"}'), 0)
+        eventually("a leader for each shard", lambda: self.value("sum(tagwarden_shard_leader)") == self.value(
+            "count(count by (shard) (tagwarden_shard_copies))"))
+
+        rules = (SHIPPED / "alerts.yml").read_text()
+        for name in sorted(set(re.findall(r"tagwarden_\w+", rules))):
+            eventually(name, lambda: self.query(name))
+        groups = json.loads(get(self.prometheus, "/api/v1/rules").text)["data"]["groups"]
+        self.assertEqual({rule["health"] for rule in groups[0]["rules"]}, {"ok"})
+
+        nodes = Path(f"/proc/{up.pid}/task/{up.pid}/children").read_text().split()
+        subprocess.run(["kill", "-STOP", nodes[0]], check=True)
+        self.addCleanup(subprocess.run, ["kill", "-CONT", nodes[0]])
+        self.await_alert("NodeDown")
+        self.assertEqual(self.await_alert("CopyBehind")["federation"], "trial")
+
+    def test_promtool_accepts_the_metrics_whatever_the_name(self):
+        self.up(name='a "b"\\\n')
+        text = eventually("a leader", lambda: (
+            text := get(self.ports[0], "/metrics", self.bearer()).text) and "shard_lag" in text and text)
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+        self.assertIn(r'federation="a \"b\"\\\n"', text)
+
+    def test_the_rules_fire_when_they_should(self):
+        subprocess.run(["promtool", "test", "rules", ROOT / "tests/monitoring/alerts_test.yml"], check=True)
+
+
+if __name__ == "__main__":
+    unittest.main()

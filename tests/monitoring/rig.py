@@ -1,0 +1,120 @@
+"""A small federation on real processes, in which one sender is late for a while."""
+
+import http.client
+import json
+import os
+import subprocess
+import tempfile
+import time
+import tomllib
+import unittest
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("TAGWARDEN_BUILD", ROOT / "build"))
+TAGWARDEN = BUILD / "bin" / "tagwarden"
+LATE = "--fault=at=500ms,federates=late,delay=400ms,for=500ms"
+
+FEDERATION = """
+name = {name}
+module = "{module}"
+
+[federate.late]
+type = "Counter"
+
+[federate.prompt]
+type = "Counter"
+
+[federate.merger]
+type = "Merger"
+maxwait = "100ms"
+
+[federate.drain]
+type = "Drain"
+
+[[connect]]
+from = "late"
+to = "merger.left"
+apart = true
+
+[[connect]]
+from = "prompt"
+to = "merger.right"
+
+[[connect]]
+from = "merger"
+to = "drain"
+
+[budget.beat]
+federates = "drain"
+within = "150ms"
+"""
+
+
+def eventually(what, look):
+    """Returns the first true thing that `look` gives, in far more time than that could need."""
+    deadline = time.monotonic() + 90
+    while True:
+        try:
+            if found := look():
+                return found
+        except ConnectionError:
+            pass
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting for {what}")
+        time.sleep(0.05)
+
+
+def get(port, path, headers=None, method="GET", tls=None):
+    """Returns the response, with its `text`."""
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+    try:
+        if tls:
+            connection.connect()
+            connection.sock = tls.wrap_socket(connection.sock, server_hostname="tagwarden-node")
+        connection.request(method, path, headers=headers or {})
+        response = connection.getresponse()
+        response.text = response.read().decode()
+        return response
+    finally:
+        connection.close()
+
+
+class Rig(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.data = self.folder / "data"
+        self.keys = self.data / "keys"
+
+    def start(self, *command):
+        """Returns the process, whose `log` is all that it prints."""
+        with tempfile.NamedTemporaryFile(dir=self.folder, delete=False) as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log, cwd=self.folder)
+        process.log = Path(log.name)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def write_federation(self, name="trial"):
+        file = self.folder / "federation.toml"
+        file.write_text(FEDERATION.format(name=json.dumps(name), module=BUILD / "lib" / "watched.so"))
+        return file
+
+    def up(self, *arguments, name="trial"):
+        up = self.start(TAGWARDEN, "up", self.write_federation(name), "--data", self.data, *arguments)
+        self.addCleanup(up.wait)
+        self.addCleanup(up.terminate)
+        eventually("the cluster", lambda: "ready after" in up.log.read_text() or up.poll() is not None)
+        self.assertIsNone(up.poll(), up.log.read_text())
+        nodes = tomllib.loads((self.data / "cluster.toml").read_text())["node"]
+        self.ports = [node["web_port"] for node in nodes]
+        return up
+
+    def token(self):
+        return (self.keys / "web-token").read_text().strip()
+
+    def bearer(self):
+        return {"Authorization": f"Bearer {self.token()}"}
+
+    def tagwarden(self, *arguments):
+        return subprocess.run([TAGWARDEN, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
