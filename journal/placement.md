@@ -45,10 +45,10 @@ alternate which neighbour comes first. A node with one realtime thread has one r
 goes to one neighbour. Halving the shard would spread it, but would put a commit on paths that now have none; this was not
 measured.
 
-## Not solved: billing's hubs
+## Billing's hubs
 
 At scale 10 the busiest bulk shard has 142 links: accounts follow their 150 tallies, and the ledger hears them all. Weighting
 ties between bulk federates ten times more, and those from realtime to bulk a hundred times less, only took the most peers
 from 145 to 105, and raised the 99th percentile from 67 to 91. It was dropped. The planner overrates a tally 200-fold,
 because it cannot know that moves are rare, and so never packs tallies. These links carry little but frontiers, so sending
-those less often to shards with no deadline looks the better cure.
+those less often to shards with no deadline looked the better cure, and [that was built](scale.md).

@@ -1,0 +1,62 @@
+# Scale
+
+The aim was that nothing about a node grows with the cluster, and that the port is healthy on one-core machines. The first is nearly met. The second is not.
+Figures are single runs of 7 to 30 s on rented virtual machines, whose noise is large: the same build gave 99.81% and 99.96% on time within minutes.
+
+## Starting and reporting
+
+Every host planned the whole federation at `init`, and read the federation file and the whole plan at each start: 227 MiB at scale 10. Now `pack` cuts the plan once, and a node starts in 14 MiB (a035af6).
+
+- A cache of "the files have not changed" would have kept one way to start. It still reads every table, so `--module` leaves the file out, and says so.
+- The whole plan stays in every folder, unread. Giving it to only a few nodes would have broken drivers and certificates with patterns, which look names up locally. Compressed it is 6 MB.
+
+For the report, each host checks its own copies and the merge compares digests (45aa2c7). Keeping the verifier's sum for each entry of each link would name the entry in a mismatch, but comes to
+some 50 KB a second for a node, which cannot be compressed. One sum for each link is 16 bytes. The price is that both ends need their whole history.
+
+## What the machines were short of
+
+The first run, scale 0.1 on 16 machines, had 30% on time. The engine hardly showed in the profile. A node made 1,500 syncs and 5,000 to 7,000 packets a second, each about 100 µs, and past
+75% busy its host throttled it for tens of milliseconds. A timer alone, at 0% or 50% load, was late by over 20 ms once in 2,000 machine-seconds, so those stalls were of our making.
+
+| 16 machines, scale 0.1, TCP, before leases | On time | Informed | Batches/s | Packets/s |
+|---|---|---|---|---|
+| Logs on a loop device | 30% | 23% | 552 | 5,000 |
+| On the machine's own disk, as in all later runs | 95.2% | 67% | 541 | 7,100 |
+| A batch that nobody awaits stays open | 99.25% | 89% | 408 | 5,600 |
+| And parcels to bulk shards every 50 ms | 99.39% | 91% | 400 | 5,400 |
+| And one batch on its way at a time | 99.91% | 97.5% | 335 | 4,500 |
+| Or, in its place, 2 ms between batches | 99.96% | 95.5% | 340 | 4,700 |
+
+A fixed spacing does as well, but delays a shard that is idle, and was worse in a second pair of runs (98.7% against 99.7%). With logs in memory the same build was 100% on time and informed, which pointed at
+syncs. Leases then took most of those away, and left packets: three quarters were entries and their receipts.
+
+| 100 machines, scale 1, datagrams and leases | On time | Informed | Packets/s: median, most |
+|---|---|---|---|
+| Open batches, and hubs spared | 98.9% | 79% | 6,400, 9,400 |
+| And one batch on its way (both af252b4) | 99.54% | 88% | 5,600, 9,300 |
+| And one follower fed in groups, with 2.5 ms of patience (e0db18f) | 99.81-99.96% | 94.6-98.8% | 4,000, 6,600 |
+| The same with 4 ms | 99.52% | 94% | 4,000, 6,300 |
+| The same with `reserve = "10ms"` | 99.71% | 92% | 4,000, 6,600 |
+| The same with logs in memory | 99.95% | 98.4% | 4,000, 6,200 |
+
+Patience now follows the usual wait, since a round trip over 2.5 ms switched the saving off. That was not measured by itself.
+
+Spacing for every link to a bulk shard would have slowed any federation that waits `forever`. So only a shard with more than 8 links is spared, and by their number.
+
+The simulator took the time of a batch's write for the time of its steps, and failed as soon as batches stayed open. Widening its limit to 25 ms would have blinded it. It now compares the
+log with when each federate's code was seen to run. The first spacing, 20 ms, fell on a test's maxwait of 20 ms and cost that timeout a little. Round numbers will often meet like that, hence 25.
+
+## What is left
+
+- **The network.** A ring of bare UDP senders on the 100 machines, 4,000 packets a second each, had 34 silences over 20 ms in 20 s, the longest 115 ms, while the machines themselves ran on. Each such
+  silence times out a zone, so 99.9% informed cannot be had there. We did not separate this share of the late decisions from our own.
+- **Timeouts feed themselves.** One ends the lease, and the next batches wait for three disks. With 1 ms of delay the yard times out all the time, and the brakes' median lag goes from 8 to 19 ms.
+- **A full core does not recover.** At scale 1 on 16 machines leaders miss two heartbeats, their followers start to replay, and elections never settle.
+- **Sockets follow links.** A link's ends call all three copies of the other, so billing's hubs hold 275 sockets on 100 machines, against a median of 117.
+
+## Found only at size
+
+- `stop` called every shard at once. With 1,000 nodes on one overloaded box it never got an answer in time; with 100 machines the first shards stood at the tag for 2 s while the last were being called. It now
+  calls 32 at a time, and proposes after that (bcd560a).
+- Grouping incidents was quadratic when all nodes stall together: 96 s for 1,000 summaries, and 0.5 s after 1ac3dfb.
+- A wrong guess: hosts' timelines seemed 6 ms apart. The script had read each host's copies of its neighbours' shards as its own.
