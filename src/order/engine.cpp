@@ -72,7 +72,7 @@ bool Engine::run(Time heard) {
     }
     cursor_ = next;
     agenda_[next] = false;
-    scout_.step_on();
+    scout_.step_on(backlog_front() != forever);
     stepped |= visit(federate);
   }
   return true;
@@ -92,6 +92,7 @@ bool Engine::run_urgent(Time heard) {
 }
 
 bool Engine::begin_sweep(Time heard) {
+  backlog_front_.end_sweep(now());
   const Time first_alarm = wakes_.next();
   // A sweep gives each federate one tag, so readers would never gain on their sources while each let a tick
   // in.
@@ -105,6 +106,7 @@ bool Engine::begin_sweep(Time heard) {
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));
   if (agenda_.any()) return true;
+  backlog_front_.clear();
   waits_.caught_up();
   return false;
 }
@@ -156,6 +158,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   const Duration old_maxwait = member.maxwait;
   const bool had_ended = member.ended;
   stepper_.finish(recorder_.logged_time());
+  if (consumed > 0) backlog_front_.count_step(stepper_.present().front()->queue.next_tag(), now());
   record_effects(federate, tag, old_maxwait, had_ended);
 }
 
@@ -312,8 +315,12 @@ Tag Engine::oldest_event() const {
 
 bool Engine::reached_stop() const {
   if (!state_.stop || now() <= state_.stop->time) return false;
-  if (std::exchange(stop_checked_at_, activity_) != activity_) reached_stop_ = oldest_event() > *state_.stop;
-  return reached_stop_;
+  if (std::exchange(stop_checked_at_, activity_) == activity_) return reached_stop_;
+  const std::size_t all = state_.members.size();
+  for (std::size_t left = all; left > 0; --left, short_of_stop_ = (short_of_stop_ + 1) % all) {
+    if (!is_past_stop(state_.members[short_of_stop_].next_event())) return reached_stop_ = false;
+  }
+  return reached_stop_ = true;
 }
 
 }  // namespace tw::order

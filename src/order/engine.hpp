@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "order/backlog_front.hpp"
 #include "order/dispatch.hpp"
 #include "order/scout.hpp"
 #include "order/waits.hpp"
@@ -35,6 +36,8 @@ class Engine {
   [[nodiscard]] Time horizon() const { return horizon_; }
   /// When the clock next lets a federate start a tag.
   [[nodiscard]] Time next_event() { return wakes_.next(); }
+  /// How far it has got, if it is swamped with queued messages; otherwise `forever`.
+  [[nodiscard]] Time backlog_front() const { return backlog_front_.position(); }
   /// When `run` next has work, if nothing arrives.
   [[nodiscard]] Time next_wake() { return std::min(wakes_.next(), waits_.next_deadline()); }
 
@@ -115,6 +118,7 @@ class Engine {
   Dispatch dispatch_;
   Stepper stepper_;
   Scout scout_;
+  BacklogFront backlog_front_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Tag paused_after_ = Tag::never();
@@ -123,7 +127,8 @@ class Engine {
   Tag inherited_;  // Earlier leaders ran no tag from this one on.
   std::uint64_t activity_ = 0;
   std::uint64_t results_ = 0;
-  // `oldest_event` visits every federate, so `reached_stop` asks again only when its answer may have changed.
+  // `reached_stop` looks again only when its answer may have changed, and first where it last found work.
+  mutable std::size_t short_of_stop_ = 0;
   mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.
   mutable bool reached_stop_ = false;
   std::vector<std::pair<std::uint32_t, std::uint16_t>> skipping_timers_;

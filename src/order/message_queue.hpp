@@ -45,6 +45,11 @@ class MessageQueue {
   }
   void prefetch() const {
     if (first_ != nullptr) tw::prefetch<2>(first_);
+    if (has_copies_) tw::prefetch(copies_.get());
+  }
+  /// The link after that.
+  void prefetch_copy() const {
+    if (has_copies_) copies_->prefetch();
   }
 
   void push(const Message& message, Shelf& shelf);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <unordered_map>
+#include <vector>
 
 #include "history/notes.hpp"
 
@@ -43,6 +45,8 @@ class Mishaps {
 
   void add(const history::Overrun& overrun, Time now) {
     ++overruns;
+    // Every step of a shard that is behind comes here, in the order of the federates.
+    if (overrun.federate >= overran_.size()) overran_.resize(overrun.federate + 1);
     overran_[overrun.federate] = {now, overrun};
   }
 
@@ -53,8 +57,7 @@ class Mishaps {
   }
 
   [[nodiscard]] const Overran* last_overrun(std::uint32_t federate) const {
-    const auto found = overran_.find(federate);
-    return found == overran_.end() ? nullptr : &found->second;
+    return federate < overran_.size() && overran_[federate] ? &*overran_[federate] : nullptr;
   }
 
   std::uint64_t timeouts = 0;
@@ -65,7 +68,7 @@ class Mishaps {
   static std::uint64_t key(std::uint64_t federate, std::uint32_t input) { return (federate << 32U) | input; }
 
   std::unordered_map<std::uint64_t, OfInput> inputs_;
-  std::unordered_map<std::uint32_t, Overran> overran_;
+  std::vector<std::optional<Overran>> overran_;  // By federate.
 };
 
 }  // namespace tw::order

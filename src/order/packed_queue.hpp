@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "base/shelf.hpp"
 #include "tagwarden/time.hpp"
 
@@ -27,6 +28,7 @@ class PackedQueue {
   /// Tag::never() if it is empty.
   [[nodiscard]] Tag next_tag() const { return next_tag_; }
   [[nodiscard]] Message front() const { return unpack(head_, front_); }
+  void prefetch() const { tw::prefetch<3>(head_.data() + front_); }
 
   void push(const Message& message, Shelf& shelf) {
     if (!empty()) return push_behind(message, shelf);

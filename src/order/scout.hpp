@@ -23,7 +23,7 @@ class Scout {
   }
 
   /// Call once for each visit.
-  void step_on() {
+  void step_on(bool queues_are_deep = false) {
     if (at_ != Agenda::npos) at_ = agenda_.find_next(at_);
     if (at_ == Agenda::npos) return;
     const Member* newest = met_[++count_ % met_.size()] = &state_.members[at_];
@@ -39,6 +39,9 @@ class Scout {
     if (const Member* member = met(2)) {
       for (const Input& input : first_few(member->inputs)) input.queue.prefetch();
       if (const ChannelState* channel = first_channel(member)) prefetch<2>(channel);
+    }
+    if (const Member* member = met(3); member != nullptr && queues_are_deep) {
+      for (const Input& input : first_few(member->inputs)) input.queue.prefetch_copy();
     }
     if (const ChannelState* channel = first_channel(met(3))) prefetch<2>(channel->readers.data());
     if (const ChannelState* channel = first_channel(met(4))) {

@@ -31,6 +31,12 @@ MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
   return type;
 }
 
+std::size_t count_inputs(const ShardSpec& shard) {
+  std::size_t inputs = 0;
+  for (const FederateSpec& federate : shard.federates) inputs += federate.inputs.size();
+  return inputs;
+}
+
 /// The part of `all` that was added since it had `start` items.
 template <class T>
 std::span<T> added_since(std::vector<T>& all, std::size_t start) {
@@ -44,20 +50,18 @@ void check_types(const ShardSpec& spec, const abi::Catalog& catalog) {
 }
 
 State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog_shelf, const Barred& barred)
-    : spec(shard), shelf(backlog_shelf), channels(shard.all_channels()) {
+    : spec(shard), shelf(backlog_shelf, count_inputs(shard)), channels(shard.all_channels()) {
   types_.reserve(spec.types.size());
   for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
 
   // Members point into these, so they must not move.
-  std::size_t inputs = 0;
   std::size_t timers = 0;
   std::size_t outputs = 0;
   for (const FederateSpec& federate : spec.federates) {
-    inputs += federate.inputs.size();
     timers += federate.timers.size();
     outputs += federate.outputs.size();
   }
-  inputs_.reserve(inputs);
+  inputs_.reserve(count_inputs(spec));
   timers_.reserve(timers);
   outputs_.reserve(outputs);
   members.reserve(spec.federates.size());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "order/member.hpp"
+#include "order/shared_shelf.hpp"
 #include "order/user_code.hpp"
 
 namespace tw::order {
@@ -37,6 +38,7 @@ void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
 class State {
  public:
   /// The state before the first entry. Throws Error if the catalog's types do not fit the spec.
+  /// `shelf` outlives it.
   State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Barred& barred = {});
   ~State();
   State(const State&) = delete;
@@ -58,7 +60,7 @@ class State {
   void release(std::uint32_t federate);
 
   const ShardSpec& spec;
-  Shelf& shelf;  // For long backlogs. It outlives the state.
+  SharedShelf shelf;  // For long backlogs.
   PayloadPool pool;
   std::vector<Member> members;
   std::vector<ChannelState> channels;

@@ -172,6 +172,16 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
   parts_.reply_after_commit(client, std::move(answer));
 }
 
+void IngressDesk::turn_away(ClientId client, std::string reason) {
+  std::uint64_t next = 0;
+  if (const auto found = connections_.find(client); found != connections_.end()) {
+    if (std::exchange(found->second.refused, true)) return;
+    const auto session = parts_.tables.sessions.find(found->second.session);
+    if (session != parts_.tables.sessions.end()) next = session->second.saved + 1;
+  }
+  parts_.reply_after_commit(client, protocol::Refused{next, true, std::move(reason)});
+}
+
 void IngressDesk::close(ClientId client) {
   const Connection* connection = connection_of(client);
   if (connection == nullptr) return;

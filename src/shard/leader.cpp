@@ -54,7 +54,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       clock_log_(parts_, seat.clock),
       links_(parts_, seat.consensus.term(), epoch_, clock_log_, seat.counters,
              [this](std::string reason) { failure_ = std::move(reason); }),
-      ingress_(parts_),
+      admission_(parts_, links_, seat.clock.source(), [this] { return no_room(); }),
       subscriptions_(parts_, seat.node, seat.trimmer),
       sinks_(parts_, seat.clock.source()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
@@ -120,12 +120,22 @@ void Leader::apply_quota() {
   links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
 }
 
+Time Leader::admit(Time start) {
+  const std::size_t full = gate_.batch().size() + batch_bytes;
+  Time now = start;
+  for (; admission_.has_due() && now - start < slice && gate_.batch().size() < full; now = read_clock())
+    admission_.admit_some();
+  return now;
+}
+
 void Leader::run_federates(Time heard, Time start) {
   clock_log_.update();
+  start = admit(start);
   const std::size_t full = gate_.batch().size() + batch_bytes;
-  for (int runs = 1; (has_work_ = engine_.run(heard)); ++runs) {
+  for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard)); ++runs) {
     if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
   }
+  has_work_ = has_work_ || admission_.has_due();
   if (!has_work_ || engine_.horizon() >= engine_.now() - far_behind) {
     caught_up_by_.reset();
   } else if (!caught_up_by_) {
@@ -234,7 +244,7 @@ void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteVie
   if (!serving() || failure_ || wants_replay_) return;
   read_clock();
   if (may_log()) clock_log_.update();
-  links_.receive(from, envelope, message, monotonic());
+  admission_.on_link_frame(from, envelope, message);
 }
 
 std::optional<std::string> Leader::no_room() const {
@@ -254,21 +264,17 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
   if (wants_replay_) return;
   read_clock();
   std::visit(
-      Overloaded{
-          [&](const protocol::OpenSession& open) { ingress_.open(client, open); },
-          [&](const protocol::Publish& publish) { ingress_.publish(client, publish, permit, no_room()); },
-          [&](const protocol::GetProgress& asked) { ingress_.tell_progress(client, asked, permit); },
-          [&](const protocol::CloseSession&) { ingress_.close(client); },
-          [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
-          [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
-          [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
-          [&](const protocol::StopAt& stop) {
-            stop_at(stop.tag);
-            gate_.after_commit(std::move(answer));
-          },
-          [&](const protocol::Release& release) {
-            release_federate(client, release.federate, std::move(answer));
-          }},
+      Overloaded{[&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
+                 [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
+                 [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
+                 [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
+                 [&](const protocol::StopAt& stop) {
+                   stop_at(stop.tag);
+                   gate_.after_commit(std::move(answer));
+                 },
+                 [&](const protocol::Release& release) {
+                   release_federate(client, release.federate, std::move(answer));
+                 }},
       request);
 }
 
@@ -287,7 +293,7 @@ void Leader::quarantine(std::uint32_t federate, const std::string& reason) {
 }
 
 void Leader::on_client_closed(ClientId client) {
-  ingress_.forget(client);
+  admission_.forget(client);
   subscriptions_.forget(client);
 }
 

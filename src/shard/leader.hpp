@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "shard/admission.hpp"
 #include "shard/host_clock.hpp"
-#include "shard/ingress_desk.hpp"
 #include "shard/lease_keeper.hpp"
 #include "shard/links.hpp"
 #include "shard/replayer.hpp"
@@ -85,6 +85,8 @@ class Leader {
   [[nodiscard]] protocol::Hold hold() const;
   [[nodiscard]] std::vector<protocol::Backlog> backlogs() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
+  /// Lets in, for a moment, what had to wait and is now needed. Returns the time.
+  Time admit(Time start);
   void run_federates(Time heard, Time start);
   bool may_catch_up();
   /// Whether anything outside the shard waits for the open batch.
@@ -101,7 +103,7 @@ class Leader {
   LeaseKeeper lease_keeper_;
   ClockLog clock_log_;
   Links links_;
-  IngressDesk ingress_;
+  Admission admission_;
   Subscriptions subscriptions_;
   SinkFeed sinks_;
   Snapshotter snapshotter_;

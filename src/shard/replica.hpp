@@ -33,6 +33,8 @@ class Replica {
   bool keep_incidents() { return !halted_ && incidents_.poll(consensus_->committed()); }
   /// Sends some old entries to copies that no commit waits for. Returns whether it did.
   bool feed_lagging_copies();
+  /// It leads in place of the planned leader.
+  [[nodiscard]] bool is_guest() const { return leader_ && self_ != spec_.copies.front(); }
 
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);

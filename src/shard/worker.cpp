@@ -60,7 +60,16 @@ bool Worker::use_spare_time() {
   for (auto& [shard, replica] : replicas_) worked |= replica->catch_up(heard_);
   // Federates wait for that work, and nobody for a third copy or the incident log.
   constexpr unsigned turns_per_feed = 8;
-  if (worked && ++contested_turns_ % turns_per_feed != 0) return true;
+  if (worked && ++contested_turns_ % turns_per_feed != 0) {
+    // But a shard that is here as a guest may be the very cause of the backlog, and leaves only once it is
+    // fed.
+    constexpr int portions_for_guest = 4;
+    for (auto& [shard, replica] : replicas_) {
+      for (int left = portions_for_guest; left > 0 && replica->is_guest() && replica->feed_lagging_copies();)
+        --left;
+    }
+    return true;
+  }
   for (auto& [shard, replica] : replicas_) {
     worked |= replica->feed_lagging_copies();
     worked |= replica->keep_incidents();
