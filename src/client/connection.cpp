@@ -1,5 +1,7 @@
 #include "client/connection.hpp"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
@@ -77,6 +79,16 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
                               self->reading_ = false;
                               self->read();
                             });
+  }
+
+  [[nodiscard]] bool connected() const { return connected_; }
+
+  Duration since_acknowledged() {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (!connected_ || ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+      return forever;
+    return std::chrono::milliseconds{info.tcpi_last_ack_recv};
   }
 
   Bytes outgoing;
@@ -202,6 +214,10 @@ void Connection::pause(bool paused) {
 Duration Connection::silence() const {
   return socket_->paused ? Duration{} : steady_now() - socket_->heard_at;
 }
+
+Duration Connection::dead_air() const { return std::min(silence(), socket_->since_acknowledged()); }
+
+bool Connection::reached() const { return socket_->connected(); }
 
 bool Connection::refused() const { return socket_->refused; }
 

@@ -46,6 +46,10 @@ class Connection {
 
   /// How long nothing has arrived. Time spent paused does not count.
   [[nodiscard]] Duration silence() const;
+  /// The same, but TCP's own acknowledgements count too. Those come from a node that is paused or busy.
+  [[nodiscard]] Duration dead_air() const;
+  /// Whether the node's host has answered at all.
+  [[nodiscard]] bool reached() const;
   /// Whether it closed over a certificate, or because the node would not have it.
   [[nodiscard]] bool refused() const;
   /// Valid once a frame has come.

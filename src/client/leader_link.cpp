@@ -15,6 +15,9 @@ constexpr Duration stuck_probe = 2s;
 /// A search that lasts longer is an outage and not a failover, and any deposed leader has stepped down.
 constexpr Duration long_search = 1s;
 constexpr Duration slow_retry = 100ms;
+/// By then TCP has resent once in vain.
+constexpr Duration dead_line = 500ms;
+constexpr Duration redial = 150ms;
 
 }  // namespace
 
@@ -72,6 +75,7 @@ void LeaderLink::tick() {
   }
   searched_at_ = steady_now();
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    keep_spare(copy);
     if (copy == leader_) continue;
     if (copies_[copy].connection && copies_[copy].connection->silence() > stuck_probe) drop(copy, "");
     ask(copy);
@@ -81,15 +85,46 @@ void LeaderLink::tick() {
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
 
+std::unique_ptr<Connection> LeaderLink::dial(std::size_t copy) {
+  const auto self = std::make_shared<const Connection*>();
+  const auto is_spare = [this, copy, self] { return copies_[copy].spare.get() == *self; };
+  const auto on_frame = [this, copy, is_spare](ByteView frame) {
+    Copy& target = copies_[copy];
+    const bool takes_over = is_spare();
+    std::unique_ptr<Connection> spare = std::move(target.spare);
+    if (takes_over) {
+      drop(copy, "");
+      target.connection = std::move(spare);
+      target.asked = true;
+    }
+    this->on_frame(copy, frame);
+  };
+  const auto on_closed = [this, copy, is_spare](const std::string& cause) {
+    if (is_spare()) return copies_[copy].spare.reset();
+    drop(copy, cause);
+  };
+  auto connection = std::make_unique<Connection>(io_, topology_.address_of(copies_[copy].node),
+                                                 protocol::ShardPurpose{shard_}, topology_.credentials,
+                                                 &topology_, Connection::Handlers{on_frame, on_closed});
+  *self = connection.get();
+  return connection;
+}
+
+void LeaderLink::keep_spare(std::size_t copy) {
+  Copy& target = copies_[copy];
+  if (!target.connection || !target.asked ||
+      target.connection->dead_air() < (target.connection->reached() ? dead_line : redial))
+    return;
+  if (target.spare && target.spare->silence() < (target.spare->reached() ? stuck_probe : redial)) return;
+  target.spare = dial(copy);
+  target.spare->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
+}
+
 void LeaderLink::ask(std::size_t copy) {
   Copy& target = copies_[copy];
   if (!target.connection) {
     target.asked = false;
-    target.connection = std::make_unique<Connection>(
-        io_, topology_.address_of(target.node), protocol::ShardPurpose{shard_}, topology_.credentials,
-        &topology_,
-        Connection::Handlers{.frame = [this, copy](ByteView frame) { on_frame(copy, frame); },
-                             .closed = [this, copy](const std::string& cause) { drop(copy, cause); }});
+    target.connection = dial(copy);
   }
   if (!std::exchange(target.asked, true))
     target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
@@ -131,6 +166,7 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
 
 void LeaderLink::drop(std::size_t copy, const std::string& state) {
   copies_[copy].connection.reset();
+  copies_[copy].spare.reset();
   copies_[copy].state = state;
   if (copy != leader_) return;
   leader_.reset();
@@ -139,7 +175,9 @@ void LeaderLink::drop(std::size_t copy, const std::string& state) {
 
 void LeaderLink::hang_up_on_others() {
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
-    if (copy != leader_) copies_[copy].connection.reset();
+    if (copy == leader_) continue;
+    copies_[copy].connection.reset();
+    copies_[copy].spare.reset();
   }
 }
 

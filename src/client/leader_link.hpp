@@ -4,6 +4,9 @@
 // a long timeout, or a busy leader would be dropped for nothing. Instead the link keeps the connection and
 // asks the other copies, which costs little if it is wrong. It moves only when one of them leads in a later
 // term.
+//
+// After a break in the network TCP would go on backing off for seconds. So beside a connection that has gone
+// dead the link keeps dialling a spare, and takes that if it is answered first.
 
 #include <functional>
 #include <memory>
@@ -57,12 +60,15 @@ class LeaderLink {
   struct Copy {
     NodeId node = 0;
     std::unique_ptr<Connection> connection;
+    std::unique_ptr<Connection> spare;
     bool asked = false;  // The link's own GetStatus has no answer yet.
     std::string state;
   };
 
   void tick();
   void ask(std::size_t copy);
+  std::unique_ptr<Connection> dial(std::size_t copy);
+  void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
   void drop(std::size_t copy, const std::string& state);
