@@ -128,8 +128,24 @@ struct alignas(cache_line_bytes) Member {
 
   /// Visits in source order at least the inputs that have a message at `tag`, or have timed out.
   void each_input_at(Tag tag, const auto& visit) const {
-    if (fan_in && timeouts.empty()) return fan_in->queued.each_through(tag, visit);
-    for (Input& input : inputs) visit(input);
+    if (!fan_in) {
+      for (Input& input : inputs) visit(input);
+      return;
+    }
+    std::uint32_t unvisited = 0;
+    auto range = timeouts.begin();
+    const auto visit_timed_out_before = [&](std::size_t position) {
+      for (; range != timeouts.end() && range->input < position; ++range) {
+        if (range->input >= unvisited) visit(inputs[range->input]);
+        unvisited = std::max(unvisited, range->input + 1);
+      }
+    };
+    fan_in->queued.each_through(tag, [&](Input& input) {
+      visit_timed_out_before(position_of(input));
+      visit(input);
+      unvisited = position_of(input) + 1;
+    });
+    visit_timed_out_before(inputs.size());
   }
 
   /// Visits at least the inputs that are not known past `tag`.

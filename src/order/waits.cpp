@@ -86,20 +86,22 @@ bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {
   // In a cycle the federate is its own sender, so it does not count as seen yet.
   ++searches_;
   unexplored_.assign(1, federate);
-  while (!unexplored_.empty()) {
+  const auto has_runnable_sender = [&](const Input& input) {
+    if (input.known > event) return false;
+    if (is_runnable(state_.channels[input.channel].writer, event)) return true;
+    if (input.loop == none || std::exchange(loop_seen_in_[input.loop], searches_) == searches_) return false;
+    // Any member of a loop can hold its bound back, and with it all the loop's frontiers.
+    return std::ranges::any_of(frontiers_.loop(input.loop).ports(),
+                               [&](const Loop::Port& port) { return is_runnable(port.federate, event); });
+  };
+  bool found = false;
+  while (!found && !unexplored_.empty()) {
     const Member& member = state_.members[unexplored_.back()];
     unexplored_.pop_back();
-    for (const Input& input : member.inputs) {
-      if (input.known > event) continue;
-      if (is_runnable(state_.channels[input.channel].writer, event)) return true;
-      if (input.loop == none || std::exchange(loop_seen_in_[input.loop], searches_) == searches_) continue;
-      // Any member of a loop can hold its bound back, and with it all the loop's frontiers.
-      for (const Loop::Port& port : frontiers_.loop(input.loop).ports()) {
-        if (is_runnable(port.federate, event)) return true;
-      }
-    }
+    member.each_input_open_at(event,
+                              [&](const Input& input) { found = found || has_runnable_sender(input); });
   }
-  return false;
+  return found;
 }
 
 bool Waits::is_runnable(std::uint32_t sender, Tag event) {
@@ -118,14 +120,14 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
   Member& member = state_.members[federate];
   agenda_[federate] = true;
   if (member.quarantined || (state_.stop && event > *state_.stop)) return;
-  for (std::uint32_t position = 0; position < member.inputs.size(); ++position) {
-    Input& input = member.inputs[position];
+  member.each_input_open_at(event, [&](Input& input) {
+    const std::uint32_t position = member.position_of(input);
     const Tag needed = member.needed(input, event);
-    if (input.settled_before(needed) || deadline(member, input, event) > heard) continue;
+    if (input.settled_before(needed) || deadline(member, input, event) > heard) return;
     recorder_.note_late(history::Timeout{federate, position, event, input.known, needed});
     member.time_out({position, input.known, needed});
     input.known = needed;
-  }
+  });
 }
 
 void Waits::excuse(history::OverrunCause cause, Duration outage) {
