@@ -6,12 +6,13 @@
 #include <atomic>
 #include <boost/interprocess/file_mapping.hpp>
 #include <fstream>
+#include <set>
 
 #include "base/error.hpp"
 #include "history/varint.hpp"
 
-// A file is a row of blocks. Each starts with the number of its bytes in use, followed by varints: zero
-// introduces a Heading, and any other is one more than the zigzag distance from the previous federate.
+// A file is one block. It starts with the number of its bytes in use, followed by varints: zero introduces a
+// Heading, and any other is one more than the zigzag distance from the previous federate.
 
 namespace tw::history {
 namespace {
@@ -35,10 +36,32 @@ std::uint32_t unzigzag(std::uint32_t from, std::uint64_t distance) {
   return static_cast<std::uint32_t>(distance % 2 == 0 ? from + distance / 2 : from - (distance + 1) / 2);
 }
 
-void read_block(ByteView block, const std::function<void(const ReleaseSample&)>& visit) {
-  ByteView samples = block;
-  const auto used = from_bytes<std::uint32_t>(take(samples, sizeof(std::uint32_t)));
-  samples = take(samples, used);
+bool is_full(std::size_t used) { return used + sample_room > block_bytes; }
+
+/// The part that is in use. The count is read first, since the writer may be at work.
+Bytes read_block(const std::filesystem::path& file) {
+  std::ifstream in;
+  in.rdbuf()->pubsetbuf(nullptr, 0);
+  in.open(file, std::ios::binary);
+  std::uint32_t used = 0;
+  if (!in.read(reinterpret_cast<char*>(&used), sizeof used)) return {};
+  Bytes samples(std::min(used, block_bytes));
+  if (!in.read(reinterpret_cast<char*>(samples.data()), static_cast<std::streamsize>(samples.size())))
+    throw DecodeError("a file of release times is cut short");
+  return samples;
+}
+
+/// Each writer's in the order of their writing.
+std::set<std::filesystem::path> blocks_in(const std::filesystem::path& folder) {
+  std::set<std::filesystem::path> files;
+  if (!std::filesystem::exists(folder)) return files;
+  for (const auto& file : std::filesystem::directory_iterator{folder}) {
+    if (!file.is_directory()) files.insert(file.path());
+  }
+  return files;
+}
+
+void visit_samples(ByteView samples, const auto& visit) {
   ReleaseSample release;
   while (!samples.empty()) {
     if (const std::uint64_t code = take_varint(samples); code == 0) {
@@ -64,18 +87,19 @@ ReleaseWriter::ReleaseWriter(const std::filesystem::path& folder) {
 }
 
 void ReleaseWriter::map_next_block() {
-  const ipc::file_mapping mapping{file_.c_str(), ipc::read_write};
-  const auto offset = static_cast<off_t>(blocks_ * block_bytes);
+  const std::string file = blocks_ == 0 ? file_.string() : fmt::format("{}-{:08}", file_.string(), blocks_);
+  if (!std::ofstream{file}) throw Error("cannot create {}: {}", file, std::strerror(errno));
+  const ipc::file_mapping mapping{file.c_str(), ipc::read_write};
   // Claiming the space now turns a full disk into an error here, and not a SIGBUS later.
-  if (const int failure = ::posix_fallocate(mapping.get_mapping_handle().handle, offset, block_bytes))
-    throw Error("cannot extend {}: {}", file_.string(), std::strerror(failure));
-  block_ = ipc::mapped_region{mapping, ipc::read_write, offset, block_bytes};
+  if (const int failure = ::posix_fallocate(mapping.get_mapping_handle().handle, 0, block_bytes))
+    throw Error("cannot extend {}: {}", file, std::strerror(failure));
+  block_ = ipc::mapped_region{mapping, ipc::read_write, 0, block_bytes};
   ++blocks_;
   used_ = 0;
 }
 
 void ReleaseWriter::record(const ReleaseSample& release) {
-  if (used_ + sample_room > block_bytes) map_next_block();
+  if (is_full(used_)) map_next_block();
   auto* const count = static_cast<std::uint32_t*>(block_.get_address());
   auto* const samples = reinterpret_cast<std::uint8_t*>(count + 1);
   std::uint8_t* end = samples + used_;
@@ -98,12 +122,16 @@ void ReleaseWriter::record(const ReleaseSample& release) {
 
 void read_releases(const std::filesystem::path& folder,
                    const std::function<void(const ReleaseSample&)>& visit) {
-  if (!std::filesystem::exists(folder)) return;
-  Bytes block(block_bytes);
-  for (const auto& file : std::filesystem::directory_iterator{folder}) {
-    if (file.is_directory()) continue;
-    std::ifstream in{file.path(), std::ios::binary};
-    while (in.read(reinterpret_cast<char*>(block.data()), block_bytes)) read_block(block, visit);
+  for (const std::filesystem::path& file : blocks_in(folder)) visit_samples(read_block(file), visit);
+}
+
+void drop_releases(const std::filesystem::path& folder, Time before) {
+  for (const std::filesystem::path& file : blocks_in(folder)) {
+    const Bytes samples = read_block(file);
+    if (!is_full(samples.size())) continue;
+    Time newest = Time::min();
+    visit_samples(samples, [&](const ReleaseSample& sample) { newest = std::max(newest, sample.tag); });
+    if (newest < before) std::filesystem::remove(file);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// When each budgeted federate's work was released, at about a byte a sample. The file is written through a
+// When each budgeted federate's work was released, at about a byte a sample. Files are written through a
 // shared mapping, so a sample costs no system call and outlives SIGKILL.
 
 #include <boost/interprocess/mapped_region.hpp>
@@ -26,7 +26,7 @@ struct ReleaseSample {
 /// One thread's samples.
 class ReleaseWriter {
  public:
-  /// Starts a file with a fresh name in `folder`, which is created if need be.
+  /// Starts a series of files with a fresh name in `folder`, which is created if need be.
   explicit ReleaseWriter(const std::filesystem::path& folder);
 
   /// For Observer::released. `release.released` is read from the true clock, without any injected skew.
@@ -45,5 +45,8 @@ class ReleaseWriter {
 /// Visits every sample in the folder, in no particular order. Throws DecodeError.
 void read_releases(const std::filesystem::path& folder,
                    const std::function<void(const ReleaseSample&)>& visit);
+
+/// Deletes the files that are full, and have only tags before that time. Throws DecodeError.
+void drop_releases(const std::filesystem::path& folder, Time before);
 
 }  // namespace tw::history

@@ -89,7 +89,7 @@ Supervisor::Supervisor(const LocalCluster& cluster, const Options& options, Dura
                           NodeProcess::Handlers{std::bind_front(&Supervisor::on_bulletin, this, node),
                                                 std::bind_front(&Supervisor::on_exit, this, node)});
     for (const node::Fault& fault : cluster.faults()) {
-      if (fault.hits(node) && fault.kind <= Kind::cut) schedule(fault, node);
+      if (fault.takes_out(node)) schedule(fault, node);
     }
   }
 }

@@ -37,6 +37,19 @@ void tell_how_it_ended(const std::optional<client::StopResult>& stop) {
   for (const std::string& obstacle : stop->obstacles) fmt::print(stderr, "  {}\n", obstacle);
 }
 
+report::RunRecord planned_run(const LocalCluster& cluster) {
+  report::RunRecord run{.started = cluster.start(),
+                        .stopped = cluster.stop().value_or(forever),
+                        .releases = cluster.releases()};
+  for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node) {
+    for (const node::Fault& fault : cluster.faults()) {
+      if (fault.takes_out(node) && fault.from < run.stopped)
+        run.faults.push_back({node, fault.from, fault.until});
+    }
+  }
+  return run;
+}
+
 /// Opened before the run, so that a wrong path does not waste it.
 std::ofstream open_report(const std::filesystem::path& path) {
   if (path.empty()) return {};
@@ -55,6 +68,8 @@ int up(const Options& options) {
   tell_of_page(cluster);
 
   report::Watcher watcher{options.data, options.verify};
+  watcher.keep_closing(planned_run(cluster),
+                       [origin = cluster.origin()] { return node::wall_time() - origin; });
   const Outcome outcome = supervise(cluster, options, launched);
   if (!outcome.got_ready && !outcome.failures.empty())
     throw Error("the cluster did not start: {}", outcome.failures.front());

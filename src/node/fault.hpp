@@ -25,6 +25,7 @@ struct Fault {
   std::vector<Placement> late;  // The federates of a lag.
 
   [[nodiscard]] bool hits(NodeId other) const { return node == none || node == other; }
+  [[nodiscard]] bool takes_out(NodeId other) const { return hits(other) && kind <= Kind::cut; }
   [[nodiscard]] bool active_at(Time time) const { return from <= time && time < until; }
   /// It is done to the process from outside, and not by the node to itself.
   [[nodiscard]] bool by_signal() const { return kind <= Kind::wipe; }

@@ -22,15 +22,28 @@ class SpanWalker {
   Spans::const_iterator end_;
 };
 
-class Figures {
- public:
-  Figures(Duration within, Time recovered, Time end)
-      : within_(within), recovered_(recovered), end_(end), lags_(never_released) {}
+/// When all should be well again; `forever` if no node failed.
+Time recovery_due(const std::vector<NodeFault>& faults) {
+  if (faults.empty()) return forever;
+  return later_by(std::ranges::max(faults, {}, &NodeFault::until).until, std::chrono::seconds{1});
+}
 
-  void add(const OwedWork& work, const Spans& blind_spans, const Spans& bystander_spans) {
+}  // namespace
+
+class BudgetFigures::Figures {
+ public:
+  explicit Figures(const Budget& budget)
+      : within_(budget.within), lags_(never_released), missing_since_(budget.federates.size(), forever) {}
+
+  void set_period(Time recovered, Time end) {
+    recovered_ = recovered;
+    end_ = end;
+  }
+
+  void add(std::size_t member, const OwedWork& work, const Spans& blind_spans, const Spans& bystander_spans) {
     SpanWalker blind{blind_spans};
     SpanWalker bystander{bystander_spans};
-    Time missing_since = forever;
+    Time& missing_since = missing_since_[member];
     if (work.timed_by_client) timed_by_clients_ += work.lags.size();
     for (std::size_t position = 0; position < work.lags.size(); ++position) {
       const Time tick = (*work.ticks)[position];
@@ -88,9 +101,10 @@ class Figures {
   }
 
   Duration within_;
-  Time recovered_;
-  Time end_;
+  Time recovered_ = forever;
+  Time end_{};
   std::vector<std::uint64_t> lags_;  // How many had each code.
+  std::vector<Time> missing_since_;  // For each member.
   std::uint64_t owed_ = 0;
   std::uint64_t released_ = 0;
   std::uint64_t timed_by_clients_ = 0;
@@ -104,33 +118,35 @@ class Figures {
   Duration longest_gap_{};
 };
 
-/// When all should be well again; `forever` if no node failed.
-Time recovery_due(const std::vector<NodeFault>& faults) {
-  if (faults.empty()) return forever;
-  return later_by(std::ranges::max(faults, {}, &NodeFault::until).until, std::chrono::seconds{1});
-}
+BudgetFigures::BudgetFigures(const Plan& plan, const audit::Graph& graph)
+    : plan_(plan), graph_(graph), figures_(plan.budgets.begin(), plan.budgets.end()) {}
 
-}  // namespace
+BudgetFigures::~BudgetFigures() = default;
 
-nlohmann::ordered_json budget_figures(const Plan& plan, const audit::Graph& graph,
-                                      const std::vector<Tally>& tallies, const RunRecord& run,
-                                      Span measured) {
+void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& run, Span tags) {
   std::map<FederateId, Time> ended;
-  std::vector<Spans> timed_out(graph.size());
+  std::vector<Spans> timed_out(graph_.size());
   for (const Tally& tally : tallies) {
     ended.insert(tally.ended.begin(), tally.ended.end());
     for (const auto& [id, spans] : tally.timed_out) timed_out[id] = spans;
   }
-  const Lags lags{plan, graph, ended, run.releases, measured};
-  const std::vector<SharedSpans> blind = spread_timeouts(graph, std::move(timed_out));
-  const Bystanders bystanders{graph, tallies, run.faults};
+  const Lags lags{plan_, graph_, ended, run.releases, {std::max(tags.first, uncounted_from_), tags.last}};
+  uncounted_from_ = tags.last + Duration{1};
+  const std::vector<SharedSpans> blind = spread_timeouts(graph_, std::move(timed_out));
+  const Bystanders bystanders{graph_, tallies, run.faults};
 
-  auto json = nlohmann::ordered_json::object();
-  for (const Budget& budget : plan.budgets) {
-    Figures figures{budget.within, recovery_due(run.faults), measured.last};
-    for (const FederateId id : budget.federates) figures.add(lags.of(id), *blind[id], bystanders.spans(id));
-    json[budget.name] = figures.to_json();
+  for (std::size_t budget = 0; budget < figures_.size(); ++budget) {
+    figures_[budget].set_period(recovery_due(run.faults), tags.last);
+    std::size_t member = 0;
+    for (const FederateId id : plan_.budgets[budget].federates)
+      figures_[budget].add(member++, lags.of(id), *blind[id], bystanders.spans(id));
   }
+}
+
+nlohmann::ordered_json BudgetFigures::to_json() const {
+  auto json = nlohmann::ordered_json::object();
+  for (std::size_t budget = 0; budget < figures_.size(); ++budget)
+    json[plan_.budgets[budget].name] = figures_[budget].to_json();
   return json;
 }
 

@@ -7,8 +7,24 @@
 
 namespace tw::report {
 
-/// The report's `budgets`: what each was owed at the tags within `measured`, and how much of it came in time.
-nlohmann::ordered_json budget_figures(const Plan& plan, const audit::Graph& graph,
-                                      const std::vector<Tally>& tallies, const RunRecord& run, Span measured);
+/// The report's `budgets`: what each was owed, and how much of it came in time.
+class BudgetFigures {
+ public:
+  /// Both outlive this.
+  BudgetFigures(const Plan& plan, const audit::Graph& graph);
+  ~BudgetFigures();
+
+  /// Counts those of the tags that are later than any counted before.
+  void count(const std::vector<Tally>& tallies, const RunRecord& run, Span tags);
+  [[nodiscard]] nlohmann::ordered_json to_json() const;
+
+ private:
+  class Figures;
+
+  const Plan& plan_;
+  const audit::Graph& graph_;
+  std::vector<Figures> figures_;
+  Time uncounted_from_ = Time::min();
+};
 
 }  // namespace tw::report

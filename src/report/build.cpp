@@ -5,15 +5,11 @@
 #include "audit/describe.hpp"
 #include "audit/listing.hpp"
 #include "base/text.hpp"
-#include "report/budgets.hpp"
-#include "report/incidents.hpp"
 
 namespace tw::report {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr Duration warm_up = std::chrono::seconds{2};
 
 struct Totals {
   std::uint64_t messages = 0;
@@ -64,10 +60,21 @@ void require_whole_run(audit::Findings& findings, const RunRecord& run) {
 
 Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>& tallies,
            const RunRecord& run, std::optional<audit::Findings> findings) {
+  Past nothing{plan, graph};
+  return build(plan, graph, tallies, run, std::move(findings), nothing);
+}
+
+Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>& tallies,
+           const RunRecord& run, std::optional<audit::Findings> findings, Past& past) {
   const Duration length = std::max(run.stopped - run.started, Duration{});
   const Span measured{length >= 2 * warm_up ? slice_of(run.started + warm_up) : run.started, run.stopped};
   const Time first_slice = slice_of(measured.first);
-  const Totals counted = totals(tallies, first_slice, forever);
+  Totals counted = totals(tallies, first_slice, forever);
+  counted.lateness.add(past.lateness);
+  past.budgets.count(tallies, run, measured);
+  std::vector<Incident> incidents = past.incidents;
+  std::ranges::move(find_incidents(plan, tallies, first_slice), std::back_inserter(incidents));
+  put_largest_first(incidents);
   const Totals left_out = totals(tallies, slice_of(run.started), first_slice);
   std::size_t federates = 0;
   for (FederateId id = 0; id < graph.size(); ++id)
@@ -100,8 +107,8 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
       {"copy_bytes", run.copy_bytes},
       {"history_complete",
        std::ranges::all_of(tallies, [&](const Tally& tally) { return tally.unbroken_since < run.started; })},
-      {"budgets", budget_figures(plan, graph, tallies, run, measured)},
-      {"incidents", to_json(plan, find_incidents(plan, tallies, first_slice))}};
+      {"budgets", past.budgets.to_json()},
+      {"incidents", to_json(plan, incidents)}};
   if (findings) {
     require_whole_run(*findings, run);
     json["verify"] = audit::to_json(*findings);

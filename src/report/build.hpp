@@ -4,8 +4,7 @@
 #include <optional>
 
 #include "audit/findings.hpp"
-#include "report/run_record.hpp"
-#include "report/tally.hpp"
+#include "report/past.hpp"
 
 namespace tw::report {
 
@@ -13,5 +12,8 @@ namespace tw::report {
 /// counts as a violation.
 nlohmann::ordered_json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>& tallies,
                              const RunRecord& run, std::optional<audit::Findings> findings);
+/// The same, where a part has been summed up already.
+nlohmann::ordered_json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>& tallies,
+                             const RunRecord& run, std::optional<audit::Findings> findings, Past& past);
 
 }  // namespace tw::report

@@ -183,11 +183,15 @@ class Inquiry {
 
 }  // namespace
 
-std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice) {
-  std::vector<Incident> incidents = Inquiry{plan, tallies}.run(find_episodes(tallies, first_slice));
+void put_largest_first(std::vector<Incident>& incidents) {
   std::ranges::stable_sort(incidents, std::greater{}, [](const Incident& incident) {
     return incident.lateness.timeouts + incident.lateness.tardy;
   });
+}
+
+std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice) {
+  std::vector<Incident> incidents = Inquiry{plan, tallies}.run(find_episodes(tallies, first_slice));
+  put_largest_first(incidents);
   return incidents;
 }
 

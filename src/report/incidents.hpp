@@ -20,6 +20,7 @@ struct Incident {
 
 /// Groups the lateness in the slices from `first_slice` on. The largest incident comes first.
 std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice);
+void put_largest_first(std::vector<Incident>& incidents);
 
 nlohmann::ordered_json to_json(const Plan& plan, const Incident& incident);
 /// One line, from that JSON.

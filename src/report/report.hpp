@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -16,6 +17,10 @@ class Watcher {
   /// `data` holds the nodes' folders, which exist by now. Start it before the nodes, or with them.
   Watcher(const std::filesystem::path& data, bool verify);
   ~Watcher();
+
+  /// From now on it sums up all that is over a minute old, so that neither memory nor files grow. `planned`
+  /// has the run's start, its stop or `forever`, its faults and its releases.
+  void keep_closing(RunRecord planned, std::function<Time()> now);
 
   /// Call once, when every node has exited. Reads the rest of the logs and returns the report. With `verify`,
   /// `verify.violations` is zero only if all of the run was checked and no promise was broken.

@@ -59,6 +59,43 @@ TEST_F(Report, CountsLateAndMissingDecisionsAsMisses) {
   EXPECT_THAT(summary(report()), HasSubstr("4 owed, 50.000% on time, 50.000% informed"));
 }
 
+TEST_F(Report, IsTheSameIfThePastWasSummedUpOnTheWay) {
+  const audit::Graph graph{plan};
+  run.stopped = 3'000s;
+  run.faults = {{0, 700s, 701s}};
+  std::vector<Tally> tallies(plan.shards.size());
+  ReleaseWriter writer{run.releases};
+  for (Time tag{}; tag < run.stopped; tag += 10ms) {
+    // The silence spans two sums.
+    if (tag < 990s || tag > 1'020s) writer.record({1, drive, tag, tag + tag % 23ms});
+    Slice& slice = tallies[1].slices[slice_of(tag)];
+    ++slice.messages;
+    ++slice.holds.past_maxwait[to_code(tag % 7ms)];
+    if (tag % 77s > 0s) continue;
+    slice.late_feeds[{0, true}].add({1, 0, {tag, tag}});
+    tallies[1].timed_out[plan.shards[1].federates[drive].id] +=
+        Spans::interval_type{tag.count(), (tag + 15ms).count()};
+  }
+  const auto files = [&] { return std::distance(std::filesystem::directory_iterator{run.releases}, {}); };
+  const nlohmann::ordered_json whole = build(plan, graph, tallies, run, {});
+  const auto files_before = files();
+
+  Past past{plan, graph};
+  for (const Time until : {1'000s, 2'000s, 2'900s}) {
+    past.close_budgets(tallies, run, until);
+    std::vector<Tally> trouble;
+    for (Tally& tally : tallies) {
+      trouble.push_back(Past::take_trouble(tally, run, until));
+      past.condense(tally, run, until);
+    }
+    past.close_incidents(trouble);
+  }
+  EXPECT_EQ(build(plan, graph, tallies, run, {}, past), whole);
+  EXPECT_EQ(whole["timeouts"], 38);
+  EXPECT_EQ(tallies[1].slices.size(), 1'021U);  // The warm-up, the sum, and the last 100 s.
+  EXPECT_LT(files(), files_before / 10);
+}
+
 TEST_F(Report, TakesTheFirstReleaseOfATag) {
   for (const Duration lag : {300ms, 4ms, 500ms}) release(0ms, lag);
   EXPECT_EQ(avoid()["on_time"], 1);

@@ -84,6 +84,11 @@ class TallyReader {
       : graph_(graph), wiring_(shard), holds_(shard) {}
 
   void feed(const storage::Entry& entry);
+  /// For changes between two entries.
+  Tally& tally() {
+    current_ = nullptr;
+    return tally_;
+  }
   [[nodiscard]] Tally take() { return std::move(tally_); }
 
  private:
