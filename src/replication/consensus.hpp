@@ -87,6 +87,10 @@ class Consensus {
 
   /// Whether this copy could start work at once if it led. Leadership is handed only to one that can.
   virtual void set_ready_to_lead(bool ready) = 0;
+  /// A cold copy could lead, but only after a replay. A leader that is in no hurry names it its heir, and
+  /// waits a moment for it to warm up.
+  virtual void set_cold(bool /*cold*/) {}
+  [[nodiscard]] virtual bool is_heir() const { return false; }
   /// For that long, neither stand nor help another copy to, unless the leader resigns or its connection
   /// breaks.
   virtual void be_patient(Duration duration) = 0;

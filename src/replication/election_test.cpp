@@ -166,6 +166,41 @@ TEST_F(Handover, ARetiringLeaderHandsOverAndNeverLeadsAgain) {
   EXPECT_EQ(group.leader(), 1);
 }
 
+TEST_F(Handover, WaitsForAColdHeirToWarmUp) {
+  found();
+  group[1].set_cold(true);
+  group.run(20ms);
+  group[0].retire();
+  group.run(200ms);
+  EXPECT_EQ(group.leader(), 0);
+  EXPECT_TRUE(group[1].is_heir());
+  EXPECT_FALSE(group[2].is_heir());
+  group[1].set_cold(false);
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 30ms));
+}
+
+TEST_F(Handover, GoesAheadIfTheHeirStaysCold) {
+  found();
+  group[1].set_cold(true);
+  group.run(20ms);
+  group[0].retire();
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 1100ms));
+}
+
+TEST_F(Handover, AReluctantCopyLeadsOnlyWhileNoOtherCan) {
+  found();
+  group[0].set_reluctant(true);
+  group[1].set_reluctant(true);
+  group.run(2s);
+  EXPECT_EQ(group.leader(), 2);
+  group.power_off(2);
+  group.run(500ms);
+  EXPECT_TRUE(commits_within(15ms));
+  group[0].set_reluctant(false);
+  group.run(2s);
+  EXPECT_EQ(group.leader(), 0);
+}
+
 TEST_F(Handover, OneThatFailsIsGivenUp) {
   found();
   group[2].set_ready_to_lead(false);

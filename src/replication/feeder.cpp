@@ -128,7 +128,8 @@ Append Feeder::next_head() const {
           .committed = local_.committed(),
           .skip = skipped_to_ == next_,
           .awaiting = local_.awaiting(),
-          .doubt = peer_doubt_};
+          .doubt = peer_doubt_,
+          .heir = heir_};
 }
 
 void Feeder::send(const Append& append, const SharedBytes& body) {

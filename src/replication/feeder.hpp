@@ -19,6 +19,7 @@ class Feeder {
   /// Catch-up is paced unless it is `urgent`, when commits wait for it.
   void poll(bool urgent);
   void send_heartbeat(bool take_over);
+  void set_heir(bool heir) { heir_ = heir; }
 
   [[nodiscard]] Nonce pull() const { return pull_; }
   [[nodiscard]] bool responsive() const;
@@ -41,6 +42,7 @@ class Feeder {
   std::uint64_t first_valid_pass_ = 1;
   Backlog in_flight_;  // Sent, and not known to be synced.
   bool peer_has_room_ = true;
+  bool heir_ = false;
   Nonce peer_doubt_ = 0;
   Duration heard_at_;
   Duration sent_at_ = long_ago;

@@ -16,6 +16,7 @@ void Intake::on_append(const Append& append, ByteView body) {
   pass_ = std::max(pass_, append.pass);
   sent_through_ = std::max(sent_through_, through);
 
+  if (!append.entry && append.awaiting.sync > awaiting_.sync) local_.write_gathered();
   awaiting_ = {std::max(awaiting_.receipt, append.awaiting.receipt),
                std::max(awaiting_.sync, append.awaiting.sync)};
   if (!whole_at_ && pull_ == from_leader && append.doubt == local_.doubt() && append.end.term == append.term)
@@ -124,7 +125,8 @@ void Intake::poll(Standing standing) {
                 .can_lead = standing.can_lead,
                 .ready = standing.ready,
                 .held = log.settled() ? received : last_ack_.held,
-                .doubt = standing.counts ? local_.doubt() : 0};
+                .doubt = standing.counts ? local_.doubt() : 0,
+                .cold = standing.cold};
   // Syncs that nobody waits for ride on other answers.
   const bool awaits_sync = last_ack_.synced < awaiting_.sync || last_ack_.synced >= awaiting_.receipt;
   const bool awaited = (ack.synced > last_ack_.synced && awaits_sync) ||

@@ -11,6 +11,7 @@ struct Standing {
   bool counts = false;
   bool can_lead = false;
   bool ready = false;
+  bool cold = false;
 };
 
 /// Takes one feeder's stream into the log, in whatever order it comes, and acknowledges it.

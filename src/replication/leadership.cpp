@@ -11,6 +11,9 @@ constexpr int greatest_current_lag = 4;
 constexpr int healthy_before_handback = 10;
 constexpr int rest_after_failed_handover = 4;
 
+/// Half of the time that a node gives its shards to retire.
+constexpr Duration longest_warm_up = std::chrono::seconds{1};
+
 /// A leader whose disk stands still commits on the other two, until it holds this much in memory.
 constexpr std::size_t max_leader_unsynced_bytes = 64 * mebibyte;
 
@@ -125,12 +128,31 @@ std::optional<CopyId> Leadership::choose_successor(bool retiring) {
   return chosen;
 }
 
+bool Leadership::is_warming_up(std::optional<CopyId> successor, bool retiring) {
+  if (!retiring || !local_.has_room()) successor.reset();
+  for (Follower& peer : followers_) peer.feeder.set_heir(peer.id == successor);
+  if (!retiring) warm_by_ = forever;
+  if (!successor) return false;
+  warm_by_ = std::min(warm_by_, local_.now() + longest_warm_up);
+  return follower(*successor).latest.cold && !local_.due(warm_by_);
+}
+
+// The shard stands still from now until its whole log is on the successor's disk, so no write is saved up.
+void Leadership::begin_handover(CopyId to) {
+  handover_ = {to, local_.now() + local_.settings().election_timeout};
+  local_.await(local_.log().last(), {});
+  local_.write_gathered();
+  for (Follower& peer : followers_) {
+    peer.feeder.poll(true);
+    peer.feeder.send_heartbeat(false);
+  }
+}
+
 void Leadership::hand_over(bool retiring) {
   const Settings& settings = local_.settings();
   const std::optional<CopyId> successor = choose_successor(retiring);
-  if (!handover_ && successor && local_.now() >= next_handover_at_) {
-    handover_ = {*successor, local_.now() + settings.election_timeout};
-  }
+  const bool warming_up = is_warming_up(successor, retiring);
+  if (!handover_ && successor && !warming_up && local_.now() >= next_handover_at_) begin_handover(*successor);
   if (!handover_) return;
   Follower& peer = follower(handover_->to);
   if (local_.due(handover_->give_up_at)) {

@@ -45,6 +45,8 @@ class Leadership {
   [[nodiscard]] bool current(const Follower& follower) const;
   [[nodiscard]] bool overloaded() const;
   std::optional<CopyId> choose_successor(bool retiring);
+  bool is_warming_up(std::optional<CopyId> successor, bool retiring);
+  void begin_handover(CopyId to);
   void hand_over(bool retiring);
 
   Local& local_;
@@ -56,6 +58,7 @@ class Leadership {
   Duration supported_at_;  // When a follower that counts was last heard.
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;
+  Duration warm_by_ = forever;
 };
 
 }  // namespace tw::replication

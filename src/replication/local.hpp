@@ -51,6 +51,7 @@ class Local {
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
   /// An entry whose sync is not awaited may wait a little for others.
   void append(storage::Entry entry, Awaiting awaiting);
+  void write_gathered();
   void truncate_after(Index index);
   void restart_after(Position position);
   /// How often the log has been truncated or restarted.
@@ -88,7 +89,6 @@ class Local {
   };
 
   void note_cut(Index kept);
-  void write_gathered();
 
   Settings settings_;
   storage::Log& log_;

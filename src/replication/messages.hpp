@@ -40,7 +40,8 @@ struct Append {
   bool take_over = false;  // The leader asks the receiver to stand for election now.
   std::optional<EntryHead> entry;
   Awaiting awaiting;
-  Nonce doubt = 0;  // From the receiver's latest Ack.
+  Nonce doubt = 0;    // From the receiver's latest Ack.
+  bool heir = false;  // The leader wants to hand over to the receiver, once that is no longer cold.
 };
 
 /// The receiver's whole state, so that any Ack makes up for those lost before it.
@@ -57,6 +58,7 @@ struct Ack {
   bool ready = false;
   Index held = 0;   // As `received`, but only under a term that is on disk.
   Nonce doubt = 0;  // Nonzero until the copy is whole. Its echo shows that an Append came after the restart.
+  bool cold = false;
 };
 
 struct VoteRequest {

@@ -62,6 +62,7 @@ void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
     adopt(append.term);
     if (leadership_) return halt("two copies lead in one term, so more than one disk was old at once");
     election_.follow(from);
+    heir_ = append.heir;
     pulls_.ask(false);
     if (disk_ == DiskState::vouched) disk_ = DiskState::used;
   }
@@ -173,7 +174,7 @@ void PeerCopy::poll_as_follower() {
     return;
   }
   pulls_.serve();
-  if (intake_) intake_->poll({.counts = !recovery_, .can_lead = can_lead(), .ready = ready_});
+  if (intake_) intake_->poll({.counts = !recovery_, .can_lead = can_lead(), .ready = ready_, .cold = cold_});
 }
 
 bool PeerCopy::eligible() const {

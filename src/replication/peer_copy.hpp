@@ -35,6 +35,8 @@ class PeerCopy final : public Consensus {
   Index propose(SharedBytes payload, Index needed_from, Awaited awaited) override;
 
   void set_ready_to_lead(bool ready) override { ready_ = ready; }
+  void set_cold(bool cold) override { cold_ = cold; }
+  [[nodiscard]] bool is_heir() const override { return heir_; }
   void be_patient(Duration duration) override { election_.be_patient(duration); }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
@@ -72,6 +74,8 @@ class PeerCopy final : public Consensus {
   std::array<Acquaintance, max_copies> acquaintances_;
   std::optional<std::string> halted_;
   bool ready_ = false;
+  bool cold_ = false;
+  bool heir_ = false;
   bool retiring_ = false;
   bool reluctant_ = false;
   Duration others_turn_until_ = forever;  // For a reluctant copy that has no leader.

@@ -264,13 +264,16 @@ bool Replica::stand_by() {
   const Duration now = monotonic();
   if (now >= suspects_leader_at() && !spec_.pinned) stand_by_until_ = now + stay_ready_for;
   // The planned leader gets the shard back as soon as it is ready, so it always replays.
-  if (self_ != spec_.copies.front() && now >= stand_by_until_) {
+  if (self_ != spec_.copies.front() && now >= stand_by_until_ && !consensus_->is_heir()) {
     replayer_.reset();
     consensus_->set_ready_to_lead(true);
+    consensus_->set_cold(true);
     return false;
   }
   const bool more = replay_through(consensus_->committed());
-  consensus_->set_ready_to_lead(replayer_ && replayer_->next() + ready_within > consensus_->committed());
+  const bool ready = replayer_ && replayer_->next() + ready_within > consensus_->committed();
+  consensus_->set_ready_to_lead(ready || consensus_->is_heir());
+  consensus_->set_cold(!replayer_ || more);
   return more;
 }
 
