@@ -81,7 +81,9 @@ void add_certify(CLI::App& app) {
   add_grant("--session", options->grants.sessions, "Names of sessions, such as 'gate-*'");
   add_grant("--durable", options->grants.durables, "Durable subscribers");
   command.footer(
-      "It prints the files that it wrote. Running nodes and clients take them up within a second.");
+      "It prints the files that it wrote. Running nodes and clients take them up within a second.\n\n"
+      "Example: tagwarden certify --cluster cluster.toml --client gatehouse --publish gate\n\n"
+      "Exit codes: 0 done; 1 an error.");
   command.callback([options] { certify(*options); });
 }
 

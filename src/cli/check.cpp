@@ -70,6 +70,9 @@ void add_check(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("check", "List every problem in a federation file, without running it");
   add_planning_options(*command, *options);
+  command->footer(R"(Example: tagwarden check port.toml --cluster cluster.toml
+
+Exit codes: 0 the files are fine, perhaps with warnings; 1 they have problems, which are listed.)");
   command->callback([options] {
     const Verdict verdict = judge(*options);
     options->json ? print_json(verdict) : print_text(options->file, verdict);

@@ -59,6 +59,9 @@ void add_history(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(audit::record_kinds()));
+  command.footer(R"(Example: tagwarden history tagwarden-data --federate 'guard[7]' --kind timeout
+
+Exit codes: 0 listed; 1 an error.)");
   command.callback([options] { list_history(*options); });
 }
 

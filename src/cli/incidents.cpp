@@ -144,6 +144,9 @@ void add_incidents(CLI::App& app) {
                   "List every timeout and tardy message of that incident, on one timeline")
       ->type_name("NUMBER")
       ->check(CLI::PositiveNumber);
+  command.footer(R"(Example: tagwarden incidents tagwarden-data --list 1
+
+Exit codes: 0 listed, whether or not there are any; 1 an error.)");
   command.callback([options] { show_incidents(*options); });
 }
 

@@ -23,6 +23,9 @@ void add_init(CLI::App& app) {
       ->type_name("TICKET")
       ->excludes(start_in, join)
       ->needs("--name");
+  command.footer(R"(Example: tagwarden init port.toml --cluster cluster.toml --name quay --start-in 5min
+
+Exit codes: 0 created; 1 an error.)");
   command.callback([options] { fmt::print("{}\n", node::to_ticket(node::init(*options))); });
 }
 

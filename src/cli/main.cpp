@@ -34,7 +34,7 @@ int main(int argc, char** argv) {
   tw::cli::add_change(app);
   app.footer(
       "`tagwarden COMMAND --help` gives an example. Every command exits with 0 if all is well, with 1 for a\n"
-      "mistake or a failure, and with 2 if the federation is out of reach or unwell, when waiting may help.");
+      "mistake or a failure, and with 2 if the federation is out of reach or unwell, or refuses.");
 
   try {
     app.parse(argc, argv);

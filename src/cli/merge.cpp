@@ -57,6 +57,9 @@ void add_merge(CLI::App& app) {
                   "A pause, kill, wipe or cut that happened, for the bystanders' figures")
       ->type_name("SPEC")
       ->allow_extra_args(false);
+  command.footer(R"(Example: tagwarden merge *.summary --pack pack --report report.json
+
+Exit codes: 0 no violation; 1 a violation, or an error.)");
   command.callback([options] { merge(*options); });
 }
 

@@ -71,8 +71,11 @@ void add_mqtt(CLI::App& app) {
   topic = "machines/{}/brake"
   deadline = "40ms"
 
-It runs until Ctrl-C, and then prints its counts. Exit codes: 0 stopped; 1 an error; 2 the federation or the
-broker was unavailable at the end.)");
+It runs until Ctrl-C, and then prints its counts.
+
+Example: tagwarden mqtt bridge.toml --cluster cluster.toml
+
+Exit codes: 0 stopped; 1 an error; 2 the federation or the broker was unavailable at the end.)");
   set_client_callback(command, [options] { bridge(*options); });
 }
 

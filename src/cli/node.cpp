@@ -44,6 +44,9 @@ void add_node(CLI::App& app) {
       ->type_name("FD")
       ->group(group);
 
+  command.footer(R"(Example: tagwarden node port.toml --cluster cluster.toml --name quay
+
+Exit codes: 0 after a stop, SIGTERM or Ctrl-C; 1 it could not start, or a shard halted.)");
   command.callback([options] {
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";
     if (options->measure) options->releases = gather::releases_in(options->data / options->name);

@@ -20,6 +20,9 @@ void add_pack(CLI::App& app) {
   command.add_option("file", options->federation, "The federation file")->required()->type_name("FILE");
   command.add_option("--cluster", options->cluster, "The cluster file")->required()->type_name("FILE");
   command.add_option("--out", options->out, "The folder to write to")->required()->type_name("DIR");
+  command.footer(R"(Example: tagwarden pack port.toml --cluster cluster.toml --out pack
+
+Exit codes: 0 written; 1 an error.)");
   command.callback([options] {
     const Plan plan = config::prepare(options->federation, config::read_cluster(options->cluster)).plan;
     folder::Packer{plan}.write(options->out);

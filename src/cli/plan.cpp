@@ -12,6 +12,9 @@ void add_plan(CLI::App& app) {
   const auto options = std::make_shared<PlanningOptions>();
   CLI::App* command = app.add_subcommand("plan", "Show the shards, their placement and each derived maxwait");
   add_planning_options(*command, *options);
+  command->footer(R"(Example: tagwarden plan port.toml --nodes 4
+
+Exit codes: 0 it was planned; 1 the files have problems.)");
   command->callback([options] {
     const Cluster cluster = options->cluster_file.empty() ? config::local_cluster(options->nodes)
                                                           : config::read_cluster(options->cluster_file);

@@ -164,6 +164,8 @@ void add_publish(CLI::App& app) {
   {"port": "meter[2]", "progress": "2s"}              nothing more comes before this tag
   {"port": "meter[2]", "end": true}                   nothing more comes at all
 
+Example: echo '{"truck": 7}' | tagwarden publish gate --cluster cluster.toml
+
 Exit codes: 0 every line is saved; 1 a line is wrong or refused, and those before it are saved;
 2 the federation is unavailable, and lines without a receipt may or may not be saved.)");
   set_client_callback(command, [options] { publish(*options); });

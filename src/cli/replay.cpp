@@ -6,7 +6,7 @@
 #include "audit/stored_history.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
-#include "cli/command.hpp"
+#include "cli/connect.hpp"
 #include "cli/stored_options.hpp"
 #include "module/load.hpp"
 #include "replay/shard_replay.hpp"
@@ -20,6 +20,7 @@ struct Options {
   std::vector<std::filesystem::path> folders;
   std::vector<std::string> federates;
   std::filesystem::path module;
+  bool json = false;
 };
 
 void print(const replay::Outcome& outcome) {
@@ -34,6 +35,20 @@ void print(const replay::Outcome& outcome) {
       "compared\n",
       outcome.differences.size(), outcome.from_start + outcome.from_snapshot, outcome.from_start,
       outcome.from_snapshot, outcome.steps, outcome.messages);
+}
+
+void print_json(const replay::Outcome& outcome) {
+  using Json = nlohmann::ordered_json;
+  Json differences = Json::array();
+  for (const replay::Difference& difference : outcome.differences)
+    differences.push_back(
+        {{"federate", difference.name}, {"tag", tag_json(difference.tag)}, {"how", difference.how}});
+  fmt::print("{}\n", json_line(Json{{"differences", differences},
+                                    {"from_start", outcome.from_start},
+                                    {"from_snapshot", outcome.from_snapshot},
+                                    {"not_rerun", outcome.not_rerun},
+                                    {"steps", outcome.steps},
+                                    {"messages", outcome.messages}}));
 }
 
 void replay_history(const Options& options) {
@@ -52,7 +67,7 @@ void replay_history(const Options& options) {
   if (damage.count > 0) throw Error("{}", audit::to_text(damage.first.front()));
   replay::Outcome outcome;
   for (replay::ShardReplay& shard : shards) outcome.add(shard.finish());
-  print(outcome);
+  options.json ? print_json(outcome) : print(outcome);
   if (!outcome.differences.empty() || outcome.from_start + outcome.from_snapshot == 0)
     throw CLI::RuntimeError(1);
 }
@@ -68,6 +83,10 @@ void add_replay(CLI::App& app) {
   command.add_option("--module", options->module, "The shared module with the code to run")
       ->type_name("FILE")
       ->required();
+  command.add_flag("--json", options->json, "Print the differences and the counts as JSON");
+  command.footer(R"(Example: tagwarden replay tagwarden-data --module build/port.so --federate ledger
+
+Exit codes: 0 every byte is the same; 1 a federate differs, none could be rerun, or an error.)");
   command.callback([options] { replay_history(*options); });
 }
 

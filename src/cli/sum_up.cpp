@@ -13,6 +13,9 @@ void add_sum_up(CLI::App& app) {
       *app.add_subcommand("sum-up", "Check one node's history, and reduce it to a small file for merge");
   command.add_option("folder", options->folder, "The node's data folder")->required()->type_name("DIR");
   command.add_option("--out", options->out, "The file to write")->required()->type_name("FILE");
+  command.footer(R"(Example: tagwarden sum-up tagwarden-data/quay --out quay.summary
+
+Exit codes: 0 written, and `merge` gives the verdict; 1 an error.)");
   command.callback([options] { gather::save(gather::sum_up(options->folder), options->out); });
 }
 

@@ -95,6 +95,7 @@ void add_tail(CLI::App& app) {
   command.add_flag("--follow", options->follow, "Wait through stops and outages instead of ending");
   options->connect.add_to(command, "30s", "Give up when a shard has had no leader for this long");
   command.footer(
+      "Example: tagwarden tail ledger.statement --cluster cluster.toml --count 10\n\n"
       "Exit codes: 0 the count was reached, the federation was stopped, or Ctrl-C; 1 an error;\n"
       "2 the federation is unavailable.");
   set_client_callback(command, [options] { tail(*options); });

@@ -30,6 +30,10 @@ void add_up(CLI::App& app) {
                       "How long a stop may take before the federation is suspended [20s]");
   add_no_realtime_flag(command, options->realtime);
   command.add_flag("--verbose", options->verbose, "Show all that the nodes log");
+  command.footer(R"(Example: tagwarden up examples/hello/federation.toml --nodes 3 --for 10s
+
+Exit codes: 0 stopped cleanly; 1 it could not start, a node failed, or --verify found a violation;
+2 suspended, and the next run goes on.)");
   command.callback([options] {
     if (const int code = launch::up(*options)) throw CLI::RuntimeError(code);
   });

@@ -72,6 +72,9 @@ void add_verify(CLI::App& app) {
       .add_option("--digest", options->digest_through,
                   "Also print a digest of each output's messages through this time, such as 10s or forever")
       ->type_name("TIME");
+  command.footer(R"(Example: tagwarden verify tagwarden-data --stopped
+
+Exit codes: 0 no violation; 1 a violation, or an error.)");
   command.callback([options] { verify(*options); });
 }
 

@@ -20,7 +20,7 @@ Controls::Controls(const folder::DataFolder& folder, std::map<std::uint32_t, Wor
       restart_(std::move(restart)),
       process_(wall_time().count()),
       drained_(folder.drained()) {
-  if (drained_) spdlog::warn("this node is drained, until `tagwarden drain {} --undo`", folder.node_name());
+  if (drained_) spdlog::info("this node is drained, until `tagwarden drain {} --undo`", folder.node_name());
 }
 
 std::optional<protocol::NodeStatus> Controls::answer(const protocol::Question& question) {
