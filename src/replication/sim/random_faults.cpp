@@ -150,6 +150,7 @@ class RandomFaults {
       member.paused = member.disk_stuck = false;
       member.sync_time = {};
       member.log.set_full(false);
+      if (member.consensus) member.consensus->set_reluctant(false);
       if (!member.consensus) start(copy);
     }
   }
