@@ -74,5 +74,6 @@ def run_setting(name: str, trial: Trial) -> Figures:
         "direct": sum(each["direct_timeouts"] for each in incidents),
         "incident_timeouts": sum(each["timeouts"] for each in incidents),
         "held_p99_ms": report["holds"].get("p99_ms"),
-        "overruns": " ".join(f"{each['count']} {cause}" for cause, each in report["holds"]["overruns"].items()),
+        "overruns": " ".join(f"{each['count']} {cause}"
+                             for cause, each in report["holds"]["overruns"].items()),
         "failure": done.stderr.strip().splitlines()[-1] if done.returncode else ""}

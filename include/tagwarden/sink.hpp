@@ -68,7 +68,7 @@ class Deliveries {
                              "' has two callbacks");
     }
     callbacks_[port.position].call = [callback](const abi::Delivery& got, std::string_view sink,
-                                           std::string_view input) mutable {
+                                                std::string_view input) mutable {
       callback(Delivery<T>{from_bytes<T>(got.payload), sink, input, got.slot, got.tag, got.lag, got.stale,
                            got.tardy});
     };
@@ -100,7 +100,8 @@ class SinkInstance final : public abi::Instance {
       throw DeclarationError("a sink has only inputs: no outputs, timers or actions");
     }
     for (std::size_t i = 0; i < callbacks_.size(); ++i) {
-      if (!callbacks_[i].call) throw DeclarationError("the input '" + type.inputs[i].name + "' has no callback");
+      if (!callbacks_[i].call)
+        throw DeclarationError("the input '" + type.inputs[i].name + "' has no callback");
       callbacks_[i].input = type.inputs[i].name;
     }
   }
