@@ -55,6 +55,8 @@ Each random federate's state is a hash of all that it was ever given. On 3,000 s
 
 The first version left 30 s between runs, and could not stop. Only timers pause in a gap: loops and actions go on, and had 30 s to catch up. With timeouts and edits, some seeds
 breed tags in a loop faster than its shards can agree on them (600,000 messages in 450 ms, with the first run still unchanged). The test leaves such a seed once it has seen that the loop still moves.
+Of 240 batches of ten such seeds, four changes each, 221 passed and none failed. The other 19 ran out of their 15 s. Of the two slow seeds that were run alone, one passed after 34 s,
+and the other was busy scheduling actions.
 
 ## Not done
 

@@ -37,4 +37,20 @@ Graph::Graph(const Plan& plan) : plan_(plan), sources_(plan.placements.size()) {
   }
 }
 
+std::vector<bool> need_the_whole_picture(const Graph& graph) {
+  std::vector<bool> marked(graph.size());
+  std::vector<FederateId> unvisited;
+  for (FederateId id = 0; id < graph.size(); ++id) {
+    if (graph.federate(id).complete) unvisited.push_back(id);
+  }
+  while (!unvisited.empty()) {
+    const FederateId id = unvisited.back();
+    unvisited.pop_back();
+    if (marked[id]) continue;
+    marked[id] = true;
+    for (const Source& source : graph.sources(id)) unvisited.push_back(source.sender);
+  }
+  return marked;
+}
+
 }  // namespace tw::audit

@@ -36,6 +36,9 @@ class Graph {
   std::vector<std::vector<Source>> sources_;
 };
 
+/// Marks the `complete` federates and their ancestors.
+std::vector<bool> need_the_whole_picture(const Graph& graph);
+
 /// The sender's channel for each of an inbound link's imports.
 const std::vector<Channel>& exports(const Plan& plan, ShardId from, ShardId to);
 

@@ -6,30 +6,9 @@
 #include "audit/shard_check.hpp"
 
 namespace tw::audit {
-namespace {
-
-/// Marks the `complete` federates and their ancestors.
-std::vector<bool> need_the_whole_picture(const Plan& plan) {
-  const Graph graph{plan};
-  std::vector<bool> marked(graph.size());
-  std::vector<FederateId> unvisited;
-  for (FederateId id = 0; id < graph.size(); ++id) {
-    if (graph.federate(id).complete) unvisited.push_back(id);
-  }
-  while (!unvisited.empty()) {
-    const FederateId id = unvisited.back();
-    unvisited.pop_back();
-    if (marked[id]) continue;
-    marked[id] = true;
-    for (const Source& source : graph.sources(id)) unvisited.push_back(source.sender);
-  }
-  return marked;
-}
-
-}  // namespace
 
 Verifier::Verifier(const Plan& plan) : plan_(plan) {
-  const std::vector<bool> marked = need_the_whole_picture(plan);
+  const std::vector<bool> marked = need_the_whole_picture(Graph{plan});
   for (const ShardSpec& shard : plan.shards) {
     std::vector<LinkCheck*> inbound(shard.inbound.size());
     std::ranges::transform(shard.inbound, inbound.begin(), [&](auto& in) { return link(in.from, shard.id); });

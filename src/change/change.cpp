@@ -93,11 +93,11 @@ void discard(const fs::path& pack) {
 void install_all(const fs::path& data, const Progress& progress) {
   const fs::path pack = data / local_pack;
   const auto manifest = folder::load<Manifest>(pack / manifest_file, manifest_seed);
-  std::vector<std::string> nodes;
-  for (const Frozen& old : manifest.exported) nodes.push_back(old.node);
   // Old nodes that leave come last, so that the directory never looks unused.
-  std::erase_if(nodes, [&](const std::string& node) { return std::ranges::count(manifest.nodes, node) > 0; });
-  nodes.insert(nodes.begin(), manifest.nodes.begin(), manifest.nodes.end());
+  std::vector<std::string> nodes = manifest.nodes;
+  for (const Frozen& old : manifest.exported) {
+    if (std::ranges::count(manifest.nodes, old.node) == 0) nodes.push_back(old.node);
+  }
   for (const std::string& node : nodes) {
     const bool retired = install(pack, data / node, node) == Installed::retired;
     progress(fmt::format("{} {}", retired ? "retired" : "installed", node));

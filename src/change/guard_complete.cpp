@@ -6,23 +6,6 @@
 namespace tw::change {
 namespace {
 
-/// The `complete` federates and their ancestors.
-std::vector<bool> need_everything(const Atlas& atlas) {
-  std::vector<bool> marked(atlas.size());
-  std::vector<FederateId> unvisited;
-  for (FederateId id = 0; id < atlas.size(); ++id) {
-    if (atlas.federate(id).complete) unvisited.push_back(id);
-  }
-  while (!unvisited.empty()) {
-    const FederateId id = unvisited.back();
-    unvisited.pop_back();
-    for (const audit::Source& source : marked[id] ? std::span<const audit::Source>{} : atlas.sources(id))
-      unvisited.push_back(source.sender);
-    marked[id] = true;
-  }
-  return marked;
-}
-
 /// The first tag at which it may send of its own accord: for a client's message, or for an event that it has.
 Tag earliest_cause(const Crossing& crossing, FederateId id) {
   const history::Snapshot& saved = crossing.heir(id);
@@ -38,7 +21,7 @@ Tag earliest_cause(const Crossing& crossing, FederateId id) {
 // ones. Delays are left out, so this errs towards refusing.
 void guard_complete_federates(const Crossing& crossing) {
   const Atlas& after = crossing.after;
-  const std::vector<bool> guarded = need_everything(after);
+  const std::vector<bool> guarded = audit::need_the_whole_picture(after);
   std::vector<std::pair<Tag, FederateId>> laggards;
   for (FederateId id = 0; id < after.size(); ++id) {
     if (const Tag cause = earliest_cause(crossing, id); guarded[id] && cause <= crossing.still.stop)

@@ -28,8 +28,9 @@ def with_crane(layout):
 def with_a_machine_in_the_next_zone(layout):
     first, second, *zones = layout.zones
     border = first.machines.stop - 1
-    return dataclasses.replace(layout, zones=[Zone(range(0, border), first.phase_ns),
-                                              Zone(range(border, second.machines.stop), second.phase_ns), *zones])
+    redrawn = [Zone(range(0, border), first.phase_ns),
+               Zone(range(border, second.machines.stop), second.phase_ns)]
+    return dataclasses.replace(layout, zones=[*redrawn, *zones])
 
 
 class PortTest(unittest.TestCase):
@@ -46,8 +47,8 @@ class PortTest(unittest.TestCase):
 
     def run_port(self, *arguments, meanwhile=lambda: None):
         report = self.folder / "report.json"
-        with subprocess.Popen([TAGWARDEN, "up", self.file, "--data", self.data, "--verify", "--report", report,
-                               "--no-realtime", "--stop-timeout", "90s", *arguments],
+        with subprocess.Popen([TAGWARDEN, "up", self.file, "--data", self.data, "--verify",
+                               "--report", report, "--no-realtime", "--stop-timeout", "90s", *arguments],
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as up:
             said = ""
             for line in up.stdout:
@@ -101,7 +102,7 @@ class PortTest(unittest.TestCase):
         kept = json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
         self.assertEqual(kept[:len(incidents)], incidents)
         self.assertEqual(self.tagwarden("incidents", self.data, "--list", "1"), records)
-        self.assertIn("ledger", self.tagwarden("history", self.data, "--federate", "ledger", "--kind", "step"))
+        self.assertIn("ledger", self.tagwarden("history", self.data, "--federate=ledger", "--kind=step"))
         self.tagwarden("verify", self.data)
         self.tagwarden("verify", *self.data.glob("*/generation-1"))
 

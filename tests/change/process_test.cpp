@@ -16,7 +16,7 @@ namespace {
 std::atomic<long> steps_left = -1;
 
 long step(long result) {
-  if (steps_left > 0 && --steps_left == 0) ::kill(::getpid(), SIGKILL);
+  if (steps_left.fetch_sub(1) == 1) ::kill(::getpid(), SIGKILL);
   return result;
 }
 
@@ -210,7 +210,8 @@ TEST_F(Change, ClientsMakeNoDuplicateMissNothingAndNeverMisreadACursor) {
   const auto publish = [&](int lines) {
     std::ofstream input{folder_ / "input.jsonl"};
     for (int line = 1; line <= lines; ++line)
-      input << nlohmann::json{{"port", line % 3 == 0 ? "left" : "right"}, {"value", line}} << std::endl;
+      input << nlohmann::json{{"port", line % 3 == 0 ? "left" : "right"}, {"value", line}} << '\n';
+    input.close();
     const std::string command = fmt::format(
         "cd '{}' && '{}' publish --session=day --cluster=data/cluster.toml <input.jsonl >receipts",
         folder_.string(), TAGWARDEN);
