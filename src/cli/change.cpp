@@ -38,6 +38,11 @@ void conclude(const Arguments& arguments, const change::Review& review, Json jso
   if (review.refused()) throw CLI::RuntimeError(exit_refused);
 }
 
+/// It may have been given before the subcommand's name.
+void refuse_dry_run(const Arguments& arguments) {
+  if (arguments.options.dry_run) throw Error("install and cancel have no dry run");
+}
+
 void add_json(CLI::App& command, Arguments& arguments) {
   command.add_flag("--json", arguments.json, "Print JSON");
 }
@@ -120,6 +125,7 @@ void add_install(CLI::App& parent, const Shared& arguments) {
       ->type_name("DIR");
   add_json(command, *arguments);
   command.callback([arguments] {
+    refuse_dry_run(*arguments);
     constexpr std::array outcomes{"installed", "already installed", "retired"};
     const char* outcome = outcomes.at(static_cast<std::size_t>(
         change::install(arguments->pack, arguments->data / arguments->name, arguments->name)));
@@ -136,6 +142,7 @@ void add_cancel(CLI::App& parent, const Shared& arguments) {
       ->type_name("DIR");
   add_json(command, *arguments);
   command.callback([arguments] {
+    refuse_dry_run(*arguments);
     const std::size_t thawed = change::cancel(arguments->folder);
     tell(*arguments, {{"thawed", thawed}}, fmt::format("Thawed {} folders.\n", thawed));
   });
