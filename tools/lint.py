@@ -52,7 +52,7 @@ def sources() -> dict[str | None, list[str]]:
 
 
 def is_test(path: str) -> bool:
-    return path.startswith("tests/") or Path(path).stem.endswith("_test")
+    return "tests" in Path(path).parts or Path(path).stem.endswith("_test")
 
 
 def tidy_checks(build: Path) -> Iterator[Check]:

@@ -57,10 +57,11 @@ COLUMNS: list[Column] = [
 def run_setting(name: str, trial: Trial) -> Figures:
     lasts, arguments = SETTINGS[name]
     root = BUILD.parent
+    lossy = [str(root / "tools/lossy"), "1%"] if name == "loss" else []
     with tempfile.TemporaryDirectory(prefix="port-", dir=trial.data) as folder:
         file = Path(folder) / "report.json"
         done = subprocess.run([
-            *([root / "tools/lossy", "1%"] if name == "loss" else []), root / "examples/port/run",
+            *lossy, root / "examples/port/run",
             f"--seed={trial.seed}", f"--for={trial.seconds + lasts:g}s", f"--data={folder}/data", "--verify",
             f"--report={file}", *arguments], capture_output=True, text=True, check=False)
         if not file.exists() or not (text := file.read_text()):
