@@ -89,3 +89,17 @@ A bound shard refuses a stop before its bound, as it does one before a tag that 
 ## Fewer syncs
 
 Nobody waits for the commit of leased work, so its entries are written in groups every 20 ms, and a follower reports the sync with its next answer.
+
+## Round trips that are not free
+
+With 1 ms of delay each way, a hop took 6-8 ms of the planner's 4, and the yard chains timed out. Two things added to the 3 ms on the wire. One batch at a time was on its way to the copies, which one-core machines need
+to save packets. And each hop waits for three threads to end a slice of work: the sender's, its follower's and the receiver's. One run each, with logs in memory, on a busy machine:
+
+| Scale 1, `delay=1ms` | On time, % | Informed, % | `avoid` p50, ms | `yard` p50, ms |
+|---|---|---|---|---|
+| One batch on its way | 99.24 | 84.8 | 19.3 | 99 |
+| Two | 99.96 | 94.0 | 13.5 | 93 |
+| Five | 100 | 99.7 | 9.5 | 71 |
+| Five, and slices of 0.4 ms instead of 1 | 100 | 100 | 8.7 | 64 |
+
+So one at a time now holds only on a host with one or two cores, and a slice under a lease is 0.5 ms.

@@ -10,7 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // One call of `work` ends at the first of these, so that sockets are read and heartbeats sent in time.
-constexpr Duration slice = 1ms;
+constexpr Duration usual_slice = 1ms;
+constexpr Duration leased_slice = 500us;  // Its batches cost no sync, and each hop waits for three slices.
 constexpr int runs_per_slice = 4'096;
 constexpr std::size_t batch_bytes = std::size_t{1} << 20U;
 
@@ -122,6 +123,7 @@ void Leader::apply_quota() {
 
 Time Leader::admit(Time start) {
   const std::size_t full = gate_.batch().size() + batch_bytes;
+  const Duration slice = parts_.tables.lease.in_force() ? leased_slice : usual_slice;
   Time now = start;
   for (; admission_.has_due() && now - start < slice && gate_.batch().size() < full; now = read_clock())
     admission_.admit_some();
@@ -132,6 +134,7 @@ void Leader::run_federates(Time heard, Time start) {
   clock_log_.update();
   start = admit(start);
   const std::size_t full = gate_.batch().size() + batch_bytes;
+  const Duration slice = parts_.tables.lease.in_force() ? leased_slice : usual_slice;
   for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard)); ++runs) {
     if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
   }
@@ -179,8 +182,8 @@ Duration Leader::next_seal_at() {
   const std::size_t waiting = gate_.batch().size();
   if (waiting == 0 || waiting >= batch_bytes) return Duration::min();
   if (!is_awaited()) return sealed_at_ + std::max(seat_.spec.commit_spacing, unawaited_spacing);
-  // Under a lease the wait is one round trip, and a second batch on its way would only cost packets.
-  if (parts_.tables.lease.in_force() && gate_.sealed() > gate_.let_out()) return sealed_at_ + seat_.spec.hop;
+  if (seat_.options.saves_packets && parts_.tables.lease.in_force() && gate_.sealed() > gate_.let_out())
+    return sealed_at_ + seat_.spec.hop;
   // Where tags are not aligned, each would otherwise have a batch and its packets to itself.
   if (const Duration crowded = std::min(seat_.spec.hop / 4, longest_crowded_spacing);
       !has_work_ && !gate_.has_actions() && engine_.next_event() < sealed_time_ + crowded)

@@ -95,6 +95,7 @@ Faults::Faults(World& world)
     host(node).log_options = world.scenario.log_options;
   }
   world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
+  world.cluster.options.saves_packets = world.nodes() % 2 == 0;
   mend_network();
   world.cluster.start_all();
 }
