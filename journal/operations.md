@@ -42,6 +42,7 @@ The two changes were measured together:
 - Under a lease, writes are gathered for 20 ms, and a handover waits until the whole log is on the successor's disk. Now its start flushes them.
 
 The first attempt was on four nodes, and gave 37% on time with lags of 6 s. That was not the handover: a drain alone left the successor's thread over 800 ms behind, since it could not run two shards of 4,800 federates.
+Later, on a calmer host, the same thread just kept up, and a restart of that node left 96.8% on time.
 So a drain now has a trial, and `restart` gives the shard back if its new leader falls 250 ms behind. That limits the harm but does not prevent it. Predicting it from the threads' load is not built.
 
 A bulk shard returns to its planned node only after 5 s of good health. `restart` does not wait for that: it made each node take 7 s in place of 1.5.

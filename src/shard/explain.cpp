@@ -137,15 +137,16 @@ class Explainer {
 std::optional<protocol::FederateStatus> explain(const LeaderParts& parts, const Links& links,
                                                 const protocol::Explain& asked) {
   const Time now = parts.engine.now();
+  const Time horizon = now - std::clamp(asked.longer_than, Duration{}, std::max(now, Time{}));
   if (!asked.debt) {
     if (asked.federate >= parts.spec.federates.size()) return std::nullopt;
-    const Time horizon = now - std::clamp(asked.longer_than, Duration{}, std::max(now, Time{}));
     return Explainer{parts, links, asked.federate}.explain(Tag{horizon}, ~abi::Mask{});
   }
   const Channel channel = channel_of(parts.spec, *asked.debt);
   if (channel == none) return std::nullopt;
   const order::ChannelState& state = parts.state.channels[channel];
-  const Tag owed = owed_by_sender(*asked.debt);
+  // A sender that is far behind but moving has paid any one debt by the time it is asked.
+  const Tag owed = std::max(owed_by_sender(*asked.debt), Tag{horizon});
   protocol::FederateStatus status = Explainer{parts, links, state.writer}.explain(
       owed, triggers_of(parts.state.members[state.writer], channel));
   status.paid = state.frontier >= owed;
