@@ -10,10 +10,7 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages) {
     try {
       if (pages.position() != index) pages.seek(index);
       auto page = from_bytes<history::IncidentPage>(*pages.next().value().payload);
-      for (history::Excerpt& excerpt : page.excerpts) {
-        history::Excerpt& known = excerpts_[excerpt.index];
-        if (!known.before) known = std::move(excerpt);
-      }
+      for (history::Excerpt& excerpt : page.excerpts) add(std::move(excerpt));
     } catch (const storage::Trimmed&) {
       index = std::max(index, pages.first() - 1);
     } catch (const storage::Damaged& error) {
@@ -21,6 +18,11 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages) {
     }
   }
   return damage;
+}
+
+void KeptIncidents::add(history::Excerpt excerpt) {
+  history::Excerpt& known = excerpts_[excerpt.index];
+  if (!known.before) known = std::move(excerpt);
 }
 
 void KeptIncidents::feed(const storage::Entry& entry, const Consumer& consume) {

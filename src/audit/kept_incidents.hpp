@@ -21,6 +21,7 @@ class KeptIncidents {
 
   /// Takes one copy's pages. Returns the first damage in them, which costs only the pages that it hides.
   std::optional<std::string> add(storage::LogReader pages);
+  void add(history::Excerpt excerpt);
 
   /// Give it the log's entries in order. It passes them on, with excerpts for those that are gone or thin.
   void feed(const storage::Entry& entry, const Consumer& consume);

@@ -3,12 +3,13 @@
 #include <fmt/chrono.h>
 
 #include "audit/incident_history.hpp"
-#include "audit/listing.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "cli/stored_options.hpp"
 #include "folder/data_folder.hpp"
+#include "report/incident_records.hpp"
+#include "report/trace.hpp"
 
 namespace tw::cli {
 namespace {
@@ -19,6 +20,7 @@ struct Options {
   std::vector<std::filesystem::path> folders;
   bool json = false;
   std::size_t list = 0;
+  std::size_t trace = 0;
 };
 
 std::string dump(const Json& json) {
@@ -70,64 +72,74 @@ void print_incidents(const Json& all, bool as_json) {
   }
 }
 
-Time tag_of(const Json& record) {
-  return Time{record.at(record.contains("tag") ? "tag" : "intended").at("time_ns").get<Time::rep>()};
-}
-
 std::string describe_record(const Json& record) {
   const auto text = [&](const char* key) { return record.at(key).get<std::string>(); };
   const auto milliseconds = [&](const char* key) { return record.at(key).get<double>() / 1e6; };
   return fmt::format("{:.3f} ms +/- {}  {} at {} for {} from {}{}", milliseconds("cluster_ns"),
                      record.at("bound_ns").is_null() ? "?" : fmt::format("{:.3f}", milliseconds("bound_ns")),
-                     text("kind"), text("input"), to_text(tag_of(record)), text("sender"),
+                     text("kind"), text("input"), to_text(report::tag_of(record)), text("sender"),
                      record.contains("verdict") ? ": " + text("verdict") : "");
 }
 
-/// Reads the logs again, since the tallies keep only counts. The lines are held as text, to be sorted.
-void list_records(const Options& options, const audit::Graph& graph, const report::Incident& incident) {
+/// Reads the logs again, since the tallies keep only counts. The records are held as text, to be sorted.
+std::vector<std::string> list_records(const Options& options, const audit::Graph& graph,
+                                      const report::Incident& incident,
+                                      const std::function<std::string(const Json&)>& to_line) {
   audit::IncidentHistory history{options.folders};
-  std::map<std::string, report::Feed, std::less<>> feeds;
-  for (FederateId id = 0; id < graph.size(); ++id)
-    feeds[graph.federate(id).name] = report::feed_of(graph, id);
-  std::set<ShardId> receivers;
-  for (const report::Cell& cell : incident.cells) receivers.insert(cell.receiver);
+  const audit::Listing::Filter filter = report::IncidentRecords::everything(graph);
+  const report::IncidentRecords records{graph, incident, filter};
 
   using Lines = std::vector<std::pair<Time::rep, std::string>>;
   std::vector<Lines> by_shard(history.plan().shards.size());
   std::map<ShardId, audit::Listing> listings;
-  const audit::Listing::Filter filter{{"timeout", "tardy"}, std::vector<bool>(graph.size(), true)};
   for (const ShardSpec& shard : history.plan().shards) {
-    if (!receivers.contains(shard.id)) {
+    if (!records.receivers().contains(shard.id)) {
       history.pass_over(shard.id);
       continue;
     }
-    listings.try_emplace(shard.id, graph, shard, filter, [&, id = shard.id](const Json& record) {
-      const report::Feed feed = feeds.at(record.at("sender").get<std::string>());
-      if (!incident.cells.contains({id, feed, report::slice_of(tag_of(record))})) return;
-      by_shard[id].emplace_back(record.at("cluster_ns").get<Time::rep>(),
-                                options.json ? dump(record) : describe_record(record));
-    });
+    listings.emplace(shard.id, records.listing(shard, [&, id = shard.id](const Json& record) {
+      by_shard[id].emplace_back(record.at("cluster_ns").get<Time::rep>(), to_line(record));
+    }));
   }
   history.read([&](ShardId shard, const storage::Entry& entry) { listings.at(shard).feed(entry); });
   Lines lines;
   for (Lines& more : by_shard) std::ranges::move(more, std::back_inserter(lines));
   std::ranges::stable_sort(lines, {}, [](const auto& line) { return line.first; });
-  for (const auto& [time, line] : lines) fmt::print("{}\n", line);
+  std::vector<std::string> texts;
+  texts.reserve(lines.size());
+  for (auto& [time, text] : lines) texts.push_back(std::move(text));
+  return texts;
+}
+
+void print_one(const Options& options, const Plan& plan, const audit::Graph& graph,
+               const std::vector<report::Tally>& tallies, const report::Incident& incident) {
+  if (options.trace > 0) {
+    report::Trace trace{plan, tallies, incident};
+    const auto events_of = std::bind_front(&report::Trace::events_of, &trace);
+    return fmt::print("{}", trace.finish(list_records(options, graph, incident, events_of)));
+  }
+  for (const std::string& line :
+       list_records(options, graph, incident, options.json ? dump : describe_record))
+    fmt::print("{}\n", line);
 }
 
 /// Each generation has a plan of its own, and the numbers run on through them all.
 void show_incidents(const Options& options) {
+  const std::size_t number = std::max(options.list, options.trace);
   Json all = Json::array();
   for (const auto& folders : folder::find_generations(options.folders)) {
     audit::IncidentHistory history{folders};
     const audit::Graph graph{history.plan()};
+    const std::vector<report::Tally> tallies = read_tallies(history, graph);
     const std::vector<report::Incident> incidents =
-        report::find_incidents(history.plan(), read_tallies(history, graph), Time::min());
-    if (options.list > 0 && options.list <= all.size() + incidents.size())
-      return list_records({folders, options.json}, graph, incidents[options.list - all.size() - 1]);
+        report::find_incidents(history.plan(), tallies, Time::min());
+    if (number > 0 && number <= all.size() + incidents.size()) {
+      return print_one({folders, options.json, options.list, options.trace}, history.plan(), graph, tallies,
+                       incidents[number - all.size() - 1]);
+    }
     add_to(all, history, incidents);
   }
-  if (options.list > 0) throw Error("there is no incident {}: this history has {}", options.list, all.size());
+  if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
   print_incidents(all, options.json);
 }
 
@@ -139,9 +151,13 @@ void add_incidents(CLI::App& app) {
       *app.add_subcommand("incidents", "Group timeouts and tardy messages by their root cause");
   add_folders(command, options->folders);
   command.add_flag("--json", options->json, "Print JSON; with --list, one line for each record");
+  command.add_option("--trace", options->trace, "Print that incident as a trace that Perfetto opens")
+      ->type_name("NUMBER")
+      ->check(CLI::PositiveNumber);
   command
       .add_option("--list", options->list,
                   "List every timeout and tardy message of that incident, on one timeline")
+      ->excludes("--trace")
       ->type_name("NUMBER")
       ->check(CLI::PositiveNumber);
   command.footer(R"(Example: tagwarden incidents tagwarden-data --list 1

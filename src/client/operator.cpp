@@ -73,29 +73,12 @@ void Operator::update(Survey& survey, const std::vector<NodeId>& nodes, bool bri
     errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
   canvass(*hub_, errands, hub_->options().timeout);
 
-  std::map<NodeId, std::vector<protocol::CopyStatus>> told;
+  std::map<NodeId, NodeAnswer> answers;
   for (Errand& errand : errands) {
-    NodeState& node = survey.nodes[errand.node];
-    node = {node.entry};
-    std::vector<protocol::CopyStatus>& copies = told[errand.node];
-    if (auto status = answer_to<protocol::Answer, protocol::NodeStatus>(errand)) {
-      node = {node.entry, std::nullopt, status->drained, status->process, status->uptime};
-      copies = std::move(status->copies);
-    } else {
-      node.failure = errand.failure;
-    }
+    auto status = answer_to<protocol::Answer, protocol::NodeStatus>(errand);
+    answers[errand.node] = status ? NodeAnswer{std::move(*status)} : NodeAnswer{errand.failure};
   }
-  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
-    for (CopyState& copy : survey.shards[shard].copies) {
-      const auto copies = told.find(copy.node);
-      if (copies == told.end()) continue;
-      const auto found = std::ranges::find(copies->second, shard, &protocol::CopyStatus::shard);
-      const bool open = found != copies->second.end();
-      copy.status = open ? std::move(found->status) : std::nullopt;
-      copy.failure = survey.nodes[copy.node].failure.value_or(open ? "its thread does not answer"
-                                                                   : "its log could not be opened");
-    }
-  }
+  take_answers(survey, std::move(answers));
 }
 
 void Operator::tell(NodeId node, const protocol::Question& order) {

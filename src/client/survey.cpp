@@ -40,22 +40,40 @@ bool Survey::healthy() const {
          std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure.has_value(); });
 }
 
+void take_answers(Survey& survey, std::map<NodeId, NodeAnswer> answers) {
+  std::map<NodeId, std::vector<protocol::CopyStatus>> told;
+  for (auto& [id, answer] : answers) {
+    NodeState& node = survey.nodes[id];
+    node = {node.entry};
+    std::vector<protocol::CopyStatus>& copies = told[id];
+    if (auto* status = std::get_if<protocol::NodeStatus>(&answer)) {
+      node = {node.entry, std::nullopt, status->drained, status->process, status->uptime};
+      copies = std::move(status->copies);
+    } else {
+      node.failure = std::get<std::string>(answer);
+    }
+  }
+  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+    for (CopyState& copy : survey.shards[shard].copies) {
+      const auto copies = told.find(copy.node);
+      if (copies == told.end()) continue;
+      const auto found = std::ranges::find(copies->second, shard, &protocol::CopyStatus::shard);
+      const bool open = found != copies->second.end();
+      copy.status = open ? std::move(found->status) : std::nullopt;
+      copy.failure = survey.nodes[copy.node].failure.value_or(open ? "its thread does not answer"
+                                                                   : "its log could not be opened");
+    }
+  }
+}
+
 std::vector<std::optional<protocol::ClockStatus>> clocks(const Survey& survey) {
   std::vector<std::optional<protocol::ClockStatus>> all(survey.nodes.size());
   for (const ShardState& shard : survey.shards) {
     for (const CopyState& copy : shard.copies) {
       if (!copy.status) continue;
-      const protocol::ClockStatus& told = copy.status->clock;
       protocol::ClockStatus& clock = all[copy.node] ? *all[copy.node] : all[copy.node].emplace();
-      if (std::tie(told.bearing.reference, told.bearing.offset.bound) <
-          std::tie(clock.bearing.reference, clock.bearing.offset.bound))
-        clock.bearing = told.bearing;
-      clock.far_off = clock.far_off || told.far_off;
-      for (const skew::PeerOffset& peer : told.alarms) {
-        if (peer.node < all.size() &&
-            std::ranges::count(clock.alarms, peer.node, &skew::PeerOffset::node) == 0)
-          clock.alarms.push_back(peer);
-      }
+      clock.include(copy.status->clock);
+      std::erase_if(clock.alarms, [&](const skew::PeerOffset& peer) { return peer.node >= all.size(); });
     }
   }
   return all;

@@ -2,6 +2,7 @@
 
 // The state of a whole federation, as its nodes tell it.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -54,6 +55,12 @@ struct Survey {
 
   [[nodiscard]] bool healthy() const;
 };
+
+/// A node's status, or why it gave none.
+using NodeAnswer = std::variant<protocol::NodeStatus, std::string>;
+
+/// Replaces all that the survey says of those nodes and their copies.
+void take_answers(Survey& survey, std::map<NodeId, NodeAnswer> answers);
 
 /// Each node's clock, from all its copies' answers. None: it gave no answer.
 std::vector<std::optional<protocol::ClockStatus>> clocks(const Survey& survey);

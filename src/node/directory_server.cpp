@@ -15,10 +15,11 @@ bool is_for_anyone(const protocol::Question& question) {
 }  // namespace
 
 DirectoryServer::DirectoryServer(const net::Station& station, std::function<Plan()> load_plan,
-                                 Controls& controls, OnExit on_exit)
+                                 Controls& controls, Monitor& monitor, OnExit on_exit)
     : station_(station),
       load_plan_(std::move(load_plan)),
       controls_(controls),
+      monitor_(monitor),
       on_exit_(std::move(on_exit)),
       clients_(loop_, station),
       thread_([this] {
@@ -63,6 +64,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       clients_.send_to_all(to_bytes(protocol::Answer{protocol::Exiting{exit->outcome}}));
       return on_exit_(exit->outcome);
     }
+    if (const auto* asked = std::get_if<protocol::GetReading>(&question))
+      return clients_.send(client, to_bytes(protocol::Answer{monitor_.read(*asked)}));
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
   } catch (const DecodeError& error) {

@@ -5,6 +5,7 @@
 
 #include "net/transport.hpp"
 #include "node/controls.hpp"
+#include "node/monitor.hpp"
 #include "node/permits.hpp"
 
 namespace tw::node {
@@ -16,7 +17,7 @@ class DirectoryServer {
 
   /// Both functions are called on the server's thread.
   DirectoryServer(const net::Station& station, std::function<Plan()> load_plan, Controls& controls,
-                  OnExit on_exit);
+                  Monitor& monitor, OnExit on_exit);
   ~DirectoryServer();
   DirectoryServer(const DirectoryServer&) = delete;
   DirectoryServer& operator=(const DirectoryServer&) = delete;
@@ -33,6 +34,7 @@ class DirectoryServer {
   const net::Station& station_;
   std::function<Plan()> load_plan_;
   Controls& controls_;
+  Monitor& monitor_;
   OnExit on_exit_;
   net::EventLoop loop_;
   net::ClientTable clients_;

@@ -100,7 +100,7 @@ Node::Node(const Options& options, Legacy& legacy)
       fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this)),
       directory_(
-          setup_.station, [this] { return setup_.load_plan(); }, controls_,
+          setup_.station, [this] { return setup_.load_plan(); }, controls_, monitor_,
           [this](const protocol::StopOutcome& outcome) {
             loop_.post([this, outcome] {
               spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",

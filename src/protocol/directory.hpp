@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "history/excerpt.hpp"
 #include "protocol/client_messages.hpp"
+#include "protocol/counts.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
 
@@ -62,8 +64,20 @@ struct Restart {
   std::uint64_t process = 0;  // From its NodeStatus. A later process ignores the request.
 };
 
-using Question =
-    std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart>;
+/// A place in a copy's incident log. Page 0 stands for some way before its end.
+struct PageCursor {
+  ShardId shard = 0;
+  Index page = 0;
+};
+
+/// For the node that serves the page. Unlike GetNode it troubles no worker, and its Reading may be a second
+/// old.
+struct GetReading {
+  std::vector<PageCursor> incidents;
+};
+
+using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
+                              Restart, GetReading>;
 
 struct NodeEntry {
   std::string name;
@@ -128,11 +142,25 @@ struct NodeStatus {
   std::vector<CopyStatus> copies;  // Those whose logs are open.
 };
 
+struct IncidentNews {
+  PageCursor next;
+  std::vector<history::Excerpt> excerpts;
+  bool skipped = false;  // The log has older pages that were passed over.
+  bool more = false;
+};
+
+struct Reading {
+  NodeStatus status;
+  Counts counts;
+  std::uint64_t sent_bytes = 0;
+  std::vector<IncidentNews> incidents;
+};
+
 /// The question was malformed or named something that does not exist.
 struct Unknown {
   std::string reason;
 };
 
-using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus>;
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading>;
 
 }  // namespace tw::protocol

@@ -26,6 +26,7 @@ enum class Status : std::uint16_t {
   not_found = 404,
   method_not_allowed = 405,
   failed = 500,
+  unavailable = 503,
 };
 
 struct Response {
@@ -33,6 +34,8 @@ struct Response {
   std::string body;
   std::string type = "text/plain; charset=utf-8";
 };
+
+inline Response nothing_here() { return {Status::not_found, "There is nothing here.\n"}; }
 
 /// Any thread may call it, once.
 using Respond = std::function<void(Response)>;

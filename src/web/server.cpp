@@ -153,7 +153,7 @@ class Server::Body {
         encrypted_(tls_ != nullptr) {
     gate_.emplace(trust::token_file(options_.keys), encrypted_);
     accept();
-    thread_ = run_in_background(io_, "web");
+    thread_ = run_in_background(io_, "web", options_.warn);
   }
   ~Body() { stop(); }
   Body(const Body&) = delete;
@@ -206,9 +206,9 @@ class Server::Body {
 
   void accept() {
     acceptor_.async_accept([this](error_code error, tcp::socket socket) {
-      if (!error) greet(std::move(socket));
       pause_.expires_after(between_calls);
       pause_.async_wait([this](error_code /*never_cancelled*/) { accept(); });
+      if (!error) greet(std::move(socket));
     });
   }
 

@@ -19,7 +19,8 @@ class PrometheusTest(Rig):
         targets = [f"127.0.0.1:{port}" for port in self.ports]
         settings = re.sub(r"targets: .*", f"targets: {json.dumps(targets)}", settings)
         (self.keys / "prometheus.yml").write_text(settings)
-        (self.keys / "alerts.yml").write_text(re.sub(r" +for: .*\n", "", (SHIPPED / "alerts.yml").read_text()))
+        rules = (SHIPPED / "alerts.yml").read_text()
+        (self.keys / "alerts.yml").write_text(re.sub(r" +for: .*\n", "", rules))
         prometheus = self.start("prometheus", "--config.file", self.keys / "prometheus.yml",
                                 "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:0")
         found = eventually("Prometheus", lambda: re.search(
@@ -46,8 +47,9 @@ class PrometheusTest(Rig):
 
         def agrees_with_the_logs():
             incidents = json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
-            logged = [sum(incident[kind] for incident in incidents) for kind in ("timeouts", "tardy")]
-            counted = [self.value(f'tagwarden_{kind}_total{{class="merger"}}') for kind in ("timeouts", "tardy")]
+            kinds = ("timeouts", "tardy")
+            logged = [sum(incident[kind] for incident in incidents) for kind in kinds]
+            counted = [self.value(f'tagwarden_{kind}_total{{class="merger"}}') for kind in kinds]
             return min(logged) > 0 and logged == counted
         eventually("the counts in the logs", agrees_with_the_logs)
         self.assertGreater(self.value('tagwarden_tardy_total{verdict="late sender"}'), 0)

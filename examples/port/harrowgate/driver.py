@@ -17,6 +17,7 @@ from .home import Home, Refusal, Settings
 from .layout import Layout, lay_out
 from .processes import BUILD, EXIT_SUSPENDED, TAGWARDEN, Clients, run_cluster
 from .statements import check_statements
+from .watchers import Watchers
 
 
 def number_from(kind: type[int] | type[float], least: float, most: float) -> Callable[[str], float]:
@@ -49,6 +50,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--fault", action="append", default=[], metavar="SPEC",
         help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
     add("--verify", action="store_true", help="check every message, and every ledger statement")
+    add("--watched", action="store_true",
+        help="keep the page open in Chromium, Prometheus scraping, and a subscriber to 100 brakes")
     add("--report", type=Path, metavar="FILE", help="write the run's figures as JSON")
     options = parser.parse_args(arguments)
     if options.gateways and options.pinned:
@@ -82,15 +85,23 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
                                   min(settings.copies, settings.nodes), settings.gateways > 0)
     gateways = Gateways(home, layout, settings.gateways, options.fault)
+    watchers = Watchers(home, layout)
+
+    def on_ready() -> None:
+        gateways.start()
+        if options.watched:
+            watchers.start()
+
     report_file = home.next_report()
     code, clients = run_cluster(home, layout, [
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
         f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
         *([f"--threads={options.threads}"] if options.threads else []),
-        *(["--verify"] if options.verify else [])], gateways.start)
+        *(["--verify"] if options.verify else [])], on_ready)
 
     at_gateways, failures = gateways.finish()
+    failures += watchers.finish()
     failures += clients.finish() if clients else []
     text = report_file.read_text() if report_file.exists() else ""
     report: dict[str, Any] = json.loads(text or "{}")

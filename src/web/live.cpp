@@ -1,0 +1,144 @@
+#include "web/live.hpp"
+
+#include <fmt/core.h>
+
+#include "report/lags.hpp"
+#include "report/spans.hpp"
+
+namespace tw::web {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using metrics::total;
+
+constexpr std::size_t budgets_shown = 12;
+
+/// Three decimals are all that the page shows, and they keep the answer short.
+double rounded(double number) { return std::round(number * 1000) / 1000; }
+
+Json lag_json(const metrics::BudgetCounts& counts, double share) {
+  const std::optional<Duration> lag = metrics::quantile(counts, share);
+  return lag ? Json(rounded(report::milliseconds(*lag))) : Json();
+}
+
+std::uint64_t misses(const metrics::BudgetCounts& counts) { return total(counts.lags) - counts.on_time; }
+
+double per_second(std::uint64_t count, const Trend::Round& round) {
+  if (round.until <= round.from) return 0;
+  return rounded(static_cast<double>(count) / report::seconds(round.until - round.from));
+}
+
+struct NodeSummary {
+  std::size_t copies = 0;
+  std::size_t leads = 0;
+  std::size_t federates = 0;
+  Duration lag{};
+  Index backlog = 0;
+  double quota_used = 0;
+  std::vector<std::string> troubles;
+
+  void add(const client::Survey& survey, ShardId id, const client::CopyState& copy) {
+    const client::ShardState& shard = survey.shards[id];
+    ++copies;
+    if (survey.nodes[copy.node].failure) return;
+    if (auto trouble = client::trouble_of(survey, id, copy)) troubles.push_back(std::move(*trouble));
+    if (!copy.status) return;
+    const protocol::ShardStatus& status = *copy.status;
+    quota_used =
+        std::max(quota_used, static_cast<double>(status.stored_bytes) /
+                                 static_cast<double>(std::max<std::uint64_t>(status.quota_bytes, 1)));
+    if (client::lacks_room(status)) troubles.push_back(fmt::format("shard {} is out of room", id));
+    if (shard.leader() == nullptr) troubles.push_back(fmt::format("shard {} has no leader", id));
+    if (shard.leader() != &copy) return;
+    ++leads;
+    federates += shard.federates;
+    lag = std::max(lag, status.lag);
+    for (const protocol::Backlog& reader : status.backlogs) backlog = std::max(backlog, reader.entries);
+    if (!status.quarantined.empty()) {
+      troubles.push_back(fmt::format("{} of shard {} in quarantine: {}", status.quarantined.size(), id,
+                                     status.quarantined.front().reason));
+    }
+  }
+};
+
+}  // namespace
+
+Json budgets_json(const Trend& trend) {
+  const Trend::Round recent = trend.recent(recent_span);
+  std::vector<metrics::BudgetCounts> shown = recent.counts.budgets;
+  for (const metrics::BudgetCounts& counts : trend.totals().budgets) metrics::row(shown, counts.id);
+  std::ranges::stable_sort(shown, std::greater{}, misses);
+  shown.resize(std::min(shown.size(), budgets_shown));
+  std::ranges::sort(shown, {}, &metrics::BudgetCounts::id);
+
+  Json all = Json::array();
+  for (const metrics::BudgetCounts& counts : shown) {
+    Json rounds = Json::array();
+    for (const Trend::Round& round : trend.rounds()) {
+      const auto found = std::ranges::find(round.counts.budgets, counts.id, &metrics::BudgetCounts::id);
+      const metrics::BudgetCounts then =
+          found == round.counts.budgets.end() ? metrics::BudgetCounts{} : *found;
+      rounds.push_back(
+          {rounded(report::seconds(round.until)), lag_json(then, 0.5), lag_json(then, 0.999), misses(then)});
+    }
+    all.push_back({{"id", counts.id},
+                   {"released", total(counts.lags)},
+                   {"on_time", counts.on_time},
+                   {"per_second", per_second(total(counts.lags), recent)},
+                   {"p50_ms", lag_json(counts, 0.5)},
+                   {"p999_ms", lag_json(counts, 0.999)},
+                   {"rounds", std::move(rounds)}});
+  }
+  return all;
+}
+
+Json classes_json(const Trend& trend) {
+  Json all = Json::array();
+  for (const metrics::ClassCounts& counts : trend.recent(recent_span).counts.classes) {
+    all.push_back({{"id", counts.id},
+                   {"timeouts", counts.timeouts},
+                   {"tardy", total(counts.tardy)},
+                   {"overruns", total(counts.overruns)}});
+  }
+  return all;
+}
+
+Json nodes_json(const client::Survey& survey, const Trend& trend) {
+  std::vector<NodeSummary> summaries(survey.nodes.size());
+  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+    for (const client::CopyState& copy : survey.shards[shard].copies)
+      summaries[copy.node].add(survey, shard, copy);
+  }
+  const auto clocks = client::clocks(survey);
+  const auto risks = client::restart_risks(survey);
+
+  Json all = Json::array();
+  for (NodeId id = 0; id < survey.nodes.size(); ++id) {
+    const client::NodeState& node = survey.nodes[id];
+    if (node.failure) {
+      all.push_back({{"state", "down"}, {"note", *node.failure}});
+      continue;
+    }
+    NodeSummary& summary = summaries[id];
+    const protocol::ClockStatus clock = clocks[id].value_or(protocol::ClockStatus{});
+    if (clock.far_off) summary.troubles.emplace_back("its clock is far off, so it does no work");
+    if (!clock.alarms.empty()) summary.troubles.emplace_back("its clock is past max_skew from a peer's");
+    const history::Offset offset = clock.bearing.offset;
+    const char* state = node.drained ? "drained" : "up";
+    all.push_back(
+        {{"state", summary.troubles.empty() ? state : "troubled"},
+         {"note", summary.troubles.empty() ? "" : summary.troubles.front()},
+         {"restart_risk", risks[id].value_or("")},
+         {"leads", summary.leads},
+         {"copies", summary.copies},
+         {"federates", summary.federates},
+         {"lag_ms", rounded(report::milliseconds(summary.lag))},
+         {"backlog", summary.backlog},
+         {"quota_used", rounded(summary.quota_used)},
+         {"skew_ms", offset.bound == forever ? Json() : Json(rounded(report::milliseconds(-offset.value)))},
+         {"sent_per_second", std::lround(trend.sent_bytes_per_second(id))}});
+  }
+  return all;
+}
+
+}  // namespace tw::web

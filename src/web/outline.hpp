@@ -1,0 +1,14 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "audit/graph.hpp"
+#include "model/legend.hpp"
+
+namespace tw::web {
+
+/// What never changes while a node runs: the classes, the connections between them, the budgets and the
+/// nodes' names. Its size does not grow with the number of federates.
+nlohmann::ordered_json outline(const Plan& plan, const audit::Graph& graph, const Legend& legend);
+
+}  // namespace tw::web

@@ -1,0 +1,65 @@
+// One card for each budget: the share on time, and the lag in each round against the limit.
+
+import { byId, html, svg } from "./dom.js";
+import { duration, share, short } from "./format.js";
+
+const plot = { top: 8, bottom: 78, right: 92 };
+
+/** A percentile is only known to lie within a bucket. */
+const about = (ms) => (ms === null ? "–" : `≈ ${duration(Number(ms.toPrecision(2)))}`);
+
+/** The scale is a square root, so that a median of 2 ms and a limit of 100 ms can both be read. */
+function draw(chart, budget, limit, live) {
+  const width = chart.clientWidth - plot.right;
+  const span = Math.max(20 * live.round_s, live.now_s - (budget.rounds[0]?.[0] ?? live.now_s));
+  const most = Math.max(1.15 * limit, ...budget.rounds.map((round) => round[2]));
+  const x = (seconds) => width * (1 - (live.now_s - seconds) / span);
+  const y = (ms) => plot.bottom - (plot.bottom - plot.top) * Math.sqrt(ms / most);
+  const line = (column, tone) => svg("path", {
+    class: tone,
+    d: budget.rounds.map((round, place) => round[column] === null ? "" :
+      `${(budget.rounds[place - 1]?.[column] ?? null) === null ? "M" : "L"}${x(round[0])} ${y(round[column])}h0`).join(""),
+  });
+
+  const last = budget.rounds.at(-1) ?? [];
+  const labels = [[limit, `limit ${duration(limit)}`, "bad"], [last[2], "p99.9", "accent"], [last[1], "median", "quiet"]]
+    .filter(([ms]) => typeof ms === "number").sort((a, b) => a[0] - b[0]);
+  let free = plot.bottom + 4;
+  const step = (width * live.round_s) / span;
+  chart.replaceChildren(
+    ...budget.rounds.filter((round) => round[3] > 0).map((round) =>
+      svg("rect", { x: x(round[0]) - step / 2, width: step, y: plot.top, height: plot.bottom - plot.top })),
+    svg("line", { class: "rule", x2: width, y1: plot.bottom, y2: plot.bottom }),
+    svg("line", { class: "limit", x2: width, y1: y(limit), y2: y(limit) }),
+    line(1, "quiet"),
+    line(2, "accent"),
+    svg("g", { class: "axis" },
+      labels.map(([ms, text, tone]) => {
+        free = Math.min(free, y(ms) + 4) - 12;
+        return svg("text", { class: tone, x: width + 8, y: Math.max(free + 12, 9) }, text);
+      }),
+      svg("text", { y: 93 }, `${duration(1000 * Math.round(span))} ago`),
+      svg("text", { x: width, y: 93, "text-anchor": "end" }, "now")));
+}
+
+function card(budget, { name, within_ms }, live) {
+  const figure = (value, label, tone = "") => html("div", {}, html("b", { class: tone }, value), html("small", {}, label));
+  const onTime = budget.released === 0
+    ? figure("–", live.measured ? `nothing released in ${live.recent_s} s` : "measuring")
+    : figure(share(budget.on_time, budget.released), `on time, last ${live.recent_s} s`,
+      budget.on_time >= 0.999 * budget.released ? "good" : "bad");
+  return html("article", { class: "panel" },
+    html("div", { class: "heading" },
+      html("div", {}, html("h2", {}, name),
+        html("span", { class: "quiet" }, `${short(budget.per_second)} a second, within ${duration(within_ms)}`)),
+      html("div", { class: "figures" },
+        figure(about(budget.p50_ms), "median lag"), figure(about(budget.p999_ms), "p99.9"), onTime)),
+    svg("svg", { class: "chart", role: "img", "aria-label": `Lag of ${name}` }));
+}
+
+export function showBudgets(outline, live) {
+  const cards = live.budgets.map((budget) => card(budget, outline.budgets[budget.id], live));
+  byId("budgets").replaceChildren(...cards);
+  live.budgets.forEach((budget, place) =>
+    draw(cards[place].lastChild, budget, outline.budgets[budget.id].within_ms, live));
+}

@@ -1,0 +1,33 @@
+#include "web/trend.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tw::web {
+namespace {
+
+using namespace std::chrono_literals;
+
+protocol::Reading reading(std::uint64_t process, std::uint64_t timeouts) {
+  return {.status = {.process = process}, .counts = {.classes = {{.id = 3, .timeouts = timeouts}}}};
+}
+
+TEST(Trend, ARoundHasWhatWasAddedInItEvenAcrossARestart) {
+  Trend trend{2, 0s};
+  Time now{};
+  const auto round = [&](const protocol::Reading& first, const protocol::Reading& second) {
+    trend.add(0, first, now);
+    trend.add(1, second, now);
+    trend.end_round(now += 1s);
+  };
+  round(reading(7, 1000), reading(8, 50));
+  EXPECT_TRUE(trend.rounds().empty());
+  round(reading(7, 1001), reading(8, 52));
+  round(reading(9, 10), reading(8, 52));
+
+  EXPECT_EQ(trend.rounds().front().counts.classes.at(0).timeouts, 3);
+  EXPECT_EQ(trend.recent(1s).counts.classes.at(0).timeouts, 10);
+  EXPECT_EQ(trend.recent(10s).counts.classes.at(0).timeouts, 13);
+}
+
+}  // namespace
+}  // namespace tw::web

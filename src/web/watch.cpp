@@ -1,0 +1,129 @@
+#include "web/watch.hpp"
+
+#include "operate/why.hpp"
+#include "web/live.hpp"
+#include "web/outline.hpp"
+
+namespace tw::web {
+namespace {
+
+constexpr const char* json_type = "application/json";
+
+Response reply(const Json& json) {
+  return {.body = json.dump(-1, ' ', false, Json::error_handler_t::replace), .type = json_type};
+}
+
+std::string address_of(const NodeSpec& node) { return client::Address{node.host, node.port}.text(); }
+
+}  // namespace
+
+Watch::Watch(boost::asio::io_context& io, const Site& site)
+    : site_(site),
+      plan_(site.load_plan()),
+      federation_({address_of(plan_.cluster.nodes[site.node])},
+                  {.timeout = std::chrono::seconds{3}, .identity = site.identity}),
+      next_pages_(survey_.nodes.size()),
+      trend_(survey_.nodes.size(), site.now()),
+      poller_(io, topology(), *this) {
+  for (const ShardSpec& shard : plan_.shards) {
+    for (const WorkerAddress copy : shard.copies) next_pages_[copy.node][shard.id] = 0;
+  }
+}
+
+client::Topology Watch::topology() const {
+  client::Topology topology = site_.topology;
+  for (const client::NodeState& node : survey_.nodes) topology.nodes.push_back(node.entry);
+  return topology;
+}
+
+/// Every copy keeps a shard's incidents. The leader is asked, or without one the first copy in reach.
+protocol::GetReading Watch::question_for(NodeId node) {
+  protocol::GetReading question;
+  for (const auto& [id, page] : next_pages_[node]) {
+    const client::ShardState& shard = survey_.shards[id];
+    const client::CopyState* source = shard.leader();
+    if (source == nullptr) {
+      source = &*std::ranges::min_element(shard.copies, {}, [](const auto& copy) { return !copy.status; });
+    }
+    if (source->node == node) question.incidents.push_back({id, page});
+  }
+  return question;
+}
+
+bool Watch::on_reading(NodeId node, protocol::Reading reading) {
+  trend_.add(node, reading, site_.now());
+  bool more = false;
+  for (protocol::IncidentNews& news : reading.incidents) {
+    const auto cursor = next_pages_[node].find(news.next.shard);
+    if (cursor == next_pages_[node].end()) throw DecodeError("it tells of a shard that it has no copy of");
+    cursor->second = news.next.page;
+    archive_.add(news.next.shard, std::move(news.excerpts));
+    skipped_records_ = skipped_records_ || news.skipped;
+    more = more || news.more;
+  }
+  answers_[node] = std::move(reading.status);
+  heard_of_.insert(node);
+  return more;
+}
+
+void Watch::on_failure(NodeId node, const std::string& cause) {
+  answers_[node] = cause;
+  heard_of_.insert(node);
+}
+
+void Watch::on_round() {
+  trend_.end_round(site_.now());
+  update_survey();
+}
+
+void Watch::update_survey() { client::take_answers(survey_, std::exchange(answers_, {})); }
+
+/// In a storm it takes long, and is then done seldom enough to use a twentieth of a core.
+void Watch::regroup() {
+  const client::Instant start = client::steady_now();
+  if (start < regroup_at_) return;
+  archive_.regroup();
+  regroup_at_ = start + 20 * (client::steady_now() - start);
+}
+
+Json Watch::live() {
+  if (heard_of_.size() < survey_.nodes.size()) return {{"ready", false}, {"nodes_asked", heard_of_.size()}};
+  update_survey();
+  regroup();
+  return {{"ready", true},
+          {"now_s", report::seconds(site_.now())},
+          {"round_s", report::seconds(poller_.round())},
+          {"recent_s", report::seconds(recent_span)},
+          {"measured", !trend_.rounds().empty()},
+          {"healthy", survey_.healthy()},
+          {"budgets", budgets_json(trend_)},
+          {"classes", classes_json(trend_)},
+          {"nodes", nodes_json(survey_, trend_)},
+          {"incidents", archive_.incidents()},
+          {"incident_count", archive_.incident_count()},
+          {"has_older", skipped_records_ || archive_.has_dropped()}};
+}
+
+Response Watch::answer(const Request& request) {
+  if (request.path == "/api/live") return reply(live());
+  if (request.path == "/api/outline") {
+    Json json = outline(plan_, graph_, legend_);
+    json.update({{"served_by", site_.node}, {"origin_s", report::seconds(site_.topology.origin)}});
+    return reply(json);
+  }
+  if (request.path == "/api/why")
+    return reply(operate::to_json(operate::why(federation_, request.parameter("federate"))));
+
+  const std::string key = request.parameter("key");
+  if (request.path == "/api/incident") {
+    if (auto json = archive_.details(key, {request.parameter("kind"), request.parameter("receiver")}))
+      return reply(*json);
+  } else if (request.path == "/api/trace") {
+    if (auto text = archive_.trace(key)) return {.body = std::move(*text), .type = json_type};
+  } else {
+    return nothing_here();
+  }
+  return {Status::not_found, "This node no longer holds that incident.\n"};
+}
+
+}  // namespace tw::web

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "client/operator.hpp"
+#include "web/archive.hpp"
+#include "web/http.hpp"
+#include "web/poller.hpp"
+#include "web/trend.hpp"
+
+namespace tw::web {
+
+/// The node that serves the page.
+struct Site {
+  NodeId node = 0;
+  client::Topology topology;  // Its nodes and shards need not be filled in.
+  std::filesystem::path identity;
+  std::function<Plan()> load_plan;
+  std::function<Time()> now;
+  std::function<void(const std::string&)> warn;
+};
+
+/// All that a node knows of the whole federation, for as long as somebody looks at its page.
+class Watch final : Poller::Listener {
+ public:
+  /// `site` outlives this. Use it on the thread of `io`. Throws Error and ClientError, as does `answer`.
+  Watch(boost::asio::io_context& io, const Site& site);
+
+  Response answer(const Request& request);
+
+ private:
+  protocol::GetReading question_for(NodeId node) override;
+  bool on_reading(NodeId node, protocol::Reading reading) override;
+  void on_failure(NodeId node, const std::string& cause) override;
+  void on_round() override;
+
+  [[nodiscard]] client::Topology topology() const;
+  void update_survey();
+  void regroup();
+  Json live();
+
+  const Site& site_;
+  Plan plan_;
+  audit::Graph graph_{plan_};
+  Legend legend_ = make_legend(plan_);
+  client::Operator federation_;
+  client::Survey survey_ = federation_.outline();
+  std::map<NodeId, client::NodeAnswer> answers_;  // Not in the survey yet.
+  std::set<NodeId> heard_of_;
+  std::vector<std::map<ShardId, Index>> next_pages_;  // For each node's copies.
+  Trend trend_;
+  Archive archive_{plan_, graph_, legend_};
+  bool skipped_records_ = false;
+  client::Instant regroup_at_;
+  Poller poller_;
+};
+
+}  // namespace tw::web
