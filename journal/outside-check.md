@@ -134,8 +134,10 @@ These runs had that bug fixed, but not the last two of leases.md. Each is two ro
 | Runs that failed | 0 | **4 of 5** |
 
 - Seeds 422, 423 and 425 failed `clients go on`. A publisher that started while every node was down gave up after its `--timeout` of 10 s, as its help says. The outage was that long because
-  the check lists the leases before it restarts the nodes, which took up to 15 s on the starved machine. The check was left as it is, so this can recur.
+  the check lists the leases before it restarts the nodes, which took up to 15 s on the starved machine. It now copies the folders, and lists the copies after the restart.
 - Seed 424 failed `progress`, since three nodes died of SIGHUP as they were starting. Nothing in Tagwarden sends that signal, and the sender was not found. The run ended early, so its losses were not judged.
+  The kernel sends it to a process group that is orphaned while a member is paused, and the nodes shared the check's group. Each now has its own, as under `tagwarden up`.
+  That is not shown to be the cause: such a signal should have ended the check too.
 
 ## Limits
 

@@ -45,6 +45,7 @@ class Faults:
                 victim = self.dice.choice(self.nodes.names)
                 note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
                 fault(victim)
+                self.nodes.note_leases()
 
     def linger(self) -> None:
         """The longest is past the replay window."""
@@ -86,7 +87,7 @@ class Faults:
         time.sleep(1)  # For tardy messages to end, and leases to be taken again.
         wait_for("the subscribers to be away", self.patience_s, lambda: (readers_away_for() or 0) > 0.2)
         self.nodes.end(names, signal.SIGKILL, self.patience_s)
-        self.nodes.note_leases(names)
+        self.nodes.keep_logs(names)
 
     def kill(self, victim: str) -> None:
         self.bounce([victim])

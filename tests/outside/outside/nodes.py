@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .clients import Target
@@ -38,6 +39,8 @@ class Nodes:
         self.target = Target(program, data / "cluster.toml")
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.network_faults: list[str] = []
+        self.kept_logs: list[Path] = []
+        self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
         data.mkdir(parents=True)
         record.mkdir(parents=True, exist_ok=True)
         self.target.cluster.write_text("".join(
@@ -58,7 +61,10 @@ class Nodes:
         faults = [word for fault in self.network_faults for word in ("--fault", fault)]
         command = self.command("node", "--name", name, "--no-realtime", *faults)
         with (home / "node.log").open("ab") as log:
-            self.running[name] = subprocess.Popen(command, cwd=home, stdout=log, stderr=log)
+            # A group of its own: the kernel hangs up on all of a group that is orphaned while one is paused.
+            self.running[name] = self.parent.submit(
+                subprocess.Popen, ["setpriv", "--pdeathsig=KILL", *command], cwd=home, process_group=0,
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log).result()
 
     def end(self, names: list[str], how: signal.Signals | None, patience_s: float) -> None:
         """With no signal, waits for them to exit by themselves."""
@@ -82,13 +88,22 @@ class Nodes:
     def healthy(self) -> bool:
         return bool(self.target.ask("status").get("healthy"))
 
-    def note_leases(self, names: list[str]) -> None:
-        """What those nodes' logs end with. It shows what a fault reached, and no promise is judged by it."""
-        folders = [str(self.data / name) for name in names]
-        listing = subprocess.run([str(self.target.program), "history", *folders, "--kind", "lease"],
-                                 capture_output=True, text=True).stdout
-        last = {lease["shard"]: lease for lease in map(json.loads, listing.splitlines())}
-        note(self.record, "leases", shards=[shard for shard, lease in last.items() if lease["until_ns"]])
+    def keep_logs(self, names: list[str]) -> None:
+        """For `note_leases`, which takes too long to run while the nodes are down."""
+        kept = self.backup_of(f"killed-{len(self.kept_logs)}")
+        self.kept_logs.append(kept)
+        for name in names:
+            shutil.copytree(self.data / name, kept / name)
+
+    def note_leases(self) -> None:
+        """What the kept logs end with. It shows what a fault reached, and no promise is judged by it."""
+        while self.kept_logs:
+            kept = self.kept_logs.pop()
+            listing = subprocess.run([self.target.program, "history", *kept.iterdir(), "--kind", "lease"],
+                                     capture_output=True, text=True).stdout
+            last = {lease["shard"]: lease for lease in map(json.loads, listing.splitlines())}
+            note(self.record, "leases", shards=[shard for shard, lease in last.items() if lease["until_ns"]])
+            shutil.rmtree(kept)
 
     def backup_of(self, name: str) -> Path:
         return self.data.with_name(f"{self.data.name}-backups") / name
