@@ -14,7 +14,7 @@ A worker releases 75,000 brakes a second and may run at real-time priority, so i
 The engine counts timeouts too, for `why`, but those start again with each leader and include work that is thrown away. Metrics count records as they are let out, in the scan that feeds sinks.
 The test demands that Prometheus's totals equal those of `incidents`.
 
-A class is a declaration and not a type, since twelve stages of one type would collapse into one box. A generated file with a declaration for each federate would then have a series for each,
+A class is a declaration and not a type, since declarations that share a type would collapse into one box. A generated file with a declaration for each federate would then have a series for each,
 hence the fall back to types past 100. The port has 188 series on a node, in 19 kB.
 
 ## Who is let in

@@ -26,7 +26,7 @@ export class Incidents {
     const from = Number.isFinite(range) ? live.now_s - range : earliest;
     const older = live.has_older || live.incident_count > live.incidents.length;
     byId("incident-count").textContent = (shown.length === 0 ? "No timeouts and no tardy messages."
-      : `${several(shown.length, "incident")}, each with one root cause.`) +
+      : `${several(shown.length, "incident")}, by root cause.`) +
       (older ? " Older ones are left out: tagwarden incidents has them." : "");
 
     showTimeline(this.outline, shown, [from, live.now_s], this.chosen?.key, (incident) => this.choose(incident));
