@@ -27,6 +27,8 @@ Merging the folders when reading survives one lost disk, but not three replaced 
 - **Overruns were kept at first.** An overloaded port had 10.5 million of them beside 1.4 million timeouts and tardy messages. The largest incident log took 89 MiB in 22 s, a third of its quota.
   Without them, another overloaded run with 690,000 records took 16 MiB at most, and 74 MiB on all 24 copies. Keeping them was 0.8% of its processor samples. Both runs had their data in memory.
 - **The files passed a quota of 1 MiB by a tenth**, since pages of 128 KiB left segments half empty. A page is now cut at a 256th of the quota.
+- **A copy that was far behind dropped its log before it had taken the records from it.** With one old disk elsewhere, and a third copy that had skipped them, they were gone (one seed in about 20,000).
+  It now skips ahead only once it has kept them, as far as its log's last round.
 
 ## What is left
 

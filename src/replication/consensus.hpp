@@ -32,7 +32,9 @@ struct Settings {
   Duration election_timeout{};
   std::uint64_t seed = 0;          // Different at every start.
   std::vector<std::string> names;  // By CopyId, for a Status. A copy without one goes by its number.
-  bool uses_spare_time = false;    // Catch-up that no commit waits for is sent only by `Consensus::catch_up`.
+  /// Asked before a copy that is far behind drops its log to skip ahead. If not, it is asked again.
+  std::function<bool()> may_drop_log = [] { return true; };
+  bool uses_spare_time = false;  // Catch-up that no commit waits for is sent only by `Consensus::catch_up`.
 };
 
 /// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.

@@ -53,7 +53,7 @@ bool Intake::reach(const Append& append) {
   if (holds(append.previous)) return true;
   if (!may_drop_from(append.previous.index, append) || !append.skip) return false;
   // One restart at a time, or a stuck disk would queue a window of entries behind each.
-  if (!local_.log().settled() || !local_.has_room()) return false;
+  if (!local_.log().settled() || !local_.has_room() || !local_.settings().may_drop_log()) return false;
   local_.restart_after(append.previous);
   return true;
 }

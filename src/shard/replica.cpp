@@ -54,8 +54,10 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       heard_leader_at_(monotonic()) {
   order::check_types(spec, catalog);
   invariant(copy_at(self) != none, "a worker was given a shard that has no copy on it");
+  replication::Settings settings = settings_for(spec, copy_at(self), options);
+  settings.may_drop_log = [this] { return has_kept_incidents(); };
   consensus_ = replication::make_consensus(
-      settings_for(spec, copy_at(self), options), log,
+      settings, log,
       [this](replication::CopyId to, ByteView head, const SharedBytes& body) {
         send_to_copy(to, head, body);
       },
@@ -303,6 +305,16 @@ void Replica::step_down() {
   if (std::exchange(serving_, false)) observer_.serving(spec_, false);
   for (const ClientId client : std::exchange(clients_, {}))
     reply(network_, client, protocol::NotLeader{status().leader});
+}
+
+// The other copies may have skipped those entries too, and be waiting to borrow their records.
+bool Replica::has_kept_incidents() {
+  if (log_.last() < log_.first()) return true;
+  const std::optional<storage::Entry> last = log_.read(log_.last());
+  if (!last) return false;
+  ByteView batch = *last->payload;
+  last_round_ = std::min(history::take_header(batch).round, log_.last());
+  return last_round_ < log_.first() || incidents_.needed_from() > last_round_;
 }
 
 void Replica::halt(const std::string& reason) {

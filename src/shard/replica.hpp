@@ -30,7 +30,9 @@ class Replica {
   /// A little of the work that can wait for that. Returns whether there may be more.
   bool catch_up(Time heard);
   /// For spare time too. Returns whether there is more.
-  bool keep_incidents() { return !halted_ && incidents_.poll(consensus_->committed()); }
+  bool keep_incidents() {
+    return !halted_ && incidents_.poll(std::max(consensus_->committed(), last_round_));
+  }
   /// Sends some old entries to copies that no commit waits for. Returns whether it did.
   bool feed_lagging_copies();
   /// It leads in place of the planned leader.
@@ -64,6 +66,7 @@ class Replica {
   bool take_over();
   [[nodiscard]] Duration suspects_leader_at() const;
   [[nodiscard]] bool can_hand_over() const;
+  bool has_kept_incidents();
   void halt(const std::string& reason);
   void trim();
   void keep_house(Duration now);
@@ -89,6 +92,7 @@ class Replica {
   order::Barred barred_;
   std::map<std::uint32_t, Index> barred_at_;  // Only a release after this entry lifts the bar.
   std::unique_ptr<Leader> leader_;
+  Index last_round_ = 0;  // Known from the log alone to be committed.
   Duration heard_leader_at_;
   Duration stand_by_until_ = Duration::min();
   Term leader_term_ = 0;
