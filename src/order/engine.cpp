@@ -165,7 +165,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
 void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended) {
   Member& member = state_.members[federate];
   const abi::Effects& effects = stepper_.effects();
-  results_ += member.type->kind == abi::Kind::sink || state_.spec.federates[federate].budget != none ? 1 : 0;
+  results_ += member.gives_results ? 1 : 0;
   for (const abi::Effects::Write& write : effects.writes) {
     if (write.action) continue;
     const Channel channel = stepper_.channel_of(write);

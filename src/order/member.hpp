@@ -105,6 +105,7 @@ struct alignas(cache_line_bytes) Member {
   bool quarantined = false;
   bool ended = false;
   bool open = false;  // It is between the two phases of `open_tag`.
+  bool gives_results = false;  // It is a sink, or has a budget.
   FederateId id = 0;
   std::multimap<Tag, Action> actions;
   /// Timeouts whose tags it has not passed yet. An input may have several: the tick that one was for can be

@@ -14,6 +14,20 @@ T& item(std::span<T> items, std::size_t position) {
   return items[position];
 }
 
+/// Steps mostly come in the order of the federates, and those of a large shard are not in the cache.
+void look_ahead(const State& state, std::size_t federate) {
+  constexpr std::size_t lead = 4;
+  if (federate + 3 * lead >= state.members.size()) return;
+  prefetch<3>(&state.members[federate + 3 * lead]);
+  const Member& later = state.members[federate + 2 * lead];
+  prefetch<2>(later.instance.get());
+  prefetch<2>(later.inputs.data());
+  prefetch(later.timers.data());
+  prefetch(later.outputs.data());
+  const Member& soon = state.members[federate + lead];
+  if (!soon.inputs.empty()) soon.inputs.front().queue.prefetch();
+}
+
 }  // namespace
 
 Member* Replay::awake(std::uint32_t federate) {
@@ -27,6 +41,7 @@ void Replay::operator()(const history::Step& step) {
   expect_no_more_emits();
   Member* member = awake(step.federate);
   if (member == nullptr) return;
+  look_ahead(state_, step.federate);
   if (member->type->kind == abi::Kind::ingress) {
     member->floor = step.tag.next();
     return;

@@ -82,6 +82,7 @@ void State::add_member(const FederateSpec& federate) {
   member.id = federate.id;
   member.type = &types_[federate.type];
   member.maxwait = federate.maxwait.initial;
+  member.gives_results = member.type->kind == abi::Kind::sink || federate.budget != none;
 
   const std::size_t first_input = inputs_.size();
   for (const InputSpec& input : federate.inputs) {
