@@ -15,6 +15,26 @@ constexpr std::uint64_t repays = 2;
 constexpr std::uint64_t rewound = 4;
 constexpr std::uint64_t one_report = 8;
 
+void append_tag(Bytes& out, Tag tag) {
+  append_varint(out, static_cast<std::uint64_t>(tag.time.count()));
+  append_varint(out, tag.microstep);
+}
+
+Tag take_tag(ByteView& in) {
+  return {Time{static_cast<std::int64_t>(take_varint(in))}, static_cast<std::uint32_t>(take_varint(in))};
+}
+
+void append_counts(Bytes& out, const order::Few<std::uint64_t>& counts) {
+  append_varint(out, counts.size());
+  for (const std::uint64_t count : counts) append_varint(out, count);
+}
+
+order::Few<std::uint64_t> take_counts(ByteView& in) {
+  order::Few<std::uint64_t> counts;
+  for (std::uint64_t left = take_varint(in); left > 0; --left) counts.push_back(take_varint(in));
+  return counts;
+}
+
 }  // namespace
 
 void check_ranges(const history::Ranges& ranges, Index through) {
@@ -37,14 +57,18 @@ void pack(Bytes& out, const Parcel& parcel) {
   for (const FrontierRun& run : parcel.frontiers) {
     append_varint(out, run.first - end);
     append_varint(out, run.count);
-    append_varint(out, static_cast<std::uint64_t>(run.frontier.time.count()));
-    append_varint(out, run.frontier.microstep);
+    append_tag(out, run.frontier);
     end = run.first + run.count;
   }
   append_varint(out, parcel.loop_reports.size() * one_report + (parcel.overtaken ? has_ranges : 0) +
                          (parcel.repays ? repays : 0) + (parcel.rewound ? rewound : 0));
   if (parcel.overtaken) encode(out, *parcel.overtaken);
-  for (const order::LoopReport& report : parcel.loop_reports) encode(out, report);
+  for (const order::LoopReport& report : parcel.loop_reports) {
+    append_varint(out, report.loop);
+    append_tag(out, report.earliest);
+    append_counts(out, report.sent);
+    append_counts(out, report.received);
+  }
 }
 
 Parcel unpack_parcel(ByteView& in) {
@@ -55,8 +79,7 @@ Parcel unpack_parcel(ByteView& in) {
   if (parcel.uncommitted > parcel.through) throw DecodeError("a parcel counts more entries than there are");
   std::uint32_t end = 0;
   for (std::uint64_t runs = take_varint(in); runs > 0; --runs) {
-    const FrontierRun run{
-        end + small(), small(), {Time{static_cast<std::int64_t>(take_varint(in))}, small()}};
+    const FrontierRun run{end + small(), small(), take_tag(in)};
     end = run.first + run.count;
     parcel.frontiers.push_back(run);
   }
@@ -65,7 +88,7 @@ Parcel unpack_parcel(ByteView& in) {
   parcel.repays = (rest & repays) != 0;
   parcel.rewound = (rest & rewound) != 0;
   for (std::uint64_t reports = rest / one_report; reports > 0; --reports)
-    decode(in, parcel.loop_reports.emplace_back());
+    parcel.loop_reports.push_back({small(), take_tag(in), take_counts(in), take_counts(in)});
   return parcel;
 }
 

@@ -175,7 +175,8 @@ void Outbound::send_parcel(Duration now) {
   send(parcel, messages_, now);
   frontiers_ = std::move(parcel.frontiers);
   frontiers_.clear();
-  loop_reports_ = {};
+  loop_reports_ = std::move(parcel.loop_reports);
+  loop_reports_.clear();
   if (in_flight() >= live_window) live_ = false;
 }
 

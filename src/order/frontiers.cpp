@@ -140,6 +140,7 @@ News Frontiers::take_news() {
     news.frontiers.emplace_back(channel, state_.channels[channel].frontier);
   }
   moved_.clear();
+  news.loop_reports.reserve(unreported_loops_.count());
   for (auto loop = unreported_loops_.find_first(); loop != Agenda::npos;
        loop = unreported_loops_.find_next(loop)) {
     news.loop_reports.push_back(loops_[loop].own_report());

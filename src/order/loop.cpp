@@ -6,12 +6,13 @@
 
 namespace tw::order {
 
-Loop::Loop(const LoopSpec& spec, ShardId own) : spec_(&spec), shards_(spec.other_shards) {
+Loop::Loop(const LoopSpec& spec, ShardId own)
+    : spec_(&spec), shards_(spec.other_shards.begin(), spec.other_shards.end()) {
   shards_.push_back(own);
   std::sort(shards_.begin(), shards_.end());
   self_ = position_of(own);
   reports_.resize(shards_.size());
-  const std::vector<std::uint64_t> zeros(shards_.size());
+  const Few<std::uint64_t> zeros(shards_.size());
   reports_[self_] = {spec.id, {}, zeros, zeros};
 }
 
@@ -25,7 +26,7 @@ std::vector<Loop> Loop::all_of(const State& state) {
       if (outputs[output].loop != none) loops[outputs[output].loop].ports_.push_back({federate, output});
     }
   }
-  const auto add = [&](std::vector<Crossing> Loop::*crossings, Channel channel, ShardId peer) {
+  const auto add = [&](Few<Crossing> Loop::*crossings, Channel channel, ShardId peer) {
     if (state.channels[channel].loop == none) return;
     Loop& loop = loops[state.channels[channel].loop];
     if (const std::size_t shard = loop.position_of(peer); shard < loop.shards_.size())
@@ -49,7 +50,7 @@ std::size_t Loop::position_of(ShardId shard) const {
 bool Loop::update_own_report(const State& state, Tag earliest) {
   LoopReport& report = *reports_[self_];
   // Counts only grow, so they have changed exactly if their sum has.
-  const auto recount = [&](std::vector<std::uint64_t>& counts, const std::vector<Crossing>& crossings) {
+  const auto recount = [&](Few<std::uint64_t>& counts, const Few<Crossing>& crossings) {
     const std::uint64_t before = std::reduce(counts.begin(), counts.end());
     std::ranges::fill(counts, 0);
     for (const Crossing& crossing : crossings)

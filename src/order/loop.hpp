@@ -5,6 +5,7 @@
 // a report counts as sent is counted as received by another, none is in flight, and the least of those tags
 // bounds everything the loop will ever emit. The reports need not be from the same moment.
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -12,12 +13,16 @@
 
 namespace tw::order {
 
+/// A loop is small as a rule, and there may be thousands. So all of one is kept in one piece of memory.
+template <class T>
+using Few = boost::container::small_vector<T, 3>;
+
 struct LoopReport {
   std::uint32_t loop = 0;  // LoopSpec::id
   Tag earliest;
   // For each of the loop's shards, in order of id.
-  std::vector<std::uint64_t> sent;
-  std::vector<std::uint64_t> received;
+  Few<std::uint64_t> sent;
+  Few<std::uint64_t> received;
   friend bool operator==(const LoopReport&, const LoopReport&) = default;
 };
 
@@ -36,7 +41,7 @@ class Loop {
     std::uint32_t federate = 0;
     std::uint32_t output = 0;
   };
-  [[nodiscard]] const std::vector<Port>& ports() const { return ports_; }
+  [[nodiscard]] const Few<Port>& ports() const { return ports_; }
   [[nodiscard]] const LoopSpec& spec() const { return *spec_; }
   [[nodiscard]] const LoopReport& own_report() const { return *reports_[self_]; }
 
@@ -58,12 +63,12 @@ class Loop {
   [[nodiscard]] std::size_t position_of(ShardId shard) const;
 
   const LoopSpec* spec_;
-  std::vector<ShardId> shards_;
+  Few<ShardId> shards_;
   std::size_t self_ = 0;
-  std::vector<Port> ports_;
-  std::vector<Crossing> outgoing_;
-  std::vector<Crossing> incoming_;
-  std::vector<std::optional<LoopReport>> reports_;
+  Few<Port> ports_;
+  Few<Crossing> outgoing_;
+  Few<Crossing> incoming_;
+  Few<std::optional<LoopReport>> reports_;
   Tag bound_;
 };
 
