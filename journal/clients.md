@@ -55,3 +55,12 @@ buy 39 ms more. A negative lag counts as zero, so a wall clock that steps back b
 A shard makes a sink at its first delivery and drops it with leadership, which is exactly when the fail-safe is needed. So the node owns watched sinks, and lends them to the shard.
 The fail-safe takes no lock that a delivery holds, since a stuck delivery must not block it. That leaves a race: a command judged fresh, a pause, the fail-safe, and then the command
 releases the brake with the timer already spent. `supervise` closes it by firing again after the delivery.
+
+## After a break in the network
+
+With every packet dropped for 2.3 s, `tail` heard nothing for 1.41 s after the break had ended, and so could miss the end of a short run. The leader's socket was waiting out TCP's back-off, and the probes
+that had been replaced at 2 s were waiting a second to resend their SYN. Breaks of 1.7, 2 and 3.6 s happened to end just before a retry, and cost 0.14-0.49 s.
+
+Replacing a silent socket sooner was ruled out on paper: a far node would never finish its handshake, and a large message on a slow line would start again for ever. So the old socket stays, and a spare is dialled
+beside it every 150 ms, but only while a question is unanswered and not even TCP's acknowledgements come. Whichever is answered first is kept. The same four breaks now cost 0.16-0.21 s (one run each, in a network namespace).
+The directory's link, and a stop's link to a leader that it has already found, still wait for TCP.
