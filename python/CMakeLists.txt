@@ -34,6 +34,18 @@ add_custom_target(python_package)
 add_dependencies(python_package python_core)
 add_dependencies(product python_package)
 
+if(NOT SKBUILD)
+  find_package(Python 3.11 EXACT REQUIRED COMPONENTS Interpreter Development.Embed)
+  add_library(python_host MODULE host/host.cpp host/interpreter.cpp)
+  set_target_properties(python_host PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden
+                                               LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tagwarden)
+  target_include_directories(python_host PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} SYSTEM PRIVATE ${PYBIND11_INCLUDE})
+  target_compile_definitions(python_host PRIVATE TAGWARDEN_PYTHON_PROGRAM="${Python_EXECUTABLE}")
+  target_link_libraries(python_host PRIVATE Tagwarden::sdk Python::Python)
+  install(TARGETS python_host DESTINATION lib/tagwarden COMPONENT python)
+  add_dependencies(python_package python_host)
+endif()
+
 if(TAGWARDEN_TESTS)
   add_subdirectory(tests)
 endif()

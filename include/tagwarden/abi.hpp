@@ -2,10 +2,14 @@
 
 // What a module and the runtime say to each other. Users write against federate.hpp instead.
 
+#include <pthread.h>
+
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -21,7 +25,7 @@ struct RawPort;
 
 namespace tw::abi {
 
-inline constexpr std::uint32_t version = 1;
+inline constexpr std::uint32_t version = 2;
 
 /// One bit for each of a type's inputs, outputs, timers or actions; so a type has at most 64 of each.
 using Mask = std::uint64_t;
@@ -73,6 +77,7 @@ struct TypeInfo {
   std::vector<TimerInfo> timers;
   std::vector<ReactionInfo> reactions;
   bool has_fail_safe = false;  // Of a sink.
+  bool python = false;         // Its calls take the interpreter's lock.
 };
 
 /// An input that is present or timed out at a tag. One that is not listed is known absent.
@@ -191,9 +196,28 @@ class Type {
   [[nodiscard]] virtual std::unique_ptr<Instance> create(const Identity& identity) const = 0;
 };
 
-/// The types of one module.
+/// What a call throws when it has been interrupted.
+struct Overdue : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// How a node ends a call into Python.
+class Interpreter {
+ public:
+  virtual ~Interpreter() = default;
+
+  /// Has the thread throw Overdue soon, if it can and if `current` is then still `call`. It neither waits nor
+  /// allocates.
+  virtual void interrupt(pthread_t thread, const std::atomic<std::uint64_t>& current, std::uint64_t call) = 0;
+  /// The calling thread is in a signal handler, about to jump out of a call that may be one into Python.
+  /// Returns `why` with any traceback, as text that lasts.
+  virtual const char* abandon(const char* why) = 0;
+};
+
+/// The types of a federation's modules.
 struct Catalog {
   std::vector<std::shared_ptr<const Type>> types;
+  Interpreter* interpreter = nullptr;  // If any are in Python. It lasts as long as the process.
 
   [[nodiscard]] const Type* find(std::string_view name) const {
     for (const auto& type : types) {

@@ -89,6 +89,12 @@ inline std::unique_ptr<Slots> slots_for(const abi::TypeInfo& type, const abi::Id
   return slots;
 }
 
+[[noreturn]] inline void refuse_state(const abi::TypeInfo& type, std::uint32_t version) {
+  throw DecodeError("the saved state of " + type.name + " has version " + std::to_string(version) +
+                    ", but the code has version " + std::to_string(type.state_version) +
+                    (version < type.state_version ? " and no migrate()" : ""));
+}
+
 /// Instances keep their type alive, so a Catalog may go before they do.
 template <class T>
 class FederateType final : public abi::Type, public std::enable_shared_from_this<FederateType<T>> {
@@ -168,13 +174,10 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
 
   State restore(ByteView saved, std::uint32_t version) const {
     if (version == info_.state_version) return from_bytes<State>(saved);
-    const bool older = version < info_.state_version;
     if constexpr (requires { &T::migrate; }) {
-      if (older) return T::migrate(version, saved);
+      if (version < info_.state_version) return T::migrate(version, saved);
     }
-    throw DecodeError("the saved state of " + info_.name + " has version " + std::to_string(version) +
-                      ", but the code has version " + std::to_string(info_.state_version) +
-                      (older ? " and no migrate()" : ""));
+    refuse_state(info_, version);
   }
 
   T prototype_;

@@ -19,6 +19,11 @@ struct Reaction {
   Cause cause = Cause::picture;
 };
 
+inline std::string wrong_phase(const abi::PortInfo& input) {
+  return "a reaction that runs " + std::string{input.reply ? "before" : "after"} +
+         " the replies cannot read the input '" + input.name + "'";
+}
+
 /// The reactions of one type, in declaration order, checked as they are added.
 class ReactionList {
  public:
@@ -34,8 +39,7 @@ class ReactionList {
     const bool second = reaction.info.second_phase;
     for (const std::uint16_t input : reaction.bound.reads) {
       if (type.inputs[input].reply == second) continue;
-      throw DeclarationError("a reaction that runs " + std::string{second ? "after" : "before"} +
-                             " the replies cannot read the input '" + type.inputs[input].name + "'");
+      throw DeclarationError(wrong_phase(type.inputs[input]));
     }
     if (second && std::none_of(type.inputs.begin(), type.inputs.end(), [](auto& in) { return in.reply; })) {
       throw DeclarationError("a reaction runs after the replies, but there is no reply input");

@@ -20,6 +20,11 @@ class Closable {
  public:
   Closable(const char* what, std::shared_ptr<T> object) : what_(what), object_(std::move(object)) {}
   Closable(Closable&&) noexcept = default;
+  ~Closable() {
+    if (is_open()) close();
+  }
+
+  [[nodiscard]] bool is_open() const { return object_ != nullptr; }
 
   [[nodiscard]] const std::shared_ptr<T>& get() const {
     if (!object_) throw ClientError(std::string{"the "} + what_ + " is closed");

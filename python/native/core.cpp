@@ -1,5 +1,5 @@
 #include "base/error.hpp"
-#include "native/bindings.hpp"
+#include "native/declaration.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::python {
@@ -22,6 +22,10 @@ void translate(std::exception_ptr thrown) {  // NOLINT(performance-unnecessary-v
     raise("ClientError", error);
   } catch (const Error& error) {
     raise("ClientError", error);
+  } catch (const ReactionError& error) {
+    raise("ReactionError", error);
+  } catch (const DeclarationError& error) {
+    raise("DeclarationError", error);
   } catch (const DecodeError& error) {
     raise("DecodeError", error);
   }
@@ -89,4 +93,7 @@ PYBIND11_MODULE(_core, core) {
   bind_publisher(core);
   bind_subscription(core);
   bind_watchdog(core);
+  bind_declaration(core);
+  bind_turn(core);
+  bind_sink(core);
 }

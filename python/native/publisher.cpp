@@ -20,6 +20,18 @@ class PythonPublisher {
                                                    .window_bytes = window_bytes,
                                                    .on_refused = skips_refused ? collector() : nullptr})) {}
 
+  PythonPublisher(const PythonPublisher&) = delete;
+  PythonPublisher& operator=(const PythonPublisher&) = delete;
+
+  ~PythonPublisher() {
+    if (!publisher_.is_open() || publisher_.get()->saved() >= last_number_) return;
+    const py::error_scope keep_pending_error;
+    if (PyErr_WarnEx(PyExc_RuntimeWarning,
+                     "a publisher was dropped with messages that may not be saved: use `with`, or flush()",
+                     1) != 0)
+      PyErr_WriteUnraisable(nullptr);
+  }
+
   /// Makes a call that may wait.
   template <class Call>
   auto waiting(Call call) const {
@@ -47,11 +59,13 @@ class PythonPublisher {
     const auto number = publisher_.get()->try_send(port.raw, {payload, tag, progress});
     if (number || !wait) {
       spare_ = std::move(payload);
+      last_number_ = number.value_or(last_number_);
       return number;
     }
-    return waiting([raw = port.raw, payload = std::move(payload), tag, progress](Publisher& publisher) {
-      return publisher.send(raw, {payload, tag, progress});
-    });
+    return last_number_ =
+               waiting([raw = port.raw, payload = std::move(payload), tag, progress](Publisher& publisher) {
+                 return publisher.send(raw, {payload, tag, progress});
+               });
   }
 
   std::uint64_t publish_many(const PythonPort& port, const py::tuple& values,
@@ -85,6 +99,7 @@ class PythonPublisher {
   std::shared_ptr<Mailbox<Refusals>> refusals_ = std::make_shared<Mailbox<Refusals>>();
   Closable<Publisher> publisher_;
   Bytes spare_;
+  std::uint64_t last_number_ = 0;
 };
 
 }  // namespace

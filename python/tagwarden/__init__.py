@@ -2,8 +2,13 @@
 
 from ._core import version as __version__
 from .client import Client, StopResult
-from .errors import ClientError, DeclarationError, DecodeError, Error, MessageRefused, Unavailable
+from .errors import (ClientError, DeclarationError, DecodeError, Error, MessageRefused, ReactionError,
+                     Unavailable)
+from .federate import Federate, Saved, Tardy
+from .ports import Action, Input, Output, ReplyInput, Timer, WideInput, WideOutput, WideReplyInput
 from .publisher import Port, Publisher
+from .reactions import after_replies, on, on_any, on_tardy
+from .sink import Delivery, Sink
 from .subscription import Message, Subscription
 from .time import Tag, forever, ms, never, second, us
 from .values import Duration, Length, f32, f64, i8, i16, i32, i64, u8, u16, u32, u64
@@ -12,7 +17,10 @@ from .watchdog import Device, Watchdog
 __all__ = [
     "__version__",
     "Client", "StopResult", "Port", "Publisher", "Message", "Subscription", "Device", "Watchdog",
-    "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "Unavailable",
+    "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
+    "Unavailable",
+    "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",
+    "Action", "Input", "Output", "ReplyInput", "Timer", "WideInput", "WideOutput", "WideReplyInput",
     "Tag", "forever", "ms", "never", "second", "us",
     "Duration", "Length", "f32", "f64", "i8", "i16", "i32", "i64", "u8", "u16", "u32", "u64",
 ]

@@ -31,3 +31,7 @@ class DecodeError(Error):
 
 class DeclarationError(Error):
     """A type cannot be encoded, or a federate's declaration breaks a rule."""
+
+
+class ReactionError(Error):
+    """A handler broke a rule, such as writing an output twice at one tag."""

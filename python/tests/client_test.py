@@ -8,9 +8,9 @@ import sys
 import threading
 import unittest
 from dataclasses import dataclass
-from typing import Annotated
 
 import tagwarden as tw
+from federates import Charge, Cloud
 from harness import PATIENCE, cluster_of, first, wait_for
 
 FEDERATION = """
@@ -27,25 +27,10 @@ connect = [{ from = "gate", to = "ledger.charge" }, { from = "meter", to = "mete
 """
 
 
-@dataclass
-class Charge:
-    amount: int
-    note: str = ""
-
-
 @dataclass(frozen=True)
 class Balance:
     amount: int
     total: int
-
-
-@dataclass
-class Cloud:
-    number: tw.u32
-    ranges: Annotated[memoryview, tw.f32]
-    image: bytes
-    corner: Annotated[tuple[tw.i16, ...], tw.Length(2)]
-    exposure: tw.Duration | None
 
 
 class ClientTest(unittest.TestCase):
@@ -146,9 +131,13 @@ class ClientTest(unittest.TestCase):
         self.assertIsNone(quiet.next(0.01))
         publisher = self.client.publisher()
         gate = publisher.port("gate", Charge)
+        forgotten = self.client.publisher("forgotten").port("gate", Charge)
         node = self.cluster.nodes()["node0"]
         os.kill(node, signal.SIGSTOP)
         gate.publish(Charge(1))
+        forgotten.publish(Charge(1))
+        with self.assertWarnsRegex(RuntimeWarning, "may not be saved"):
+            del forgotten
         signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
         for wait in quiet.next, publisher.flush, self.cluster.connect:
             with self.assertRaises(KeyboardInterrupt):

@@ -1,5 +1,6 @@
 """A local cluster for a test or a measurement."""
 
+import json
 import os
 import signal
 import subprocess
@@ -16,6 +17,7 @@ T = TypeVar("T")
 HERE = Path(__file__).resolve().parent
 BUILD = Path(os.environ.get("TAGWARDEN_BUILD", HERE.parent.parent / "build"))
 PATIENCE = 90
+MODULES = f'module = ["{HERE}/federates.py", "python_neighbours.so"]\n'
 
 
 def wait_for(what: str, look: Callable[[], T | None]) -> T:
@@ -46,7 +48,7 @@ class Cluster:
         self.folder = folder
         self.data = folder / "data"
         self.file = folder / "federation.toml"
-        self.file.write_text(federation)
+        self.file.write_text(federation.replace("FOLDER", str(folder)))
         self.log = folder / "up.log"
         self.up: subprocess.Popen[bytes] | None = None
 
@@ -73,6 +75,20 @@ class Cluster:
                 if "--name" in words:
                     found[words[words.index("--name") + 1]] = int(pid)
         return found
+
+    def python_leader(self, client: tw.Client) -> str:
+        """The node that leads the first shard of Python federates."""
+        plan = tagwarden("plan", self.file, "--cluster", self.data / "cluster.toml", "--json").stdout
+        shard = next(shard["id"] for shard in json.loads(plan)["shards"] if shard["python"])
+        return wait_for("a leader", lambda: str(client.status()["shards"][shard]["leader"] or ""))
+
+    def quarantined(self, client: tw.Client, count: int = 1) -> dict[str, str]:
+        """Waits until there are so many, and gives their reasons."""
+        def look() -> dict[str, str] | None:
+            reasons = {entry["federate"]: entry["reason"]
+                       for shard in client.status()["shards"] for entry in shard["quarantined"]}
+            return reasons if len(reasons) >= count else None
+        return wait_for("a quarantine", look)
 
     def kill(self, node: str) -> None:
         os.kill(self.nodes()[node], signal.SIGKILL)

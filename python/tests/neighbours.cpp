@@ -36,6 +36,16 @@ struct Ledger : tw::Federate {
   }
 };
 
+struct Relay : tw::Federate {
+  tw::Input<Charge> charge{this, "charge"};
+  tw::Output<Charge> passed{this, "passed"};
+
+  void declare(tw::Reactions<>& react) const {
+    react.on(charge).writes(passed).run(
+        [](const tw::Event<Charge>& got, tw::Writer<Charge> out) { out.set(*got); });
+  }
+};
+
 struct Mirror : tw::Federate {
   tw::Input<Cloud> cloud{this, "cloud"};
   tw::Output<Cloud> seen{this, "seen"};
@@ -73,4 +83,4 @@ struct Watch : tw::Federate {
   }
 };
 
-TAGWARDEN_MODULE(Ledger, Mirror, Pulse, Watch)
+TAGWARDEN_MODULE(Ledger, Relay, Mirror, Pulse, Watch)

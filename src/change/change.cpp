@@ -30,8 +30,7 @@ Cluster new_cluster(const Options& options, Cluster stored) {
 
 /// New code can stand in for the old if it does the same, which the replay checks.
 OldCode old_code(const Options& options, const abi::Catalog* fallback) {
-  if (!options.old_module.empty())
-    return [code = module::load(fs::absolute(options.old_module))] { return code; };
+  if (!options.old_modules.empty()) return [code = module::load_all(options.old_modules)] { return code; };
   return [fallback] {
     if (fallback == nullptr) throw Error("the export was given no module");
     return *fallback;

@@ -15,7 +15,7 @@ struct Options {
   std::optional<std::uint32_t> nodes;
   std::optional<std::uint32_t> copies;
   std::optional<std::uint32_t> threads;
-  std::filesystem::path old_module;
+  std::vector<std::filesystem::path> old_modules;
   std::vector<std::string> without;  // Nodes whose folders are lost.
   Drops drops;
   bool dry_run = false;

@@ -49,8 +49,9 @@ void add_json(CLI::App& command, Arguments& arguments) {
 
 void add_old_module(CLI::App& command, change::Options& options) {
   command
-      .add_option("--old-module", options.old_module,
-                  "The module that last ran. Only a federate that has no snapshot at the stop needs it")
+      .add_option("--old-module", options.old_modules,
+                  "Each module that last ran. Only a federate that has no snapshot at the stop needs it")
+      ->allow_extra_args(false)
       ->type_name("FILE");
 }
 

@@ -8,10 +8,12 @@ namespace tw::cli {
 void add_node(CLI::App& app) {
   const auto options = std::make_shared<node::Options>();
   CLI::App& command = *app.add_subcommand("node", "Run one node of a federation that init has created");
-  allow_in_place_of(
-      command, add_federation_options(command, options->federation, options->data),
-      command.add_option("--module", options->module, "In place of the file: the federates' code")
-          ->type_name("FILE"));
+  allow_in_place_of(command, add_federation_options(command, options->federation, options->data),
+                    command
+                        .add_option("--module", options->modules,
+                                    "In place of the file: the federates' code; may be repeated")
+                        ->allow_extra_args(false)
+                        ->type_name("FILE"));
   command.add_option("--name", options->name, "Which of the cluster's nodes this is")
       ->required()
       ->type_name("NODE");

@@ -19,7 +19,7 @@ constexpr std::size_t differences_shown = 20;
 struct Options {
   std::vector<std::filesystem::path> folders;
   std::vector<std::string> federates;
-  std::filesystem::path module;
+  std::vector<std::filesystem::path> modules;
   bool json = false;
 };
 
@@ -54,7 +54,7 @@ void print_json(const replay::Outcome& outcome) {
 void replay_history(const Options& options) {
   audit::StoredHistory history{options.folders, false};
   const std::vector<bool> chosen = choose_federates(history.plan(), options.federates);
-  const abi::Catalog catalog = module::load(options.module);
+  const abi::Catalog catalog = module::load_all(options.modules);
   std::deque<replay::ShardReplay> shards;
   for (const ShardSpec& shard : history.plan().shards) {
     if (!shards.emplace_back(shard, catalog, chosen).wanted()) history.pass_over(shard.id);
@@ -80,7 +80,9 @@ void add_replay(CLI::App& app) {
       *app.add_subcommand("replay", "Rerun federates from a stored history and compare bytes");
   add_folders(command, options->folders);
   add_federates(command, options->federates);
-  command.add_option("--module", options->module, "The shared module with the code to run")
+  command
+      .add_option("--module", options->modules, "The shared module or Python file to run; may be repeated")
+      ->allow_extra_args(false)
       ->type_name("FILE")
       ->required();
   command.add_flag("--json", options->json, "Print the differences and the counts as JSON");

@@ -22,6 +22,16 @@ fs::path find_module(const std::string& name, const fs::path& folder) {
   throw Error("there is no file {}, nor {}", candidates[0].string(), candidates[1].string());
 }
 
+abi::Catalog load_modules(const Value& names, const fs::path& folder, const abi::Catalog* python_types) {
+  std::vector<fs::path> files;
+  for (const std::string& name : as_texts(names)) {
+    if (python_types == nullptr || !module::is_python(name)) files.push_back(find_module(name, folder));
+  }
+  abi::Catalog catalog = module::load_all(files);
+  if (python_types != nullptr) std::ranges::copy(python_types->types, std::back_inserter(catalog.types));
+  return catalog;
+}
+
 std::uint64_t as_size(const Value& size) {
   if (!size.is_string())
     throw Error("expected a size with its unit, such as \"16GiB\", not {}", quoted(size));
@@ -45,7 +55,8 @@ Retention read_retention(const Section& section) {
 
 /// `catalog` is null if the file's module is to be loaded.
 LoadedFederation read(const std::function<std::string()>& get_text, const fs::path& file,
-                      const abi::Catalog* catalog, const Cluster& cluster) {
+                      const abi::Catalog* catalog, const Cluster& cluster,
+                      const abi::Catalog* python_types = nullptr) {
   Problems problems;
   problems.add_file(file.string());
   std::optional<toml::table> document;
@@ -62,12 +73,9 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
   federation.retention = read_retention(root.child("retention"));
   if (catalog != nullptr) {
     loaded.catalog = *catalog;
-    root.read("module", federation.module, as_text);
   } else {
-    const auto types = root.require("module", [&](const Value& name) {
-      federation.module = find_module(as_text(name), file.parent_path()).string();
-      return module::load(federation.module);
-    });
+    const auto types = root.require(
+        "module", [&](const Value& names) { return load_modules(names, file.parent_path(), python_types); });
     if (!types) return {.problems = problems.list()};
     loaded.catalog = *types;
   }
@@ -86,8 +94,9 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
 
 }  // namespace
 
-LoadedFederation load_federation(const fs::path& file, const Cluster& cluster) {
-  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster);
+LoadedFederation load_federation(const fs::path& file, const Cluster& cluster,
+                                 const abi::Catalog* python_types) {
+  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster, python_types);
 }
 
 LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,

@@ -26,8 +26,10 @@ struct LoadedCluster {
   std::vector<Problem> problems;
 };
 
-/// Reads the file, its data tables and the module that it names. The cluster resolves pins.
-LoadedFederation load_federation(const std::filesystem::path& file, const Cluster& cluster);
+/// Reads the file, its data tables and the modules that it names. The cluster resolves pins.
+/// If `python_types` are given, they stand in for its Python files, which are not looked at.
+LoadedFederation load_federation(const std::filesystem::path& file, const Cluster& cluster,
+                                 const abi::Catalog* python_types = nullptr);
 
 /// The same for text whose types are already at hand, so that it needs no `module`.
 /// Problems name `file`, and data tables are looked for beside it.

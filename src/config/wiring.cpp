@@ -107,6 +107,12 @@ class Wiring {
     const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
     if (sender.ingress && !typed(sender)) output.schema = input.schema;
     if (output.schema == input.schema) return;
+    // The two languages have their own names for numbers and lists.
+    const bool python =
+        draft_.type_of(sender).python || draft_.type_of(*to.end.bank).python || sender.ingress;
+    if (python && output.schema.nodes == input.schema.nodes &&
+        input.schema.nodes[0].kind != Schema::Kind::record)
+      return;
     throw Error(
         "{}.{} {} {}, but {}.{} takes {}{}", sender.name(), output.name,
         sender.ingress && !sender.section.has("driver") ? "already feeds an input that takes" : "sends",

@@ -14,6 +14,9 @@ struct NodeSpec {
   std::uint16_t port = 0;
   std::uint32_t threads = 1;   // For shards with deadlines. Bulk shards have one more.
   std::uint16_t web_port = 0;  // For its page and its metrics. Zero: it serves neither.
+
+  /// The thread for shards of Python federates comes last, and exists only where there are some.
+  [[nodiscard]] std::uint32_t python_worker() const { return threads + 1; }
 };
 
 struct Cluster {

@@ -97,7 +97,6 @@ struct Retention {
 
 struct Federation {
   std::string name;
-  std::string module;              // The path of the shared module.
   std::vector<std::string> files;  // The federation file, then the files that it reads.
   std::vector<abi::TypeInfo> types;
   std::vector<FederateDecl> federates;

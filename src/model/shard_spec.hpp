@@ -108,6 +108,7 @@ struct ShardSpec {
   Duration hop{};        // These two are the cluster's.
   Duration max_skew{};
 
+  [[nodiscard]] bool runs_python() const { return std::ranges::any_of(types, &abi::TypeInfo::python); }
   [[nodiscard]] Channel own_channels() const;
   [[nodiscard]] Channel all_channels() const;
   /// The federate that writes one of the shard's own channels.

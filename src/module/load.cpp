@@ -2,11 +2,27 @@
 
 #include <dlfcn.h>
 
+#include <functional>
+
 #include "base/error.hpp"
+#include "base/installation.hpp"
 
 namespace tw::module {
+namespace {
 
-abi::Catalog load(const std::filesystem::path& path) {
+using Fill = std::function<void(abi::Catalog&)>;
+
+/// Only the plug-in is linked with Python, whose symbols must be global for its extensions to find them.
+Fill open_python(const std::filesystem::path& path) {
+  void* host = dlopen((installation() / "lib/tagwarden/python_host.so").c_str(), RTLD_NOW | RTLD_GLOBAL);
+  void* entry = host == nullptr ? nullptr : dlsym(host, "tagwarden_python_catalog");
+  if (entry == nullptr) throw Error("{} needs Tagwarden's Python support: {}", path.string(), dlerror());
+  return [entry, file = std::filesystem::absolute(path)](abi::Catalog& catalog) {
+    reinterpret_cast<void (*)(const char*, abi::Catalog&)>(entry)(file.c_str(), catalog);
+  };
+}
+
+Fill open_library(const std::filesystem::path& path) {
   const std::string name = path.string();
   // An absolute path keeps dlopen from searching the system's folders for a bare name.
   void* library = dlopen(std::filesystem::absolute(path.empty() ? "." : path).c_str(), RTLD_NOW | RTLD_LOCAL);
@@ -21,14 +37,34 @@ abi::Catalog load(const std::filesystem::path& path) {
     throw Error("the module {} was built for ABI version {}, but this is version {}: rebuild it", name,
                 version(), abi::version);
   }
+  return fill;
+}
 
+}  // namespace
+
+abi::Catalog load(const std::filesystem::path& path) {
+  const Fill fill = is_python(path) ? open_python(path) : open_library(path);
   abi::Catalog catalog;
   try {
     fill(catalog);
   } catch (const std::exception& error) {
-    throw Error("the module {} is refused: {}", name, error.what());
+    throw Error("the module {} is refused: {}", path.string(), error.what());
   }
   return catalog;
+}
+
+abi::Catalog load_all(std::span<const std::filesystem::path> paths) {
+  abi::Catalog all;
+  for (const std::filesystem::path& path : paths) {
+    const abi::Catalog catalog = load(path);
+    for (const auto& type : catalog.types) {
+      if (all.find(type->info().name) != nullptr)
+        throw Error("{} has a type {}, and so has an earlier module", path.string(), type->info().name);
+      all.types.push_back(type);
+    }
+    if (catalog.interpreter != nullptr) all.interpreter = catalog.interpreter;
+  }
+  return all;
 }
 
 }  // namespace tw::module

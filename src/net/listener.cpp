@@ -160,7 +160,7 @@ std::optional<std::string> Listener::objection_to(ByteView frame, const trust::P
   }
   const auto& nodes = station_.cluster.nodes;
   if (peer->from.node == station_.node || peer->from.node >= nodes.size() ||
-      peer->from.worker > nodes[peer->from.node].threads) {
+      peer->from.worker > nodes[peer->from.node].python_worker()) {
     return "the caller is none of the cluster's other workers";
   }
   const std::string& claimed = nodes[peer->from.node].name;

@@ -20,6 +20,8 @@ constexpr Duration tick = 50ms;
 constexpr Duration longest_stuck = 500ms;
 /// The same for the main thread, which would see to an orderly restart.
 constexpr Duration longest_silence = 4s;
+/// Python code gets this long to heed an exception before it is abandoned like any other.
+constexpr Duration python_grace = 1s;
 
 /// Whether the thread sleeps of its own accord. One that waits for a processor or for a page does not.
 bool is_asleep(const storage::Descriptor& stat) {
@@ -45,11 +47,16 @@ Containment::Guard::~Guard() {
   owner_.watches_.erase(watch_);
 }
 
-Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, bool realtime) : legacy_(legacy) {
+Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi::Interpreter* interpreter,
+                         bool realtime)
+    : legacy_(legacy) {
   for (const ShardSpec& shard : shards) {
-    for (const FederateSpec& federate : shard.federates) time_limits_[federate.id] = federate.time_limit;
+    for (const FederateSpec& federate : shard.federates) {
+      time_limits_[federate.id] = federate.time_limit;
+      if (shard.types[federate.type].python) in_python_.insert(federate.id);
+    }
   }
-  Trap::install(legacy);
+  Trap::install(legacy, interpreter);
   watchdog_ = std::jthread{[this, realtime](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "watchdog");
     if (realtime) set_priority(Priority::sync);  // Or a spinning worker could keep it from running.
@@ -88,6 +95,10 @@ void Containment::look_at(Watch& watch) {
   // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.
   if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) legacy_.restart();
   if (watch.running + watch.blocked <= time_limit(call)) return;
+  if (in_python_.contains(order::Calls::federate_of(call)) &&
+      watch.running + watch.blocked - time_limit(call) <= python_grace) {
+    return watch.trap.interrupt_python(call);
+  }
   watch.trap.interrupt(call, watch.blocked > watch.running ? Offence::blocked : Offence::spun, asleep);
 }
 

@@ -41,7 +41,8 @@ class Containment {
     std::list<Watch>::iterator watch_;
   };
 
-  Containment(Legacy& legacy, std::span<const ShardSpec> shards, bool realtime);
+  Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi::Interpreter* interpreter,
+              bool realtime);
 
   Legacy& legacy() { return legacy_; }
   /// The main thread calls this a few times a second.
@@ -67,6 +68,7 @@ class Containment {
 
   Legacy& legacy_;
   std::map<FederateId, Duration> time_limits_;
+  std::set<FederateId> in_python_;
   std::atomic<bool> heard_ = false;
   std::mutex mutex_;
   std::condition_variable_any sleeper_;

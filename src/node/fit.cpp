@@ -160,6 +160,31 @@ void compare_wiring(const Federation& federation, const Plan& plan, Findings& fi
   for (const auto& [name, source] : subscribers) findings.add("the subscriber {} is gone", name);
 }
 
+/// A type that only other nodes run.
+class PlannedType final : public abi::Type {
+ public:
+  explicit PlannedType(abi::TypeInfo info) : info_(std::move(info)) {}
+
+  [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
+  [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& /*identity*/) const override {
+    throw Error("this node has not loaded {}", info_.name);
+  }
+
+ private:
+  abi::TypeInfo info_;
+};
+
+abi::Catalog planned_python_types(const Plan& plan) {
+  abi::Catalog catalog;
+  for (const ShardSpec& shard : plan.shards) {
+    for (const abi::TypeInfo& type : shard.types) {
+      if (type.python && catalog.find(type.name) == nullptr)
+        catalog.types.push_back(std::make_shared<PlannedType>(type));
+    }
+  }
+  return catalog;
+}
+
 void require_none(const std::vector<std::string>& differences, const std::string& what) {
   if (differences.empty()) return;
   throw Error(
@@ -220,15 +245,18 @@ void require_fit(const Cluster& cluster, const Cluster& before) {
   require_none(differences(cluster, before), "the cluster");
 }
 
-abi::Catalog load_fitting_module(const std::filesystem::path& file, std::span<const ShardSpec> shards) {
-  abi::Catalog catalog = module::load(std::filesystem::absolute(file));
-  require_none(differences(catalog, shards), file.string());
+abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
+                                 std::span<const ShardSpec> shards) {
+  abi::Catalog catalog = module::load_all(files);
+  require_none(differences(catalog, shards), files.size() == 1 ? files[0].string() : "the modules' code");
   return catalog;
 }
 
-Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan) {
+Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan,
+                  bool runs_python) {
   require_fit(cluster, plan.cluster);
-  config::LoadedFederation loaded = config::load_federation(file, cluster);
+  const abi::Catalog planned = planned_python_types(plan);
+  config::LoadedFederation loaded = config::load_federation(file, cluster, runs_python ? nullptr : &planned);
   if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
   require_none(differences(*loaded.federation, plan), file.string() + " or its module");
   Code code{std::move(loaded.catalog)};

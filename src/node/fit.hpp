@@ -20,8 +20,9 @@ std::vector<std::string> differences(const abi::Catalog& catalog, std::span<cons
 
 /// Throws Error if they differ.
 void require_fit(const Cluster& cluster, const Cluster& before);
-/// Loads a module. Throws Error if its types are not those of these shards.
-abi::Catalog load_fitting_module(const std::filesystem::path& file, std::span<const ShardSpec> shards);
+/// Loads modules. Throws Error if their types are not those of these shards.
+abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
+                                 std::span<const ShardSpec> shards);
 
 struct Code {
   abi::Catalog catalog;
@@ -29,6 +30,8 @@ struct Code {
 };
 
 /// Loads the federation file and its module. Throws Error if they, or the cluster, do not fit the plan.
-Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan);
+/// Unless it `runs_python`, a node takes the Python types on trust from the plan, and needs no Python.
+Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan,
+                  bool runs_python = true);
 
 }  // namespace tw::node

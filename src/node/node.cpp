@@ -96,7 +96,7 @@ Node::Node(const Options& options, Legacy& legacy)
     : options_(options),
       setup_(options),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
-      containment_(legacy, setup_.shards, options.realtime),
+      containment_(legacy, setup_.shards, setup_.catalog.interpreter, options.realtime),
       fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this)),
       directory_(

@@ -11,8 +11,8 @@ namespace tw::node {
 
 /// The command line of `tagwarden node`.
 struct Options {
-  std::filesystem::path federation;  // Empty: the stored part of the plan is run as it is, with `module`.
-  std::filesystem::path module;
+  std::filesystem::path federation;  // Empty: the stored part of the plan is run as it is, with `modules`.
+  std::vector<std::filesystem::path> modules;
   std::filesystem::path cluster;
   std::filesystem::path data;  // Holds the node's folder, under the node's name.
   std::filesystem::path keys;  // Empty: the folder beside the cluster file, if there is one.

@@ -68,9 +68,10 @@ Setup::Setup(const Options& options)
   legend = std::move(part.legend);
   if (options.federation.empty()) {
     require_fit(station.cluster, part.cluster);
-    catalog = load_fitting_module(options.module, shards);
+    catalog = load_fitting_module(options.modules, shards);
   } else {
-    Code code = load_fitting(options.federation, station.cluster, folder.load_plan());
+    Code code = load_fitting(options.federation, station.cluster, folder.load_plan(),
+                             std::ranges::any_of(shards, &ShardSpec::runs_python));
     catalog = std::move(code.catalog);
     for (ShardSpec& shard : shards) {
       for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];

@@ -21,6 +21,7 @@ constexpr int careful_tries = 200;
 
 constinit thread_local Trap* own_trap = nullptr;
 Legacy* process_legacy = nullptr;
+abi::Interpreter* process_interpreter = nullptr;
 std::array<struct sigaction, NSIG> earlier_actions;
 dl_find_object allocator;  // The library that has malloc.
 
@@ -58,7 +59,8 @@ void handle(int signal, void (*handler)(int, siginfo_t*, void*)) {
 
 }  // namespace
 
-void Trap::install(Legacy& legacy) {
+void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
+  process_interpreter = interpreter;
   process_legacy = &legacy;
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
   for (const int signal : crash_signals) handle(signal, on_crash);
@@ -89,11 +91,14 @@ void Trap::spring(Offence offence, const void* place) {
   Trap* trap = own_trap;
   // A child that the module has forked has a copy of the trap.
   if (trap == nullptr || trap->current_call() == 0 || trap->process_ != ::getpid()) return;
-  const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)), offence, place};
+  const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)), offence, place,
+                        describe(offence)};
   trap->legacy_.convict(verdict);
   if (trap->untaken_ == most_verdicts) trap->legacy_.restart();
-  trap->verdicts_[trap->untaken_++] = verdict;
-  trap->calls_.why_abandoned = describe(offence);
+  // The verdict is counted first, so that a thread which gets stuck in the interpreter is seen to be.
+  Verdict& kept = trap->verdicts_[trap->untaken_++] = verdict;
+  if (process_interpreter != nullptr) kept.reason = process_interpreter->abandon(kept.reason);
+  trap->calls_.why_abandoned = kept.reason;
   TAGWARDEN_JUMP_TO(*trap->calls_.landing);
 }
 
@@ -115,6 +120,10 @@ void Trap::on_interrupt(int /*signal*/, siginfo_t* /*info*/, void* context) {
   const void* place = place_of(interrupted);
   const bool risky = place >= allocator.dlfo_map_start && place < allocator.dlfo_map_end;
   if (!risky || trap->wherever_) spring_from_handler(trap->doomed_for_, interrupted);
+}
+
+void Trap::interrupt_python(std::uint64_t call) {
+  process_interpreter->interrupt(thread_, calls_.current, call);
 }
 
 void Trap::interrupt(std::uint64_t call, Offence offence, bool asleep) {

@@ -16,7 +16,7 @@ namespace tw::node {
 class Trap {
  public:
   /// Once, before any trap is made. `legacy` lasts as long as the process has other threads.
-  static void install(Legacy& legacy);
+  static void install(Legacy& legacy, abi::Interpreter* interpreter);
 
   explicit Trap(Legacy& legacy);
   ~Trap();
@@ -34,6 +34,8 @@ class Trap {
   /// Abandons that call, if it is still going on. Unless the thread is `asleep`, this tries for a while to
   /// catch it outside the allocator.
   void interrupt(std::uint64_t call, Offence offence, bool asleep);
+  /// Asks a call into Python to end by an exception, which leaves the process sound.
+  void interrupt_python(std::uint64_t call);
 
  private:
   static void on_crash(int signal, siginfo_t* info, void* context);

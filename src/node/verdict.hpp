@@ -13,7 +13,8 @@ enum class Offence : std::uint8_t { bad_access, bad_instruction, aborted, exited
 struct Verdict {
   FederateId federate = 0;
   Offence offence = Offence::bad_access;
-  const void* place = nullptr;  // The instruction that it had come to.
+  const void* place = nullptr;   // The instruction that it had come to.
+  const char* reason = nullptr;  // With any Python traceback. Null in one from an earlier process.
 };
 
 /// Safe in a signal handler.

@@ -167,13 +167,21 @@ void WorkerThread::add(const Copy& copy) {
 }
 
 void WorkerThread::heed_verdicts() {
+  // This copy may have lost the lead while the call ran, and must not run it again when it next leads.
+  for (const auto& [overdue, reason] : std::exchange(order::overdue, {})) {
+    for (const auto& [id, copy] : copies_) {
+      const std::uint32_t federate = position_in(*copy.spec, overdue);
+      if (federate != none) worker_->bar(id, federate, reason);
+    }
+    loop_.wake();
+  }
   for (const Verdict& verdict : Containment::Guard::take_verdicts()) {
     for (const auto& [id, copy] : copies_) {
       const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
       if (federate == none) continue;
       spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name, locate(verdict.place),
-                    describe(verdict.offence));
-      worker_->bar(id, federate, describe(verdict.offence));
+                    verdict.reason);
+      worker_->bar(id, federate, verdict.reason);
       // The shard's other copies may have met the same fate, and they should not all be away at once.
       const auto turn = std::ranges::find(copy.spec->copies, self_) - copy.spec->copies.begin();
       around_.overseer.memory_suspect(1s + turn * 2s);

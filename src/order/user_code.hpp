@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csetjmp>
 #include <exception>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,6 +42,9 @@ struct Calls {
   static FederateId federate_of(std::uint64_t call) { return static_cast<FederateId>(call); }
 };
 [[gnu::tls_model("initial-exec")]] inline constinit thread_local Calls calls;
+
+/// Python federates that were interrupted on this thread, and why. The thread's owner takes them out.
+inline thread_local std::map<FederateId, std::string> overdue;
 
 /// Shows a call in `calls` for as long as this lasts.
 class CallScope {
@@ -79,6 +83,8 @@ std::optional<Failure> attempt(FederateId federate, Call&& call) {
   try {
     call();
     return std::nullopt;
+  } catch (const abi::Overdue& error) {
+    return Failure{overdue[federate] = error.what()};
   } catch (const std::exception& error) {
     return Failure{error.what()};
   } catch (...) {

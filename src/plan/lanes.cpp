@@ -43,6 +43,9 @@ std::vector<Lane> assign_lanes(const Topology& topology) {
       if (wire.delay.after < relaxed) hurry(wire.from);
     }
   }
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    if (topology.federation.types[topology.federate(id).type].python) lanes[id] = Lane::python;
+  }
   return lanes;
 }
 

@@ -9,6 +9,7 @@ enum class Lane : std::uint8_t {
   realtime,  // Has a deadline, or feeds one.
   slow,      // The same, but its reactions are long enough to make its neighbours late.
   bulk,
+  python,  // Whatever its deadlines. It has a thread that no other lane uses.
 };
 
 /// By FederateId.

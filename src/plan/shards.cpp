@@ -32,7 +32,8 @@ std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster
   std::vector<WorkerAddress> copies;
   for (const NodeId node : {key.node, forward ? after : before, forward ? before : after}) {
     const std::uint32_t threads = std::max(1U, cluster.nodes[node].threads);
-    copies.push_back({node, key.worker == 0 ? 0 : 1 + (key.worker - 1) % threads});
+    const std::uint32_t worker = key.worker == 0 ? 0 : 1 + (key.worker - 1) % threads;
+    copies.push_back({node, key.lane == Lane::python ? cluster.nodes[node].python_worker() : worker});
   }
   copies.resize(key.copies);
   return copies;

@@ -28,6 +28,7 @@ void add_shards_and_nodes(const Plan& plan, const Traffic& traffic, Summary& sum
     };
     Summary::Shard row{.id = shard.id,
                        .realtime = shard.realtime,
+                       .python = shard.runs_python(),
                        .pinned = shard.pinned,
                        .worker = shard.copies.front().worker,
                        .federates = shard.federates.size(),

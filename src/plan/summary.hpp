@@ -22,6 +22,7 @@ struct Summary {
   struct Shard {
     ShardId id = 0;
     bool realtime = false;
+    bool python = false;
     bool pinned = false;
     std::uint32_t worker = 0;
     std::vector<std::string> copies;  // The leader first.

@@ -17,8 +17,8 @@ std::string rate_text(const Summary::Rate& rate) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, pinned, worker, copies, federates, load,
-                                   links_in, links_out)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, python, pinned, worker, copies, federates,
+                                   load, links_in, links_out)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Rate, messages, bytes)
 
 std::string summary_text(const Summary& summary) {
@@ -36,8 +36,11 @@ std::string summary_text(const Summary& summary) {
   text +=
       "\nShards\n    id  kind             thread  federates   events/s  links in/out  copies, leader first\n";
   for (const Summary::Shard& shard : summary.shards) {
-    const std::string kind =
-        fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ", pinned" : "");
+    const std::string kind = fmt::format("{}{}",
+                                         shard.python     ? "python"
+                                         : shard.realtime ? "realtime"
+                                                          : "bulk",
+                                         shard.pinned ? ", pinned" : "");
     text += fmt::format("  {:>4}  {:<16} {:>6} {:>10} {:>10.0f} {:>9}/{:<3}  {}\n", shard.id, kind,
                         shard.worker, shard.federates, shard.load, shard.links_in, shard.links_out,
                         fmt::join(shard.copies, " "));

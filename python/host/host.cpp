@@ -1,0 +1,93 @@
+// The plug-in that a node loads for a Python file. It is the only part of Tagwarden that links with Python.
+
+#include <dlfcn.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "host/interpreter.hpp"
+
+namespace tw::python {
+namespace {
+
+namespace fs = std::filesystem;
+namespace py = pybind11;
+
+void require(const PyStatus& status) {
+  if (PyStatus_Exception(status) != 0)
+    throw std::runtime_error(std::string{"Python cannot start: "} + (status.err_msg ? status.err_msg : ""));
+}
+
+/// Python finds its library and its site-packages from where its program is.
+fs::path program() {
+  const char* const environment = std::getenv("VIRTUAL_ENV");
+  return environment != nullptr ? fs::path{environment} / "bin/python" : TAGWARDEN_PYTHON_PROGRAM;
+}
+
+/// The package that was built with this plug-in.
+fs::path package() {
+  Dl_info self{};
+  ::dladdr(reinterpret_cast<void*>(&package), &self);
+  return fs::path{self.dli_fname}.parent_path().parent_path() / "python3/dist-packages/tagwarden";
+}
+
+void start_python() {
+  PyPreConfig early;
+  PyPreConfig_InitPythonConfig(&early);
+  early.configure_locale = 0;
+  early.utf8_mode = 1;
+  require(Py_PreInitialize(&early));
+
+  PyConfig config;
+  PyConfig_InitPythonConfig(&config);
+  const std::unique_ptr<PyConfig, decltype(&PyConfig_Clear)> clear{&config, PyConfig_Clear};
+  config.install_signal_handlers = 0;
+  config.configure_c_stdio = 0;
+  config.buffered_stdio = 0;  // The interpreter is never shut down, so nothing would flush.
+  config.write_bytecode = 0;
+  config.use_hash_seed = 1;  // Every copy hashes a str alike.
+  config.hash_seed = 0;
+  require(PyConfig_SetBytesString(&config, &config.executable, program().c_str()));
+  require(Py_InitializeFromConfig(&config));
+  PyEval_SaveThread();
+}
+
+/// By its path, so that neither another copy of it is taken, nor anything else from its parent folder.
+void import_package() {
+  const py::module_ loading = py::module_::import("importlib.util");
+  const py::object spec =
+      loading.attr("spec_from_file_location")("tagwarden", (package() / "__init__.py").string());
+  const py::object module = loading.attr("module_from_spec")(spec);
+  py::module_::import("sys").attr("modules")["tagwarden"] = module;
+  spec.attr("loader").attr("exec_module")(module);
+}
+
+/// Importing `signal` takes over Ctrl-C, which is the program's.
+void import_signal() {
+  struct sigaction earlier {};
+  ::sigaction(SIGINT, nullptr, &earlier);
+  py::module_::import("signal");
+  ::sigaction(SIGINT, &earlier, nullptr);
+}
+
+void add_types(const char* file, abi::Catalog& catalog) {
+  static Interpreter* const interpreter = [] {
+    import_signal();
+    import_package();
+    return new Interpreter;
+  }();
+  catalog.interpreter = interpreter;
+  const py::object refusal =
+      py::module_::import("tagwarden._hosting").attr("load")(py::bytes{file}, py::capsule{&catalog});
+  if (!refusal.is_none()) throw std::runtime_error(refusal.cast<std::string>());
+}
+
+}  // namespace
+}  // namespace tw::python
+
+extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const char* file,
+                                                                        tw::abi::Catalog& catalog) {
+  if (Py_IsInitialized() == 0) tw::python::start_python();
+  const pybind11::gil_scoped_acquire gil;
+  tw::python::add_types(file, catalog);
+}

@@ -1,0 +1,71 @@
+#include "host/interpreter.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <thread>
+
+// Leaving the interpreter by a jump needs its private parts, which change with each version.
+static_assert(PY_MAJOR_VERSION == 3 && PY_MINOR_VERSION == 11);
+
+// What the faulthandler module calls from its signal handlers.
+extern "C" void _Py_DumpTraceback(int file, PyThreadState* thread);  // NOLINT
+
+namespace tw::python {
+
+namespace py = pybind11;
+
+Interpreter::Interpreter()
+    : raise_in_(py::module_::import("tagwarden._core").attr("interrupt")),
+      overdue_(py::module_::import("tagwarden._hosting").attr("Overdue")),
+      scratch_(::memfd_create("python-traceback", MFD_CLOEXEC)) {
+  std::thread{[this] { serve_interruptions(); }}.detach();
+}
+
+void Interpreter::interrupt(pthread_t thread, const std::atomic<std::uint64_t>& current, std::uint64_t call) {
+  thread_ = thread;
+  current_ = &current;
+  if (call_.exchange(call) != call) requested_.post();
+}
+
+/// The node's watchdog has real-time priority, so it is this thread that waits for the GIL.
+void Interpreter::serve_interruptions() {
+  ::pthread_setname_np(::pthread_self(), "python limits");
+  while (true) {
+    requested_.wait();
+    const PyGILState_STATE gil = PyGILState_Ensure();
+    // No bytecode runs from here on, so the thread cannot get into another call meanwhile.
+    if (*current_.load() == call_) raise_in_(thread_.load(), overdue_);
+    PyGILState_Release(gil);
+  }
+}
+
+const char* Interpreter::abandon(const char* why) {
+  PyThreadState* const thread = PyGILState_GetThisThreadState();
+  if (thread == nullptr) return why;
+  const char* const reason = with_traceback(why, thread);
+
+  // The shard's other federates run on until the node restarts. So the thread forgets the frames that the
+  // jump will skip. They are never freed, since other objects may point into them.
+  thread->cframe = &thread->root_cframe;
+  thread->exc_info = &thread->exc_state;
+  thread->recursion_remaining = thread->recursion_limit;
+  thread->trash_delete_nesting = 0;
+  thread->curexc_type = thread->curexc_value = thread->curexc_traceback = nullptr;
+  if (PyGILState_Check() != 0) PyEval_SaveThread();
+  return reason;
+}
+
+const char* Interpreter::with_traceback(const char* why, PyThreadState* thread) {
+  if (used_reasons_ == reasons_.size()) return why;
+  auto& reason = reasons_.at(used_reasons_++);
+  const off_t start = ::lseek(scratch_, 0, SEEK_CUR);
+  for (const std::string_view text : {why, "\n"}) std::ignore = ::write(scratch_, text.data(), text.size());
+  _Py_DumpTraceback(scratch_, thread);
+  const ssize_t size = ::pread(scratch_, reason.data(), reason.size(), start);
+  if (size <= 0) return why;
+  reason.at(size - 1) = '\0';
+  return reason.data();
+}
+
+}  // namespace tw::python

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <array>
+#include <boost/interprocess/sync/interprocess_semaphore.hpp>
+
+#include "tagwarden/abi.hpp"
+
+namespace tw::python {
+
+/// Is made with the GIL, once, and never destroyed.
+class Interpreter final : public abi::Interpreter {
+ public:
+  Interpreter();
+
+  void interrupt(pthread_t thread, const std::atomic<std::uint64_t>& current, std::uint64_t call) override;
+  const char* abandon(const char* why) override;
+
+ private:
+  [[noreturn]] void serve_interruptions();
+  const char* with_traceback(const char* why, PyThreadState* thread);
+
+  pybind11::object raise_in_;
+  pybind11::object overdue_;
+
+  // The latest request. Only one thread that is watched runs Python, so just the call ever changes.
+  std::atomic<pthread_t> thread_{};
+  std::atomic<const std::atomic<std::uint64_t>*> current_ = nullptr;
+  std::atomic<std::uint64_t> call_ = 0;
+  boost::interprocess::interprocess_semaphore requested_{0};
+
+  int scratch_;  // A file in memory.
+  std::array<std::array<char, 4096>, 16> reasons_{};
+  std::size_t used_reasons_ = 0;
+};
+
+}  // namespace tw::python

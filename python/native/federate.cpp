@@ -1,0 +1,125 @@
+#include "native/calls.hpp"
+#include "native/turn.hpp"
+
+namespace tw::python {
+namespace {
+
+class PythonFederate final : public abi::Instance {
+ public:
+  PythonFederate(const Declaration& declared, const abi::Identity& identity)
+      : declared_(declared),
+        index_(identity.index),
+        seat_(std::make_shared<Seat>(Seat{declared, detail::slots_for(declared.info, identity)})),
+        self_(blank_instance(declared, identity)) {
+    furnish(self_, seat_);
+    if (!declared.state) return;
+    put(self_, "state", self_.attr("initial")());
+    saved(self_.attr("state"));  // A state that does not fit its hints fails now, and not at a snapshot.
+  }
+
+  PythonFederate(const PythonFederate&) = delete;
+  PythonFederate& operator=(const PythonFederate&) = delete;
+
+  ~PythonFederate() override {
+    const Entry entry;
+    self_ = {};
+    seat_.reset();
+  }
+
+  void react(const abi::Turn& turn, abi::Effects& effects) override {
+    if (seat_->slots) ++seat_->slots->turn;
+    detail::Frame frame = frame_for(turn, effects);
+    call_python([&] { declared_.dispatch.react(frame); });
+  }
+
+  void on_tardy(const abi::TardyEvent& event, abi::Effects& effects) const override {
+    const abi::Turn turn{.tag = event.delivered};
+    detail::Frame frame = frame_for(turn, effects);
+    frame.slot = event.slot;
+    frame.payload = event.payload;
+    frame.intended = event.intended;
+    call_python([&] { declared_.dispatch.on_tardy(frame, event.port); });
+  }
+
+  void save(Bytes& out) const override {
+    if (declared_.state) call_python([&] { declared_.state->save(out, self_.attr("state")); });
+  }
+
+  void load(ByteView state, std::uint32_t version) override {
+    call_python([&] {
+      if (version == declared_.info.state_version) {
+        if (declared_.state) put(self_, "state", declared_.state->restore(state));
+        return;
+      }
+      if (version > declared_.info.state_version || !declared_.state || !py::hasattr(self_, "migrate"))
+        detail::refuse_state(declared_.info, version);
+      const py::object old = py::module_::import("tagwarden.federate").attr("Saved")(bytes_of(state));
+      put(self_, "state", declared_.state->restore(saved(self_.attr("migrate")(version, old))));
+    });
+  }
+
+  void run(detail::Frame& frame, std::size_t position) const {
+    const Declaration::Handler& handler = declared_.handlers[position];
+    const auto leave = [](Seat* seat) { seat->frame = nullptr; };
+    const std::unique_ptr<Seat, decltype(leave)> scope{seat_.get(), leave};
+    seat_->frame = &frame;
+    seat_->handler = &handler;
+    if (!handler.argument) return call(handler.function, self_);
+    const py::object value = handler.argument->decode(frame.payload);
+    if (handler.info.tardy_inputs == 0) return call(handler.function, self_, value);
+    const py::object tardy = py::module_::import("tagwarden.federate")
+                                 .attr("Tardy")(value, frame.intended, frame.turn.tag, frame.slot);
+    if (!declared_.state) return call(handler.function, self_, tardy);
+    run_without_state(handler, tardy);
+  }
+
+ private:
+  [[nodiscard]] detail::Frame frame_for(const abi::Turn& turn, abi::Effects& effects) const {
+    return {declared_.info, turn, effects, nullptr, this, seat_->slots.get(), index_};
+  }
+
+  Bytes saved(py::handle state) const {
+    Bytes bytes;
+    declared_.state->save(bytes, state);
+    return bytes;
+  }
+
+  /// Python has no const. So the state is taken away, and the class hands out a copy if the handler asks.
+  void run_without_state(const Declaration::Handler& handler, const py::object& tardy) const {
+    const py::object state = seat_->hidden_state = self_.attr("state");
+    put(self_, "state", nullptr);
+    py::object copy;
+    const auto put_back = [&] {
+      copy = self_.attr("__dict__").attr("get")("state", state);
+      put(self_, "state", std::exchange(seat_->hidden_state, {}));
+    };
+    try {
+      call(handler.function, self_, tardy);
+    } catch (...) {
+      put_back();
+      throw;
+    }
+    put_back();
+    if (!copy.is(state) && saved(copy) != saved(state)) {
+      throw ReactionError("the tardy handler " + handler.function.attr("__qualname__").cast<std::string>() +
+                          " changed the state: set an action, and change it in the reaction to that");
+    }
+  }
+
+  const Declaration& declared_;
+  std::uint32_t index_;
+  std::shared_ptr<Seat> seat_;
+  py::object self_;
+};
+
+}  // namespace
+
+std::unique_ptr<abi::Instance> make_federate(const Declaration& declared, const abi::Identity& identity) {
+  return std::make_unique<PythonFederate>(declared, identity);
+}
+
+void run_reaction(detail::Frame& frame, const detail::Bound& bound) {
+  static_cast<const PythonFederate*>(frame.params)->run(frame, bound.writes.front());
+}
+
+}  // namespace tw::python

@@ -1,0 +1,143 @@
+"""What a node calls: it turns a file's classes into types, and exceptions into text."""
+
+import dataclasses
+import functools
+import importlib.util
+import inspect
+import os
+import sys
+import traceback
+import typing
+from pathlib import Path
+from types import ModuleType, TracebackType
+from typing import Any
+
+from ._core import Cause, Declaration, Role
+from ._shapes import codec_of, hints_of
+from .errors import DeclarationError
+from .federate import Federate
+from .ports import Member, Timer, TypedMember
+from .reactions import Reaction, reactions_of
+from .sink import Sink
+
+MOST_FRAMES = 12
+MOST_CHARACTERS = 4000  # Reasons are logged, and every status carries them.
+RESERVED = {"state", "params", *vars(Federate), *vars(Sink), *Federate.__annotations__}
+
+
+class Overdue(BaseException):
+    """Is raised in a call that is past its time_limit."""
+
+
+def describe(error: BaseException, trace: TracebackType | None) -> str:
+    text = "".join(traceback.format_exception(type(error), error, trace, limit=-MOST_FRAMES)).rstrip()
+    if len(text) > MOST_CHARACTERS:
+        text = f"{text[:MOST_CHARACTERS // 2]}\n...\n{text[-MOST_CHARACTERS // 2:]}"
+    return text.encode(errors="backslashreplace").decode()
+
+
+def load(file: bytes, catalog: object) -> str | None:
+    """Adds the file's public classes to the catalog, or says why not."""
+    try:
+        module = run_file(Path(os.fsdecode(file)))
+    except BaseException as error:
+        trace = error.__traceback__
+        while trace and os.fsencode(trace.tb_frame.f_code.co_filename) != file:
+            trace = trace.tb_next
+        return "\n" + describe(error, trace)
+    classes = dict.fromkeys(value for name, value in vars(module).items()
+                            if isinstance(value, type) and issubclass(value, (Federate, Sink))
+                            and value not in (Federate, Sink) and not name.startswith("_"))
+    for given in classes:
+        try:
+            declare(given).add_to(catalog)
+        except Exception as error:
+            return f"in the type {given.__name__}, {error}"
+    return None if classes else "it has no subclass of tagwarden.Federate or tagwarden.Sink"
+
+
+@functools.cache
+def run_file(file: Path) -> ModuleType:
+    """Under a name that no other module has. It can import what lies beside it."""
+    spec = importlib.util.spec_from_file_location(f"<{file}>".replace(".", "_"), file)
+    assert spec and spec.loader
+    module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+    sys.path.append(str(file.parent))
+    spec.loader.exec_module(module)
+    return module
+
+
+def declare(given: Any) -> Declaration:
+    is_sink = issubclass(given, Sink)
+    attributes = {name: value for base in reversed(given.__mro__) for name, value in vars(base).items()}
+    params, state = hint_of(given, "params"), None if is_sink else hint_of(given, "state")
+    if params and not (dataclasses.is_dataclass(params) and params.__dataclass_params__.frozen):
+        raise DeclarationError("the type of `params` must be a @dataclass(frozen=True)")
+    if not is_sink:
+        if given.__init__ is not object.__init__:
+            raise DeclarationError("a federate has no __init__: make its first state in initial()")
+        if attributes["state"] is not vars(Federate)["state"]:
+            raise DeclarationError("`state` takes only a type hint: make the first state in initial()")
+        given._state_type = state
+    declaration = Declaration(given, vars(given).get("type_name", given.__name__), is_sink,
+                              params and codec_of(params), params and defaults_of(params),
+                              state and codec_of(state), 1 if is_sink else given.state_version)
+
+    members = {value: name for name, value in attributes.items() if isinstance(value, Member)}
+    for member, name in members.items():
+        if name in RESERVED:
+            raise DeclarationError(f"a port cannot be named '{name}', which means something else")
+        if isinstance(member, Timer):
+            declaration.add_timer(name, member.offset, member.period)
+        elif isinstance(member, TypedMember):
+            declaration.add_port(member.role, name, codec_of(member.of), member.wide)
+
+    reactions = [(method, reaction) for method in attributes.values() if inspect.isfunction(method)
+                 for reaction in reactions_of(method)]
+    for method, reaction in in_order_of_inputs(reactions, members) if is_sink else reactions:
+        if not members.keys() >= {*reaction.triggers, *reaction.writes}:
+            raise DeclarationError(f"{method.__name__} names a port of another class")
+        declaration.add_reaction(method, reaction.cause, reaction.second_phase,
+                                 [members[trigger] for trigger in reaction.triggers],
+                                 [members[port] for port in reaction.writes],
+                                 takes_message(method, reaction, is_sink))
+    return declaration
+
+
+def hint_of(given: type, name: str) -> Any:
+    """A nested class called State or Params needs no hint."""
+    if any(name in inspect.get_annotations(base) for base in given.__mro__):
+        return hints_of(given, [name], given.__name__)[name]
+    return getattr(given, name.capitalize(), None)
+
+
+def defaults_of(params: Any) -> object:
+    try:
+        return params()
+    except TypeError:
+        raise DeclarationError("every field of `params` needs a default") from None
+
+
+def in_order_of_inputs(reactions: list[tuple[Any, Reaction]],
+                       members: dict[Member, str]) -> typing.Iterator[tuple[Any, Reaction]]:
+    if any(member.role != Role.input for member in members):
+        raise DeclarationError("a sink has only inputs: no outputs, timers or actions")
+    if any(reaction.cause != Cause.message for _, reaction in reactions):
+        raise DeclarationError("a sink's methods take only @on(input)")
+    for member, name in members.items():
+        own = [(method, reaction) for method, reaction in reactions if reaction.triggers == (member,)]
+        if len(own) != 1:
+            raise DeclarationError(f"the input '{name}' has {len(own)} callbacks, not one")
+        yield own[0]
+
+
+def takes_message(method: Any, reaction: Reaction, is_sink: bool) -> bool:
+    if inspect.iscoroutinefunction(method) or inspect.isgeneratorfunction(method):
+        raise DeclarationError(f"{method.__name__} must run to its end, so it cannot be async or yield")
+    extra = len(inspect.signature(method).parameters) - 1
+    allowed = [0] if reaction.cause == Cause.picture else [1] if is_sink or reaction.cause == Cause.tardy \
+        else [0, 1]
+    if extra not in allowed:
+        wanted = "self and the message" if 1 in allowed else "self"
+        raise DeclarationError(f"{method.__name__} takes {wanted}, and nothing else")
+    return extra == 1
