@@ -1,8 +1,9 @@
+import json
 import os
 import unittest
 from pathlib import Path
 
-from harness import MODULES, cluster_of, first, wait_for
+from harness import MODULES, cluster_of, first, tagwarden, wait_for
 
 
 class IsolationTest(unittest.TestCase):
@@ -24,6 +25,17 @@ class IsolationTest(unittest.TestCase):
         hold = os.open(cluster.folder / "hold", os.O_RDWR)
         self.addCleanup(os.close, hold)
         first(hog, 200)
+
+    def test_python_has_its_own_thread_even_with_a_maxwait(self):
+        cluster = self.enterContext(cluster_of(MODULES + """
+            federate.pulse.type = "Pulse"
+            federate.middle = { type = "Answerer", maxwait = "5ms" }
+            federate.guard = { type = "Watch", maxwait = "20ms" }
+            together = [{ federates = ["pulse", "middle", "guard"] }]
+            connect = [{ from = "pulse", to = "middle" }, { from = "middle", to = "guard" }]"""))
+        shards = json.loads(tagwarden("plan", cluster.file, "--json").stdout)["shards"]
+        self.assertEqual([(s["python"], s["realtime"], s["worker"], s["federates"]) for s in shards],
+                         [(False, True, 1, 2), (True, False, 2, 1)])
 
     def test_only_nodes_with_python_federates_load_python(self):
         cluster = self.enterContext(cluster_of(MODULES + """
