@@ -1,7 +1,7 @@
 # The build folder has the same layout as an installation. A wheel has only the package.
 set(package_folder lib/python3/dist-packages/tagwarden)
 set(destination ${package_folder})
-if(SKBUILD)
+if(TAGWARDEN_WHEEL)
   set(destination tagwarden)
 endif()
 set(built_package ${PROJECT_BINARY_DIR}/${package_folder})
@@ -34,7 +34,7 @@ add_custom_target(python_package)
 add_dependencies(python_package python_core)
 add_dependencies(product python_package)
 
-if(NOT SKBUILD)
+if(NOT TAGWARDEN_WHEEL)
   find_package(Python 3.11 EXACT REQUIRED COMPONENTS Interpreter Development.Embed)
   add_library(python_host MODULE host/host.cpp host/interpreter.cpp)
   set_target_properties(python_host PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden
