@@ -30,3 +30,9 @@ into `0.0`, and makes two lists of one that was shared. A state's encoding keeps
 ## A publisher that is dropped
 
 The first test of a sink hung on `client.publisher().port("gate").publish(7)`: Python destroyed the publisher at the end of the line, with the message unsaved. That now warns.
+
+## Where the time goes
+
+The widest gap between two ways to move the same message was a Python object for each number: 16,384 floats cost the client 596 µs to read as a list and 103 µs as a `memoryview`,
+and 428 against 196 µs to publish. With buffers a chain of large messages is as fast in Python as in C++ (8,400 and 7,300 reactions a second). A buffer is still copied once, since the
+runtime's payload lasts only for the turn. For small messages, batches cut the client's time from 1.5 to 0.34 µs. A small reaction takes 1.5 µs against 0.25 µs in C++, and that gap stays.
