@@ -33,7 +33,7 @@ class Rig:
         (folder / "broker.conf").write_text(
             f"user root\nlistener {self.port} 127.0.0.1\nallow_anonymous true\n"
             "max_queued_messages 0\nlog_dest none\nset_tcp_nodelay true\n")
-        self.start("/usr/sbin/mosquitto", "-c", "broker.conf", stderr=subprocess.DEVNULL)
+        self.start("mosquitto", "-c", "broker.conf", stderr=subprocess.DEVNULL)
         up = self.start(BUILD / "bin/tagwarden", "up", "books.toml", "--data=.", "--nodes=3",
                         stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         assert up.stdout and up.stdout.readline().startswith("ready")
