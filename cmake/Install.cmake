@@ -16,6 +16,7 @@ install(TARGETS tagwarden tagwarden_client tagwarden_sdk EXPORT Tagwarden
 install(FILES packaging/tagwarden@.service DESTINATION lib/systemd/system COMPONENT runtime)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tagwarden.conf COMPONENT runtime)
 install(DIRECTORY packaging/template DESTINATION share/tagwarden COMPONENT runtime PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY monitoring DESTINATION share/tagwarden COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/tagwarden/manual COMPONENT runtime)
 install(DIRECTORY include/tagwarden DESTINATION include COMPONENT dev)
 

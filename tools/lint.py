@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Iterator
 
 ROOT = Path(__file__).resolve().parent.parent
-CODE_FOLDERS = [".ci", "bench", "examples", "include", "python", "src", "tests", "tools"]
+CODE_FOLDERS = [".ci", "bench", "examples", "include", "packaging", "python", "src", "tests", "tools"]
 SUFFIXES = {".cpp": "c++", ".hpp": "c++", ".py": "python", ".sh": "shell"}
 
 
