@@ -21,8 +21,13 @@ std::optional<json> JsonLines::next() {
       throw Error("this is UTF-16; save it as UTF-8");
     if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
     if (text.find('\0') != std::string_view::npos) throw Error("not JSON: there is a zero byte");
-    if (text.find_first_not_of(" \t\r") != std::string_view::npos)
+    if (text.find_first_not_of(" \t\r") == std::string_view::npos) continue;
+    try {
       return std::make_optional(config::parse_json(text));
+    } catch (const Error& error) {
+      throw Error("{}. Each line must hold one whole value; `jq -c '.[]'` makes such lines of an array",
+                  error.what());
+    }
   }
   return std::nullopt;
 }

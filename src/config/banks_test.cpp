@@ -129,6 +129,14 @@ TEST_F(Banks, FilesAreReadAsPeopleSaveThem) {
   EXPECT_EQ(params(federation, 0)["label"], R"(say "hi", C:\x)");
   EXPECT_EQ(params(federation, 0)["lit"], true);
   EXPECT_EQ(params(federation, 1)["label"], "two\nlines");
+
+  for (const char* table : {"Zone;LABEL;lit\r\n4;a, b;\r\n", "sep=;\nzone;label;lit\n4;a, b;\n",
+                            "\nlit\tzone\tlabel\n\t4\ta, b\n"}) {
+    write("m.csv", table);
+    const Federation from_sheet = prepare(file, local_cluster(1)).federation;
+    EXPECT_EQ(params(from_sheet, 0)["zone"], 4) << table;
+    EXPECT_EQ(params(from_sheet, 0)["label"], "a, b") << table;
+  }
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
 #include <memory>
+#include <regex>
 
 #include "config/limits.hpp"
 #include "config/problems.hpp"
@@ -41,6 +42,27 @@ void check_utf8(std::string_view line, Location location) {
   }
 }
 
+/// The first of comma, semicolon and tab that the line of column names has.
+char separator_of(std::string_view text) {
+  text.remove_prefix(std::min(text.size(), text.find_first_not_of(" \t\r\n")));
+  const std::string_view names = take_line(text);
+  for (const char separator : {',', ';', '\t'}) {
+    if (names.find(separator) != std::string_view::npos) return separator;
+  }
+  return ',';
+}
+
+/// Spreadsheets avoid commas between cells where the comma is the decimal sign, and a point marks thousands.
+void check_unambiguous(const std::string& cell, Location location) {
+  constexpr std::size_t longest = 12;
+  static const std::regex thousands_or_fraction{R"(-?[1-9]\d{0,2}\.\d{3}( ?[a-z]+)?)"};
+  if (cell.size() > longest || cell.find('.') == std::string::npos) return;
+  if (!std::regex_match(cell, thousands_or_fraction)) return;
+  throw LocatedError(location, fmt::format("the point in \"{}\" could mark thousands or a fraction; leave it "
+                                           "out, add a 0 to the fraction, or separate cells by commas",
+                                           cell));
+}
+
 }  // namespace
 
 void read_csv(std::string_view text, std::uint32_t file, const RowReader& on_row) {
@@ -48,6 +70,8 @@ void read_csv(std::string_view text, std::uint32_t file, const RowReader& on_row
   if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  const char separator = separator_of(text);
+  csv_set_delim(&parser, separator);
   const std::unique_ptr<csv_parser, void (*)(csv_parser*)> release{&parser, csv_free};
 
   Row row;
@@ -55,14 +79,18 @@ void read_csv(std::string_view text, std::uint32_t file, const RowReader& on_row
   for (std::uint32_t line = 1; !text.empty(); ++line) {
     const std::string_view bytes = take_line(text);
     check_utf8(bytes, {file, line});
+    if (line == 1 && bytes.starts_with("sep=")) continue;  // Excel's note of the separator.
     if (row.cells.empty() && parser.entry_pos == 0) row_line = line;
     if (csv_parse(&parser, bytes.data(), bytes.size(), Row::add_cell, Row::end, &row) != bytes.size() ||
         (text.empty() && csv_fini(&parser, Row::add_cell, Row::end, &row) != 0)) {
-      throw LocatedError({file, row_line},
-                         "a double quote is out of place or never closed; commas separate the cells, and "
-                         "a quote inside a quoted cell is written twice");
+      throw LocatedError(
+          {file, row_line},
+          "a double quote is out of place or never closed; a quote inside a quoted cell is written twice");
     }
     if (!row.ended) continue;
+    if (separator != ',') {
+      for (const std::string& cell : row.cells) check_unambiguous(cell, {file, row_line});
+    }
     if (!std::ranges::all_of(row.cells, &std::string::empty)) on_row(row_line, row.cells);
     row.cells.clear();
     row.ended = false;

@@ -128,12 +128,20 @@ TEST_F(Refusals, AMistakeInATableNamesTheTablesLine) {
   EXPECT_THAT(with("zone\n0\n\n7\n8\n"), only("m.csv:4: ", "there is no h[7]"));
   EXPECT_THAT(with("zone\r\n0\r\n1.5\r\n"), only("m.csv:3: ", "a whole number"));
   EXPECT_THAT(with("zone,x\n0,1\n0\n"), only("m.csv:3: ", "1 cells"));
-  EXPECT_THAT(with("zone;x\n0;1\n"), only("m.csv:1: ", "separated by commas"));
+  EXPECT_THAT(with("zone|x\n0|1\n"), only("m.csv:1: ", "separated by commas"));
+  EXPECT_THAT(with("zone;x\n1.000;1\n"), only("m.csv:2: ", "thousands or a fraction"));
+  EXPECT_THAT(with("zone;x\n0,5;1\n"), only("m.csv:2: ", "0,5"));
+  EXPECT_THAT(with("Zone,ZONE\n0,0\n"), only("f.toml:4: ", "no column"));
   EXPECT_THAT(with("zone,zone\n"), only("m.csv:1: ", "two columns"));
   EXPECT_THAT(with("zone\n\"0\n1\n"), only("m.csv:2: ", "never closed"));
   EXPECT_THAT(with("zone,x\n0,caf\xE9\n"), only("m.csv:2: ", "not UTF-8"));
   EXPECT_THAT(with({"\xFF\xFEz\0o\0", 6}), only("f.toml:2: ", "not UTF-8"));
   EXPECT_THAT(with("\n"), only("f.toml:2: ", "is empty"));
+}
+
+TEST_F(Refusals, CharactersThatOnlyLookRight) {
+  EXPECT_THAT(problems("name =\u00A0'yard'"), ElementsAre(HasSubstr("no-break space")));
+  EXPECT_THAT(problems("name = \u201Cyard\u201D"), ElementsAre(HasSubstr("curly quotes")));
 }
 
 TEST_F(Refusals, AFileOrModuleThatIsNotThere) {

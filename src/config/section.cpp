@@ -28,6 +28,14 @@ std::optional<std::uint32_t> line_with_endless_key(std::string_view text) {
   return std::nullopt;
 }
 
+/// Word processors and web pages swap in characters that look right.
+const char* hint_for(std::string_view line) {
+  const auto has = [&](std::string_view part) { return line.find(part) != std::string_view::npos; };
+  if (has("\u00A0")) return "; it has a no-break space, which must be an ordinary one";
+  if (has("\u201C") || has("\u2018")) return "; it has curly quotes, which must be straight ones";
+  return has("=") ? "; text and durations go in quotes" : "";
+}
+
 }  // namespace
 
 std::optional<toml::table> parse_toml(std::string_view text, Problems& problems) {
@@ -40,8 +48,8 @@ std::optional<toml::table> parse_toml(std::string_view text, Problems& problems)
   } catch (const toml::parse_error& error) {
     const std::uint32_t line = error.source().begin.line;
     const std::string shown = line_of(text, line);
-    const char* hint = shown.find('=') != std::string::npos ? "; text and durations go in quotes" : "";
-    problems.error({0, line}, fmt::format("`{}` is not valid TOML ({}){}", shown, error.description(), hint));
+    problems.error({0, line},
+                   fmt::format("`{}` is not valid TOML ({}){}", shown, error.description(), hint_for(shown)));
     return std::nullopt;
   }
 }

@@ -1,6 +1,7 @@
 #include "config/table.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <set>
 
 #include "config/csv.hpp"
@@ -38,8 +39,8 @@ Table from_inline_rows(const toml::array& rows, std::uint32_t line) {
 void Table::set_header(std::uint32_t line, const std::vector<std::string>& cells) {
   const auto refuse = [&](const std::string& text) { throw LocatedError({file_, line}, text); };
   if (cells.size() > limits::columns) refuse(fmt::format("a table has at most {} columns", limits::columns));
-  if (cells.size() == 1 && cells[0].find_first_of(";\t|") != std::string::npos) {
-    refuse("the columns must be separated by commas");
+  if (cells.size() == 1 && cells[0].find('|') != std::string::npos) {
+    refuse("the columns must be separated by commas, semicolons or tabs");
   }
   std::set<std::string_view> seen;
   for (const std::string& name : cells) {
@@ -64,7 +65,10 @@ void Table::add_row(std::uint32_t line, const std::vector<std::string>& cells) {
 }
 
 std::size_t Table::column(std::string_view name) const {
-  const auto found = std::ranges::find(columns_, name);
+  auto found = std::ranges::find(columns_, name);
+  const auto alike = [&](const std::string& column) { return boost::iequals(column, name); };
+  if (found == columns_.end() && std::ranges::count_if(columns_, alike) == 1)
+    found = std::ranges::find_if(columns_, alike);
   if (found == columns_.end() && has_header()) {
     std::vector<std::string> named = columns_;
     std::erase(named, "");

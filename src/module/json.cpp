@@ -37,6 +37,10 @@ struct Path {
 
   [[noreturn]] void expected(std::string_view what, const Json& got) const {
     const bool brief = got.is_number() || got.is_boolean() || got.is_null();
+    if (got.is_string() && got.get_ref<const std::string&>().size() <= 40) {
+      refuse(fmt::format("expected {}, got a string, {}", what,
+                         got.dump(-1, ' ', true, Json::error_handler_t::replace)));
+    }
     const char* article = got.is_string() ? "a " : "an ";
     refuse(fmt::format("expected {}, got {}", what,
                        brief ? got.dump() : article + std::string{got.type_name()}));
@@ -100,6 +104,11 @@ Json read_value(const Schema& schema, std::size_t position, ByteView& in, const 
 
 template <std::integral T>
 T number_from_json(const Json& value, const Path& path) {
+  if (value.is_number_float()) {  // Data tools write 3 as 3.0. Past 2^53 its digits may already be lost.
+    const auto number = value.get<double>();
+    if (std::abs(number) < 0x1p53 && std::trunc(number) == number)
+      return number_from_json<T>(static_cast<std::int64_t>(number), path);
+  }
   const bool fits = value.is_number_unsigned()
                         ? std::in_range<T>(value.get<std::uint64_t>())
                         : value.is_number_integer() && std::in_range<T>(value.get<std::int64_t>());

@@ -50,6 +50,8 @@ TEST(Json, ErrorsNameTheField) {
             "field 'stops[0].level': expected a whole number from -128 to 127, got 128"},
            {R"({"id": -1})", "field 'id': expected a whole number from 0"},
            {R"({"id": 1.5})", "got 1.5"},
+           {R"({"id": 1e17})", "got 1e+17"},
+           {R"({"id": "n/a"})", R"(got a string, "n/a")"},
            {R"({"first": {"opne": true}})", "field 'first': unknown field 'opne' (known: level, open)"},
            {R"({"first": {"open": 1}})", "field 'first.open': expected true or false"},
            {R"({"name": null})", "field 'name': it is missing"},

@@ -77,7 +77,8 @@ TEST_F(Commands, ABadLineIsNamedAndThoseBeforeItAreSaved) {
   expect_bad_input(two_charges, {}, "names no port");
   expect_bad_input(R"({"port": "gate", "valeu": 1})", {}, "did you mean \"value\"");
   expect_bad_input(R"({"port": "meter", "progress": -1})", {}, "field \"progress\"");
-  EXPECT_EQ(publish(R"({"amount": 2})", {"gate"}).exit_code(), 0);
+  expect_bad_input("[\n{\"amount\": 99}\n]", {"gate"}, "one whole value");
+  EXPECT_EQ(publish(R"({"amount": 2.0})", {"gate"}).exit_code(), 0);
   expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 2);
 }
 
