@@ -81,7 +81,7 @@ lead the profile. A likely cause is that a stage which is behind goes on reading
 | | Finding | Done |
 |---|---|---|
 | `plan`, `check` | Ten times the machines on the same 100 nodes took about 10 times the CPU. With ten times the nodes too it was 9.5 and 17 times in two tries. | Nothing. |
-| `verify`, `replay`, `history` | 16, 20 and 12.5 times by the clock. By profile samples on equal histories, 12.8 and 13.5: the same functions, waiting for memory once 15,000 federates leave the cache. | A replay fetches ahead. |
+| `verify`, `replay`, `history` | 16, 20 and 12.5 times by the clock. By profile samples on equal histories, 12.8 and 13.5: the same functions, waiting for memory once 15,000 federates leave the cache. | A replay fetches ahead. A later run gave 13.1, 11.3 and 8.3 times by the clock, and 13.5, 13.1 and 11.8 in CPU time. |
 | `cycles --size 3000` | Each ring was a dozen pieces of heap, and its reports were 8 bytes a count. | One piece, and varints: 263 to 192 MB/s, and a worst lag of 2.1 s for 3.4 s. It still overloads. |
 | A wide federate with a timeout | Three passes over all inputs at each tag. | They use the tree. Checked against the sequential reference, and 500 simulator seeds, with a tree for every federate. Not timed. |
 | The cost of a step | 71% of `Engine::record_effects`, the costliest function, was one read of the federate's spec. | A flag beside its other state. Two side-by-side runs of the port on one node showed no gain beyond their noise: 0.94 and 1.04 cores before, 1.01 and 1.00 after. |

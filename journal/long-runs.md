@@ -15,4 +15,7 @@ became a file. A test makes one report both ways and finds them equal.
 Two things are given up. Work that is over a minute late may count as missing. And incidents cannot be summed without cutting the one that is going on, so their evidence is kept until there are 20,000
 pieces of it, a few MiB; then it is grouped, and the 1,000 largest incidents are kept. The list of changes of leader still grows, by 40 bytes for each.
 
+Five minutes of the port at scale 1 with `--verify` (four nodes, logs in memory, load average about 110) then checked 613 million messages with no violation, and were 99.999% on time. From the second minute on,
+`up` held 84-88 MiB and its files 24-30 MiB. An earlier try was starved of processors, and is in [overload.md](overload.md). The 30 minutes were not run again.
+
 A node's own `--measure` files are not trimmed: `sum-up` needs them whole.
