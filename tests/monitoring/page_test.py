@@ -27,8 +27,19 @@ class PageTest(BrowserRig):
         self.assertEqual([outermost[kind] for kind in ("incident", "timeout", "tardy")],
                          [1, incident["timeouts"], incident["tardy"]])
 
+    def incidents(self):
+        return json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
+
+    def make_an_incident(self):
+        """In a run of its own, which lasts as long as that takes."""
+        up = self.up("--nodes=3", f"{LATE},at=0s", name=MARKUP)
+        eventually("tardy messages", lambda: any(incident["tardy"] >= 30 for incident in self.incidents()))
+        up.terminate()
+        self.assertEqual(up.wait(), 0)
+
     def test_from_the_token_down_to_a_tardy_message(self):
-        up = self.up("--nodes=3", LATE, name=MARKUP)
+        self.make_an_incident()
+        up = self.up(name=MARKUP)
         self.browser.get(f"http://127.0.0.1:{self.ports[2]}/")
         self.element("#token").send_keys("wrong\n")
         eventually("a refusal", self.element("#refused").is_displayed)
@@ -47,7 +58,7 @@ class PageTest(BrowserRig):
 
         # A busy host may add incidents of its own, or take the blame for this one.
         def largest_as_the_command_has_it():
-            for incident in json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"][:1]:
+            for incident in self.incidents()[:1]:
                 counts = f"{incident['timeouts']} timeouts, {incident['tardy']} tardy"
                 cause = f"{incident['node_name']}: {incident['cause']}"
                 for place, row in enumerate(self.texts("#incidents .row")):
@@ -55,7 +66,7 @@ class PageTest(BrowserRig):
                         return incident, place
         incident, place = eventually("the incident", largest_as_the_command_has_it)
         self.element(f"#incidents .row:nth-child({place + 1})").click()
-        self.await_text("#records-note", f"{incident['tardy']} of {incident['tardy']}.")
+        self.await_text("#records-note", f" of {incident['tardy']}.")
         self.element("#records .row:nth-child(3)").click()
         records = map(json.loads, self.tagwarden("incidents", self.data, "--list=1", "--json").splitlines())
         third = [record for record in records if record["kind"] == "tardy"][2]

@@ -24,8 +24,9 @@ class PrometheusTest(Rig):
         prometheus = self.start("prometheus", "--config.file", self.keys / "prometheus.yml",
                                 "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:0")
         found = eventually("Prometheus", lambda: re.search(
-            r'"Listening on" address=127.0.0.1:(\d+)(?s:.*)Server is ready', prometheus.log.read_text()))
+            r'"Listening on" address=127.0.0.1:(\d+)', prometheus.log.read_text()))
         self.prometheus = int(found[1])
+        eventually("its storage", lambda: get(self.prometheus, "/-/ready").status == 200)
 
     def query(self, expression):
         answer = json.loads(get(self.prometheus, "/api/v1/query?query=" + quote(expression)).text)
@@ -41,7 +42,8 @@ class PrometheusTest(Rig):
         self.keys.mkdir(parents=True)
         for node in range(3):
             (self.keys / f"web-node{node}.pem").symlink_to(f"node-node{node}.pem")
-        up = self.up("--nodes=3", LATE)
+        # On a busy host the nodes may start after the first of these.
+        up = self.up("--nodes=3", *(f"{LATE},at={at}s,for=500ms" for at in range(1, 90, 4)))
         self.start_prometheus()
         eventually("every node", lambda: self.value("up") == 3)
 

@@ -13,7 +13,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TAGWARDEN_BUILD", ROOT / "build"))
 TAGWARDEN = BUILD / "bin" / "tagwarden"
-LATE = "--fault=at=500ms,federates=late,delay=400ms,for=500ms"
+LATE = "--fault=federates=late,delay=400ms"
 
 FEDERATION = """
 name = {name}
