@@ -85,7 +85,7 @@ class Decoder {
     }
     if (shape.kind == Kind::list && count > in_.size()) throw DecodeError("a list is longer than its bytes");
     if (shape.form == Form::mapping) {
-      const py::dict entries;
+      py::object entries = py::dict{};
       for (std::size_t i = 0; i < count; ++i) {
         const py::object key = read(child.children[0]);
         entries[key] = read(child.children[1]);
@@ -101,7 +101,7 @@ class Decoder {
   py::object read_record(const Shape& shape) {
     if (shape.form == Form::plain) {
       if (shape.children.empty()) return py::none();
-      const py::dict entries;
+      py::object entries = py::dict{};
       for (const Shape& field : shape.children) entries[field.field] = read(field);
       return entries;
     }

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import tagwarden as tw
 from federates import Charge, Cloud
-from harness import PATIENCE, cluster_of, first, wait_for
+from local_cluster import PATIENCE, cluster_of, first, wait_for
 
 FEDERATION = """
 module = "python_neighbours.so"

@@ -5,7 +5,7 @@ import unittest
 
 import tagwarden as tw
 from federates import Charge
-from harness import HERE, MODULES, PATIENCE, cluster_of, first, tagwarden, wait_for
+from local_cluster import HERE, MODULES, PATIENCE, cluster_of, first, tagwarden, wait_for
 
 
 def values(subscription, count):

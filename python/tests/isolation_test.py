@@ -3,7 +3,7 @@ import os
 import unittest
 from pathlib import Path
 
-from harness import MODULES, cluster_of, first, tagwarden, wait_for
+from local_cluster import MODULES, cluster_of, first, tagwarden, wait_for
 
 
 class IsolationTest(unittest.TestCase):

@@ -1,7 +1,7 @@
 import unittest
 
 from federates import Charge
-from harness import MODULES, cluster_of, first
+from local_cluster import MODULES, cluster_of, first
 
 FEDERATION = MODULES + """
 ingress.gate.count = 8

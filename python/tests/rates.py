@@ -16,7 +16,7 @@ from typing import Any
 
 import tagwarden as tw
 from federates import Charge, Cloud
-from harness import MODULES, cluster_of
+from local_cluster import MODULES, cluster_of
 
 FLOATS = array.array("f", range(16_384))
 SMALL = Charge(12, "a short note")

@@ -4,7 +4,7 @@ import queue
 import unittest
 
 import tagwarden as tw
-from harness import PATIENCE
+from local_cluster import PATIENCE
 
 HOUR = 3600 * tw.second
 
