@@ -39,7 +39,7 @@ void allow_leases(const Topology& topology, std::span<const Maxwait> maxwaits, P
       if (std::min(maxwait.least, wire.absent_after) != forever) refuse(wire.to);
       // Only an event times an input out, so without ticks the silence is passed on.
       const bool ticks = std::ranges::any_of(topology.federate(wire.to).timers, [](const TimerSpec& timer) {
-        return timer.period > Duration{} && timer.period <= lease;
+        return timer.period > Duration{} && timer.period <= lease && timer.offset <= lease;
       });
       if (!ticks || std::min(maxwait.most, wire.absent_after) == forever) hang(wire.to);
     }

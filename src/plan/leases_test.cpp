@@ -55,6 +55,8 @@ TEST(Leases, AreForAShardBehindAFederateThatTimesTheClientOutAtEachTick) {
   chain.set_maxwait(last, 60ms);
   EXPECT_FALSE(chain.leases(chain.guard));
   EXPECT_TRUE(chain.leases(last));
+  chain.federates[chain.guard].timers[0].offset = 1h;
+  EXPECT_FALSE(chain.leases(last));
 }
 
 TEST(Leases, AreNotForAShardThatSkipsTicks) {
