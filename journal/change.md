@@ -54,7 +54,7 @@ Freezing is also what stops the old generation from running on beside the new. I
 Each random federate's state is a hash of all that it was ever given. On 3,000 seeds without timeouts, two changes to other nodes, copies and cuts ended in the same hashes as two plain restarts.
 
 The first version left 30 s between runs, and could not stop. Only timers pause in a gap: loops and actions go on, and had 30 s to catch up. With timeouts and edits, some seeds
-breed tags in a loop faster than its shards can agree on them (600,000 messages in 450 ms, with the first run still unchanged). The test leaves such a seed once it has seen that the loop still moves.
+breed tags in a loop faster than its shards can agree on them (600,000 messages in 450 ms, with the first run still unchanged). The test leaves such a seed, and says so, once it has seen that the loop still moves and has verified the history so far.
 Of 240 batches of ten such seeds, four changes each, 221 passed and none failed. The other 19 ran out of their 15 s. Of the two slow seeds that were run alone, one passed after 34 s,
 and the other was busy scheduling actions.
 

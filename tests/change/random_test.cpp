@@ -112,6 +112,10 @@ std::uint64_t messages_held(sim::Cluster& cluster, const abi::Catalog& code) {
 
 /// A loop across shards can breed tags faster than it can agree on them. It is slow, and not stuck.
 bool is_creeping(sim::Cluster& cluster) {
+  const auto shares_loop = [](const ShardSpec& shard) {
+    return std::ranges::any_of(shard.loops, [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
+  };
+  if (std::ranges::none_of(cluster.plan().shards, shares_loop)) return false;
   const std::string before = waits(cluster);
   cluster.run_for(1s);
   return waits(cluster) != before;
@@ -132,7 +136,10 @@ TEST(RandomChange, EditsKeepThePromisesAndLoseOnlyWhatIsNamed) {
       cluster->run_for(1ms * dice.below(150));
       cluster->heal();
       const Time stop = cluster->now() + 300ms + 1ms * dice.below(20);
-      if (!cluster->stop_at({stop}, 3s) && is_creeping(*cluster)) return;
+      if (!cluster->stop_at({stop}, 3s) && is_creeping(*cluster)) {
+        fmt::print("seed {} is left after {} changes, since its loop is slow\n", seed, changes);
+        return expect_no_violation(*cluster, false);
+      }
       expect_clean_stop(*cluster, stop);
 
       std::optional<Plan> plan;

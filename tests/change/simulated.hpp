@@ -64,11 +64,15 @@ inline std::string waits(sim::Cluster& cluster) {
   return text;
 }
 
+inline void expect_no_violation(sim::Cluster& cluster, bool stopped) {
+  for (const sim::Happenings::Entry& halt : cluster.happenings.halts) ADD_FAILURE() << halt.text;
+  for (const audit::Violation& violation : cluster.verify(stopped).violations.first)
+    ADD_FAILURE() << violation.text;
+}
+
 inline void expect_clean_stop(sim::Cluster& cluster, Time end) {
   ASSERT_TRUE(cluster.stop_at({end}, 20s)) << waits(cluster);
-  for (const sim::Happenings::Entry& halt : cluster.happenings.halts) ADD_FAILURE() << halt.text;
-  for (const audit::Violation& violation : cluster.verify(true).violations.first)
-    ADD_FAILURE() << violation.text;
+  expect_no_violation(cluster, true);
 }
 
 }  // namespace tw::changes
