@@ -86,6 +86,17 @@ The code was then read for a history that breaks it. The first four have a test 
 
 A bound shard refuses a stop before its bound, as it does one before a tag that it has run. So a `--stop-at` that is new at the restart must be over a second after the power cut.
 
+## And a third
+
+It took in what had been built around leases: handovers, `change`, quota pauses, the incident log, urgent steps and gateways. Each bug has a test that failed.
+
+| Bug | Effect | Fix |
+|---|---|---|
+| `change` went by the bound to tell whether lost steps were still to be made again. But a shard with no ticks and no maxwait ends its bound with its first batch. | **A doubled message**: a federate was quarantined after a power cut, carried over and released. Its receiver had the same message on time and then as tardy. | `change` also compares what each receiver has had with its sender's floor. |
+| The planner took a timer to end a client's hold, whatever its offset. | A shard further on could be bound until the first tick. | The offset must be within a lease too. |
+
+One suspicion came to nothing. A promise of silence may reach past the lease, and a lost arrival out there can become tardy and schedule an action. But no promise goes past a message that is still queued.
+
 ## Fewer syncs
 
 Nobody waits for the commit of leased work, so its entries are written in groups every 20 ms, and a follower reports the sync with its next answer.

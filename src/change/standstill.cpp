@@ -93,6 +93,26 @@ void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still
   }
 }
 
+/// What a sender has lost under a lease it makes again, and only this generation knows that for a repeat.
+void find_repeats_to_come(const Plan& plan, const ShardSpec& spec, Standstill& still) {
+  for (const InboundLinkSpec& link : spec.inbound) {
+    const ShardSpec& sender = plan.shards[link.from];
+    const auto outbound = std::ranges::find(sender.outbound, spec.id, &OutboundLinkSpec::to);
+    const Channel first = link.first_channel - spec.own_channels();
+    auto next_arrival = still.shards[spec.id].tables.next_arrivals.begin() + first;
+    for (const Channel channel : outbound->channels) {
+      const std::uint32_t writer = sender.writer_of(channel);
+      const history::Snapshot& snapshot = still.shards[link.from].federates[writer];
+      const Tag next = *next_arrival++;
+      if (next <= snapshot.floor) continue;
+      still.obstacles.push_back(
+          fmt::format("{} has yet to make again what it sent at {} and then lost with the power",
+                      sender.federates[writer].name, to_text(next.time)));
+      return;
+    }
+  }
+}
+
 /// A quarantined federate cannot reach a stop, nor can those that wait for it, and a change may be its cure.
 void find_unfinished(const Atlas& atlas, Standstill& still) {
   std::vector<FederateId> quarantined;
@@ -135,7 +155,10 @@ Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
   Standstill still;
   choose_copies(atlas.plan(), std::move(copies), still);
   if (!still.obstacles.empty()) return still;
-  for (const ShardSpec& shard : atlas.plan().shards) receive_the_rest(atlas.plan(), shard, still);
+  for (const ShardSpec& shard : atlas.plan().shards) {
+    receive_the_rest(atlas.plan(), shard, still);
+    find_repeats_to_come(atlas.plan(), shard, still);
+  }
   find_unfinished(atlas, still);
   return still;
 }

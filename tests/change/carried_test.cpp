@@ -207,6 +207,31 @@ TEST_F(Carried, AQuarantinedFederateWaitsForItsReleaseAndMissesNothing) {
   expect_sums(102);
 }
 
+TEST_F(Carried, WhatLeftUnderALeaseAndWasLostIsNotSentTwice) {
+  // With one copy the recorder takes no lease, so it keeps what the adder loses.
+  std::string file = recovery::relay_file();
+  file.insert(file.find("type = \"Recorder\""), "pin = 2\ncopies = 1\n");
+  start(file);
+  cluster_->run_until(552ms);
+  for (NodeId node = 0; node < 3; ++node) cluster_->lose_power(node);
+  expect_sums(56);
+  cluster_->run_until(2s);
+  outside.adder_throws_at = 56;
+  cluster_->start_all();
+  ASSERT_FALSE(cluster_->stop_at({3s}, 1s));
+  outside.adder_throws_at = 0;
+  EXPECT_THAT(to_text(review(file)), HasSubstr("adder has yet to make again what it sent at 550ms"));
+
+  cluster_->start_all();
+  cluster_->run_for(1s);
+  cluster_->ask(cluster_->find("adder").shard, protocol::Release{cluster_->find("adder").federate});
+  expect_clean_stop(*cluster_, cluster_->now() + 500ms);
+  change_to(file, 10s);
+  expect_clean_stop(*cluster_, 10'500ms);
+  expect_sums(outside.sums.size());
+  EXPECT_THAT(cluster_->records<history::Tardy>(cluster_->find("recorder").shard), IsEmpty());
+}
+
 TEST_F(Carried, MessagesBeyondTheStopReachOldAndNewReceiversEvenIfTheyHadNotLeft) {
   start(tills());
   cluster_->run_until(1s);
