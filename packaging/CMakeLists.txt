@@ -47,6 +47,8 @@ set(CPACK_DEBIAN_DEV_PACKAGE_DEPENDS "${runtime}, cmake, g++ | c++-compiler, lib
 if(TARGET python_package)
   tagwarden_package(python python3-tagwarden python "The Python client, and what a node needs to run Python federates.")
   set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "${runtime}, python3 (>= 3.11~), python3 (<< 3.12)")
+  install(FILES debian/python-lintian-overrides DESTINATION share/lintian/overrides RENAME python3-tagwarden
+          COMPONENT python)
 endif()
 
 include(CPack)
