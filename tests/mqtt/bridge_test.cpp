@@ -31,7 +31,7 @@ class Bridge : public BooksTest {
                                         "listener {} 127.0.0.1\n{}\n",
                                         port_, settings));
     fs::remove(folder_ / "broker.log");
-    broker_ = process::child(process::search_path("mosquitto"), "-c", "mosquitto.conf",
+    broker_ = process::child("/usr/bin/env", "mosquitto", "-c", "mosquitto.conf",
                              process::start_dir = folder_.string(),
                              process::std_err > (folder_ / "broker.log").string());
     await("the broker", [&] { return in_broker_log(" running") > 0; });
