@@ -1,6 +1,6 @@
 # Scale
 
-The aim was that nothing about a node grows with the cluster, and that the port is healthy on one-core machines. The first is nearly met. The second is not.
+The aim was that nothing about a node grows with the cluster, and that the port is healthy on one-core machines. The first holds for memory and start-up, but not for the busiest node's sockets and packets. The second is not met.
 Figures are single runs of 7 to 30 s on rented virtual machines, whose noise is large: the same build gave 99.81% and 99.96% on time within minutes.
 
 ## Starting and reporting
@@ -53,6 +53,16 @@ log with when each federate's code was seen to run. The first spacing, 20 ms, fe
 - **Timeouts feed themselves.** One ends the lease, and the next batches wait for three disks. With 1 ms of delay the yard times out all the time, and the brakes' median lag goes from 8 to 19 ms.
 - **A full core does not recover.** At scale 1 on 16 machines leaders miss two heartbeats, their followers start to replay, and elections never settle.
 - **Sockets follow links.** A link's ends call all three copies of the other, so billing's hubs hold 275 sockets on 100 machines, against a median of 117.
+
+## 500 machines
+
+A start of 1,000 was refused, so 500 ran once at scale 1 and once at scale 5, with no time for a second try.
+
+- At scale 1 one machine, at 10,000 packets a second against a median of 2,800, was blamed for three quarters of the timeouts. The likely cause is a large zone spread over many small nodes. The planner
+  packs such zones by events, and should count packets.
+- At scale 5 a node's share of the work is as on 100 machines, yet it took twice the processor time, and the median host was 76% busy against 46%. Slower hosts and the cost of constant timeouts are
+  both possible. We did not find which.
+- `stop`, on a core shared with a working node, had not finished after 41 s in the one run whose output was kept, and completed in neither. So calling 32 at a time is not shown to be enough.
 
 ## Found only at size
 
