@@ -45,7 +45,7 @@ class Faults:
                 victim = self.dice.choice(self.nodes.names)
                 note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
                 fault(victim)
-                self.nodes.note_leases()
+        self.nodes.note_leases()  # It is slow, and between faults would give the nodes a rest.
 
     def linger(self) -> None:
         """The longest is past the replay window."""
