@@ -156,15 +156,7 @@ TEST_F(Commands, AnUnreachableShardSuspendsTheStop) {
 }
 
 TEST_F(Commands, ASilentClientIsNamedUntilItEndsItsStream) {
-  launch(1, R"(
-    [ingress.meter]
-    tags = "client"
-    [federate.clerk]
-    type = "Clerk"
-    [[connect]]
-    from = "meter"
-    to = "clerk"
-  )");
+  launch(1, metered_clerk);
   EXPECT_THAT(output_of({"status", "--json"}).at(0).dump(), HasSubstr("meter"));
   Program& stop = command({"stop", "--timeout=2s"});
   EXPECT_EQ(stop.exit_code(), 2);
@@ -185,8 +177,12 @@ TEST_F(Commands, StatusSaysWhichNodeIsSafeToRestart) {
   };
   await("three safe nodes", [&] { return safe() == std::vector<json>(3, true); });
   kill_node(1);
-  await("the dead node's shard to have a leader", [&] { return safe()[1] == true; });
-  EXPECT_THAT(safe(), ElementsAre(false, true, false));
+  // The dead node's own answer may change back, whenever a live copy falls behind for a moment.
+  await("the dead node's shard to have a leader", [&] {
+    const std::vector<json> shown = safe();
+    EXPECT_THAT(shown, ElementsAre(false, testing::_, false));
+    return shown.at(1) == true;
+  });
 }
 
 TEST_F(Commands, StatusNamesTheNodeThatARestartedOneWaitsFor) {

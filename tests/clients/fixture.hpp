@@ -39,6 +39,16 @@ to = "metered"
 from = "ledger.balance"
 )";
 
+inline constexpr std::string_view metered_clerk = R"(
+[ingress.meter]
+tags = "client"
+[federate.clerk]
+type = "Clerk"
+[[connect]]
+from = "meter"
+to = "clerk"
+)";
+
 inline std::vector<json> json_lines(const std::string& text) {
   std::vector<json> lines;
   std::istringstream in{text};

@@ -114,15 +114,7 @@ TEST_F(Why, FindsASenderThatRunsBehindItsTags) {
 }
 
 TEST_F(Why, NamesASilentClientUntilItEndsItsStream) {
-  launch(1, R"(
-    [ingress.meter]
-    tags = "client"
-    [federate.clerk]
-    type = "Clerk"
-    [[connect]]
-    from = "meter"
-    to = "clerk"
-  )");
+  launch(1, metered_clerk);
   const json answer = await_cause("clerk", "silent_client");
   EXPECT_EQ(answer["state"], "blocked");
   EXPECT_THAT(federates(answer), ElementsAre("clerk", "meter"));
