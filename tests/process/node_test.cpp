@@ -54,6 +54,8 @@ class Nodes : public ProcessTest {
 
   std::array<Program*, 3> run_three() {
     const std::array nodes{&run(0), &run(1), &run(2)};
+    // Two make progress alone, and a fault before the third has its copies would be the second one.
+    await("every copy", [&] { return start({"status", "--cluster=cluster.toml"}).exit_code() == 0; });
     await_progress();
     return nodes;
   }
