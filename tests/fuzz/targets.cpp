@@ -46,12 +46,24 @@ std::vector<Bytes> sample_streams() {
   return {peer, client};
 }
 
+/// The codec has no form for a loop's report, which is only ever packed.
+bool same(const std::vector<order::LoopReport>& one, const std::vector<order::LoopReport>& other) {
+  return one == other;
+}
+bool same(const auto& one, const auto& other) { return to_bytes(one) == to_bytes(other); }
+
+template <std::size_t... field>
+bool same_fields(const link::Parcel& one, const link::Parcel& other, std::index_sequence<field...> /*all*/) {
+  return (same(boost::pfr::get<field>(one), boost::pfr::get<field>(other)) && ...);
+}
+
 void read_parcel(ByteView input) {
   const link::Parcel parcel = link::unpack_parcel(input);
   Bytes packed;
   link::pack(packed, parcel);
   ByteView again = packed;
-  invariant(to_bytes(link::unpack_parcel(again)) == to_bytes(parcel), "a parcel reads back");
+  const std::make_index_sequence<boost::pfr::tuple_size_v<link::Parcel>> fields;
+  invariant(same_fields(link::unpack_parcel(again), parcel, fields), "a parcel reads back");
   history::scan_records(input, [](const auto& /*record*/) {});
 }
 
