@@ -39,5 +39,6 @@ With prefetching in a swamped shard only, and a vector for the map, it did about
 At scale 1 with gateways a worker was 80% busy in calm on that machine, so a swamped shard runs at about the speed of the clock, and neither run had caught up when it ended.
 
 A five-minute run of the plain port, started beside builds and eight other clusters on the same 20 cores, was starved from its second second and made no progress after 110 s. Its shards each had 1.5 GB of log to replay,
-which took from 3 s to over 10 s in a later restart, and they kept changing leader. My reading is that any hiccup of 45 ms deposed the copy that was replaying. An election timeout that grows with the cost of a takeover is the likely cure, and was not tried.
+which took from 3 s to over 10 s in a later restart, and they kept changing leader. My reading is that any hiccup of 45 ms deposed the copy that was replaying. Each change of term threw the replay away. A copy now keeps it for as long as its log agrees,
+and every copy replays while a leader has yet to write its first entry. A simulated shard whose terms are shorter than its replay never served before, and now does. The starved run was not repeated.
 Memory was 4.1 GiB, as the sum of the nodes' peaks.

@@ -22,6 +22,7 @@ Tag free_microstep(const Member& member, Tag earliest) {
 void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   ChannelState& state = state_.channels[channel];
   frontiers_.count_message(state);
+  subscribed_messages_ += state.subscribed ? 1 : 0;
   Shipment shipment{state_.pool, recorder_.logged_time(), payload};
   for (const Reader& reader : state.readers) {
     Input& input = *reader.input;

@@ -19,6 +19,8 @@ class Dispatch {
 
   void quarantine(std::uint32_t federate, Tag tag, std::string reason);
 
+  [[nodiscard]] std::uint64_t subscribed_messages() const { return subscribed_messages_; }
+
  private:
   /// Returns false if the federate cannot take it now.
   bool deliver_tardy(std::uint32_t federate, const Input& input, const Message& message);
@@ -27,6 +29,7 @@ class Dispatch {
   Recorder& recorder_;
   Agenda& agenda_;
   Frontiers& frontiers_;
+  std::uint64_t subscribed_messages_ = 0;
   Stepper handlers_;  // Its own, because a handler runs while the sender's effects are being routed.
 };
 

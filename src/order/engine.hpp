@@ -68,6 +68,8 @@ class Engine {
   [[nodiscard]] std::uint64_t activity() const { return activity_; }
   /// Steps so far of sinks, and of federates with a budget.
   [[nodiscard]] std::uint64_t results() const { return results_; }
+  /// Messages so far on the channels that clients read.
+  [[nodiscard]] std::uint64_t subscribed_messages() const { return dispatch_.subscribed_messages(); }
 
   /// An earlier leader may have run the tags before `bound`, with no timeout. They are to come out the same.
   void bind(Time bound);

@@ -24,7 +24,8 @@ struct ChannelState {
   std::uint64_t messages = 0;  // Kept across restarts only in a loop.
   Tag frontier;
   bool exported = false;
-  bool moved = false;  // It is exported, and its frontier has not been collected since it last moved.
+  bool subscribed = false;  // A client has read it under this leader.
+  bool moved = false;       // It is exported, and its frontier has not been collected since it last moved.
 };
 
 /// Federates whose code must not run, with the reasons.

@@ -50,8 +50,8 @@ class CommitGate {
     needed_from_ = round.needed_from();
   }
 
-  /// Proposes the open batch, and returns its size. No step so far is later than `furthest`. If a client is
-  /// `subscribed`, the commit is wanted at once.
+  /// Proposes the open batch, and returns its size. No step so far is later than `furthest`. If a client has
+  /// `subscribed` to any of its messages, the commit is wanted at once.
   std::size_t seal(order::News news, Time now, Time furthest, bool subscribed);
   /// The next thing that may leave, if there is one.
   std::optional<Cleared> take_cleared();

@@ -173,9 +173,13 @@ void Leader::work(Time heard) {
   seal();
 }
 
+bool Leader::has_news_for_subscribers() const {
+  return subscriptions_.any() && engine_.subscribed_messages() != sealed_subscribed_;
+}
+
 bool Leader::is_awaited() {
   return engine_.frontiers().has_news() || engine_.results() != sealed_results_ || gate_.has_actions() ||
-         subscriptions_.any() || parts_.state.stop;
+         has_news_for_subscribers() || parts_.state.stop;
 }
 
 Duration Leader::next_seal_at() {
@@ -200,7 +204,8 @@ void Leader::seal() {
   // A released federate's tardy messages are still to come.
   if (!wants_replay_) lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever);
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
-                                       engine_.furthest().time, subscriptions_.any());
+                                       engine_.furthest().time, has_news_for_subscribers());
+  sealed_subscribed_ = engine_.subscribed_messages();
   if (bytes > 0) {
     sealed_at_ = now;
     sealed_time_ = engine_.now();

@@ -90,6 +90,7 @@ class Leader {
   void run_federates(Time heard, Time start);
   bool may_catch_up();
   /// Whether anything outside the shard waits for the open batch.
+  [[nodiscard]] bool has_news_for_subscribers() const;
   bool is_awaited();
   Duration next_seal_at();
   void seal();
@@ -118,6 +119,7 @@ class Leader {
   Time sealed_time_ = Time::min();  // The same moment, in local time.
   std::uint64_t sealed_results_ = 0;
   std::uint64_t sealed_activity_ = 0;
+  std::uint64_t sealed_subscribed_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;
   Throttle throttle_;

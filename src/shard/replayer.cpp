@@ -42,6 +42,7 @@ bool Replayer::can_use(const storage::Entry& entry) const {
 
 void Replayer::feed(const storage::Entry& entry) {
   released_.clear();
+  last_term_ = entry.term;
   const Overloaded visit{
       [&](const history::Release& release) {
         replay_(release);

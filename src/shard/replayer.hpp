@@ -23,6 +23,8 @@ class Replayer {
            Index first);
 
   [[nodiscard]] Index next() const { return next_; }
+  /// Of the last entry that it was fed.
+  [[nodiscard]] std::optional<Term> last_term() const { return last_term_; }
   /// False for an entry that was thinned after this replay began, and so may lack records that it needs.
   [[nodiscard]] bool can_use(const storage::Entry& entry) const;
   /// `entry.index` is `next()`. Throws Error or DecodeError if it does not fit the shard.
@@ -44,6 +46,7 @@ class Replayer {
   Index checkpoint_ = 0;
   bool knows_gaps_ = true;
   Index next_;
+  std::optional<Term> last_term_;
   std::vector<std::uint32_t> released_;
   std::vector<Index> wake_from_;  // A dormant federate wakes at its first snapshot from this entry on.
 };

@@ -184,8 +184,15 @@ void Replica::allow_for_slow_call(Duration lasted) {
   if (lasted > timeout) consensus_->be_patient(std::min<Duration>(3 * timeout + lasted / 4, 3s));
 }
 
+// A takeover that was cut short has replayed entries that may since have been replaced.
+bool Replica::fits_log(const Replayer& replayer) const {
+  const Index fed = replayer.next() - 1;
+  if (replayer.next() < log_.first()) return false;
+  return !replayer.last_term() || (fed <= log_.last() && log_.term_at(fed) == replayer.last_term());
+}
+
 bool Replica::replay_through(Index last) {
-  if (replayer_ && replayer_->next() < log_.first()) replayer_.reset();
+  if (replayer_ && !fits_log(*replayer_)) replayer_.reset();
   try {
     if (!replayer_) {
       const Round* round = rounds_.latest(log_);
@@ -261,10 +268,11 @@ bool Replica::feed_lagging_copies() {
 
 bool Replica::stand_by() {
   if (halted_ || consensus_->leading()) return false;
-  // A takeover that was cut short has replayed entries that may never be committed.
-  if (std::exchange(replayed_ahead_, false)) replayer_.reset();
+
   const Duration now = monotonic();
-  if (now >= suspects_leader_at() && !spec_.pinned) stand_by_until_ = now + stay_ready_for;
+  // A leader with no entry yet is still replaying. If that outlasts its term, the next must not start afresh.
+  const bool unserved = log_.term_at(log_.last()) < consensus_->term();
+  if ((now >= suspects_leader_at() || unserved) && !spec_.pinned) stand_by_until_ = now + stay_ready_for;
   // The planned leader gets the shard back as soon as it is ready, so it always replays.
   if (self_ != spec_.copies.front() && now >= stand_by_until_ && !consensus_->is_heir()) {
     replayer_.reset();
@@ -280,8 +288,6 @@ bool Replica::stand_by() {
 }
 
 bool Replica::take_over() {
-  if (replayed_ahead_ && leader_term_ != consensus_->term()) replayer_.reset();
-  replayed_ahead_ = true;
   leader_term_ = consensus_->term();
   if (replay_through(log_.last())) return true;
   if (halted_ || !replayer_ || replayer_->next() <= log_.last()) return false;

@@ -58,6 +58,7 @@ class Replica {
   Duration poll_consensus();
   void step_down_if_deposed();
   void allow_for_slow_call(Duration lasted);
+  [[nodiscard]] bool fits_log(const Replayer& replayer) const;
   /// Returns whether it stopped only to let other work run.
   bool replay_through(Index last);
   /// Returns whether the entry just replayed gives a broken federate another chance.
@@ -96,7 +97,6 @@ class Replica {
   Duration heard_leader_at_;
   Duration stand_by_until_ = Duration::min();
   Term leader_term_ = 0;
-  bool replayed_ahead_ = false;  // The replayer may be past the committed entries.
   bool serving_ = false;
   bool retiring_ = false;
   std::set<ClientId> clients_;  // Those that the leader has served.

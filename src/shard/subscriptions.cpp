@@ -50,6 +50,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   feed.answered = !asks_its_place;
   forget(client);
   Feed& kept = feeds_.emplace(client, std::move(feed)).first->second;
+  for (const Channel channel : kept.reading.channels()) parts_.state.channels[channel].subscribed = true;
   readers_.resize(parts_.spec.own_channels());
   for (const Channel channel : kept.reading.channels()) {
     if (readers_[channel].empty() || readers_[channel].back() != &kept) readers_[channel].push_back(&kept);

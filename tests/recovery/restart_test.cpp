@@ -49,6 +49,30 @@ INSTANTIATE_TEST_SUITE_P(Relay, Restart,
                                               std::get<0>(info.param));
                          });
 
+TEST(Failover, AReplayThatOutlastsEveryTermStillEnds) {
+  Relay relay{3};
+  relay.options.snapshot_interval = 1h;
+  const auto restart_all = [&] {
+    for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);
+    relay.start_all();
+  };
+  restart_all();
+  relay.run_until(9s);
+  for (NodeId node = 0; node < 3; ++node)
+    relay.host(node).fastest_sync = relay.host(node).slowest_sync = 15ms;
+  restart_all();
+  const ShardId shard = relay.find("counter").shard;
+  int terms = 0;
+  for (; !relay.leader_of(shard) && terms < 30; ++terms) {
+    for (NodeId node = 0; node < 3; ++node) relay.isolate(node);
+    relay.run_for(120ms);
+    relay.heal();
+    relay.run_for(200ms);
+  }
+  EXPECT_GT(terms, 1);
+  EXPECT_LT(terms, 30);
+}
+
 TEST(Failover, WorkGoesOnWithin100msAndComesHome) {
   Relay relay{3};
   const NodeId home = relay.home_of("adder");
