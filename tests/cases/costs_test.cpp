@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "cases/simulation.hpp"
+#include "link/messages.hpp"
 
 namespace tw::cases {
 namespace {
@@ -69,7 +70,8 @@ TEST_P(Cost, ALoopWithAMicrostepDoesNotCreepTowardsItsNextTick) {
   const std::uint64_t busy = control_bytes_of_rallies(100ms);
   EXPECT_LT(busy / steps, 400U) << "a handful of frames for a step";
   // Ten times as long between the same steps adds only the links' keepalives.
-  EXPECT_LT(control_bytes_of_rallies(1s), 2 * busy);
+  constexpr std::uint64_t more_keepalives = 20 * (1s - 100ms) / link::keepalive;
+  EXPECT_LT(control_bytes_of_rallies(1s), busy + more_keepalives * 190);
 }
 
 // timely-dataflow 190
