@@ -104,7 +104,7 @@ struct alignas(cache_line_bytes) Member {
   Health health = Health::sound;
   bool quarantined = false;
   bool ended = false;
-  bool open = false;  // It is between the two phases of `open_tag`.
+  bool open = false;           // It is between the two phases of `open_tag`.
   bool gives_results = false;  // It is a sink, or has a budget.
   FederateId id = 0;
   std::multimap<Tag, Action> actions;
