@@ -11,9 +11,9 @@ void raise(const char* type, const std::exception& error, More... more) {
   PyErr_SetObject(kind.ptr(), kind(text_of(error.what()), more...).ptr());
 }
 
-void translate(std::exception_ptr thrown) {  // NOLINT(performance-unnecessary-value-param): pybind11's type.
+void translate(std::exception_ptr thrown) {
   try {
-    std::rethrow_exception(thrown);
+    std::rethrow_exception(std::move(thrown));
   } catch (const MessageRefused& error) {
     raise("MessageRefused", error, error.number);
   } catch (const Unavailable& error) {

@@ -30,9 +30,10 @@ struct Ledger : tw::Federate {
   tw::Output<Balance> balance{this, "balance"};
 
   void declare(tw::Reactions<State>& react) const {
-    react.on(charge).writes(balance).run([](State& state, tw::Event<Charge> got, tw::Writer<Balance> out) {
-      out.set({got->amount, state.total += got->amount});
-    });
+    react.on(charge).writes(balance).run(
+        [](State& state, const tw::Event<Charge>& got, tw::Writer<Balance> out) {
+          out.set({got->amount, state.total += got->amount});
+        });
   }
 };
 
