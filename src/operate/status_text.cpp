@@ -132,7 +132,7 @@ class Report {
       }
     }
     Cells cells{std::to_string(id),
-                fmt::format("{}{}", shard.realtime ? "deadline" : "bulk", shard.pinned ? ",pinned" : ""),
+                fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ",pinned" : ""),
                 std::to_string(shard.federates), fmt::format("{}", fmt::join(holders, ","))};
     const client::CopyState* leader = shard.leader();
     if (leader == nullptr) {

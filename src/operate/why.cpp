@@ -26,7 +26,7 @@ std::string wait_text(const Sighting& seen, const protocol::Awaited& input) {
       "{} ({}){}", input.source, heard_text(seen, input),
       federate.awaited_count > 1 ? " and " + count_of(federate.awaited_count - 1, "other input") : "");
   if (!federate.holds_event) return "has nothing to run until it hears from " + awaited;
-  std::string text = fmt::format("has held {} for {}, waiting for {}", tw::to_text(federate.event),
+  std::string text = fmt::format("has held tag {} for {}, waiting for {}", tw::to_text(federate.event),
                                  rough(seen.shard.now - federate.event.time), awaited);
   if (federate.maxwait == forever) return text;
   if (federate.event.time >= seen.shard.bound)
@@ -113,8 +113,8 @@ class Inquiry {
       return why_overran(seen);
     }
     state = federate.ended ? "ended" : "running";
-    std::string text = federate.ended ? "has ended its stream"
-                                      : "has waited for nobody as long as " + rough(options_.longer_than);
+    std::string text =
+        federate.ended ? "has ended its stream" : "has no wait longer than " + rough(options_.longer_than);
     if (!federate.timed_out.empty()) text += "; it " + timeout_text(seen, federate.timed_out.front());
     add(seen, {}, text);
     return std::nullopt;
