@@ -84,6 +84,9 @@ void add_export(CLI::App& parent, const Shared& arguments) {
                    "Freeze nothing. The file serves only for a dry run of combine");
   add_old_module(command, arguments->options);
   add_json(command, *arguments);
+  command.footer(
+      "Example: tagwarden change export tagwarden-data/quay --out quay.export\n"
+      "Exit codes: 0 written; 1 an error.");
   command.callback([arguments] {
     change::export_folder(arguments->folder, arguments->out, arguments->options);
     const bool frozen = !arguments->options.dry_run;
@@ -102,6 +105,9 @@ void add_combine(CLI::App& parent, const Shared& arguments) {
   command.add_option("exports", arguments->exports, "The nodes' exports")->required()->type_name("FILE");
   command.add_option("--out", arguments->out, "The folder to write the change to")->type_name("DIR");
   add_wishes(command, *arguments);
+  command.footer(
+      "Example: tagwarden change combine port.toml *.export --out change-1\n"
+      "Exit codes: 0 it is written, would work or changes nothing; 1 an error; 2 refused.");
   command.callback([arguments] {
     if (arguments->out.empty() && !arguments->options.dry_run) throw CLI::RequiredError("--out");
     const change::Combined combined = change::combine(arguments->exports, arguments->out, arguments->options);
@@ -125,6 +131,9 @@ void add_install(CLI::App& parent, const Shared& arguments) {
   command.add_option("--data", arguments->data, "The folder that holds the node's folder [tagwarden-data]")
       ->type_name("DIR");
   add_json(command, *arguments);
+  command.footer(
+      "Example: tagwarden change install change-1 --name quay\n"
+      "Exit codes: 0 installed, now or before, or retired; 1 an error.");
   command.callback([arguments] {
     refuse_dry_run(*arguments);
     constexpr std::array outcomes{"installed", "already installed", "retired"};
@@ -142,6 +151,9 @@ void add_cancel(CLI::App& parent, const Shared& arguments) {
       ->required()
       ->type_name("DIR");
   add_json(command, *arguments);
+  command.footer(
+      "Example: tagwarden change cancel tagwarden-data/quay\n"
+      "Exit codes: 0 done; 1 an error.");
   command.callback([arguments] {
     refuse_dry_run(*arguments);
     const std::size_t thawed = change::cancel(arguments->folder);
@@ -157,11 +169,11 @@ void add_change(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "change", "Carry a stopped federation over to edited files, other nodes or new code");
   command.footer(
-      "With a file, it changes every node's folder under --data. Where each host has its own folder, use "
-      "export, combine and install.\n"
-      "Any of them may be run again after a crash.\n"
-      "Exit code: 0 if it is done, would work or changes nothing; 2 if it is refused, and nothing was "
-      "changed; 1 for an error.");
+      "With a file, it changes every node's folder under --data. Where each host has its own folder, use\n"
+      "export, combine and install. Any of them may be run again after a crash.\n"
+      "Example: tagwarden change port.toml --nodes 5 --dry-run\n"
+      "Exit codes: 0 it is done, would work or changes nothing; 1 an error; 2 refused, and nothing was "
+      "changed.");
   command.require_subcommand(0, 1);
   CLI::Option* file = add_federation_options(command, options.federation, arguments->data)->required(false);
   CLI::Option* cluster = add_wishes(command, *arguments);

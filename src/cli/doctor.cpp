@@ -73,10 +73,14 @@ void add_doctor(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "doctor", "Measure whether this host's clock, timers and disk can keep the budgets");
   add_planning_options(command, *options);
-  command.get_option("FILE")->required(false);
+  command.get_option("file")->required(false);
   command.add_option("--data", options->data, "Where the logs will be [tagwarden-data]")->type_name("DIR");
   add_duration_option(command, "--for", options->length, "How long to measure [5s]");
-  command.footer("Exits with 0 if all is ok or a warning, 2 if something failed, and 1 on an error.");
+  command.footer(
+      "With no file it judges the host against the defaults. It loads the disk, so do not run it beside a "
+      "node.\n"
+      "Example: tagwarden doctor port.toml --cluster cluster.toml --for 1min\n"
+      "Exit codes: 0 the host is fit, perhaps with warnings; 1 an error; 2 it is not fit.");
   command.callback([options] {
     if (!examine(*options)) throw CLI::RuntimeError(2);
   });

@@ -6,7 +6,8 @@ int main(int argc, char** argv) {
   CLI::App app{"Runs federations of deterministic programs in logical order, with bounded waits and a log.",
                "tagwarden"};
   app.set_version_flag("--version", TAGWARDEN_VERSION);
-  app.require_subcommand(1);
+  // Requiring one would hide the word that was mistyped.
+  app.require_subcommand(0, 1);
   tw::cli::add_new(app);
   tw::cli::add_doctor(app);
   tw::cli::add_check(app);
@@ -34,10 +35,16 @@ int main(int argc, char** argv) {
   tw::cli::add_change(app);
   app.footer(
       "`tagwarden COMMAND --help` gives an example. Every command exits with 0 if all is well, with 1 for a\n"
-      "mistake or a failure, and with 2 if the federation is out of reach or unwell, or refuses.");
+      "mistake or a failure, and with 2 if the federation is out of reach or unwell, a change is refused, "
+      "or\n"
+      "a host is not fit.");
 
   try {
     app.parse(argc, argv);
+    if (app.get_subcommands().empty()) {
+      fmt::print(stderr, "{}", app.help());
+      return 1;
+    }
   } catch (const CLI::RuntimeError& outcome) {
     return outcome.get_exit_code();
   } catch (const CLI::ParseError& error) {

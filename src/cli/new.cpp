@@ -37,7 +37,12 @@ void make_project(const fs::path& folder) {
 void add_new(CLI::App& app) {
   const auto folder = std::make_shared<fs::path>();
   CLI::App& command = *app.add_subcommand("new", "Make a small project, with a federation file and a test");
-  command.add_option("NAME", *folder, "The folder to make, whose name is also the federation's")->required();
+  command.add_option("name", *folder, "The folder to make, whose name is also the federation's")
+      ->required()
+      ->type_name("DIR");
+  command.footer(
+      "Example: tagwarden new oven\n"
+      "Exit codes: 0 made; 1 an error, such as a folder that is not empty.");
   command.callback([folder] {
     make_project(*folder);
     fmt::print(

@@ -34,7 +34,8 @@ void add_node(CLI::App& app) {
                                           "Record release times and resources in the folder, for sum-up");
 
   const std::string group = "For rehearsals and supervisors";
-  command.add_option("--fault", options->faults, "A cut, delay, loss or skew, as for up")
+  command
+      .add_option("--fault", options->faults, "A cut, delay, loss, skew, drift or late federates, as for up")
       ->type_name("SPEC")
       ->allow_extra_args(false)
       ->group(group);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Options that `check` and `plan` share.
+// Options that `check`, `plan` and `doctor` share.
 
 #include <string>
 
@@ -17,9 +17,10 @@ struct PlanningOptions {
 };
 
 inline void add_planning_options(CLI::App& command, PlanningOptions& options) {
-  command.add_option("FILE", options.file, "The federation file")->required();
+  command.add_option("file", options.file, "The federation file")->required()->type_name("FILE");
   CLI::Option* cluster =
-      command.add_option("--cluster", options.cluster_file, "The cluster file to plan for");
+      command.add_option("--cluster", options.cluster_file, "The cluster file to plan for")
+          ->type_name("FILE");
   command.add_option("--nodes", options.nodes, "Plan for this many local nodes instead")
       ->check(CLI::Range(1U, config::limits::nodes))
       ->capture_default_str()

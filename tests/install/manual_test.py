@@ -61,6 +61,18 @@ class ManualTest(ScratchTest):
                 options = set(re.findall(r"--[a-z-]+", arguments))
                 self.assertEqual(options - set(re.findall(r"--[a-z-]+", help_of(*path))), set())
 
+    def test_every_help_has_an_example_and_its_exit_codes(self):
+        for command in commands():
+            for path in [[command], *([command, below] for below in commands(command))]:
+                with self.subTest(path):
+                    self.assertRegex(help_of(*path), f"(?m)^Example: .*tagwarden {' '.join(path)}")
+                    self.assertRegex(help_of(*path), "(?m)^Exit codes: 0 ")
+
+    def test_a_mistyped_command_is_named(self):
+        result = subprocess.run([BUILD / "bin/tagwarden", "stauts"], capture_output=True, text=True)
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("stauts", result.stderr)
+
     def test_every_block_parses(self):
         def parse_json(text):
             return json.loads(text) if "\n " in text else [json.loads(line) for line in text.splitlines()]
