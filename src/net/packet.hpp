@@ -1,6 +1,6 @@
 #pragma once
 
-// The packets that two workers exchange. docs/network.md has the layout.
+// The packets that two workers exchange. docs/formats.md has the layout.
 
 #include <boost/container/static_vector.hpp>
 #include <optional>
