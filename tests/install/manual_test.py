@@ -68,10 +68,13 @@ class ManualTest(ScratchTest):
                     self.assertRegex(help_of(*path), f"(?m)^Example: .*tagwarden {' '.join(path)}")
                     self.assertRegex(help_of(*path), "(?m)^Exit codes: 0 ")
 
-    def test_a_mistyped_command_is_named(self):
-        result = subprocess.run([BUILD / "bin/tagwarden", "stauts"], capture_output=True, text=True)
-        self.assertEqual(result.returncode, 1)
-        self.assertIn("stauts", result.stderr)
+    def test_a_mistyped_command_or_option_is_refused(self):
+        def attempt(*arguments):
+            return subprocess.run([BUILD / "bin/tagwarden", *arguments], capture_output=True, text=True)
+
+        self.assertIn("stauts", attempt("stauts").stderr)
+        for command in ["stauts", *commands()]:
+            self.assertEqual(attempt(command, "--no-such-option").returncode, 1, command)
 
     def test_every_block_parses(self):
         def parse_json(text):
