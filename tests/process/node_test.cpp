@@ -137,6 +137,7 @@ TEST_F(Nodes, RunFromTheirPartsOfAPackWithoutTheFederationFile) {
 TEST_F(Nodes, SumUpTheirOwnHistoriesForOneCheckedReport) {
   create(4);
   std::vector<Program*> nodes;
+  nodes.reserve(4);
   for (NodeId node = 0; node < 4; ++node) nodes.push_back(&run(node, {"--measure"}));
   for (const Program* node : nodes) node->await_text("ready on");
   await_progress();

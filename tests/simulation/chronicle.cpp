@@ -60,6 +60,7 @@ void Chronicle::was_read(NodeId node, ShardId shard, const storage::Entry& entry
 
 History Chronicle::history_of(const ShardSpec& shard) {
   std::vector<bool> is_ingress;
+  is_ingress.reserve(shard.federates.size());
   for (const FederateSpec& federate : shard.federates)
     is_ingress.push_back(shard.types[federate.type].kind == abi::Kind::ingress);
   for (std::list<Written>& versions : versions_[shard.id]) {
