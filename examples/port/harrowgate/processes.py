@@ -66,8 +66,11 @@ class Clients:
         failures = []
         for name, client in (("tail", self._tail), ("publish", self._publish)):
             client.kill()
-            if (code := client.wait()) not in (0, -signal.SIGKILL):
-                failures.append(f"{name} failed with {code}: {self._log.read_text()[-500:].strip()}")
+            code, said = client.wait(), self._log.read_text()[-500:].strip()
+            # A stop does not wait for a subscriber. The ledger's check judges what this one has yet to read.
+            left_behind = name == "tail" and code == 1 and "before this subscriber had everything" in said
+            if code not in (0, -signal.SIGKILL) and not left_behind:
+                failures.append(f"{name} failed with {code}: {said}")
         self._feeder.join()
         return failures
 
