@@ -1,6 +1,11 @@
 #include "replication/pulls.hpp"
 
 namespace tw::replication {
+namespace {
+
+constexpr Duration longest_patience = std::chrono::seconds{10};
+
+}  // namespace
 
 bool Pulls::recent(Duration at) const { return local_.now() - at < local_.settings().election_timeout; }
 
@@ -16,25 +21,43 @@ std::optional<CopyId> Pulls::best_source() const {
   return source;
 }
 
+// A large entry holds up all that its sender says, so only a later sighting proves that a stream is dead.
+bool Pulls::is_worth_keeping(const Request& request, std::optional<CopyId> best) const {
+  const Sighting& seen = sightings_[request.source];
+  const Duration timeout = local_.settings().election_timeout;
+  if (seen.at - request.heard_at >= timeout ||
+      local_.now() - request.heard_at >= std::max(timeout, patience_))
+    return false;
+  // Two growing logs take turns at being best, so a stream is kept unless a later term shows up.
+  return seen.end > end_of(local_.log()) && (!best || seen.end.term >= sightings_[*best].end.term);
+}
+
 void Pulls::ask(bool wanted) {
-  const std::optional<CopyId> source = wanted ? best_source() : std::nullopt;
-  if (!source) {
+  if (!wanted) {
     request_.reset();
+    given_up_ = {};
+    patience_ = {};
     return;
   }
-  // Two growing logs take turns at being best, so a stream is kept unless a later term shows up.
-  const bool keep = request_ && recent(request_->heard_at) &&
-                    sightings_[request_->source].end > end_of(local_.log()) &&
-                    sightings_[request_->source].end.term >= sightings_[*source].end.term;
-  if (keep) return;
+  const std::optional<CopyId> source = best_source();
+  if (request_ && is_worth_keeping(*request_, source)) return;
+  if (request_) given_up_[request_->source] = *request_;
+  request_.reset();
+  if (!source) return;
   request_ = {*source, local_.new_nonce(), local_.now()};
   local_.send(*source, Pull{request_->nonce});
 }
 
 bool Pulls::accept(CopyId from, const Append& append) {
-  if (!request_ || request_->source != from || request_->nonce != append.pull) return false;
+  if (Request& earlier = given_up_[from]; append.entry && earlier.nonce == append.pull) {
+    // That stream was only slow, and the next would be given up in the same place.
+    patience_ = std::clamp(2 * (local_.now() - earlier.heard_at), patience_, longest_patience);
+    earlier = {};
+  }
+  if (!request_ || request_->source != from) return false;
+  // A new stream queues behind what is left of an old one.
   request_->heard_at = local_.now();
-  return true;
+  return request_->nonce == append.pull;
 }
 
 void Pulls::on_pull(CopyId from, const Pull& pull) {

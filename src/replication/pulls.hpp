@@ -36,11 +36,14 @@ class Pulls {
 
   [[nodiscard]] bool recent(Duration at) const;
   [[nodiscard]] std::optional<CopyId> best_source() const;
+  [[nodiscard]] bool is_worth_keeping(const Request& request, std::optional<CopyId> best) const;
   void stop_serving_a_cut_log();
 
   Local& local_;
   std::array<Sighting, max_copies> sightings_;
   std::optional<Request> request_;
+  std::array<Request, max_copies> given_up_;  // The last from each source.
+  Duration patience_{};                       // With a silent source, once one has turned out to be slow.
   std::array<std::optional<Feeder>, max_copies> feeders_;
   std::uint64_t cuts_ = 0;
 };

@@ -54,6 +54,21 @@ TEST_F(Restarts, ACopyTakesNoPartUntilItHasSyncedTheBestLog) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(Restarts, AnEntryThatTakesLongerToSendThanAnElectionIsPulledAllTheSame) {
+  found();
+  group.isolate(2);
+  group.payload_bytes = 200'000;
+  group.step();
+  group.payload_bytes = 16;
+  group.run(100ms);
+  for (CopyId copy = 0; copy < 3; ++copy) group.restart(copy);
+  // With a second copy short of it, no leader can take the pull's place.
+  group.restart(1, Origin::empty, {});
+  group.heal();
+  group.weather.per_byte = 1us;
+  EXPECT_TRUE(becomes_healthy());
+}
+
 TEST_F(Restarts, AllThreeComeBackWithOneOldDisk) {
   const MemoryLog::Image old = commit_without_copy_two();
   group.restart(0);

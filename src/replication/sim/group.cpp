@@ -62,9 +62,11 @@ void Group::transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& b
   if (cut_[from][to] || chance(weather.loss)) return;
   Packet packet{from, copy_of(head)};
   if (body) append(packet.bytes, *body);
+  Duration& sent = busy_until_[from][to];
+  sent = std::max(sent, now_) + weather.per_byte * (body ? std::ssize(*body) : 0);
   const auto arrival = [&] {
     const Duration most = chance(weather.straying) ? 6 * election_timeout : weather.most_delay;
-    return now_ + Duration{std::uniform_int_distribution(weather.least_delay.count(), most.count())(random_)};
+    return sent + Duration{std::uniform_int_distribution(weather.least_delay.count(), most.count())(random_)};
   };
   if (chance(weather.doubling)) inboxes_[to].emplace(arrival(), packet);
   inboxes_[to].emplace(arrival(), std::move(packet));

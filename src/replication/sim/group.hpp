@@ -26,6 +26,7 @@ struct Weather {
   double loss = 0;
   double doubling = 0;
   double straying = 0;  // The chance that a message takes several election timeouts.
+  Duration per_byte{};  // Of an entry. What is sent after it waits for it.
 };
 
 /// One copy with its disk, and an owner that proposes, trims and thins as a shard would.
@@ -106,6 +107,7 @@ class Group {
   std::array<Member, 3> members_;
   std::array<std::multimap<Duration, Packet>, 3> inboxes_;
   std::array<std::array<bool, 3>, 3> cut_{};
+  std::array<std::array<Duration, 3>, 3> busy_until_{};
   std::uint64_t proposals_ = 0;
   Checker checker_;
 };
