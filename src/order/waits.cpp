@@ -163,7 +163,8 @@ bool Waits::has_passed_bound() const {
     const auto times_out = [least](const Input& input) {
       return std::min(least, input.absent_after) != forever;
     };
-    if (member.next_event().time < bound_ ||
+    // What a quarantined federate has scheduled is known only once it is released and replayed.
+    if ((member.quarantined ? member.floor : member.next_event()).time < bound_ ||
         (std::ranges::any_of(member.inputs, times_out) &&
          std::ranges::any_of(member.inputs, [this](const Input& input) { return is_bound(input); })))
       return false;
