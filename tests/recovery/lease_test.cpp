@@ -35,6 +35,27 @@ struct SeldomAdder : Federate {
   }
 };
 
+/// A counter that keeps itself going by an action, so that only its code knows its next event.
+struct Winder : Federate {
+  struct State {
+    std::uint64_t ticks = 0;
+  };
+  Timer start{this, "start", {}};
+  Action<std::uint64_t> again{this, "again"};
+  Output<std::uint64_t> count{this, "count"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(start).writes(again).run([](State&, Scheduler<std::uint64_t> next) { next.after(10ms, 0); });
+    react.on(again)
+        .writes(count, again)
+        .run([](State& state, Writer<std::uint64_t> out, Scheduler<std::uint64_t> next) {
+          if (++state.ticks == outside.adder_throws_at) throw std::runtime_error("unlucky number");
+          out.set(state.ticks);
+          next.after(10ms, 0);
+        });
+  }
+};
+
 std::string timed_relay(const std::string& counter_settings, const std::string& adder) {
   std::string file = relay_file();
   const auto replace = [&](const std::string& old, const std::string& with) {
@@ -161,6 +182,21 @@ TEST(Lease, ABoundEndsOnceItsTagsHaveRunAgain) {
   relay.run_until(3s);
   EXPECT_GT(relay.bound_of("adder"), 700ms);
   EXPECT_EQ(relay.records<history::Lease>(relay.find("adder").shard).back().bound, Time::min());
+}
+
+TEST(Lease, ABoundOutlastsTheQuarantineOfAFederateThatIsShortOfIt) {
+  std::string file = relay_file();
+  file.replace(file.find("Counter"), 7, "Winder");
+  Relay relay{file, catalog_of<Winder, Adder, Recorder>(), 3};
+  relay.run_until(585ms);
+  for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);
+  relay.run_until(2s);
+  outside.adder_throws_at = 53;
+  relay.start_all();
+  relay.run_for(1s);
+  const ShardId shard = relay.find("counter").shard;
+  ASSERT_EQ(relay.records<history::Quarantine>(shard).size(), 1U);
+  EXPECT_GT(relay.records<history::Lease>(shard).back().bound, 585ms);
 }
 
 TEST(Lease, OneDeadNodeBindsNobodyEvenIfASenderDiesWithIt) {
