@@ -94,6 +94,7 @@ It took in what had been built around leases: handovers, `change`, quota pauses,
 |---|---|---|
 | `change` went by the bound to tell whether lost steps were still to be made again. But a shard with no ticks and no maxwait ends its bound with its first batch. | **A doubled message**: a federate was quarantined after a power cut, carried over and released. Its receiver had the same message on time and then as tardy. | `change` also compares what each receiver has had with its sender's floor. |
 | The planner took a timer to end a client's hold, whatever its offset. | A shard further on could be bound until the first tick. | The offset must be within a lease too. |
+| A quarantined federate's actions are unknown, so it seemed to have passed the bound (simulator seed 8060725). | After its release, steps that had been let out could have been timed out. | Its floor must have passed. |
 
 One suspicion came to nothing. A promise of silence may reach past the lease, and a lost arrival out there can become tardy and schedule an action. But no promise goes past a message that is still queued.
 

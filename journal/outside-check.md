@@ -139,6 +139,43 @@ These runs had that bug fixed, but not the last two of leases.md. Each is two ro
   The kernel sends it to a process group that is orphaned while a member is paused, and the nodes shared the check's group. Each now has its own, as under `tagwarden up`.
   That is not shown to be the cause: such a signal should have ended the check too.
 
+Both causes have since been dealt with in the check: it lists the leases after its last fault, and each node has a process group of its own.
+
+## Leases on separate machines
+
+Five nodes ran on 2-core virtual machines (AMD EPYC) and the clients on a sixth, at 200 messages a second on each port, with TLS and with `O_DIRECT` refused. Each run had overlapping
+faults and then random ones. The second came after the two fixes that the simulator had asked for meanwhile (simulator.md). **No promise was broken**, and no run that had load was repeated or left out.
+
+| | `e5b0cd8`, seed 41 | `b7eb872`, seed 42 |
+|---|---|---|
+| Load | 467 s | 337 s |
+| Ingress messages saved | 279,523 | 200,688 |
+| Deliveries to federates, on time | 2,270,764 | 1,567,688 |
+| Tardy, and of those overtaken | 498,905; 3,176 | 394,538; 10,441 |
+| Deliveries to sinks, and repeats with the same id | 1,144,254; 762 | 806,696; 197 |
+| Read by durable subscribers; by cursor | 3,035,998; 1,830,202 | 2,147,359; 1,292,548 |
+| Clients killed | 305 | 207 |
+
+| Fault | Seed 41 | Seed 42 |
+|---|---|---|
+| Power loss on one node | 11 | 9 |
+| Power loss on all five | 13 | 7 |
+| Disks read after a power loss; each had logs that ended under a lease | 63 | 31 |
+| Partition, both ways; one way | 11; 6 | 8; 6 |
+| Pause of 3 to 14 s | 4 | 2 |
+| Slow disk (30 operations a second), mostly on all five just before a power loss | 5 | 2 |
+| Full disk, on one node or on all five | 3 | 2 |
+| Old disk | 4 | 1 |
+| Empty disk | 5 | 4 |
+| Host destroyed and replaced, while a second lost power | | 1 |
+| Packet loss: 3% on all links, with reordering and duplicates, or 10% on one node's | 1 | 2 |
+| `restart` of all five in turn; `drain` just before a power loss | 1; 1 | 1; 0 |
+
+- With `fdatasync` doing nothing, one power loss at `b7eb872` gave 3,486 failures of `saved is kept` and 13,948 of `same content`. So unsynced writes were dropped.
+- Filling the disks once and pausing a sender no longer made a write fail, though the nodes lowered their quotas. With a writer that kept taking whatever was freed, four nodes in the first run and three in the second ran out of room, and went on by themselves.
+- A node that had been paused for 14 s warned that the clients' host "floods this node with bad calls", probably for the calls that they had given up meanwhile. No client suffered.
+- One start came to nothing, because four nodes joined after tag 0 and were refused.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.

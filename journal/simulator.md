@@ -158,7 +158,7 @@ A seed takes about 45 ms of CPU. The hunt used seeds 1 to 50,000. The first fres
 | 35,000, after them | 0 | 1 of the last two bugs |
 | 100,000 (5000001..5100000) at 3e593a0, with faster reads once faults end | 0 | 0 |
 | 100,000 (6000001..6100000), with whole-sync reads | 0 | 1: the durable subscriber's place, since fixed |
-| **100,000** (7000001..7100000) at 8385dbb, after every fix | 0 | 1, since fixed |
+| 100,000 (7000001..7100000) at 8385dbb, after every fix | 0 | 1, since fixed |
 
 That one is seed 7088226, a failure of liveness. Its follower does not catch up within 30 s with a shard that writes 16,000 entries a second, which looks like the kind described
 above but was not traced. Sealing fewer, larger batches while earlier ones wait cured it (overtaking.md).
@@ -175,6 +175,29 @@ above but was not traced. Sealing fewer, larger batches while earlier ones wait 
 | Overruns: recovering, frozen, capped, busy | 5,157,049; 365,599; 24,782; 0 |
 | Stops under way during faults: complete, suspended | 35,065; 10,566 |
 | Checked: deliveries, messages and frontiers on the wire, saved messages | 231 million; 75 and 63 million; 5.9 million |
+
+### With leases
+
+Seeds 8000001..8100000 ran twice on ten 8-core virtual machines, in 3 minutes and at 88 ms of CPU a seed. Neither run had a wrong answer or a lost message, and **neither was clean**.
+Other changes came between the two commits, so most seeds took another course.
+
+| Seed | `e5b0cd8` | `b7eb872` | Cause |
+|---|---|---|---|
+| 8048991, 8062278 | liveness | | **A shard never had a leader again after a power cut.** A copy pulled an entry of several megabytes, which took longer to cross than an election timeout. Its source seemed silent, so it gave the pull up and threw the entry away, for ever. It now waits twice as long as such a stream turned out to need. That alone cures both seeds at `e5b0cd8`. |
+| 8060725 | P3 true time | | A bound ended while a quarantined federate had lost steps to make again, since its actions were unknown. It now goes by that federate's floor. |
+| 8036739 | liveness | liveness | **Open.** A follower gets 1,000 entries a second from a shard that writes 2,000, of 5 KB each. That fits the simulated disk's one segment for each read (above), but was not proved. |
+| 8037882 | | liveness | **Open.** A loop across shards runs at a sixth of real time, and a log with a quota of 48 KiB is not trimmed for 30 s. So a publisher is refused throughout. What holds the log was not traced. |
+| 8078310 | P3 true time | P3 true time | **Open.** A sink's step follows a clock step of 30 ms, and a pause then keeps its batch open. The checker allows for either, but seemingly not for both. It was left as it is. |
+
+| Reached at `b7eb872` | |
+|---|---|
+| Simulated time | 113 hours |
+| Disks empty; old; power lost everywhere | 121,441; 73,900; 86,635 |
+| Leaders bound by a lease | 123,059 |
+| Let out and then lost: messages and frontiers; messages to sinks | 30,163; 3,796 |
+| Timeouts; tardy messages | 79.1 million; 26.3 million |
+| Overruns: recovering, frozen, capped, busy | 7,768,293; 426,471; 23,359; 0 |
+| Checked: deliveries, messages and frontiers on the wire, saved messages | 377 million; 119 and 95 million; 7.9 million |
 
 ## What it does not reach
 
