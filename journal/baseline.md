@@ -15,4 +15,18 @@ Every run had no violation and an exact ledger; the long ones checked 122.7 mill
 
 The aim was 99% on time and 99% informed. One copy meets it with room. Three copies on one disk meet it in two runs of three (one-disk.md).
 
-In docs/performance.md, the one-copy row and the failures on 8 nodes were measured at this commit. The one-node row was measured just before clock estimates were added, and the three-copy row at 3e593a0.
+## Against it, later
+
+At 3da79ad, run in turn with the baseline while the host's other tenants were busy. The host withheld up to 20 s of processor time in a round.
+
+| `--nodes 4 --for 30s --verify` | On time | p50, ms | p99.9, ms | Cores |
+|---|---|---|---|---|
+| Baseline | 54.6, 68.0, 90.4 | 36, 21, 12 | 967, 1,009, 165 | 5.34, 5.04, 4.75 |
+| 3da79ad | 94.3, **52.1**, 98.8 | 5.7, 26, 4.8 | 99, **6,600**, 70 | 4.05, 4.01, 3.39 |
+
+| `--nodes 1 --for 10s` | On time | Cores |
+|---|---|---|
+| Baseline | 60.0, 85.4, 95.3 | 1.19, 1.08, 0.86 |
+| 3da79ad | 44.7, 86.9, 95.6 | 1.13, 0.96, 0.85 |
+
+So a busy host beats both, and one node shows no gain there. The rows of docs/performance.md for one box are from 535e20f, and those with `--watched`, JetStream and the peers' lags from a97f16a.
