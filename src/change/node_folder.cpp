@@ -48,12 +48,12 @@ void stage(const fs::path& pack, const Manifest& manifest, const std::string& no
     waiter.until_synced(*log);
   }
   sync_names(staging);
-  folder::write_file(staging / manifest_file, to_bytes(manifest.after));
+  folder::store(staging / manifest_file, manifest.after, 0);
 }
 
 bool is_staged(const fs::path& staging, const Manifest& manifest) {
   return fs::exists(staging / manifest_file) &&
-         folder::read_file(staging / manifest_file) == to_bytes(manifest.after);
+         folder::load<folder::Identity>(staging / manifest_file, 0) == manifest.after;
 }
 
 /// It stays frozen there, so that it can be read and never run.

@@ -132,8 +132,7 @@ TEST_F(Folder, RefusesAnotherNodeOrFederation) {
 }
 
 TEST_F(Folder, RefusesANewerFormat) {
-  storage::write_atomically(*storage::open_disk(north), label_file,
-                            storage::seal({}, 0, storage::format_version + 1));
+  storage::write_atomically(*storage::open_disk(north), label_file, storage::seal({}, 0, format_version + 1));
   EXPECT_THAT([&] { FolderView{north}; }, refused("newer than the format"));
 }
 

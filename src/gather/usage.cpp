@@ -1,7 +1,8 @@
 #include "gather/usage.hpp"
 
 #include "base/error.hpp"
-#include "tagwarden/codec.hpp"
+#include "folder/packed_file.hpp"
+#include "storage/sealed.hpp"
 
 namespace tw::gather {
 namespace {
@@ -10,7 +11,7 @@ namespace fs = std::filesystem;
 
 fs::path usage_file(const fs::path& node_folder) { return node_folder / "usage"; }
 
-std::size_t reading_bytes() { return to_bytes(Reading{}).size(); }
+std::size_t reading_bytes() { return storage::seal(to_bytes(Reading{})).size(); }
 
 void add_growth(Consumption& total, const Consumption& before, const Consumption& after) {
   boost::pfr::for_each_field(after, [&](std::uint64_t count, auto field) {
@@ -23,19 +24,24 @@ void add_growth(Consumption& total, const Consumption& before, const Consumption
 UsageWriter::UsageWriter(const fs::path& node_folder) : file_(usage_file(node_folder), std::ios::app) {
   const fs::path path = usage_file(node_folder);
   if (!file_) throw Error("cannot write {}", path.string());
-  fs::resize_file(path, fs::file_size(path) / reading_bytes() * reading_bytes());  // Drops a torn one.
+  fs::resize_file(path, read_usage(node_folder).size() * reading_bytes());  // Drops a torn tail.
 }
 
 void UsageWriter::add(const Reading& reading) {
-  const Bytes bytes = to_bytes(reading);
+  const Bytes bytes = storage::seal(to_bytes(reading));
   file_.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes)).flush();
 }
 
 std::vector<Reading> read_usage(const fs::path& node_folder) {
   std::vector<Reading> readings;
-  std::ifstream file{usage_file(node_folder)};
-  for (Bytes bytes(reading_bytes()); file.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));)
-    readings.push_back(from_bytes<Reading>(bytes));
+  const fs::path path = usage_file(node_folder);
+  if (!fs::exists(path)) return readings;
+  const Bytes content = folder::read_file(path);
+  ByteView rest = content;
+  while (const auto reading = storage::unseal<Reading>(rest, 0, path.string())) {
+    readings.push_back(*reading);
+    rest = rest.subspan(*storage::sealed_size(rest));
+  }
   return readings;
 }
 

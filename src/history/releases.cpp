@@ -8,11 +8,11 @@
 #include <fstream>
 #include <set>
 
-#include "base/error.hpp"
+#include "base/format_version.hpp"
 #include "history/varint.hpp"
 
-// A file is one block. It starts with the number of its bytes in use, followed by varints: zero introduces a
-// Heading, and any other is one more than the zigzag distance from the previous federate.
+// A file is one block. It starts with a Front, followed by varints: zero introduces a Heading, and any other
+// is one more than the zigzag distance from the previous federate.
 
 namespace tw::history {
 namespace {
@@ -22,19 +22,16 @@ namespace ipc = boost::interprocess;
 constexpr std::uint32_t block_bytes = 256U << 10U;
 constexpr std::uint32_t sample_room = 64;
 
+struct Front {
+  std::uint32_t version = 0;
+  std::uint32_t used = 0;  // Bytes after this.
+};
+
 struct Heading {
   std::uint64_t shard = 0;
   Time tag{};
   Time released{};
 };
-
-std::uint64_t zigzag(std::uint32_t from, std::uint32_t to) {
-  return to >= from ? std::uint64_t{to - from} * 2 : std::uint64_t{from - to} * 2 - 1;
-}
-
-std::uint32_t unzigzag(std::uint32_t from, std::uint64_t distance) {
-  return static_cast<std::uint32_t>(distance % 2 == 0 ? from + distance / 2 : from - (distance + 1) / 2);
-}
 
 bool is_full(std::size_t used) { return used + sample_room > block_bytes; }
 
@@ -43,9 +40,10 @@ Bytes read_block(const std::filesystem::path& file) {
   std::ifstream in;
   in.rdbuf()->pubsetbuf(nullptr, 0);
   in.open(file, std::ios::binary);
-  std::uint32_t used = 0;
-  if (!in.read(reinterpret_cast<char*>(&used), sizeof used)) return {};
-  Bytes samples(std::min(used, block_bytes));
+  Front front;
+  if (!in.read(reinterpret_cast<char*>(&front), sizeof front) || front.version == 0) return {};
+  require_format(front.version, file.string());
+  Bytes samples(std::min(front.used, block_bytes));
   if (!in.read(reinterpret_cast<char*>(samples.data()), static_cast<std::streamsize>(samples.size())))
     throw DecodeError("a file of release times is cut short");
   return samples;
@@ -68,7 +66,7 @@ void visit_samples(ByteView samples, const auto& visit) {
       const auto heading = from_bytes<Heading>(take(samples, sizeof(Heading)));
       release = {static_cast<ShardId>(heading.shard), 0, heading.tag, heading.released};
     } else {
-      release.federate = unzigzag(release.federate, code - 1);
+      release.federate += static_cast<std::uint32_t>(unzigzag(code - 1));
       visit(release);
     }
   }
@@ -94,14 +92,15 @@ void ReleaseWriter::map_next_block() {
   if (const int failure = ::posix_fallocate(mapping.get_mapping_handle().handle, 0, block_bytes))
     throw Error("cannot extend {}: {}", file, std::strerror(failure));
   block_ = ipc::mapped_region{mapping, ipc::read_write, 0, block_bytes};
+  static_cast<Front*>(block_.get_address())->version = format_version;
   ++blocks_;
   used_ = 0;
 }
 
 void ReleaseWriter::record(const ReleaseSample& release) {
   if (is_full(used_)) map_next_block();
-  auto* const count = static_cast<std::uint32_t*>(block_.get_address());
-  auto* const samples = reinterpret_cast<std::uint8_t*>(count + 1);
+  auto* const front = static_cast<Front*>(block_.get_address());
+  auto* const samples = reinterpret_cast<std::uint8_t*>(front + 1);
   std::uint8_t* end = samples + used_;
 
   const bool same_moment =
@@ -114,10 +113,10 @@ void ReleaseWriter::record(const ReleaseSample& release) {
     std::memcpy(end, &heading, sizeof heading);
     end += sizeof heading;
   }
-  end = put_varint(end, zigzag(last_.federate, release.federate) + 1);
+  end = put_varint(end, zigzag(std::int64_t{release.federate} - last_.federate) + 1);
   last_.federate = release.federate;
   used_ = static_cast<std::uint32_t>(end - samples);
-  std::atomic_ref{*count}.store(used_, std::memory_order_release);
+  std::atomic_ref{front->used}.store(used_, std::memory_order_release);
 }
 
 void read_releases(const std::filesystem::path& folder,

@@ -48,11 +48,7 @@ std::optional<ByteView> unseal_body(ByteView bytes, std::uint64_t seed, const st
   ByteView covered = take(bytes, *size - checksum_bytes);
   if (checksum(covered, seed) != from_bytes<std::uint64_t>(bytes.first(checksum_bytes))) return std::nullopt;
 
-  const auto version = from_bytes<Front>(take(covered, seal_front_bytes)).version;
-  if (version != format_version) {
-    throw Error("{} is in format {}, {} than the format {} that this Tagwarden reads", what, version,
-                version > format_version ? "newer" : "older", format_version);
-  }
+  require_format(from_bytes<Front>(take(covered, seal_front_bytes)).version, what);
   return covered;
 }
 

@@ -6,12 +6,12 @@
 #include <optional>
 #include <string>
 
+#include "base/format_version.hpp"
 #include "storage/disk.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::storage {
 
-inline constexpr std::uint32_t format_version = 1;
 inline constexpr std::size_t seal_front_bytes = 16;
 
 std::uint64_t checksum(ByteView bytes, std::uint64_t seed);
