@@ -38,7 +38,9 @@ class StoredCopy final : public Copy {
     attempt([&] {
       if (reader_ && !at_rest) return reader_->refresh();
       reader_.reset();
-      reader_.emplace(path_);
+      // A replacement has no log until its node has run.
+      if (std::filesystem::exists(path_) && storage::has_log(*storage::open_disk(path_)))
+        reader_.emplace(path_);
     });
     if (!reader_ || reader_->last() < reader_->first()) return {};
     return {reader_->first(), reader_->last(), reader_->last_term()};
@@ -60,10 +62,12 @@ class StoredCopy final : public Copy {
   void attempt(const Action& action) {
     try {
       action();
-    } catch (const storage::Damaged& damage) {
-      if (at_rest_) damage_ = damage.what();
+    } catch (const storage::Trimmed&) {
       reader_.reset();
-    } catch (const std::runtime_error&) {
+    } catch (const storage::Rewound&) {
+      reader_.reset();
+    } catch (const std::runtime_error& failure) {
+      if (at_rest_) damage_ = failure.what();
       reader_.reset();
     }
   }
