@@ -1,0 +1,16 @@
+tagwarden_module(depot module/depot.cpp)
+
+add_library(depot_fixture INTERFACE)
+target_include_directories(depot_fixture INTERFACE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(depot_fixture INTERFACE tw_change tw_launch GTest::gmock)
+target_compile_definitions(depot_fixture INTERFACE TAGWARDEN="$<TARGET_FILE:tagwarden>" CMAKE="${CMAKE_COMMAND}"
+                           COUNTING_MODULE="" BOOKS_MODULE="" DEPOT_MODULE="$<TARGET_FILE:depot>")
+add_dependencies(depot_fixture tagwarden depot)
+
+add_executable(write-stored-folders main.cpp)
+target_link_libraries(write-stored-folders PRIVATE depot_fixture)
+
+tagwarden_tests(stored_format depot_fixture)
+target_compile_definitions(stored_format_test PRIVATE ARCHIVE="${CMAKE_CURRENT_SOURCE_DIR}/format-1/folders.tar.xz"
+                           LAYOUTS="${CMAKE_CURRENT_SOURCE_DIR}/format-1/layouts.txt"
+                           CURRENT_LAYOUTS="${CMAKE_CURRENT_BINARY_DIR}/layouts.txt")

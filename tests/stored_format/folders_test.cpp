@@ -1,0 +1,196 @@
+// Data folders that format 1 wrote stay readable, and a federation goes on from them.
+
+#include "folder/files.hpp"
+#include "storage/state_file.hpp"
+#include "stored_format/depot_fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+using testing::IsSupersetOf;
+
+class Unpacked : public DepotFixture {
+ protected:
+  void unpack(const std::string& name) {
+    tar(folder_, {"xf", ARCHIVE, name});
+    for (const auto& entry : fs::directory_iterator{folder_ / name})
+      fs::rename(entry, folder_ / entry.path().filename());
+    fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
+    write_cluster();
+  }
+
+  void expect_sound(Arguments arguments) {
+    arguments.insert(arguments.begin(), {"verify", "--json"});
+    const json verdict = json::parse(require(start(arguments)));
+    EXPECT_EQ(verdict.at("violations"), 0);
+    EXPECT_GT(verdict.at("messages_checked"), 0);
+  }
+};
+
+/// A later version may say more.
+void expect_all_that_was_said(const json& now, const json& then) {
+  const json flat = now.flatten();
+  const json wanted = then.flatten();
+  for (const auto& [key, value] : wanted.items()) ASSERT_EQ(flat.value(key, json{}), value) << key;
+}
+
+std::int64_t total(const json& listing, const char* key) {
+  std::int64_t sum = 0;
+  for (const json& incident : listing.at("incidents")) sum += incident.at(key).get<std::int64_t>();
+  return sum;
+}
+
+class Folders : public Unpacked, public testing::WithParamInterface<const char*> {
+ protected:
+  Folders() { unpack(GetParam()); }
+};
+
+INSTANTIATE_TEST_SUITE_P(FormatOne, Folders, testing::Values("stopped", "killed"),
+                         [](const auto& test) { return test.param; });
+
+TEST_P(Folders, HoldTheRecordsThatTheirWriterSaw) {
+  const std::vector<json> then = json_lines(read_text(folder_ / "history.jsonl"));
+  const std::vector<json> now = json_lines(history_of("data"));
+  ASSERT_EQ(now.size(), then.size());
+  std::set<std::string> kinds;
+  for (std::size_t line = 0; line < then.size(); ++line) {
+    ASSERT_NO_FATAL_FAILURE(expect_all_that_was_said(now[line], then[line])) << "line " << line + 1;
+    kinds.insert(now[line].at("kind").get<std::string>());
+  }
+  EXPECT_THAT(kinds, IsSupersetOf({"step", "message", "effect", "timeout", "tardy", "leader"}));
+}
+
+TEST_P(Folders, HoldTheIncidentsOfBothGenerations) {
+  const json incidents = json::parse(require(start({"incidents", "data", "--json"})));
+  EXPECT_EQ(total(incidents, "tardy"), stored::strays);
+  EXPECT_EQ(total(incidents, "timeouts"),
+            total(json::parse(read_text(folder_ / "incidents.json")), "timeouts"));
+  EXPECT_GT(total(incidents, "timeouts"), 0);
+}
+
+TEST_P(Folders, VerifyAndReplay) {
+  expect_sound({"data"});
+  expect_sound(
+      {"data/node0/generation-0", "data/node1/generation-0", "data/node2/generation-0", "--stopped"});
+  require(start({"replay", "data", "--module=depot.so"}));
+  for (const std::string node : {"node0", "node1", "node2"})
+    require(start({"sum-up", "data/" + node, "--out=" + node + ".summary"}));
+}
+
+TEST_P(Folders, GoOn) {
+  start_nodes();
+  EXPECT_THAT(require(command({"status"})), HasSubstr("drained"));
+  {
+    Client client = connect();
+    send_crates(client, stored::crates + 10);
+    send_stray(client, stored::strays + 1);
+    expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), stored::acknowledged + 1,
+                   stored::crates + 10);
+    expect_tallies(*client.subscribe<Tally>({.durable = "late"}), 1, stored::strays + 1);
+    expect_tallies(*client.subscribe<Tally>({.durable = "planned"}), 1, stored::bookings);
+
+    const auto publisher = client.publisher();
+    publisher->end_stream(publisher->port<Crate>("booking"));
+    publisher->flush();
+  }
+  stop_nodes();
+  expect_sound({"data", "--stopped"});
+}
+
+class Versions : public Unpacked {
+ protected:
+  Versions() { unpack("stopped"); }
+
+  static storage::StateFile state_beside(const fs::path& file) {
+    return {*storage::open_disk(file.parent_path()), storage::Access::read};
+  }
+
+  /// What seeds the checksum of the envelope that this file of a node's folder starts with.
+  static std::uint64_t seed_of(const fs::path& file) {
+    const fs::path directory = file.parent_path();
+    if (const auto segment = storage::SegmentFile::parse(file.filename()))
+      return segment->seed(state_beside(file).state().log_id);
+    if (file.filename() == folder::plan_file)
+      return folder::FolderView{directory}.identity().plan_fingerprint;
+    if (file.filename() != folder::node_plan_file) return 0;
+    const folder::FolderView node{directory};
+    return folder::seed_of(node.identity(), node.node());
+  }
+
+  static bool holds_releases(const fs::path& file) { return file.parent_path().filename() == "releases"; }
+
+  /// The file as a later format would start it. Nothing if it does not start with this format's version.
+  static std::optional<Bytes> in_next_format(const fs::path& file) {
+    Bytes content = folder::read_file(file);
+    if (holds_releases(file))
+      return content.at(0)++ == format_version ? std::optional{content} : std::nullopt;
+    const auto body = storage::unseal_body(content, seed_of(file), file);
+    if (!body) return std::nullopt;
+    std::ranges::copy(storage::seal(*body, seed_of(file), format_version + 1), content.begin());
+    return content;
+  }
+
+  [[nodiscard]] std::set<fs::path> files_in(const fs::path& directory) const {
+    std::set<fs::path> files;
+    for (const auto& entry : fs::recursive_directory_iterator{folder_ / directory}) {
+      if (entry.is_regular_file() && entry.file_size() > 0) files.insert(entry.path());
+    }
+    return files;
+  }
+
+  /// The newest file of node0's that holds something, and whose path ends like `pattern`.
+  [[nodiscard]] fs::path newest(const std::string& pattern) const {
+    for (const fs::path& file : files_in("data/node0") | std::views::reverse) {
+      const std::string name = file.lexically_relative(folder_ / "data/node0");
+      if (testing::Value(name, testing::MatchesRegex(pattern)) && in_next_format(file)) return file;
+    }
+    throw std::runtime_error("no file is like " + pattern);
+  }
+
+  void expect_refusal_of(const std::string& pattern, const std::function<Program&()>& reader) {
+    const fs::path file = newest(pattern);
+    const Bytes original = folder::read_file(file);
+    const Bytes later = *in_next_format(file);
+    folder::write_file(file, later);
+    Program& program = reader();
+    EXPECT_EQ(program.exit_code(), 1) << pattern;
+    EXPECT_THAT(program.out() + program.err(),
+                HasSubstr(file.lexically_relative(folder_).string() +
+                          " is in format 2, newer than the format 1 that this Tagwarden reads"));
+    ASSERT_TRUE(folder::read_file(file) == later) << pattern << " was changed";
+    folder::write_file(file, original);
+  }
+};
+
+TEST_F(Versions, EveryFileWithContentHasOne) {
+  const std::set<fs::path> files = files_in("data");
+  EXPECT_GT(files.size(), 100U);
+  for (const fs::path& file : files) {
+    const auto segment = storage::SegmentFile::parse(file.filename());
+    const bool spare = segment && segment->number > state_beside(file).synced().segment;
+    EXPECT_TRUE(spare || in_next_format(file)) << file;
+  }
+}
+
+TEST_F(Versions, ANodeRefusesALaterOneAndSetsNothingAside) {
+  for (const char* pattern :
+       {"tagwarden-folder", "plan", "node-plan", "usage", "shard-[0-9]+/state", "shard-[0-9]+/.*segment",
+        "shard-[0-9]+/.*thin", "shard-.*incidents/state", "shard-.*incidents/.*segment"}) {
+    expect_refusal_of(pattern, [&]() -> Program& { return start_node(0); });
+  }
+  for (const fs::path& file : files_in("data/node0")) EXPECT_THAT(file.string(), Not(HasSubstr(".damaged")));
+}
+
+TEST_F(Versions, ToolsRefuseALaterOne) {
+  for (const char* pattern : {"shard-[0-9]+/state", "shard-[0-9]+/.*segment", "shard-[0-9]+/.*thin"}) {
+    for (const char* tool : {"verify", "history"})
+      expect_refusal_of(pattern, [&]() -> Program& { return start({tool, "data"}); });
+  }
+  for (const char* pattern : {"releases/.*", "usage"})
+    expect_refusal_of(pattern, [&]() -> Program& {
+      return start({"sum-up", "data/node0", "--out=summary"});
+    });
+}
+
+}  // namespace
+}  // namespace tw::test
