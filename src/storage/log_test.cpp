@@ -143,6 +143,18 @@ TEST_F(SimulatedLog, AReaderGainsOnALogThatGrowsByMoreThanOneFetchAtATime) {
   EXPECT_GT(next + 30, log->last());  // Each round's entries leave the cache at once.
 }
 
+TEST_F(SimulatedLog, AReaderGainsOnALogThatGrowsBySeveralSegmentsAtATime) {
+  const auto large = [&](Index index) { return sample_entry(index, 1, options.max_segment_bytes * 5 / 8); };
+  Index next = 1;
+  for (int round = 0; round < 150; ++round) {
+    for (int added = 0; added < 3; ++added) log->append(large(log->last() + 1));
+    settle();
+    if (round < 50) continue;
+    for (; const auto entry = log->read(next); ++next) ASSERT_TRUE(same(*entry, large(next)));
+  }
+  EXPECT_GT(next + 10, log->last());
+}
+
 TEST_F(SimulatedLog, SyncedEntriesLeaveMemoryButUnsyncedOnesDoNot) {
   std::vector<std::weak_ptr<const Bytes>> payloads;
   for (Index index = 1; index <= 100; ++index) {

@@ -69,6 +69,7 @@ class DiskLog final : public Log {
     last_ = entry.index;
     extend_runs(runs_, {entry.index, entry.term, entry.needed_from});
     recent_bytes_ += cached_bytes(entry);
+    read_ahead_.count_appended(cached_bytes(entry));
     recent_.push_back(entry);
     writer_.submit(std::move(entry), gathering_);
   }

@@ -19,7 +19,8 @@ struct LogOptions {
   /// The newest synced entries stay in memory up to this much. Unsynced ones always do.
   std::uint64_t cache_bytes = std::uint64_t{16} << 20U;
   /// How much one fetch brings for a reader of older entries, and how many fetches are kept. For a reader
-  /// who keeps waiting for the disk, a fetch grows to half of all that is kept.
+  /// who keeps waiting for the disk, a fetch grows to half of all that is kept, and to four times that if the
+  /// log outpaces the reader.
   std::uint64_t read_ahead_bytes = std::uint64_t{1} << 20U;
   std::size_t read_ahead_windows = 16;
   /// Called from a background job when `Log::poll` has something new. It must be quick, and may be empty.

@@ -30,35 +30,42 @@ void ReadAhead::fetch(Index index, Index through, std::uint64_t bytes) {
   if (fetching_.size() >= options_.read_ahead_windows ||
       std::ranges::count(fetching_, index, &Fetch::first) > 0)
     return;
-  fetching_.push_back({index, bytes});
+  fetching_.push_back({index, bytes, appended_});
   background_.post(Lane::read, [this, index, through, bytes, cuts = cuts_] {
     background_.report(Fetched{index, cuts, load(index, through, bytes)});
   });
 }
 
-// At one size for each wait for the disk, a reader could be slower than the log grows, and never catch up.
+std::uint64_t ReadAhead::usual_most() const {
+  return options_.read_ahead_bytes * std::max<std::size_t>(options_.read_ahead_windows / 2, 1);
+}
+
+// One sync writes any amount. So a reader catches up only if each of its waits for the disk brings more than
+// the log grew by meanwhile.
 std::uint64_t ReadAhead::bytes_after(const Fetch& done) const {
-  const std::uint64_t least = options_.read_ahead_bytes;
-  const std::uint64_t most = least * std::max<std::size_t>(options_.read_ahead_windows / 2, 1);
-  return std::clamp(done.awaited ? done.bytes * 2 : done.bytes / 2, least, most);
+  if (!done.awaited) return std::max(done.bytes / 2, options_.read_ahead_bytes);
+  const bool outpaced = done.bytes < 2 * (appended_ - done.appended_before);
+  return std::min(done.bytes * 2, outpaced ? 4 * usual_most() : std::max(done.bytes, usual_most()));
 }
 
 std::vector<Entry> ReadAhead::load(Index index, Index through, std::uint64_t most_bytes) const {
   std::vector<Entry> entries;
-  const auto place = catalog_.locate(index);
-  if (!place) return entries;
-  try {
-    SegmentReader reader{disk_, log_id_, place->file, most_bytes};
-    reader.go_to(*place);
-    const Index last = std::min(through, place->last);
-    for (std::uint64_t bytes = 0; index + entries.size() <= last && bytes < most_bytes;) {
-      entries.push_back(reader.read(index + entries.size()).to_entry());
-      bytes += cached_bytes(entries.back());
+  for (std::uint64_t bytes = 0; index <= through && bytes < most_bytes;) {
+    const auto place = catalog_.locate(index);
+    if (!place) break;
+    try {
+      SegmentReader reader{disk_, log_id_, place->file, std::min(most_bytes - bytes, usual_most())};
+      reader.go_to(*place);
+      for (; index <= std::min(through, place->last) && bytes < most_bytes; ++index) {
+        entries.push_back(reader.read(index).to_entry());
+        bytes += cached_bytes(entries.back());
+      }
+    } catch (const Damaged&) {
+      // A file that was trimmed, cut or thinned meanwhile may already hold something else.
+      const auto now = catalog_.locate(index);
+      if (now && now->file == place->file) throw;
+      break;
     }
-  } catch (const Damaged&) {
-    // A file that was trimmed, cut or thinned meanwhile may already hold something else.
-    const auto now = catalog_.locate(index);
-    if (now && now->file == place->file) throw;
   }
   return entries;
 }
@@ -69,10 +76,13 @@ void ReadAhead::accept(std::vector<Fetched> fetched) {
   for (Fetched& each : fetched) {
     const auto done = std::ranges::find(fetching_, each.first, &Fetch::first);
     const std::uint64_t next_bytes = bytes_after(*done);
+    // A fetch that had to be larger must not push out the window that its reader is still in.
+    const std::uint64_t excess = done->bytes - std::min(done->bytes, usual_most());
     fetching_.erase(done);
     if (each.cuts != cuts_ || each.entries.empty()) continue;
     Window& window = windows_.emplace_back(Window{std::move(each.entries), 0, ++uses_, next_bytes});
     for (const Entry& entry : window.entries) window.bytes += cached_bytes(entry);
+    window.bytes -= std::min(excess, window.bytes - std::min(window.bytes, usual_most()));
   }
 
   std::ranges::sort(windows_, std::greater{}, &Window::used_at);

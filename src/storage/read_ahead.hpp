@@ -18,6 +18,8 @@ class ReadAhead {
   /// Entries up to `through` are synced, and no later one is fetched.
   std::optional<Entry> read(Index index, Index through);
 
+  void count_appended(std::uint64_t bytes) { appended_ += bytes; }
+
   /// What arrives is kept until the next call at least, so that every reader gets on.
   void accept(std::vector<Fetched> fetched);
   /// The log was cut, so entries past `index`, here or on their way, are not its entries any more.
@@ -27,7 +29,7 @@ class ReadAhead {
  private:
   struct Window {
     std::vector<Entry> entries;  // Never empty.
-    std::uint64_t bytes = 0;
+    std::uint64_t bytes = 0;     // That count against the budget.
     std::uint64_t used_at = 0;
     std::uint64_t next_bytes = 0;  // How much to fetch of what follows.
 
@@ -38,11 +40,13 @@ class ReadAhead {
   struct Fetch {
     Index first = 0;
     std::uint64_t bytes = 0;
+    std::uint64_t appended_before = 0;
     bool awaited = false;  // A reader got here before the entries did.
   };
 
   Window* window_with(Index index);
   void fetch(Index index, Index through, std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t usual_most() const;
   [[nodiscard]] std::uint64_t bytes_after(const Fetch& done) const;
   /// Runs in the read lane.
   [[nodiscard]] std::vector<Entry> load(Index index, Index through, std::uint64_t most_bytes) const;
@@ -56,6 +60,7 @@ class ReadAhead {
   std::vector<Fetch> fetching_;
   std::uint64_t cuts_ = 0;
   std::uint64_t uses_ = 0;
+  std::uint64_t appended_ = 0;
 };
 
 /// The memory that a cached entry takes, about.
