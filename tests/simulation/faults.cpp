@@ -82,8 +82,7 @@ std::vector<Faults::Kind> Faults::all_kinds() {
   };
 }
 
-Faults::Faults(World& world)
-    : world_(world), disks_(world), alibis_(world.nodes()), latest_readings_(world.nodes(), Time::min()) {
+Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes()) {
   const std::size_t rarity = world.dice.pick({1U, 2U, 4U});
   while (kinds_.empty()) {
     std::ranges::copy_if(all_kinds(), std::back_inserter(kinds_),
@@ -92,6 +91,7 @@ Faults::Faults(World& world)
   const Duration skew = world.dice.pick({0us, 2500us});
   for (NodeId node = 0; node < world.nodes(); ++node) {
     host(node).clock_offset = skews_.emplace_back(world.cluster.timeline.between(-skew, skew));
+    alibis_[node].clock.set(world.now(), skews_[node]);
     host(node).log_options = world.scenario.log_options;
   }
   world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
@@ -175,13 +175,13 @@ void Faults::leave(NodeId node) {
 
 void Faults::resume(NodeId node) {
   if (!host(node).paused()) return;
-  alibis_[node].freezes.push_back({world_.now(), std::max(latest_readings_[node], world_.local_time(node))});
+  alibis_[node].freezes.push_back({world_.now(), alibis_[node].clock.highest_reading_by(world_.now())});
   host(node).resume();
 }
 
 void Faults::set_clock(NodeId node, Duration offset) {
-  Time& latest = latest_readings_[node];
-  latest = std::max(latest, world_.local_time(node));
+  const Time latest = alibis_[node].clock.highest_reading_by(world_.now());
+  alibis_[node].clock.set(world_.now(), offset);
   if (std::exchange(host(node).clock_offset, offset) >= offset) return;
   // A thread that is asleep learns of it only when it wakes.
   alibis_[node].freezes.push_back({world_.now(), std::max(latest, host(node).all_awake_by() + offset)});

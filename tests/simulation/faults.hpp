@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/clock_settings.hpp"
 #include "simulation/disk_faults.hpp"
 
 namespace tw::simulation {
@@ -11,6 +12,7 @@ struct Alibis {
     Time local_time{};  // The host's clock then.
   };
   std::vector<Freeze> freezes;
+  ClockSettings clock;
   Time may_hand_over_from = forever;  // It was told to leave, or its disk filled.
 };
 
@@ -60,7 +62,6 @@ class Faults {
   DiskFaults disks_;
   std::vector<Kind> kinds_;
   std::vector<Alibis> alibis_;
-  std::vector<Time> latest_readings_;  // After a step back, a shard's time stands still at this.
   std::vector<Duration> skews_;
   std::set<std::pair<NodeId, ShardId>> failing_syncs_;
   std::set<std::pair<NodeId, ShardId>> filled_;

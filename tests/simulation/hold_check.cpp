@@ -163,7 +163,8 @@ class HoldCheck {
     const Duration open_for = written_->time - previous_->time;
     if (open_for <= longest_open)
       return written_->local_time <= clock_ + history::clock_grain + open_for || frozen_meanwhile();
-    const bool ran_early = clock_ <= previous_->local_time + longest_open;
+    const ClockSettings& host_clock = faults_.alibis()[written_->author].clock;
+    const bool ran_early = clock_ <= host_clock.highest_reading_by(previous_->time + longest_open);
     return ran_early && (frozen_meanwhile() || (after_silence_ && can_hand_over()));
   }
 
