@@ -9,6 +9,8 @@ namespace {
 
 /// How far past the front of its backlog a swamped shard still takes messages in.
 constexpr Duration read_ahead = std::chrono::milliseconds{50};
+/// How far past its oldest work a full shard takes messages from a client that it waits for.
+constexpr Duration soon = std::chrono::seconds{1};
 constexpr std::size_t most_waiting_bytes = std::size_t{64} << 20U;
 constexpr std::size_t most_bytes_past_stop = std::size_t{4} << 20U;
 
@@ -66,6 +68,20 @@ Time Admission::first_tag(const protocol::Request& request) const {
   return item.tag.value_or(std::min(item.progress.value_or(stamp), stamp)).time;
 }
 
+bool Admission::is_waited_for(const protocol::Publish& request) const {
+  const Time oldest = parts_.engine.oldest_event().time;
+  if (oldest >= parts_.engine.now()) return false;
+  const std::vector<FederateSpec>& federates = parts_.spec.federates;
+  ByteView items = request.items;
+  for (std::size_t left = request.count; left > 0; --left) {
+    const std::uint32_t port = protocol::take_item(items).federate;
+    if (port < federates.size() && federates[port].ingress.client_tags &&
+        parts_.engine.next_ingress_tag(port).time <= oldest + soon)
+      return true;
+  }
+  return false;
+}
+
 void Admission::on_request(ClientId client, const protocol::Request& request,
                            const protocol::Permit& permit) {
   const Time tag = first_tag(request);
@@ -87,7 +103,7 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
                  [&](const protocol::Publish& publish) {
                    const std::optional<Tag>& stop = parts_.state.stop;
                    if (stop && first_tag(request) > stop->time) taken_past_stop_ += publish.items.size();
-                   ingress_.publish(client, publish, permit, no_room_());
+                   ingress_.publish(client, publish, permit, no_room_(publish));
                  },
                  [&](const protocol::GetProgress& asked) { ingress_.tell_progress(client, asked, permit); },
                  [&](const protocol::CloseSession&) { ingress_.close(client); }, [](const auto&) {}},

@@ -17,9 +17,10 @@ concept SessionRequest = std::same_as<T, protocol::OpenSession> || std::same_as<
 /// stopped one takes only so much from clients.
 class Admission {
  public:
-  /// `no_room` says why the shard can save nothing more just now, if that is so.
-  Admission(const LeaderParts& parts, Links& links, Clock& clock,
-            std::function<std::optional<std::string>()> no_room)
+  /// Says why the shard cannot save those messages just now, if that is so.
+  using NoRoom = std::function<std::optional<std::string>(const protocol::Publish&)>;
+
+  Admission(const LeaderParts& parts, Links& links, Clock& clock, NoRoom no_room)
       : parts_(parts), links_(links), clock_(clock), no_room_(std::move(no_room)), ingress_(parts) {}
 
   /// Throws DecodeError.
@@ -34,6 +35,8 @@ class Admission {
       return false;
     return parcels_.has_due(limit()) || requests_.has_due(limit_for_clients());
   }
+  /// The shard's oldest work is overdue, and it needs or will soon need one of the request's ports.
+  [[nodiscard]] bool is_waited_for(const protocol::Publish& request) const;
   /// Lets in a due frame of each kind.
   void admit_some();
 
@@ -47,7 +50,7 @@ class Admission {
   LeaderParts parts_;
   Links& links_;
   Clock& clock_;
-  std::function<std::optional<std::string>()> no_room_;
+  NoRoom no_room_;
   IngressDesk ingress_;
   Anteroom parcels_;
   Anteroom requests_;

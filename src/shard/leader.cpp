@@ -55,7 +55,8 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       clock_log_(parts_, seat.clock),
       links_(parts_, seat.consensus.term(), epoch_, clock_log_, seat.counters,
              [this](std::string reason) { failure_ = std::move(reason); }),
-      admission_(parts_, links_, seat.clock.source(), [this] { return no_room(); }),
+      admission_(parts_, links_, seat.clock.source(),
+                 [this](const protocol::Publish& request) { return no_room(request); }),
       subscriptions_(parts_, seat.node, seat.trimmer),
       sinks_(parts_, seat.clock.source()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
@@ -113,6 +114,7 @@ void Leader::apply_quota() {
   const bool abandoned = links_.exports().has_absent_receiver(monotonic()) ||
                          behind({parts_.tables.sinks_done + 1}) ||
                          std::ranges::any_of(parts_.tables.subscribers, behind);
+  readers_keep_up_ = !abandoned && links_.exports().delivered(lately);
   held_by_quota_ = full && !seat_.spec.realtime && abandoned;
   const Tag last =
       throttle_.review(full && !seat_.spec.realtime, links_.exports(), parts_.state, gate_.released());
@@ -255,8 +257,9 @@ void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteVie
   admission_.on_link_frame(from, envelope, message);
 }
 
-std::optional<std::string> Leader::no_room() const {
-  if (seat_.trimmer.at_quota()) {
+std::optional<std::string> Leader::no_room(const protocol::Publish& request) const {
+  // A backlog that waits for this very client would never drain without it.
+  if (seat_.trimmer.at_quota() && !(readers_keep_up_ && admission_.is_waited_for(request))) {
     return fmt::format("shard {}: {}: a receiver or a durable subscriber is far behind", seat_.spec.id,
                        seat_.trimmer.describe_quota());
   }

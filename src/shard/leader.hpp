@@ -80,7 +80,7 @@ class Leader {
   void end_earlier_stop();
   void stop_at(Tag tag);
   [[nodiscard]] bool may_log() const;
-  [[nodiscard]] std::optional<std::string> no_room() const;
+  [[nodiscard]] std::optional<std::string> no_room(const protocol::Publish& request) const;
   [[nodiscard]] bool sealed_through_stop() const;
   [[nodiscard]] protocol::Hold hold() const;
   [[nodiscard]] std::vector<protocol::Backlog> backlogs() const;
@@ -125,6 +125,7 @@ class Leader {
   Throttle throttle_;
   bool throttled_ = false;
   bool held_by_quota_ = false;
+  bool readers_keep_up_ = false;  // So only its own federates can be what fills the log.
   bool winding_down_ = false;
   bool wants_replay_ = false;
   std::optional<std::string> failure_;

@@ -9,8 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A federate with more waiting than this is not copied into the log again. Its old entries are kept instead.
-constexpr std::size_t max_snapshot_backlog = 256 * std::size_t{1024};
+/// A federate with more waiting than this is left out of most rounds. Its old entries are kept instead.
+constexpr std::size_t usual_backlog = 256 * std::size_t{1024};
+/// A backlog is copied in one go, and no tag runs meanwhile.
+constexpr std::size_t most_backlog_with_deadlines = std::size_t{1} << 20U;
+constexpr std::size_t most_backlog = std::size_t{16} << 20U;
+/// So that snapshots stay a bounded share of the log.
+constexpr std::uint64_t logged_per_saved_byte = 3;
 constexpr std::size_t max_state_bytes = std::size_t{64} << 20U;
 constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
 /// About what a follower can replay while it waits out an election.
@@ -24,16 +29,35 @@ constexpr Duration patience = 20ms;
 
 }  // namespace
 
+Snapshotter::Snapshotter(const LeaderParts& parts, Duration interval, Duration now)
+    : parts_(parts), interval_(interval), started_at_(now) {
+  for (const order::Member& member : parts.state.members) saved_.push_back({member.floor});
+}
+
+bool Snapshotter::short_of_room() const {
+  return parts_.log.stored_bytes() >= parts_.spec.retention.quota_bytes || parts_.log.disk_full();
+}
+
+// A federate can work on and never empty its queues. Its log, and the replay at a failover, would then grow
+// for ever.
+bool Snapshotter::is_worth_saving(std::uint32_t federate) const {
+  const order::Member& member = parts_.state.members[federate];
+  const std::size_t backlog = order::backlog_bytes(member);
+  if (backlog <= usual_backlog) return true;
+  const Saved& last = saved_[federate];
+  return member.floor > last.floor && logged_ - last.logged >= logged_per_saved_byte * backlog &&
+         backlog <= (parts_.spec.realtime && !short_of_room() ? most_backlog_with_deadlines : most_backlog);
+}
+
 Duration Snapshotter::next_round_at() const {
   // Only a new round can let go of what has been acknowledged since the last.
-  const bool short_of_room =
-      parts_.log.stored_bytes() >= parts_.spec.retention.quota_bytes || parts_.log.disk_full();
-  if (short_of_room && round_bytes_ <= bytes_per_poll) return started_at_ + interval_;
-  // Large states are saved less often, so that snapshots stay a bounded share of the log.
-  if (logged_since_ < 3 * round_bytes_ || covers_everything()) return started_at_ + longest_interval;
+  if (short_of_room() && round_bytes_ <= bytes_per_poll) return started_at_ + interval_;
+  const std::uint64_t logged_since = logged_ - logged_before_round_;
+  if (logged_since < logged_per_saved_byte * round_bytes_ || covers_everything())
+    return started_at_ + longest_interval;
   const ShardSpec& spec = parts_.spec;
   const bool fails_over_quickly = spec.realtime && !spec.pinned && spec.copies.size() > 1;
-  return started_at_ + (fails_over_quickly && logged_since_ >= quick_replay_bytes ? 0ns : interval_);
+  return started_at_ + (fails_over_quickly && logged_since >= quick_replay_bytes ? 0ns : interval_);
 }
 
 // Messages can go on arriving after a stop, for as long as their sender is behind. A round for each would
@@ -76,7 +100,8 @@ void Snapshotter::begin(Duration now) {
   started_at_ = now;
   activity_at_start_ = parts_.engine.activity();
   written_ = 0;
-  round_bytes_ = logged_since_ = 0;
+  round_bytes_ = 0;
+  logged_before_round_ = logged_;
   round_ = {.done = {.checkpoint = parts_.gate.open_index()}};
   order::save_tables(parts_.state, round_.checkpoint);
   parts_.tables.save(round_.checkpoint);
@@ -86,13 +111,14 @@ void Snapshotter::begin(Duration now) {
 void Snapshotter::write(std::uint32_t federate) {
   const order::Member& member = parts_.state.members[federate];
   Index& last_snapshot = parts_.tables.last_snapshots[federate];
-  if (member.health == order::Health::sound && order::backlog_bytes(member) <= max_snapshot_backlog) {
+  if (member.health == order::Health::sound && is_worth_saving(federate)) {
     try {
       snapshot_ = order::take_snapshot(parts_.state, federate, std::move(snapshot_));
       if (snapshot_.state.size() > max_state_bytes)
         throw order::SaveFailed("it is larger than the limit of 64 MiB");
       parts_.engine.note(snapshot_);
       last_snapshot = parts_.gate.open_index();
+      saved_[federate] = {member.floor, logged_};
       return;
     } catch (const order::SaveFailed& failure) {
       parts_.engine.quarantine(federate, member.floor,

@@ -7,10 +7,9 @@ namespace tw::shard {
 /// Writes rounds of snapshots into the log, a few federates at a time, so that no tag waits for one.
 class Snapshotter {
  public:
-  Snapshotter(const LeaderParts& parts, Duration interval, Duration now)
-      : parts_(parts), interval_(interval), started_at_(now) {}
+  Snapshotter(const LeaderParts& parts, Duration interval, Duration now);
 
-  void count_logged(std::size_t bytes) { logged_since_ += bytes; }
+  void count_logged(std::size_t bytes) { logged_ += bytes; }
   /// With `hurry` it finishes as soon as it can a round that covers every step so far. Returns when to call
   /// it again.
   Duration poll(bool hurry, Duration now);
@@ -20,6 +19,14 @@ class Snapshotter {
  private:
   enum class Stage : std::uint8_t { idle, writing, committing };
 
+  /// How things stood at a federate's last snapshot, or when this leader took over.
+  struct Saved {
+    Tag floor;
+    std::uint64_t logged = 0;
+  };
+
+  [[nodiscard]] bool short_of_room() const;
+  [[nodiscard]] bool is_worth_saving(std::uint32_t federate) const;
   [[nodiscard]] Duration next_round_at() const;
   [[nodiscard]] Duration next_hurried_round_at() const;
   void begin(Duration now);
@@ -36,7 +43,9 @@ class Snapshotter {
   Duration spread_{};
   std::optional<Duration> hurried_since_;  // When the first of an unbroken run of hurried rounds began.
   std::size_t round_bytes_ = 0;
-  std::size_t logged_since_ = 0;
+  std::uint64_t logged_ = 0;
+  std::uint64_t logged_before_round_ = 0;
+  std::vector<Saved> saved_;
   std::uint64_t activity_at_start_ = 0;
   std::optional<std::uint64_t> covered_activity_;
 };

@@ -156,6 +156,75 @@ TEST(Quota, ABacklogLeavesRoomOnASmallDiskSoAnOnlyCopyGoesOnByItself) {
   relay.expect_exact(241s, 24'101);
 }
 
+TEST(Quota, AFederateWhoseQueueIsAlwaysLongDoesNotFillTheLog) {
+  const std::string ten_seconds_of_chatter =
+      "[[connect]]\nfrom = \"counter.chatter\"\nto = \"adder.aside\"\nafter = \"10s\"\n";
+  const std::string head = short_window + "retention.quota = \"8MiB\"\n";
+  for (const std::string& file : {bulk_file(head), relay_file(head)}) {
+    Relay relay{file + ten_seconds_of_chatter, catalog_of<Counter, PatientAdder, Recorder>(), 1};
+    relay.run_until(200s);
+    EXPECT_THAT(relay.happenings.warnings, testing::IsEmpty());
+    EXPECT_LT(relay.status_of("adder").stored_bytes, 4 * quota);
+    relay.lose_power(relay.home_of("adder"));
+    relay.start_all();
+    relay.run_until(205s);
+    relay.expect_exact(206s, 20'601);
+  }
+}
+
+TEST(Quota, AShardThatFilledUpWaitingForAClientTakesItsMessagesButNoneFarAhead) {
+  Relay relay{small_quota + R"(
+[federate.counter]
+type = "Counter"
+[federate.adder]
+type = "Adder"
+[ingress.door]
+tags = "client"
+[[connect]]
+from = "counter.count"
+to = "adder.count"
+[[connect]]
+from = "door"
+to = "adder.aside"
+[[together]]
+federates = ["counter", "adder", "door"]
+)",
+              catalog_of<Counter, PatientAdder, Recorder>(), 1};
+  relay.run_until(300s);
+  ASSERT_THAT(relay.happenings.warnings, has_text("at its quota"));
+
+  const Placement door = relay.find("door");
+  std::uint64_t saved = 0;
+  std::uint64_t refusals = 0;
+  const auto publish = [&](std::initializer_list<Time> tags) {
+    const shard::ClientId client =
+        relay.connect(door.shard, relay.home_of("door"), [&](const std::optional<protocol::Reply>& reply) {
+          if (const auto* told = std::get_if<protocol::Saved>(&reply.value())) saved = told->through;
+          refusals += std::holds_alternative<protocol::Refused>(*reply) ? 1 : 0;
+        });
+    relay.request(client, protocol::OpenSession{"door"});
+    std::uint64_t number = saved;
+    for (const Time tag : tags) {
+      const protocol::PublishItem item{
+          .federate = door.federate, .payload = to_bytes(std::string{"open"}), .tag = Tag{tag}};
+      relay.request(client, protocol::publish_of(++number, {item}));
+    }
+    relay.run_for(500ms);
+    relay.disconnect(client);
+  };
+  relay.set_lag("adder", 1h);
+  publish({500ms, 5s, 6s});
+  EXPECT_EQ(saved, 2U);
+  EXPECT_EQ(refusals, 1U);
+
+  relay.set_lag("adder", 0s);
+  relay.run_for(1s);
+  publish({400s});
+  EXPECT_EQ(saved, 3U);
+  relay.run_until(320s);
+  EXPECT_LT(relay.status_of("adder").stored_bytes, quota / 4);
+}
+
 TEST(Quota, AShardWithDeadlinesGoesOn) {
   Relay relay{1, small_quota};
   relay.run_until(1s);
