@@ -28,12 +28,20 @@ struct Chain : Sketch {
   }
 };
 
-TEST(Leases, AreForShardsWithDeadlinesAndASecondCopy) {
+TEST(Leases, AreForShardsWithDeadlines) {
   Chain chain;
   EXPECT_TRUE(chain.leases(chain.guard));
-  EXPECT_FALSE(chain.leases(chain.guard, 1));
   chain.set_maxwait(chain.guard, forever);
   EXPECT_FALSE(chain.leases(chain.guard));
+}
+
+TEST(Leases, AreForASoleCopyOnlyIfItHasNothingToTimeOut) {
+  Chain chain;
+  chain.set_maxwait(chain.middle, 10ms);
+  EXPECT_TRUE(chain.leases(chain.middle, 1));
+  EXPECT_FALSE(chain.leases(chain.guard, 1));
+  chain.connect(chain.add("second", chain.ticker), chain.middle);
+  EXPECT_FALSE(chain.leases(chain.middle, 1));
 }
 
 TEST(Leases, AreNotForAShardThatAClientCanHoldBackWithoutLimit) {

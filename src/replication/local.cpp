@@ -7,8 +7,6 @@ namespace tw::replication {
 namespace {
 
 constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
-/// A sync costs much the same whatever its size.
-constexpr Duration longest_gathering = std::chrono::milliseconds{20};
 
 }  // namespace
 
@@ -18,6 +16,7 @@ Local::Local(const Settings& settings, storage::Log& log, Send send, Duration no
       send_(std::move(send)),
       random_(boost::hash_value(std::tuple{settings.seed, settings.self, now.count()})),
       owner_now_(now),
+      gatherer_(log),
       committed_(log.first() - 1) {
   for (CopyId copy = 0; copy < settings.copies; ++copy) {
     if (copy != settings.self) peers_.push_back(copy);
@@ -54,7 +53,7 @@ bool Local::due(Duration at) {
 }
 
 Duration Local::end_poll() {
-  if (write_at_ != forever && due(write_at_)) write_gathered();
+  if (due(gatherer_.write_at())) write_gathered();
   const Duration wait = std::exchange(next_step_, forever) - awake_;
   return owner_now_ + std::clamp(wait, Duration::zero(), settings_.heartbeat);
 }
@@ -64,15 +63,7 @@ void Local::append(storage::Entry entry, Awaiting awaiting) {
   unsynced_.add(entry.index, cost);
   appended_bytes_ += cost;
   const bool can_wait = entry.index > awaiting.sync && entry.index <= awaiting.receipt;
-  log_.gather_writes(true);
-  log_.append(std::move(entry));
-  write_at_ = std::min(write_at_, awake_ + longest_gathering);
-  if (!can_wait) write_gathered();
-}
-
-void Local::write_gathered() {
-  log_.gather_writes(false);
-  write_at_ = forever;
+  gatherer_.append(std::move(entry), can_wait, awake_);
 }
 
 void Local::truncate_after(Index index) {

@@ -6,6 +6,7 @@
 
 #include "replication/backlog.hpp"
 #include "replication/consensus.hpp"
+#include "replication/gatherer.hpp"
 #include "replication/messages.hpp"
 
 namespace tw::replication {
@@ -51,7 +52,7 @@ class Local {
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
   /// An entry whose sync is not awaited may wait a little for others.
   void append(storage::Entry entry, Awaiting awaiting);
-  void write_gathered();
+  void write_gathered() { gatherer_.write(); }
   void truncate_after(Index index);
   void restart_after(Position position);
   /// How often the log has been truncated or restarted.
@@ -105,7 +106,7 @@ class Local {
   Duration awake_{};
   Duration next_step_ = forever;
 
-  Duration write_at_ = forever;
+  Gatherer gatherer_;
   Allowance allowance_;
   Backlog unsynced_;
   std::uint64_t appended_bytes_ = 0;

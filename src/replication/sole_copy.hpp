@@ -1,10 +1,11 @@
 #pragma once
 
 #include "replication/consensus.hpp"
+#include "replication/gatherer.hpp"
 
 namespace tw::replication {
 
-/// Consensus for `copies = 1`: whatever is on this disk is committed.
+/// Consensus for `copies = 1`: whatever is on this disk is committed, and whatever is proposed is held.
 class SoleCopy final : public Consensus {
  public:
   SoleCopy(const Settings& settings, storage::Log& log);
@@ -17,6 +18,8 @@ class SoleCopy final : public Consensus {
   [[nodiscard]] Term term() const override { return log_.ballot().term; }
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return committed_; }
+  [[nodiscard]] Index held() const override { return log_.last(); }
+  [[nodiscard]] bool may_lack_held() const override { return true; }
   [[nodiscard]] Status status() const override { return status_; }
 
   [[nodiscard]] bool accepts_proposals() const override { return leading(); }
@@ -28,6 +31,8 @@ class SoleCopy final : public Consensus {
 
  private:
   storage::Log& log_;
+  Gatherer gatherer_;
+  Duration polled_at_{};
   Status status_{Role::candidate, 0, "saving a new term"};
   Index committed_ = 0;
 };

@@ -40,9 +40,11 @@ class Carried : public testing::Test {
     return config::prepare_text(file, code_, config::local_cluster(nodes)).plan;
   }
 
-  void start(const std::string& file) {
+  void start(const std::string& file) { start(plan(file, 3)); }
+
+  void start(const Plan& planned) {
     outside = {};
-    cluster_ = std::make_unique<sim::Cluster>(plan(file, 3), code_);
+    cluster_ = std::make_unique<sim::Cluster>(planned, code_);
     cluster_->options.snapshot_interval = 100ms;
     cluster_->start_all();
   }
@@ -208,10 +210,12 @@ TEST_F(Carried, AQuarantinedFederateWaitsForItsReleaseAndMissesNothing) {
 }
 
 TEST_F(Carried, WhatLeftUnderALeaseAndWasLostIsNotSentTwice) {
-  // With one copy the recorder takes no lease, so it keeps what the adder loses.
+  // With one copy and no lease, the recorder keeps what the adder loses.
   std::string file = recovery::relay_file();
   file.insert(file.find("type = \"Recorder\""), "pin = 2\ncopies = 1\n");
-  start(file);
+  Plan planned = plan(file, 3);
+  planned.shards[planned.placements.back().shard].lease = {};
+  start(planned);
   cluster_->run_until(552ms);
   for (NodeId node = 0; node < 3; ++node) cluster_->lose_power(node);
   expect_sums(56);

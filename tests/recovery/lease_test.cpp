@@ -130,6 +130,21 @@ TEST(Lease, WhatAPowerLossTakesIsMadeAgainTheSame) {
   EXPECT_GT(relay.bound_of("adder"), 700ms);
 }
 
+TEST(Lease, ASoleCopyGoesOnWhileItsDiskStallsAndMakesAgainWhatItLoses) {
+  for (NodeId lost = 0; lost < 3; ++lost) {
+    Relay relay{1};
+    relay.run_until(505ms);
+    relay.host(lost).fastest_sync = relay.host(lost).slowest_sync = 400ms;
+    relay.run_for(100ms);
+    ASSERT_EQ(Leased::last_sum(), 600ms);
+    relay.lose_power(lost);
+    relay.host(lost).fastest_sync = relay.host(lost).slowest_sync = 300us;
+    relay.run_for(300ms);
+    relay.start(lost);
+    relay.expect_exact(2s, 201);
+  }
+}
+
 TEST(Lease, ABoundLeaderWaitsForItsSenderAndSaysSo) {
   Leased relay;
   const ShardId adder = relay.find("adder").shard;

@@ -23,8 +23,8 @@ struct Clearance {
   std::vector<Lease> leases;    // Those that reach past `furthest`, oldest first.
 };
 
-/// When it could first leave: once it was safe, or once two copies held it under a lease that was safe, with
-/// no unsafe decision before it.
+/// When it could first leave: once it was safe, or once two copies (or the only one) held it under a lease
+/// that was safe, with no unsafe decision before it.
 Time may_leave_at(const Written& written);
 
 }  // namespace tw::simulation
