@@ -61,9 +61,9 @@ bool PackedQueue::insert_before_later(Bytes& packed, std::size_t offset, const M
   while (offset < packed.size() && unpack(packed, offset).tag < message.tag)
     offset += packed_size(unpack(packed, offset));
   if (offset == packed.size()) return false;
-  const auto end = static_cast<std::ptrdiff_t>(packed.size());
-  pack(packed, message);
-  std::rotate(packed.begin() + static_cast<std::ptrdiff_t>(offset), packed.begin() + end, packed.end());
+  Bytes inserted;
+  pack(inserted, message);
+  packed.insert(packed.begin() + static_cast<std::ptrdiff_t>(offset), inserted.begin(), inserted.end());
   return true;
 }
 

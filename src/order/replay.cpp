@@ -39,6 +39,7 @@ ChannelState& Replay::channel_at(Channel channel) { return item(std::span{state_
 
 void Replay::operator()(const history::Step& step) {
   expect_no_more_emits();
+  queue_late();
   Member* member = awake(step.federate);
   if (member == nullptr) return;
   look_ahead(state_, step.federate);
@@ -100,6 +101,7 @@ void Replay::differs(const std::string& how) {
 }
 
 void Replay::route(Channel channel, Tag tag, ByteView payload) {
+  queue_late();
   ChannelState& state = channel_at(channel);
   ++state.messages;
   Shipment shipment{state_.pool, now_, payload};
@@ -108,12 +110,20 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
     const Tag due = reader.delay.apply(tag);
     if (reader.fan_in != nullptr) reader.fan_in->queued.fell(*reader.input, due);
     if (due < reader.input->known) [[unlikely]] {
-      reader.input->queue.insert(shipment.at(due), state_.shelf);
+      if (late_.empty()) late_payload_ = copy_of(payload);
+      late_.push_back({reader.input, due, now_});
     } else {
       reader.input->queue.push(due, shipment, state_.shelf);
       reader.input->known = due.next();
     }
   }
+}
+
+void Replay::queue_late() {
+  if (late_.empty()) return;
+  for (const Late& late : late_)
+    late.input->queue.insert({late.due, late.arrived, late_payload_}, state_.shelf);
+  late_.clear();
 }
 
 void Replay::operator()(const history::Timeout& timeout) {
@@ -124,7 +134,12 @@ void Replay::operator()(const history::Timeout& timeout) {
 
 void Replay::operator()(const history::Tardy& tardy) {
   Member* member = awake(tardy.federate);
-  if (member != nullptr && !item(member->inputs, tardy.input).queue.remove(tardy.intended)) {
+  if (member == nullptr) return;
+  Input& input = item(member->inputs, tardy.input);
+  const auto is_it = [&](const Late& late) { return late.input == &input && late.due == tardy.intended; };
+  if (const auto late = std::ranges::find_if(late_, is_it); late != late_.end()) {
+    late_.erase(late);
+  } else if (!input.queue.remove(tardy.intended)) {
     throw Error("the log has a tardy verdict for {} on a message that it never got",
                 state_.spec.federates[tardy.federate].name);
   }
@@ -151,6 +166,7 @@ void Replay::operator()(const history::Skip& skip) {
 
 void Replay::operator()(const history::Snapshot& snapshot) {
   expect_no_more_emits();
+  queue_late();
   const Member* member = awake(snapshot.federate);
   if (member == nullptr) return restore(state_, snapshot);
   if (member->health != Health::sound || !member->instance) return;

@@ -9,7 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// A portion of replay ends at the first of these. The same thread sends other shards' heartbeats.
 constexpr std::size_t replay_bytes_per_poll = 128 * std::size_t{1024};
+constexpr Duration replay_slice = 2ms;
 constexpr Duration housekeeping_period = 250ms;
 /// A follower this few entries behind can take over at once.
 constexpr Index ready_within = 64;
@@ -200,8 +202,9 @@ bool Replica::replay_through(Index last) {
       replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_);
       replayer_made_at_ = log_.last();
     }
+    const Duration began = monotonic();
     for (std::size_t bytes = 0; replayer_->next() <= last;) {
-      if (bytes >= replay_bytes_per_poll) return true;
+      if (bytes >= replay_bytes_per_poll || monotonic() - began >= replay_slice) return true;
       const std::optional<storage::Entry> entry = log_.read(replayer_->next());
       if (!entry) break;
       if (!replayer_->can_use(*entry)) {

@@ -29,11 +29,14 @@ class Timeline {
   }
   void after(Duration delay, std::function<void()> event) { at(later_by(now_, delay), std::move(event)); }
 
+  /// The event that is running takes this long, and all others wait for it.
+  void spend(Duration duration) { now_ += duration; }
+
   void run_until(Time end) {
     while (!queue_.empty() && queue_.top().time <= end) {
       const Due due = queue_.top();
       queue_.pop();
-      now_ = due.time;
+      now_ = std::max(now_, due.time);
       free_slots_.push_back(due.slot);
       std::exchange(slots_[due.slot], nullptr)();
     }

@@ -16,6 +16,7 @@ class SimShelf final : public Shelf {
   void drop(Ticket ticket) override { portions_.erase(ticket); }
 
   [[nodiscard]] std::size_t portions() const { return portions_.size(); }
+  [[nodiscard]] std::size_t portions_ever_put() const { return next_; }
 
  private:
   std::map<Ticket, Bytes> portions_;

@@ -1,0 +1,88 @@
+// A copy that replays shares its thread with other shards. If replay is much dearer than the work that it
+// repeats, or does not yield, their leaders are deposed, and then those shards must be replayed as well.
+
+#include "order/replay.hpp"
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+/// An adder with a long queue of messages, from 10 s on, that have overtaken earlier ones.
+class ReplayOfLateMessages : public testing::Test {
+ protected:
+  ReplayOfLateMessages() {
+    for (Time time = 10s; time < 11s; time += 1ms) arrive(time);
+  }
+
+  void arrive(Time time) { replay(history::Arrive{shard.inbound[0].first_channel, Tag{time}, payload}); }
+  void judge_tardy(Time time) { replay(history::Tardy{adder, 0, Tag{time}, Tag{9s}}); }
+  const order::MessageQueue& queue() { return state.members[adder].inputs[0].queue; }
+
+  const abi::Catalog catalog = catalog_of<Counter, Adder, Recorder>();
+  const sim::Cluster cluster{relay_file(), catalog, 3, 1};
+  const ShardSpec& shard = cluster.plan().shards[cluster.find("adder").shard];
+  const std::uint32_t adder = cluster.find("adder").federate;
+  const Bytes payload = to_bytes(std::uint64_t{1});
+  storage::SimShelf shelf;
+  order::State state{shard, catalog, shelf};
+  order::Replay replay{state};
+};
+
+TEST_F(ReplayOfLateMessages, TardyOnesNeverEnterTheQueue) {
+  const std::size_t shelved = shelf.portions_ever_put();
+  for (Time time = 1s; time < 2s; time += 1ms) {
+    arrive(time);
+    ASSERT_EQ(queue().next_tag(), Tag{10s});
+    judge_tardy(time);
+  }
+  replay.end_batch();
+  EXPECT_EQ(queue().before(Tag::never()).size(), 1000U);
+  EXPECT_EQ(shelf.portions_ever_put(), shelved);
+}
+
+TEST_F(ReplayOfLateMessages, ThoseWithNoVerdictYetWaitInOrder) {
+  arrive(2s);
+  arrive(1s);
+  replay.end_batch();
+  const std::vector<std::pair<Tag, Bytes>> expected{{Tag{1s}, payload}, {Tag{2s}, payload}};
+  EXPECT_EQ(queue().before(Tag{10s}), expected);
+  judge_tardy(1s);
+  EXPECT_EQ(queue().next_tag(), Tag{2s});
+}
+
+/// Its reactions take a millisecond each.
+struct Plodder : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.period = 10ms}};
+
+  static inline sim::Timeline* timeline = nullptr;
+  static inline int in_this_turn = 0;
+  static inline int most_in_a_turn = 0;
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& /*state*/) {
+      most_in_a_turn = std::max(most_in_a_turn, ++in_this_turn);
+      timeline->at(timeline->now(), [] { in_this_turn = 0; });
+      timeline->spend(1ms);
+    });
+  }
+};
+
+TEST(ReplayOfSlowReactions, YieldsItsThreadWellWithinAHeartbeat) {
+  sim::Cluster cluster{R"(federate.plodder = { type = "Plodder", maxwait = "10ms" })", catalog_of<Plodder>(),
+                       3, 3};
+  Plodder::timeline = &cluster.timeline;
+  cluster.options.snapshot_interval = 1h;
+  cluster.start_all();
+  cluster.run_until(3s);
+  const ShardId shard = cluster.find("plodder").shard;
+  const NodeId first = cluster.leader_of(shard).value();
+  EXPECT_LT(Plodder::most_in_a_turn, 10);
+  cluster.kill(first);
+  while (!cluster.leader_of(shard) && cluster.now() < 10s) cluster.run_for(1ms);
+  EXPECT_NE(cluster.leader_of(shard).value(), first);
+  EXPECT_LT(Plodder::most_in_a_turn, 10);
+}
+
+}  // namespace
+}  // namespace tw::recovery
