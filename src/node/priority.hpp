@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "tagwarden/time.hpp"
 
@@ -12,28 +13,26 @@ enum class Priority : std::uint8_t { normal = 0, worker = 10, sync = 11 };
 /// Sets the calling thread's priority; any but `normal` is SCHED_FIFO. False if that is not permitted.
 bool set_priority(Priority priority);
 
-/// Decides when a worker may have real-time priority: only while it leaves the processor time to spare.
-/// One that never sleeps gains nothing from it, and would starve everything else on a small machine.
+/// How long the processors that this thread may use have been idle, in all. It moves in steps of 10 ms.
+Duration idle_time();
+
+/// Decides when a worker may have real-time priority. One that never sleeps would starve everything else on a
+/// small machine, so it drops to normal priority. But there other real-time threads take its processor even
+/// while the rest are idle, so it stays down only if they are not.
 class PriorityGovernor {
  public:
+  explicit PriorityGovernor(std::function<Duration()> idle = idle_time) : idle_time_(std::move(idle)) {}
+
   /// Accounts for one round of the loop. Returns whether the worker should be real-time from now on.
-  bool account(Duration working, Duration sleeping) {
-    working_ += working;
-    sleeping_ += sleeping;
-    const Duration total = working_ + sleeping_;
-    if (total >= window) {
-      realtime_ = sleeping_ > total / (realtime_ ? 20 : 10);
-      working_ = sleeping_ = {};
-    }
-    return realtime_;
-  }
+  bool account(Duration working, Duration sleeping);
 
  private:
-  static constexpr Duration window = std::chrono::milliseconds{200};
-
+  std::function<Duration()> idle_time_;
   Duration working_{};
   Duration sleeping_{};
+  Duration idle_before_{};
   bool realtime_ = true;
+  bool just_lowered_ = false;
 };
 
 }  // namespace tw::node
