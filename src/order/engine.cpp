@@ -47,7 +47,10 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       furthest_ = std::max(furthest_, Tag{member.floor.time, member.floor.microstep - 1});
     }
     dispatch_.deliver_postponed(federate);
+    if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
   }
+  // With no alarm set, the first sweep would let every tick of the outage through at once.
+  horizon_ = std::min(now, wakes_.next());
   inherited_ = furthest_.next();
   agenda_.set();
   waits_.excuse(history::OverrunCause::recovering, forever);

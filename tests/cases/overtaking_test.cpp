@@ -111,6 +111,21 @@ TEST_P(Overtaking, ASenderThatCatchesUpLeavesItsStaleTicksForLater) {
   expect_each_once(401);
 }
 
+// A batch can be overtaken only if all of it is stale, so no source may run ahead of the others.
+TEST_P(Overtaking, ANewLeaderRunsTheTicksOfAnOutageInOrder) {
+  launch(sensor_and_actuator(R"(
+    federate.slow = { type = "Source", pin = 1, maxwait = "5ms", timers.tick.period = "40ms" })"))
+      .run_until(505ms);
+  cluster_->host(1).kill();
+  cluster_->run_for(2s);
+  cluster_->start(1);
+  finish(4s);
+  ASSERT_EQ(cluster_->find("slow").shard, cluster_->find("sensor").shard);
+  const auto steps = cluster_->records<history::Step>(cluster_->find("sensor").shard);
+  EXPECT_TRUE(std::ranges::is_sorted(steps, {}, &history::Step::tag));
+  expect_each_once(401);
+}
+
 TEST_P(Overtaking, AShortOutageKeepsTheOrder) {
   launch(sensor_and_actuator()).run_until(505ms);
   cluster_->host(1).pause();
