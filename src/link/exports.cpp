@@ -25,6 +25,15 @@ std::optional<storage::Entry> read(storage::Log& log, std::optional<Index> index
   return entry;
 }
 
+/// Serves the links that follow `turn` until enough bytes are read. Returns whether any were.
+template <class Serve>
+bool take_turns(std::size_t links, std::size_t& turn, Serve serve) {
+  std::size_t bytes = 0;
+  for (std::size_t left = links; left > 0 && bytes < backlog_bytes_per_poll; --left)
+    bytes += serve(static_cast<std::uint32_t>(++turn % links));
+  return bytes > 0;
+}
+
 Time sealed_at(const storage::Entry& entry) {
   ByteView batch = *entry.payload;
   return history::take_header(batch).sealed;
@@ -157,14 +166,16 @@ std::size_t Exports::repay(std::uint32_t position, storage::Log& log, std::size_
   return bytes;
 }
 
-bool Exports::catch_up(storage::Log& log, Duration now) {
-  std::size_t bytes = 0;
-  for (std::size_t left = links_.size(); left > 0 && bytes < backlog_bytes_per_poll; --left) {
-    const auto position = static_cast<std::uint32_t>(++turn_ % links_.size());
-    bytes += serve_backlog(position, log, backlog_bytes_per_poll);
-    bytes += repay(position, log, backlog_bytes_per_poll, now);
-  }
-  return bytes > 0;
+bool Exports::has_backlog() const { return std::ranges::any_of(links_, &Outbound::is_catching_up); }
+
+bool Exports::catch_up(storage::Log& log) {
+  return take_turns(links_.size(), backlog_turn_,
+                    [&](std::uint32_t link) { return serve_backlog(link, log, backlog_bytes_per_poll); });
+}
+
+bool Exports::repay(storage::Log& log, Duration now) {
+  return take_turns(links_.size(), repayment_turn_,
+                    [&](std::uint32_t link) { return repay(link, log, backlog_bytes_per_poll, now); });
 }
 
 Duration Exports::poll(storage::Log& log, order::Frontiers& frontiers, Duration now) {

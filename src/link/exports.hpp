@@ -28,8 +28,12 @@ class Exports {
 
   /// Serves short backlogs, and sends. Returns when to call it again.
   Duration poll(storage::Log& log, order::Frontiers& frontiers, Duration now);
-  /// Serves a little of the long backlogs and the overtaken entries. Returns whether it did anything.
-  bool catch_up(storage::Log& log, Duration now);
+  /// A receiver is being served from the log.
+  [[nodiscard]] bool has_backlog() const;
+  /// Serves a little of the long backlogs. Returns whether it did anything.
+  bool catch_up(storage::Log& log);
+  /// The same for the overtaken entries.
+  bool repay(storage::Log& log, Duration now);
 
   [[nodiscard]] bool delivered(Index index) const;
   [[nodiscard]] const std::vector<Outbound>& links() const { return links_; }
@@ -69,7 +73,8 @@ class Exports {
   Index released_;
   Time newest_;
   std::deque<Mark> marks_;  // Of the last few seconds.
-  std::size_t turn_ = 0;    // The link that last had spare time.
+  std::size_t backlog_turn_ = 0;
+  std::size_t repayment_turn_ = 0;
 };
 
 }  // namespace tw::link

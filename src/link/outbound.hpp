@@ -30,6 +30,7 @@ class Outbound {
   [[nodiscard]] std::optional<Index> wanted(Index released) const;
   /// It keeps up with the commits, so frontiers can go with its messages.
   [[nodiscard]] bool live() const { return live_; }
+  [[nodiscard]] bool is_catching_up() const { return receiver_ && !live_; }
   /// Returns true if that makes it live. It then needs every frontier afresh.
   bool check_caught_up(Index released);
 

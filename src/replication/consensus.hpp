@@ -98,6 +98,9 @@ class Consensus {
   virtual void be_patient(Duration duration) = 0;
   /// While reluctant, a copy hands leadership on, and stands only if no other copy is elected.
   virtual void set_reluctant(bool /*reluctant*/) {}
+  /// The thread has urgent use for its time. A leader then feeds only one follower at full speed, and a
+  /// follower that no commit waits for catches up slowly.
+  virtual void set_hurried(bool /*hurried*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
 };

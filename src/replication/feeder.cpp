@@ -10,6 +10,8 @@ constexpr std::size_t live_window = 16 * mebibyte;
 constexpr std::size_t catch_up_window = 2 * mebibyte;
 /// On top of twice the rate at which the log grows, so that catch-up always gains.
 constexpr std::int64_t catch_up_bytes_per_microsecond = 64;
+/// For a peer with urgent work of its own, on top of that rate itself.
+constexpr std::int64_t hurried_bytes_per_microsecond = 4;
 constexpr Duration pacing_step = 1ms;
 /// A peer is catching up once it is this many entries behind the commit index.
 constexpr Index catch_up_lag = 64;
@@ -32,6 +34,7 @@ bool Feeder::on_ack(const Ack& ack) {
   if (ack.pass < first_valid_pass_ || ack.pass > pass_ || ack.received > local_.log().last()) return false;
   heard_at_ = local_.now();
   peer_has_room_ = ack.has_room;
+  peer_is_hurried_ = ack.hurried;
   peer_doubt_ = ack.doubt;
   in_flight_.drop_through(ack.synced);
   if (ack.pass < pass_) return true;
@@ -72,9 +75,10 @@ void Feeder::skip_if_far_behind() {
 void Feeder::earn_credit() {
   const auto waited = std::chrono::floor<std::chrono::microseconds>(local_.now() - credited_at_);
   credited_at_ += waited;
-  const std::uint64_t grown =
-      local_.appended_bytes() - std::exchange(credited_bytes_, local_.appended_bytes());
-  credit_ += waited.count() * catch_up_bytes_per_microsecond + 2 * static_cast<std::int64_t>(grown);
+  const auto grown = static_cast<std::int64_t>(local_.appended_bytes() -
+                                               std::exchange(credited_bytes_, local_.appended_bytes()));
+  credit_ += peer_is_hurried_ ? waited.count() * hurried_bytes_per_microsecond + grown
+                              : waited.count() * catch_up_bytes_per_microsecond + 2 * grown;
   credit_ = std::min(credit_, static_cast<std::int64_t>(catch_up_window));
 }
 
@@ -88,11 +92,12 @@ bool Feeder::may_send(bool paced) {
   return false;
 }
 
-void Feeder::poll(bool urgent) {
+void Feeder::poll(Pacing pacing) {
   skip_if_far_behind();
   earn_credit();
   for (int sent = 0;; ++sent) {
-    const bool paced = !urgent && next_ + catch_up_lag <= local_.committed();
+    const bool paced = pacing == Pacing::always ||
+                       (pacing == Pacing::once_behind && next_ + catch_up_lag <= local_.committed());
     if (!may_send(paced)) break;
     if (sent == entries_per_poll) {
       local_.step_again();

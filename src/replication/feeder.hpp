@@ -16,8 +16,12 @@ class Feeder {
   /// Sends no entries until the peer is heard again.
   void suspect() { heard_at_ = long_ago; }
 
-  /// Catch-up is paced unless it is `urgent`, when commits wait for it.
-  void poll(bool urgent);
+  enum class Pacing : std::uint8_t {
+    never,  // Commits wait for this peer.
+    once_behind,
+    always,
+  };
+  void poll(Pacing pacing);
   void send_heartbeat(bool take_over);
   void set_heir(bool heir) { heir_ = heir; }
 
@@ -42,6 +46,7 @@ class Feeder {
   std::uint64_t first_valid_pass_ = 1;
   Backlog in_flight_;  // Sent, and not known to be synced.
   bool peer_has_room_ = true;
+  bool peer_is_hurried_ = false;
   bool heir_ = false;
   Nonce peer_doubt_ = 0;
   Duration heard_at_;

@@ -148,6 +148,37 @@ TEST_F(Streams, CatchUpIsPacedButGains) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(Streams, AHurriedCopyCatchesUpSlowlyUnlessCommitsWaitForIt) {
+  group.payload_bytes = 32 << 10U;
+  found();
+  group.isolate(2);
+  group.run(1s);
+  group[2].set_hurried(true);
+  group.heal();
+  ASSERT_TRUE(group.run_until([&] { return log(2).last() > 200; }));
+  count_entries_to(2);
+  group.run(100ms);
+  EXPECT_THAT(entries, testing::AllOf(testing::Gt(100), testing::Lt(130)));
+  kill(1);
+  const Index last = log(0).last();
+  EXPECT_TRUE(group.run_until([&] { return group.committed() > last; }, 400ms));
+}
+
+TEST_F(Streams, AHurriedLeaderFeedsOneFollowerFirstAndTheOtherIfThatFails) {
+  group.payload_bytes = 32 << 10U;
+  found();
+  group[0].set_hurried(true);
+  group.proposals_per_step = 200;
+  group.step();
+  group.proposals_per_step = 0;
+  const Index last = log(0).last();
+  ASSERT_TRUE(group.run_until([&] { return group.committed() == last; }, 10ms));
+  EXPECT_LT(log(2).last(), last - 100);
+  kill(1);
+  group.proposals_per_step = 1;
+  EXPECT_TRUE(commits());
+}
+
 TEST_F(Streams, AFollowerWithAStuckDiskIsNotFlooded) {
   group.payload_bytes = 128 << 10U;
   group.needed_entries = 10;

@@ -126,7 +126,8 @@ void Intake::poll(Standing standing) {
                 .ready = standing.ready,
                 .held = log.settled() ? received : last_ack_.held,
                 .doubt = standing.counts ? local_.doubt() : 0,
-                .cold = standing.cold};
+                .cold = standing.cold,
+                .hurried = standing.hurried};
   // Syncs that nobody waits for ride on other answers.
   const bool awaits_sync = last_ack_.synced < awaiting_.sync || last_ack_.synced >= awaiting_.receipt;
   const bool awaited = (ack.synced > last_ack_.synced && awaits_sync) ||

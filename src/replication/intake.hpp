@@ -12,6 +12,7 @@ struct Standing {
   bool can_lead = false;
   bool ready = false;
   bool cold = false;
+  bool hurried = false;
 };
 
 /// Takes one feeder's stream into the log, in whatever order it comes, and acknowledges it.

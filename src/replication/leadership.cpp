@@ -91,15 +91,22 @@ bool Leadership::one_follower_will_do() {
   return unheld_since_ == forever || !local_.due(unheld_since_ + patience);
 }
 
-bool Leadership::poll(bool retiring) {
+Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const {
+  const auto stand_in = std::ranges::find_if(
+      followers_, [&](const Follower& other) { return other.id != peer.id && current(other); });
+  if (stand_in == followers_.end()) return Feeder::Pacing::never;
+  const bool second = !current(peer) || peer.id > stand_in->id;
+  return hurried && second && !handover_ ? Feeder::Pacing::always : Feeder::Pacing::once_behind;
+}
+
+bool Leadership::poll(bool retiring, bool hurried) {
   if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
   advance_commit();
   const bool thrifty = one_follower_will_do();
   for (Follower& peer : followers_) {
     if (thrifty && peer.id != quickest_ && !local_.due(peer.feeder.sent_at() + local_.settings().heartbeat))
       continue;
-    const auto stands_in = [&](const Follower& other) { return other.id != peer.id && current(other); };
-    peer.feeder.poll(std::ranges::none_of(followers_, stands_in));
+    peer.feeder.poll(pacing_for(peer, hurried));
   }
   if (!local_.settings().pinned) hand_over(retiring);
   return true;
@@ -143,7 +150,7 @@ void Leadership::begin_handover(CopyId to) {
   local_.await(local_.log().last(), {});
   local_.write_gathered();
   for (Follower& peer : followers_) {
-    peer.feeder.poll(true);
+    peer.feeder.poll(Feeder::Pacing::never);
     peer.feeder.send_heartbeat(false);
   }
 }

@@ -15,7 +15,7 @@ class Leadership {
   void on_restarted(CopyId copy);
   void suspect(CopyId copy);
   /// Returns false once the leader is cut off, and must step down.
-  bool poll(bool retiring);
+  bool poll(bool retiring, bool hurried);
 
   [[nodiscard]] Index held() const { return std::max(held_, local_.committed()); }
   [[nodiscard]] bool accepts_proposals() const;
@@ -42,6 +42,7 @@ class Leadership {
   Follower& follower(CopyId copy);
   void advance_commit();
   bool one_follower_will_do();
+  [[nodiscard]] Feeder::Pacing pacing_for(const Follower& peer, bool hurried) const;
   [[nodiscard]] bool current(const Follower& follower) const;
   [[nodiscard]] bool overloaded() const;
   std::optional<CopyId> choose_successor(bool retiring);

@@ -59,6 +59,7 @@ struct Ack {
   Index held = 0;   // As `received`, but only under a term that is on disk.
   Nonce doubt = 0;  // Nonzero until the copy is whole. Its echo shows that an Append came after the restart.
   bool cold = false;
+  bool hurried = false;
 };
 
 struct VoteRequest {

@@ -136,7 +136,7 @@ Duration PeerCopy::poll(Duration now) {
     election_.join();
   }
   if (!leadership_) poll_as_follower();
-  if (leadership_ && !leadership_->poll(retiring_ || reluctant_)) {
+  if (leadership_ && !leadership_->poll(retiring_ || reluctant_, hurried_)) {
     leadership_.reset();
     local_.step_again();
   }
@@ -174,7 +174,9 @@ void PeerCopy::poll_as_follower() {
     return;
   }
   pulls_.serve();
-  if (intake_) intake_->poll({.counts = !recovery_, .can_lead = can_lead(), .ready = ready_, .cold = cold_});
+  if (intake_)
+    intake_->poll(
+        {.counts = !recovery_, .can_lead = can_lead(), .ready = ready_, .cold = cold_, .hurried = hurried_});
 }
 
 bool PeerCopy::eligible() const {

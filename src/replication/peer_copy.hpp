@@ -38,6 +38,7 @@ class PeerCopy final : public Consensus {
   void set_cold(bool cold) override { cold_ = cold; }
   [[nodiscard]] bool is_heir() const override { return heir_; }
   void be_patient(Duration duration) override { election_.be_patient(duration); }
+  void set_hurried(bool hurried) override { hurried_ = hurried; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
 
@@ -78,6 +79,7 @@ class PeerCopy final : public Consensus {
   bool heir_ = false;
   bool retiring_ = false;
   bool reluctant_ = false;
+  bool hurried_ = false;
   Duration others_turn_until_ = forever;  // For a reluctant copy that has no leader.
 };
 

@@ -76,7 +76,7 @@ void Pulls::serve() {
   stop_serving_a_cut_log();
   for (std::optional<Feeder>& feeder : feeders_) {
     if (feeder && !feeder->responsive()) feeder.reset();
-    if (feeder) feeder->poll(true);
+    if (feeder) feeder->poll(Feeder::Pacing::never);
   }
 }
 

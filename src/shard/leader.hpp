@@ -40,6 +40,9 @@ class Leader {
   /// Its first batch is committed, so it knows that it leads.
   [[nodiscard]] bool serving() const { return gate_.released() >= epoch_; }
 
+  /// Its ticks are so long overdue that they run in spare time.
+  [[nodiscard]] bool is_far_behind() const { return caught_up_by_.has_value(); }
+
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
   void on_recalled(WorkerAddress from, Recalled answer) {
     subscriptions_.on_recalled(from, std::move(answer), monotonic());

@@ -88,7 +88,13 @@ Duration Links::poll(Duration now) {
 }
 
 bool Links::catch_up(Duration now) {
-  bool worked = exports_.catch_up(parts_.log, now);
+  bool worked = exports_.catch_up(parts_.log);
+  // Federates wait for that backlog, and for the shard's own. Overtaken messages are tardy in any case.
+  const order::Engine& engine = parts_.engine;
+  const bool contested = exports_.has_backlog() || engine.backlog_front() != forever ||
+                         engine.horizon() < engine.now() - link::long_outage;
+  if (repayments_share_.takes_turn(contested)) worked |= exports_.repay(parts_.log, now);
+  if (contested) return worked;
   for (auto& [shard, link] : inbound_) worked |= link.invite_repayment();
   return worked;
 }

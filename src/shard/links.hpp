@@ -7,6 +7,7 @@
 #include "shard/clock_log.hpp"
 #include "shard/envelope.hpp"
 #include "shard/leader_parts.hpp"
+#include "shard/spare_time.hpp"
 
 namespace tw::shard {
 
@@ -45,6 +46,7 @@ class Links final : private link::Wire {
   std::function<void(std::string)> halt_;
   link::Exports exports_;
   std::map<ShardId, link::Inbound> inbound_;
+  LesserShare repayments_share_;
   Bytes frame_;
 };
 

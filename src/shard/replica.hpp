@@ -37,6 +37,17 @@ class Replica {
   bool feed_lagging_copies();
   /// It leads in place of the planned leader.
   [[nodiscard]] bool is_guest() const { return leader_ && self_ != spec_.copies.front(); }
+  /// It is the planned leader, and replays only to get the shard back from another that is well.
+  [[nodiscard]] bool awaits_return() {
+    return !leader_ && self_ == spec_.copies.front() && !consensus_->is_heir() &&
+           monotonic() < suspects_leader_at();
+  }
+  [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
+  /// Whether any shard that this thread leads is far behind. One that can fail over keeps both followers
+  /// current.
+  void set_hurried(bool hurried) {
+    consensus_->set_hurried(leader_ ? spec_.pinned && is_far_behind() : hurried);
+  }
 
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);

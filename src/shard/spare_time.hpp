@@ -17,4 +17,15 @@ class SpareTime {
   Duration next_turn_ = Duration::min();
 };
 
+/// Gives the lesser of two backlogs one turn in eight while the other waits too.
+class LesserShare {
+ public:
+  bool takes_turn(bool contested) { return !contested || ++contested_turns_ % turns == 0; }
+
+ private:
+  static constexpr unsigned turns = 8;
+
+  unsigned contested_turns_ = 0;
+};
+
 }  // namespace tw::shard

@@ -57,10 +57,15 @@ void Worker::review_clocks() {
 
 bool Worker::use_spare_time() {
   bool worked = false;
-  for (auto& [shard, replica] : replicas_) worked |= replica->catch_up(heard_);
+  const bool hurried =
+      std::ranges::any_of(replicas_, [](const auto& each) { return each.second->is_far_behind(); });
+  const bool prepares_returns = returns_share_.takes_turn(hurried);
+  for (auto& [shard, replica] : replicas_) {
+    replica->set_hurried(hurried);
+    if (prepares_returns || !replica->awaits_return()) worked |= replica->catch_up(heard_);
+  }
   // Federates wait for that work, and nobody for a third copy or the incident log.
-  constexpr unsigned turns_per_feed = 8;
-  if (worked && ++contested_turns_ % turns_per_feed != 0) {
+  if (!copies_share_.takes_turn(worked)) {
     // But a shard that is here as a guest may be the very cause of the backlog, and leaves only once it is
     // fed.
     constexpr int portions_for_guest = 4;

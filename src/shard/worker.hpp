@@ -97,7 +97,8 @@ class Worker {
   HostClock clock_;
   Time heard_ = Time::min();
   SpareTime spare_time_;
-  unsigned contested_turns_ = 0;
+  LesserShare returns_share_;
+  LesserShare copies_share_;
   bool far_off_ = false;
   BeaconNetwork network_;
   Observer& observer_;

@@ -93,6 +93,7 @@ class RandomFaults {
         member.sync_time = pick({0ms, 3ms, 15ms, 120ms});
         return member.log.set_full(one_in(3));
       case 11:
+        if (member.consensus) member.consensus->set_hurried(one_in(2));
         if (member.consensus && one_in(2)) return member.consensus->set_reluctant(!one_in(3));
         if (member.consensus) member.consensus->retire();
         retired_[copy] = true;
