@@ -48,7 +48,7 @@ void add_stop(CLI::App& app) {
   command.add_option("--at", options->at, "Stop at this tag, such as 90s, or later if it has passed")
       ->type_name("TAG");
   command.add_flag("--json", options->json, "Print the result as JSON");
-  options->connect.add_to(command, "10s", "Suspend if the shards have not drained by then");
+  options->connect.add_to(command, "10s", "Suspend if no shard comes nearer to the stop for this long");
   command.footer(
       R"(The nodes that can be reached exit, whether it has stopped or is suspended. Nothing saved is lost.
 To take one node away and leave the rest running, use `drain`.

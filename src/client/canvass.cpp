@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "client/turnstile.hpp"
+
 namespace tw::client {
 
 void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
@@ -13,35 +15,45 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
   std::size_t unfinished = errands.size();
   std::promise<void> finished;
   const std::future<void> all_finished = finished.get_future();
-  std::atomic<Instant> answered_at = steady_now();
+  std::atomic<Instant> moved_at = steady_now();
   timeout = std::min<Duration>(timeout, std::chrono::hours{24});
+  std::optional<Turnstile> turnstile;
   const auto finish = [&](std::size_t errand) {
+    turnstile->finish(errand);
     connections[errand].reset();
     if (--unfinished == 0) finished.set_value();
   };
 
+  const auto start = [&](std::size_t i) {
+    const auto on_frame = [&, i](ByteView frame) {
+      errands[i].answer = copy_of(frame);
+      moved_at = steady_now();
+      finish(i);
+    };
+    const auto on_closed = [&, i](const std::string& cause) {
+      errands[i].failure = cause;
+      finish(i);
+    };
+    connections[i] = std::make_unique<Connection>(hub.io(), hub.topology().address_of(errands[i].node),
+                                                  errands[i].purpose, hub.topology().credentials,
+                                                  &hub.topology(), Connection::Handlers{on_frame, on_closed});
+    append(connections[i]->outgoing(), errands[i].frames);
+    moved_at = steady_now();
+  };
+
   hub.run([&] {
-    for (std::size_t i = 0; i < errands.size(); ++i) {
-      const auto on_frame = [&, i](ByteView frame) {
-        errands[i].answer = copy_of(frame);
-        answered_at = steady_now();
-        finish(i);
-      };
-      const auto on_closed = [&, i](const std::string& cause) {
-        errands[i].failure = cause;
-        finish(i);
-      };
-      connections[i] = std::make_unique<Connection>(
-          hub.io(), hub.topology().address_of(errands[i].node), errands[i].purpose,
-          hub.topology().credentials, &hub.topology(), Connection::Handlers{on_frame, on_closed});
-      append(connections[i]->outgoing(), errands[i].frames);
-    }
+    turnstile.emplace(hub.io(), most_handshakes,
+                      std::min<Duration>(timeout / 4, std::chrono::milliseconds{500}), start);
+    for (std::size_t i = 0; i < errands.size(); ++i) turnstile->enqueue(i);
   });
   // A thousand handshakes take this thread a while, and that is not the nodes' fault.
-  while (all_finished.wait_until(answered_at.load() + timeout) != std::future_status::ready &&
-         steady_now() < answered_at.load() + timeout)
+  while (all_finished.wait_until(moved_at.load() + timeout) != std::future_status::ready &&
+         steady_now() < moved_at.load() + timeout)
     continue;
-  hub.run([&] { connections.clear(); });
+  hub.run([&] {
+    turnstile.reset();
+    connections.clear();
+  });
 }
 
 void raise_open_file_limit() {

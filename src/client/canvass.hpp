@@ -25,9 +25,12 @@ Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& mess
   return errand;
 }
 
-/// Runs all the errands at once, and returns when each is answered or has failed, or when none has been
-/// answered for `timeout`.
+/// Runs the errands side by side, and returns when each is answered or has failed, or when all have begun and
+/// none has been answered for `timeout`.
 void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout);
+
+/// With more handshakes under way, each could take so long that it was given up and begun again.
+inline constexpr std::size_t most_handshakes = 32;
 
 /// Lets this process open as many sockets as it is allowed, since it may need some for each of 1,000 nodes.
 void raise_open_file_limit();

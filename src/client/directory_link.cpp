@@ -61,7 +61,10 @@ void DirectoryLink::tick() {
   if (chosen_ && std::min(waited, candidates_[*chosen_].connection->silence()) > stuck) drop(*chosen_, "");
   if (!chosen_) call((first_ + calls_++) % candidates_.size());
   if (waited > overdue && (!topology_ || !pending_.empty())) handlers_.troubled(trouble());
-  alarm_.set(between_calls);
+  // A node that has taken the call may be loading a large plan, and each further call sets another doing so.
+  const auto is_busy = [](const Candidate& other) { return other.connection && other.connection->reached(); };
+  const auto busy = chosen_ ? 0 : std::ranges::count_if(candidates_, is_busy);
+  alarm_.set(std::min(between_calls * (1 + busy * busy), overdue));
 }
 
 void DirectoryLink::call(std::size_t candidate) {

@@ -34,8 +34,10 @@ LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, Sh
   alarm_.set(options_.patience / 5);
 }
 
-void LeaderLink::send(const protocol::Request& request) const {
-  if (leader_) leader()->send(request);
+void LeaderLink::send(const protocol::Request& request) {
+  if (!leader_) return;
+  leader()->send(request);
+  if (!options_.pings && !owing_since_) owing_since_ = steady_now();
 }
 
 void LeaderLink::reconnect(Duration wait) {
@@ -44,7 +46,12 @@ void LeaderLink::reconnect(Duration wait) {
   alarm_.set(wait);
 }
 
-bool LeaderLink::searching() const { return !leader_ || leader()->silence() > options_.patience; }
+Duration LeaderLink::leader_silence() const {
+  if (options_.pings) return leader()->silence();
+  return owing_since_ ? steady_now() - *owing_since_ : Duration{};
+}
+
+bool LeaderLink::searching() const { return !leader_ || leader_silence() > options_.patience; }
 
 std::string LeaderLink::trouble() const {
   if (!searching())
@@ -63,7 +70,7 @@ void LeaderLink::tick() {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
     handlers_.reply(refusal);
   }
-  if (leader_ && leader()->silence() > stuck_leader + options_.patience) drop(*leader_, "");
+  if (leader_ && leader_silence() > stuck_leader + options_.patience) drop(*leader_, "");
   if (leader_ && options_.pings && leader()->silence() >= options_.patience / 2) ask(*leader_);
   if (!searching()) {
     content_at_ = steady_now();
@@ -140,6 +147,7 @@ void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
   } else if (status != nullptr && (copies_[copy].asked || !status->serving)) {
     on_status(copy, *status);
   } else if (copy == leader_) {
+    owing_since_.reset();
     handlers_.reply(reply);
   }
 }
@@ -170,6 +178,7 @@ void LeaderLink::drop(std::size_t copy, const std::string& state) {
   copies_[copy].state = state;
   if (copy != leader_) return;
   leader_.reset();
+  owing_since_.reset();
   if (handlers_.lost) handlers_.lost();
 }
 

@@ -24,6 +24,7 @@ class LeaderLink {
   struct Options {
     Duration patience{};
     /// Without pings, every ShardStatus answers a request of the owner's, and the first is a full one.
+    /// A leader is then silent only while it owes an answer.
     bool pings = true;
   };
 
@@ -46,7 +47,7 @@ class LeaderLink {
   [[nodiscard]] Connection* leader() const { return leader_ ? copies_[*leader_].connection.get() : nullptr; }
 
   /// Sends nothing if there is no leader.
-  void send(const protocol::Request& request) const;
+  void send(const protocol::Request& request);
 
   /// Hangs up, and looks for the leader again after `wait`.
   void reconnect(Duration wait);
@@ -65,6 +66,7 @@ class LeaderLink {
     std::string state;
   };
 
+  [[nodiscard]] Duration leader_silence() const;
   void tick();
   void ask(std::size_t copy);
   std::unique_ptr<Connection> dial(std::size_t copy);
@@ -85,6 +87,7 @@ class LeaderLink {
   bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};
+  std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
   Alarm alarm_;
 };
 

@@ -2,12 +2,11 @@
 
 #include <fmt/core.h>
 
-#include <map>
-
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "client/canvass.hpp"
 #include "client/stop_tally.hpp"
+#include "client/turnstile.hpp"
 
 namespace tw::client {
 namespace {
@@ -16,8 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration exit_wait = 2s;
 constexpr Duration exit_wait_per_node = 10ms;
-/// With more handshakes under way each would take so long that it was given up and begun again.
-constexpr std::size_t most_calls = 32;
+constexpr std::size_t most_requests = 64;
 
 /// Polling slows with the number of shards, so that it stays under 5,000 requests a second.
 Duration poll_interval(std::size_t shards) { return 10ms + 200us * shards; }
@@ -32,10 +30,10 @@ class Coordinator {
         shards_(hub.topology().shards.size()),
         interval_(poll_interval(shards_.size())),
         patience_(200ms + 2 * interval_),
-        tally_(shards_.size(), options.at, 50ms + 4 * interval_),
-        deadline_(instant_in(options.timeout)),
+        calls_(hub.io(), most_handshakes, patience_, [this](std::size_t shard) { call(shard); }),
+        requests_(hub.io(), most_requests, patience_, [this](std::size_t shard) { send(shard); }),
         alarm_(hub.io(), [this] { poll(); }) {
-    call_leaders();
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) calls_.enqueue(shard);
     hub.listen_for_exit(this, [this](protocol::StopOutcome outcome) { finish(outcome); });
     alarm_.set(interval_);
   }
@@ -47,28 +45,28 @@ class Coordinator {
  private:
   struct Shard {
     std::unique_ptr<LeaderLink> link;
+    bool queued = false;
     bool asked = false;
     std::string refusal;
     std::optional<protocol::ShardStatus> greeting;  // Kept until the stop begins.
     Instant greeted_at;
   };
 
+  void call(ShardId shard) {
+    ++called_;
+    shards_[shard].link = std::make_unique<LeaderLink>(
+        hub_.io(), hub_.topology(), shard, LeaderLink::Options{.patience = patience_, .pings = false},
+        LeaderLink::Handlers{.connected = [this, shard](const auto& status) { on_connected(shard, status); },
+                             .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
+  }
+
   /// No tag is proposed until every leader has had its chance to answer. Otherwise the first would reach the
   /// tag and stand still, with others timing them out, while the last were still being called.
-  void call_leaders() {
-    std::erase_if(calling_, [this](const auto& call) { return steady_now() - call.second > patience_; });
-    for (; called_ < shards_.size() && calling_.size() < most_calls; ++called_) {
-      const ShardId shard = called_;
-      calling_[shard] = steady_now();
-      shards_[shard].link = std::make_unique<LeaderLink>(
-          hub_.io(), hub_.topology(), shard, LeaderLink::Options{.patience = patience_, .pings = false},
-          LeaderLink::Handlers{
-              .connected = [this, shard](const auto& status) { on_connected(shard, status); },
-              .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
-    }
-    if (!calling_.empty() || finished_) return;
-    begun_ = true;
-    deadline_ = instant_in(options_.timeout);
+  void begin_if_all_called() {
+    if (tally_ || finished_ || !calls_.idle()) return;
+    // The calls show how fast this process is, and a request is much less work than a call.
+    tally_.emplace(shards_.size(), options_.at, 50ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
+    begun_at_ = moved_at_ = steady_now();
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
       std::optional<protocol::ShardStatus> status = std::exchange(shards_[shard].greeting, std::nullopt);
       if (!status) continue;
@@ -78,46 +76,66 @@ class Coordinator {
   }
 
   void on_connected(ShardId shard, const protocol::ShardStatus& status) {
-    if (!begun_) {
+    if (!tally_) {
       shards_[shard].greeting = status;
-      shards_[shard].greeted_at = steady_now();
-      calling_.erase(shard);
-      return call_leaders();
+      shards_[shard].greeted_at = greeted_at_ = steady_now();
+      calls_.finish(shard);
+      return begin_if_all_called();
     }
-    tally_.connected(shard, status);
+    tally_->connected(shard, status);
     shards_[shard].asked = false;
     ask(shard);
   }
 
   void on_reply(ShardId shard, const protocol::Reply& reply) {
     shards_[shard].asked = false;
+    requests_.finish(shard);
     if (const auto* refused = std::get_if<protocol::Refused>(&reply))
       shards_[shard].refusal = refused->reason;
     const auto* status = std::get_if<protocol::ShardStatus>(&reply);
-    if (status == nullptr) return;
+    if (status == nullptr || !tally_) return;
     shards_[shard].refusal.clear();
-    tally_.answered(shard, *status);
-    if (tally_.complete()) return finish({*tally_.tag(), true});
-    // Waiting for a tag that the user chose is no delay. The tally's own are never far ahead.
-    const Duration ahead = tally_.tag()->time - std::max(status->now, Time{});
-    if (ahead > 0s && (tally_.tag() == options_.at || ahead > 3s)) {
-      deadline_ = std::max(deadline_, instant_in(later_by(ahead, options_.timeout)));
+    tally_->answered(shard, *status);
+    if (tally_->complete()) return finish({*tally_->tag(), true});
+    // Waiting for a tag that was chosen to be ahead is no delay. One that keeps being put off is.
+    const Duration ahead = tally_->tag()->time - std::max(status->now, Time{});
+    if (ahead > 0s && (!tally_->raised() || ahead > 3s)) {
+      begun_at_ = std::max(begun_at_, instant_in(ahead));
+      moved_at_ = std::max(moved_at_, begun_at_);
     }
   }
 
   void ask(ShardId shard) {
     Shard& target = shards_[shard];
-    if (!begun_ || finished_ || target.link->leader() == nullptr || std::exchange(target.asked, true)) return;
-    target.link->send(tally_.ask(shard));
+    if (target.link->leader() != nullptr && !target.asked && !std::exchange(target.queued, true))
+      requests_.enqueue(shard);
+  }
+
+  void send(ShardId shard) {
+    Shard& target = shards_[shard];
+    target.queued = false;
+    if (finished_ || target.link->leader() == nullptr) return requests_.finish(shard);
+    target.asked = true;
+    target.link->send(tally_->ask(shard));
   }
 
   void poll() {
-    if (!begun_) call_leaders();
+    begin_if_all_called();
     const Instant now = steady_now();
-    if (tally_.complete() || (begun_ && now >= deadline_) || options_.give_up.stop_requested()) {
-      return finish({tally_.tag().value_or(Tag{}), tally_.complete()});
+    // The time that this process was held up is not the shards' fault.
+    const Duration held_up = now - std::exchange(polled_at_, now) - interval_ - patience_;
+    if (held_up > 0s && moved_at_ < now) moved_at_ = std::min(now, moved_at_ + held_up);
+    if (!tally_) {
+      if (options_.give_up.stop_requested()) return finish({options_.at.value_or(Tag{}), false});
+    } else {
+      if (std::exchange(headway_, tally_->headway()) != tally_->headway())
+        moved_at_ = std::max(moved_at_, now);
+      if (tally_->complete() || now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
+          options_.give_up.stop_requested()) {
+        return finish({tally_->tag().value_or(Tag{}), tally_->complete()});
+      }
+      for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
     }
-    for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
     if (options_.progress && now >= next_progress_) {
       next_progress_ = now + 1s;
       const std::vector<std::string> left = obstacles();
@@ -131,7 +149,7 @@ class Coordinator {
 
   /// Unreachable shards come first, since they are the likely cause of the rest.
   [[nodiscard]] std::vector<std::string> obstacles() const {
-    if (!begun_) return {fmt::format("{} of {} shards have been called", called_, shards_.size())};
+    if (!tally_) return {fmt::format("{} of {} shards have been called", called_, shards_.size())};
     std::vector<std::string> lines;
     for (const Shard& shard : shards_) {
       if (shard.link->searching()) lines.push_back(shard.link->trouble());
@@ -141,7 +159,7 @@ class Coordinator {
       if (!shards_[shard].refusal.empty()) {
         lines.push_back(fmt::format("shard {} refuses: {}", shard, shards_[shard].refusal));
       }
-      std::ranges::move(tally_.obstacles(shard), std::back_inserter(lines));
+      std::ranges::move(tally_->obstacles(shard), std::back_inserter(lines));
     }
     return lines;
   }
@@ -165,10 +183,15 @@ class Coordinator {
   Duration interval_;
   Duration patience_;
   ShardId called_ = 0;
-  std::map<ShardId, Instant> calling_;  // Since when. Each is waited for until patience runs out.
-  bool begun_ = false;
-  StopTally tally_;
-  Instant deadline_;
+  Turnstile calls_;
+  Turnstile requests_;
+  Instant created_at_ = steady_now();
+  Instant greeted_at_ = created_at_;  // By the last leader.
+  std::optional<StopTally> tally_;    // Once all have been called.
+  std::uint64_t headway_ = 0;
+  Instant begun_at_;
+  Instant moved_at_;
+  Instant polled_at_ = created_at_;
   Instant next_progress_ = instant_in(1s);
   bool finished_ = false;
   Alarm alarm_;

@@ -14,8 +14,10 @@ namespace tw::client {
 struct StopOptions {
   /// By default, a moment from now. A later tag is used if a shard has passed this one.
   std::optional<Tag> at;
-  /// How long shards may take to answer and drain, not counting the wait for the stop tag itself.
+  /// It gives up when no shard has come any nearer to the stop for this long.
   Duration timeout = std::chrono::seconds{10};
+  /// Or when this much has passed in all. Neither counts the first calls, or the wait for the tag itself.
+  Duration limit = forever;
   bool exit_nodes = true;
   /// Hears a line about what is awaited, about once a second.
   std::function<void(const std::string&)> progress;

@@ -7,14 +7,12 @@
 #include "base/text.hpp"
 
 namespace tw::client {
-namespace {
-
-constexpr Duration longest_lead = std::chrono::seconds{2};
-
-}  // namespace
 
 StopTally::StopTally(std::size_t shards, std::optional<Tag> at, Duration lead)
-    : shards_(shards), tag_(at), lead_(lead) {}
+    : shards_(shards),
+      tag_(at),
+      lead_(lead),
+      longest_lead_(std::max<Duration>(4 * lead, std::chrono::seconds{2})) {}
 
 void StopTally::connected(ShardId shard, const protocol::ShardStatus& status) {
   // A stop that is already under way is joined, so that it is not moved for nothing.
@@ -39,25 +37,46 @@ void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
     raise(*status.stop);
   } else if (shards_[shard].proposed == tag_ && status.stop != tag_ && passed) {
     raise(std::max(ahead_of(status), tag_->next()));
-    lead_ = std::max(lead_, std::min(lead_ * 2, longest_lead));
+    lead_ = std::min(lead_ * 2, longest_lead_);
   }
   observe(shards_[shard], status);
 }
 
 void StopTally::observe(Shard& shard, const protocol::ShardStatus& status) {
-  const bool drained = status.drained && status.stop == tag_;
-  if (drained != shard.drained || status.activity != shard.status.activity) begin_round();
+  note_headway(shard.record, status);
+  const bool unchanged = status.stop == tag_ && status.activity == shard.status.activity;
+  const bool drained = (status.drained && status.stop == tag_) || (shard.drained && unchanged);
+  if (drained != shard.drained || !unchanged) begin_round();
   drained_ += static_cast<std::size_t>(drained) - static_cast<std::size_t>(shard.drained);
   shard.drained = drained;
   shard.status = status;
-  if (drained_ == shards_.size() && shard.asked_in == round_ && shard.confirmed_in != round_) {
+  if (drained_ == shards_.size() && status.drained && shard.asked_in == round_ &&
+      shard.confirmed_in != round_) {
     shard.confirmed_in = round_;
-    ++confirmed_;
+    if (++confirmed_ <= most_confirmed_) return;
+    most_confirmed_ = confirmed_;
+    ++headway_;
   }
+}
+
+void StopTally::note_headway(Record& record, const protocol::ShardStatus& status) {
+  if (status.stop != tag_) return;
+  Record best = record;
+  best.drained |= status.drained;
+  best.done_before = std::max(best.done_before, std::min(status.now - status.lag, tag_->time));
+  // Until then a backlog may still grow.
+  if (best.done_before >= tag_->time && status.lag == Duration{}) {
+    Index backlog = 0;
+    for (const protocol::Backlog& each : status.backlogs)
+      backlog += each.subscriber.empty() ? each.entries : 0;
+    best.backlog = std::min(best.backlog, backlog);
+  }
+  if (std::exchange(record, best) != best) ++headway_;
 }
 
 void StopTally::raise(Tag tag) {
   tag_ = tag;
+  raised_ = true;
   for (Shard& shard : shards_) shard.drained = false;
   drained_ = 0;
   begin_round();
@@ -75,7 +94,7 @@ Tag StopTally::ahead_of(const protocol::ShardStatus& status) const {
 std::vector<std::string> StopTally::obstacles(ShardId shard) const {
   const Shard& known = shards_[shard];
   std::vector<std::string> lines;
-  if (known.drained) return lines;
+  if (known.drained && known.status.drained) return lines;
   for (const history::Quarantine& quarantine : known.status.quarantined) {
     lines.push_back(fmt::format("shard {} has a federate in quarantine since {}: {}", shard,
                                 to_text(quarantine.tag), quarantine.reason));

@@ -3,10 +3,12 @@
 // The logic of a stop, with no I/O and no clock.
 //
 // One look at each shard proves nothing: a shard seen drained may get a message from one that is looked at
-// later, and that is drained by then. So once all look drained, all are asked again. If none has done
-// anything between its two answers, there was a moment when all were drained together, and then nothing is
-// left to happen.
+// later, and that is drained by then. So once each has looked drained, all are asked again. If each is
+// drained then, and has run nothing since its first look, no message was on its way between the two, and
+// nothing is left to happen. A new leader spoils neither look, since among a thousand nodes there is always
+// one.
 
+#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,20 +31,34 @@ class StopTally {
   /// It only ever rises, which is why several coordinators agree in the end.
   [[nodiscard]] std::optional<Tag> tag() const { return tag_; }
   [[nodiscard]] bool complete() const { return confirmed_ == shards_.size(); }
+  /// Whether the first tag came too soon.
+  [[nodiscard]] bool raised() const { return raised_; }
+  /// Grows whenever a shard is nearer to the stop than it has ever been.
+  [[nodiscard]] std::uint64_t headway() const { return headway_; }
 
   /// What keeps a shard from draining, as far as its last status shows.
   [[nodiscard]] std::vector<std::string> obstacles(ShardId shard) const;
 
  private:
+  /// The best that a shard has shown.
+  struct Record {
+    bool drained = false;
+    Time done_before = Time::min();
+    Index backlog = std::numeric_limits<Index>::max();
+    friend bool operator==(const Record&, const Record&) = default;
+  };
+
   struct Shard {
     protocol::ShardStatus status;
-    bool drained = false;
+    Record record;
+    bool drained = false;         // At some look since it last ran anything.
     std::optional<Tag> proposed;  // By the request under way.
     std::uint64_t asked_in = 0;   // The round of the request under way.
     std::uint64_t confirmed_in = 0;
   };
 
   void observe(Shard& shard, const protocol::ShardStatus& status);
+  void note_headway(Record& record, const protocol::ShardStatus& status);
   void raise(Tag tag);
   void begin_round();
   [[nodiscard]] Tag ahead_of(const protocol::ShardStatus& status) const;
@@ -50,9 +66,13 @@ class StopTally {
   std::vector<Shard> shards_;
   std::optional<Tag> tag_;
   Duration lead_;
+  Duration longest_lead_;
+  bool raised_ = false;
   std::uint64_t round_ = 1;  // Changes whenever what is known of any shard's drain does.
   std::size_t drained_ = 0;
   std::size_t confirmed_ = 0;
+  std::size_t most_confirmed_ = 0;
+  std::uint64_t headway_ = 0;
 };
 
 /// "ledger holds 2s, waiting for gate".

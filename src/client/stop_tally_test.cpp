@@ -59,6 +59,69 @@ TEST(StopTally, ASecondLookMustBeginAfterEveryFirst) {
   EXPECT_FALSE(tally.complete());
 }
 
+TEST(StopTally, ANewLeaderIsWaitedForButVoidsNoOtherLook) {
+  const Tag tag{5s};
+  StopTally tally(2, tag, 100ms);
+  ShardStatus taking_over = drained_at(tag, 1);
+  taking_over.drained = false;
+  tally.connected(0, drained_at(tag, 1));
+  tally.connected(0, taking_over);
+  tally.connected(1, drained_at(tag, 1));
+  poll(tally, 1, drained_at(tag, 1));
+  poll(tally, 0, taking_over);
+  EXPECT_FALSE(tally.complete());
+  EXPECT_THAT(tally.obstacles(0), testing::SizeIs(1));
+  tally.connected(1, taking_over);
+  poll(tally, 0, drained_at(tag, 1));
+  EXPECT_TRUE(tally.complete());
+}
+
+TEST(StopTally, CompletesThoughSomeShardIsAlwaysBetweenLeaders) {
+  const Tag tag{5s};
+  constexpr ShardId shards = 2000;
+  std::mt19937 random(1);
+  StopTally tally(shards, tag, 100ms);
+  for (ShardId shard = 0; shard < shards; ++shard) tally.connected(shard, {.now = 1s});
+  for (int sweep = 0; sweep < 10 && !tally.complete(); ++sweep) {
+    for (ShardId shard = 0; shard < shards; ++shard) {
+      ShardStatus status = drained_at(tag, shard);
+      status.drained = random() % 100 != 0;
+      if (!status.drained) tally.connected(shard, status);
+      poll(tally, shard, status);
+    }
+  }
+  EXPECT_TRUE(tally.complete());
+}
+
+TEST(StopTally, ASlowCoordinatorGetsAheadOfTheClock) {
+  std::vector<IdleShard> shards(1000);
+  StopTally tally(shards.size(), std::nullopt, 2s);
+  Time now = 0s;
+  for (ShardId shard = 0; shard < shards.size(); ++shard)
+    tally.connected(shard, shards[shard].serve(protocol::GetStatus{}, now));
+  for (ShardId shard = 0; !tally.complete(); shard = (shard + 1) % shards.size(), now += 5ms) {
+    ASSERT_LT(now, 60s);
+    tally.answered(shard, shards[shard].serve(tally.ask(shard), now));
+  }
+}
+
+TEST(StopTally, OnlyComingNearerToTheStopIsHeadway) {
+  const Tag tag{5s};
+  StopTally tally(1, tag, 100ms);
+  tally.connected(0, {.now = 1s});
+  const auto moves = [&](const ShardStatus& status) {
+    const std::uint64_t before = tally.headway();
+    poll(tally, 0, status);
+    return tally.headway() > before;
+  };
+  EXPECT_TRUE(moves({.now = 6s, .stop = tag, .lag = 4s}));
+  EXPECT_FALSE(moves({.now = 7s, .stop = tag, .activity = 1, .lag = 5s}));
+  EXPECT_TRUE(moves({.now = 8s, .stop = tag, .lag = 5s}));
+  EXPECT_TRUE(moves({.now = 9s, .stop = tag, .backlogs = {{.entries = 9}}}));
+  EXPECT_TRUE(moves({.now = 10s, .stop = tag, .backlogs = {{.entries = 8}}}));
+  EXPECT_FALSE(moves({.now = 11s, .stop = tag, .backlogs = {{.entries = 8}}}));
+}
+
 TEST(StopTally, ProposesALaterTagIfOneIsPassed) {
   StopTally tally(1, Tag{1s}, 100ms);
   IdleShard shard;

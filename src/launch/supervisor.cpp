@@ -222,6 +222,7 @@ void Supervisor::stop(std::optional<Tag> tag) {
   coordinator_ = std::jthread{[this, tag](const std::stop_token& give_up) {
     const client::StopOptions options{.at = tag,
                                       .timeout = options_.stop_timeout,
+                                      .limit = options_.stop_timeout,
                                       .progress = [this](const std::string& text) { say(text); },
                                       .give_up = give_up,
                                       .identity = cluster_.operator_identity()};

@@ -1,6 +1,7 @@
 #include "shard/explain.hpp"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 namespace tw::shard {
 namespace {
@@ -161,8 +162,13 @@ void take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
   };
   const order::State& state = parts.state;
   std::vector<Held> held;
+  status.activity = 0;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
+    if (state.stop) {
+      const Tag floor = std::min(member.floor, state.stop->next());
+      boost::hash_combine(status.activity, std::tuple{floor.time.count(), floor.microstep, member.open});
+    }
     const Tag event = member.next_event();
     if (event.time > status.now || (state.stop && event > *state.stop)) continue;
     status.lag = std::max(status.lag, status.now - event.time);
