@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "base/ids.hpp"
 #include "plan/digraph.hpp"
 
 namespace tw::plan {
@@ -94,6 +95,36 @@ std::vector<std::uint32_t> partition(std::span<const double> weights, std::span<
   if (status != METIS_OK)
     throw Error("METIS could not cut {} vertices into {} parts (code {})", vertices, parts, status);
   return {result.begin(), result.end()};
+}
+
+std::vector<std::uint32_t> partition_each(std::span<const double> weights, std::span<const Tie> ties,
+                                          std::span<const std::uint32_t> group_of,
+                                          std::span<const std::uint32_t> parts) {
+  struct Subgraph {
+    std::vector<std::uint32_t> vertices;
+    std::vector<double> weights;
+    std::vector<Tie> ties;
+  };
+  std::vector<Subgraph> subgraphs(parts.size());
+  std::vector<std::uint32_t> position(weights.size(), none);
+  for (std::uint32_t vertex = 0; vertex < weights.size(); ++vertex) {
+    if (group_of[vertex] == none || parts[group_of[vertex]] <= 1) continue;
+    Subgraph& subgraph = subgraphs[group_of[vertex]];
+    position[vertex] = static_cast<std::uint32_t>(subgraph.vertices.size());
+    subgraph.vertices.push_back(vertex);
+    subgraph.weights.push_back(weights[vertex]);
+  }
+  for (const Tie& tie : ties) {
+    if (group_of[tie.a] == group_of[tie.b] && position[tie.a] != none)
+      subgraphs[group_of[tie.a]].ties.push_back({position[tie.a], position[tie.b], tie.weight});
+  }
+  std::vector<std::uint32_t> part_of(weights.size());
+  for (std::size_t group = 0; group < parts.size(); ++group) {
+    const Subgraph& subgraph = subgraphs[group];
+    const std::vector<std::uint32_t> found = partition(subgraph.weights, subgraph.ties, parts[group]);
+    for (std::size_t each = 0; each < found.size(); ++each) part_of[subgraph.vertices[each]] = found[each];
+  }
+  return part_of;
 }
 
 }  // namespace tw::plan

@@ -18,4 +18,10 @@ struct Tie {
 std::vector<std::uint32_t> partition(std::span<const double> weights, std::span<const Tie> ties,
                                      std::uint32_t parts);
 
+/// Cuts each group of vertices by itself, into its number of `parts`, and returns each vertex's part within
+/// its group. A vertex may be in the group `none`.
+std::vector<std::uint32_t> partition_each(std::span<const double> weights, std::span<const Tie> ties,
+                                          std::span<const std::uint32_t> group_of,
+                                          std::span<const std::uint32_t> parts);
+
 }  // namespace tw::plan

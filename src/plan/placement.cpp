@@ -1,20 +1,26 @@
 #include "plan/placement.hpp"
 
 #include <algorithm>
-#include <map>
+#include <cmath>
 #include <queue>
 
+#include "plan/burdens.hpp"
+#include "plan/pieces.hpp"
 #include "plan/separation.hpp"
 
 namespace tw::plan {
 namespace {
 
-// Each node that a hub's neighbours run on costs the hub's node several packets a tick.
-constexpr double widest_spread = 8;
+/// Up to here every node talks to every other anyway, so an even load is all that there is to gain.
+constexpr std::uint32_t few_nodes = 8;
+/// With more, a node may get this much to keep a group whole, however little its share is.
+constexpr double roomy_load = 3 * light_load;
+constexpr double pieces_per_share = 8;
+constexpr double most_imbalance = 1.05;
 
 /// METIS cannot fix a vertex in a part. So all that is pinned to a node becomes one vertex, and afterwards
 /// each part goes to the node whose vertex it holds.
-std::vector<NodeId> cut(const Units& units, std::span<const double> weights, std::uint32_t nodes) {
+std::vector<NodeId> cut(const Units& units, std::uint32_t parts, std::uint32_t nodes) {
   std::vector<std::uint32_t> anchors(nodes, none);
   std::vector<std::uint32_t> vertex_of;
   std::vector<double> vertex_weights;
@@ -26,13 +32,13 @@ std::vector<NodeId> cut(const Units& units, std::span<const double> weights, std
       vertex_weights.push_back(0);
     }
     if (pin != none) anchors[pin] = vertex;
-    vertex_weights[vertex] += weights[unit];
+    vertex_weights[vertex] += units.all[unit].load;
     vertex_of.push_back(vertex);
   }
   std::vector<Tie> ties;
   ties.reserve(units.ties.size());
   for (const Tie& tie : units.ties) ties.push_back({vertex_of[tie.a], vertex_of[tie.b], tie.weight});
-  const std::vector<std::uint32_t> part_of = partition(vertex_weights, ties, nodes);
+  const std::vector<std::uint32_t> part_of = partition(vertex_weights, ties, parts);
 
   std::vector<NodeId> node_of_part(nodes, none);
   std::vector<NodeId> unmatched;
@@ -56,37 +62,33 @@ std::vector<NodeId> cut(const Units& units, std::span<const double> weights, std
   return node_of;
 }
 
-/// Where a hub's neighbours lie on too many nodes, makes the units there look lighter, so that the next cut
-/// packs them closer. No node is meant to get more than a light load by it. Returns whether anything changed.
-bool lighten_crowds(const Units& units, std::span<const NodeId> node_of, std::uint32_t nodes,
-                    std::vector<double>& weights) {
-  const double least_factor = std::accumulate(weights.begin(), weights.end(), 0.0) / nodes / light_load;
-  if (least_factor >= 1) return false;
+/// Renumbers the nodes that nothing is pinned to, so that the most burdened stand beside the least in the
+/// ring. Neighbours carry each other's copies.
+std::vector<NodeId> alternate(const Units& units, const Burdens& burdens, std::uint32_t nodes) {
+  std::vector<NodeId> renamed = counting(nodes);
+  std::vector<NodeId> places = renamed;
+  for (const Unit& unit : units.all) {
+    if (unit.pin != none) places[unit.pin] = none;
+  }
+  std::erase(places, none);
+  std::vector<NodeId> ranked = places;
+  std::ranges::stable_sort(ranked, std::greater{}, [&](NodeId node) { return burdens.of(node); });
+  for (std::size_t place = 0; place < places.size(); ++place)
+    renamed[ranked[place % 2 == 0 ? place / 2 : places.size() - 1 - place / 2]] = places[place];
+  return renamed;
+}
 
-  std::vector<Pair> reach;
-  for (const Tie& tie : units.ties) {
-    if (units.all[tie.a].realtime != units.all[tie.b].realtime) continue;
-    reach.emplace_back(tie.a, node_of[tie.b]);
-    reach.emplace_back(tie.b, node_of[tie.a]);
-  }
-  std::ranges::sort(reach);
-  reach.erase(std::ranges::unique(reach).begin(), reach.end());
-  const Lists reached{units.all.size(), reach};
-
-  std::map<std::pair<NodeId, bool>, double> factors;
-  for (UnitId hub = 0; hub < reached.size(); ++hub) {
-    const auto spread = static_cast<double>(reached[hub].size());
-    if (spread <= widest_spread) continue;
-    for (const NodeId node : reached[hub]) {
-      double& factor = factors.try_emplace({node, units.all[hub].realtime}, 1).first->second;
-      factor = std::max(least_factor, std::min(factor, widest_spread / spread));
-    }
-  }
-  for (UnitId unit = 0; unit < units.all.size(); ++unit) {
-    const auto factor = factors.find({node_of[unit], units.all[unit].realtime});
-    if (factor != factors.end()) weights[unit] *= factor->second;
-  }
-  return !factors.empty();
+/// Cuts the pieces into no more parts than their load needs. They then spread as far as that spares packets.
+std::vector<NodeId> place_by_packets(const Units& units, std::uint32_t nodes, double share,
+                                     double most_load) {
+  const Units pieces = form_pieces(units, std::max(roomy_load, share / pieces_per_share));
+  const auto parts = static_cast<std::uint32_t>(std::ceil(nodes * std::min(1.0, share / light_load)));
+  Burdens burdens{pieces, cut(pieces, parts, nodes), nodes, most_load};
+  burdens.ease();
+  const std::vector<NodeId> renamed = alternate(pieces, burdens, nodes);
+  std::vector<NodeId> node_of = pieces.of;
+  for (NodeId& node : node_of) node = renamed[burdens.node_of()[node]];
+  return node_of;
 }
 
 /// For each unit, the weight of its ties to others on its node.
@@ -102,7 +104,7 @@ std::vector<double> local_attachment(const Units& units, std::span<const NodeId>
 
 /// Gives each idle node a unit of the busiest node that has one to spare: the one that is least tied to its
 /// neighbours there, so that few paths get another hop.
-void employ_idle_nodes(const Units& units, std::uint32_t nodes, std::vector<NodeId>& node_of) {
+void relieve_busiest_nodes(const Units& units, std::uint32_t nodes, std::vector<NodeId>& node_of) {
   const std::vector<double> attachment = local_attachment(units, node_of);
   const Lists residents = Lists::positions(nodes, node_of);
   std::vector<std::vector<UnitId>> spare(nodes);
@@ -129,36 +131,27 @@ void employ_idle_nodes(const Units& units, std::uint32_t nodes, std::vector<Node
   }
 }
 
+bool has_idle_node(std::span<const NodeId> node_of, std::uint32_t nodes) {
+  std::vector<bool> busy(nodes);
+  for (const NodeId node : node_of) busy[node] = true;
+  return std::ranges::count(busy, false) > 0;
+}
+
 /// Cuts each node's realtime units again, among its threads.
 std::vector<WorkerAddress> assign_workers(const Units& units, std::span<const NodeId> node_of,
                                           const Cluster& cluster) {
-  struct Subgraph {
-    std::vector<UnitId> units;
-    std::vector<double> weights;
-    std::vector<Tie> ties;
-  };
-  std::vector<Subgraph> subgraphs(cluster.nodes.size());
-  std::vector<std::uint32_t> vertex_of(units.all.size(), none);
-  std::vector<WorkerAddress> addresses;
+  std::vector<NodeId> sharing(node_of.begin(), node_of.end());
   for (UnitId unit = 0; unit < units.all.size(); ++unit) {
-    addresses.push_back({node_of[unit], 1});
-    if (!units.all[unit].realtime) continue;
-    Subgraph& subgraph = subgraphs[node_of[unit]];
-    vertex_of[unit] = static_cast<std::uint32_t>(subgraph.units.size());
-    subgraph.units.push_back(unit);
-    subgraph.weights.push_back(units.all[unit].load);
+    if (!units.all[unit].realtime) sharing[unit] = none;
   }
-  for (const Tie& tie : units.ties) {
-    if (node_of[tie.a] == node_of[tie.b] && vertex_of[tie.a] != none && vertex_of[tie.b] != none)
-      subgraphs[node_of[tie.a]].ties.push_back({vertex_of[tie.a], vertex_of[tie.b], tie.weight});
-  }
-  for (NodeId node = 0; node < subgraphs.size(); ++node) {
-    const Subgraph& subgraph = subgraphs[node];
-    const std::vector<std::uint32_t> parts =
-        partition(subgraph.weights, subgraph.ties, cluster.nodes[node].threads);
-    for (std::size_t vertex = 0; vertex < parts.size(); ++vertex)
-      addresses[subgraph.units[vertex]].worker += parts[vertex];
-  }
+  std::vector<std::uint32_t> threads;
+  threads.reserve(cluster.nodes.size());
+  for (const NodeSpec& node : cluster.nodes) threads.push_back(node.threads);
+  const std::vector<std::uint32_t> parts = partition_each(units.loads(), units.ties, sharing, threads);
+  std::vector<WorkerAddress> addresses;
+  addresses.reserve(units.all.size());
+  for (UnitId unit = 0; unit < units.all.size(); ++unit)
+    addresses.push_back({node_of[unit], 1 + parts[unit]});
   return addresses;
 }
 
@@ -167,14 +160,20 @@ std::vector<WorkerAddress> assign_workers(const Units& units, std::span<const No
 std::vector<WorkerAddress> place(const Federation& federation, const Units& units, const Cluster& cluster,
                                  Findings& findings) {
   const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
-  std::vector<double> weights;
-  weights.reserve(units.all.size());
-  for (const Unit& unit : units.all) weights.push_back(unit.load);
-  std::vector<NodeId> node_of = cut(units, weights, nodes);
-  if (lighten_crowds(units, node_of, nodes, weights)) node_of = cut(units, weights, nodes);
+  const std::vector<double> loads = units.loads();
+  const double share = std::accumulate(loads.begin(), loads.end(), 0.0) / nodes;
+  const double most_load = std::max(roomy_load, most_imbalance * share);
+  std::vector<NodeId> node_of =
+      nodes <= few_nodes ? cut(units, nodes, nodes) : place_by_packets(units, nodes, share, most_load);
 
   separate(federation, units, local_attachment(units, node_of), nodes, node_of, findings);
-  employ_idle_nodes(units, nodes, node_of);
+  if (nodes <= few_nodes) {
+    relieve_busiest_nodes(units, nodes, node_of);
+  } else if (has_idle_node(node_of, nodes)) {
+    Burdens burdens{units, std::move(node_of), nodes, most_load};
+    burdens.employ_idle_nodes();
+    node_of = burdens.node_of();
+  }
   return assign_workers(units, node_of, cluster);
 }
 

@@ -129,6 +129,68 @@ TEST(Placement, HotZoneIsPackedAndEveryNodeLeads) {
   for (const Summary::Node& node : summarize(zones, plan).nodes) EXPECT_GT(node.federates, 0);
 }
 
+/// Zones in which one machine in ten also follows one anywhere else, beside some slow planners.
+struct Entangled : Zones {
+  explicit Entangled(std::uint32_t machines) : Zones(machines, 200) {
+    std::mt19937 random{1};
+    for (std::uint32_t machine = 0; machine < machines; machine += 10)
+      connect(machines + static_cast<FederateId>(random() % machines), 2 * machines + machine);
+    const FederateId planner = add("planner", ticker, machines);
+    for (FederateId id = planner; id < planner + machines; ++id) federates[id].timers[0].period = 1s;
+  }
+};
+
+TEST(Placement, MoreNodesAddNoPacketsToTheBusiest) {
+  const Entangled zones{1000};
+  const auto most_packets = [&](std::uint32_t nodes) {
+    return std::ranges::max(summarize(zones, zones.plan(nodes)).nodes, {}, &Summary::Node::packets).packets;
+  };
+  const double on_few = most_packets(30);
+  for (const std::uint32_t nodes : {100, 300, 1000}) EXPECT_LE(most_packets(nodes), 1.1 * on_few) << nodes;
+}
+
+TEST(Placement, SmallZonesStayWholeOnManyNodes) {
+  const Entangled zones{1000};
+  for (const std::uint32_t nodes : {30, 1000}) {
+    const Plan plan = zones.plan(nodes);
+    for (std::uint32_t machine = 200; machine < 1000; ++machine) {
+      const NodeId home = node_of(plan, zones.first_zone + 1 + (machine - 200) / 5);
+      ASSERT_EQ(node_of(plan, 1000 + machine), home);
+      ASSERT_EQ(node_of(plan, 2000 + machine), home);
+    }
+  }
+}
+
+TEST(Placement, HeavyWorkIsSpreadEvenlyThoughThatCostsLinks) {
+  Sketch sketch;
+  const FederateId hub = sketch.add("hub", Sketch::ticker);
+  const FederateId worker = sketch.add("worker", Sketch::relay, 640);
+  for (FederateId id = worker; id < worker + 640; ++id) {
+    sketch.federates[id].cost = 100us;
+    sketch.connect(hub, id);
+  }
+  for (const Summary::Node& node : summarize(sketch, sketch.plan(16)).nodes)
+    EXPECT_NEAR(static_cast<double>(node.federates), 40, 6);
+}
+
+TEST(Placement, ALinkCostsItsTicksHoweverManyMessagesItCarries) {
+  const auto packets = [](std::uint32_t pairs, Duration period) {
+    Sketch sketch;
+    const FederateId sender = sketch.add("sender", Sketch::ticker, pairs);
+    const FederateId receiver = sketch.add("receiver", Sketch::relay, pairs);
+    for (std::uint32_t pair = 0; pair < pairs; ++pair) {
+      sketch.federates[sender + pair].timers[0].period = period;
+      sketch.federates[sender + pair].pin = 0;
+      sketch.federates[receiver + pair].pin = 1;
+      sketch.connect(sender + pair, receiver + pair);
+    }
+    for (auto& federate : sketch.federates) federate.copies = 1;
+    return summarize(sketch, sketch.plan(2)).nodes[1].packets;
+  };
+  EXPECT_EQ(packets(50, 10ms), packets(1, 10ms));
+  EXPECT_NEAR(packets(1, 5ms) - packets(1, 10ms), 100, 1);
+}
+
 TEST(Placement, OutputsWithTheSamePhaseStandSideBySideOnALink) {
   const Zones zones{100, 50};
   const Plan plan = zones.plan(2);

@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
 #include "base/text.hpp"
 #include "plan/lookup.hpp"
 #include "plan/maxwaits.hpp"
+#include "plan/packets.hpp"
 #include "plan/traffic.hpp"
 
 namespace tw::plan {
@@ -54,7 +56,7 @@ void add_rates(const Topology& topology, const Plan& plan, const Traffic& traffi
     rate.messages += flow.messages;
     rate.bytes += flow.messages * flow.bytes;
   };
-  std::set<std::tuple<PortId, std::uint32_t, ShardId>> sent;
+  boost::unordered_flat_set<std::tuple<PortId, std::uint32_t, ShardId>> sent;
   for (const Connection& wire : topology.federation.connections) {
     const Traffic::Flow& flow = traffic.flows[topology.port(wire)];
     const ShardId from = plan.placements[wire.from].shard;
@@ -122,6 +124,8 @@ Summary summarize(const Federation& federation, const Plan& plan) {
   Summary summary{
       .name = plan.name, .federates = topology.size(), .connections = federation.connections.size()};
   add_shards_and_nodes(plan, traffic, summary);
+  const std::vector<double> packets = estimate_packets(topology, traffic, plan);
+  for (NodeId node = 0; node < packets.size(); ++node) summary.nodes[node].packets = packets[node];
   add_rates(topology, plan, traffic, summary);
   add_maxwaits(topology, plan, slack_with_margins(topology, plan, ranks), summary);
   add_budgets(topology, {topology, plan, ranks, Slack::Limits::budgets}, summary);

@@ -16,7 +16,8 @@ struct Summary {
     std::size_t federates = 0;  // In the shards that it leads.
     double load = 0;
     std::size_t peers =
-        0;  // Nodes that it exchanges messages or copies with, while no shard has failed over.
+        0;               // Nodes that it exchanges messages or copies with, while no shard has failed over.
+    double packets = 0;  // In and out.
   };
 
   struct Shard {

@@ -16,7 +16,7 @@ std::string rate_text(const Summary::Rate& rate) {
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers, packets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, python, pinned, worker, copies, federates,
                                    load, links_in, links_out)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Rate, messages, bytes)
@@ -29,9 +29,10 @@ std::string summary_text(const Summary& summary) {
                       rate_text(summary.delivered), rate_text(summary.between_shards),
                       rate_text(summary.between_nodes));
 
-  text += "\nNodes\n  name          federates   events/s  peers\n";
+  text += "\nNodes\n  name          federates   events/s  peers  packets/s\n";
   for (const Summary::Node& node : summary.nodes)
-    text += fmt::format("  {:<13} {:>9} {:>10.0f} {:>6}\n", node.name, node.federates, node.load, node.peers);
+    text += fmt::format("  {:<13} {:>9} {:>10.0f} {:>6} {:>10.0f}\n", node.name, node.federates, node.load,
+                        node.peers, node.packets);
 
   text +=
       "\nShards\n    id  kind             thread  federates   events/s  links in/out  copies, leader first\n";

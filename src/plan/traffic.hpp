@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "plan/topology.hpp"
 
 namespace tw::plan {
@@ -17,6 +19,12 @@ struct Traffic {
 
   std::vector<Flow> flows;   // By PortId.
   std::vector<double> load;  // By FederateId, in events a second: turns, deliveries and writes.
+
+  /// A second. The connection's frontier moves at each, whether or not its slot has a message.
+  [[nodiscard]] double tags(const Topology& topology, const Connection& wire) const {
+    return flows[topology.port(wire)].messages *
+           std::max(1U, topology.federate(wire.from).output_widths[wire.output]);
+  }
 };
 
 Traffic estimate_traffic(const Topology& topology);

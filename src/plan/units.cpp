@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 
+#include "plan/packets.hpp"
+
 namespace tw::plan {
 namespace {
 
 // Traffic to a federate with no deadline can wait and travel in large batches, so it costs less to cut.
 constexpr double bulk_tie = 0.1;
+constexpr double most_bulk_parcels = 25;
 
 /// Merges federates into units.
 class Merger {
@@ -98,15 +101,25 @@ void tie_units(const Topology& topology, const Traffic& traffic, std::span<const
     const UnitId from = units.of[wire.from];
     const UnitId to = units.of[wire.to];
     if (from == to) continue;
+    const Traffic::Flow& flow = traffic.flows[topology.port(wire)];
+    const double tags = traffic.tags(topology, wire);
+    const bool bulk = lanes[wire.to] == Lane::bulk;
+    units.arcs.push_back({from, to, link_packets(bulk ? std::min(tags, most_bulk_parcels) : tags)});
     // A pinned unit cannot step aside later, so it must not attract one that it is kept apart from.
     const bool pinned = units.all[from].pin != none || units.all[to].pin != none;
     if (pinned && kept_apart(units.all[from], units.all[to])) continue;
-    const double urgency = lanes[wire.to] == Lane::bulk ? bulk_tie : 1;
-    units.ties.push_back({from, to, urgency * traffic.flows[topology.port(wire)].events()});
+    units.ties.push_back({from, to, (bulk ? bulk_tie : 1) * flow.events()});
   }
 }
 
 }  // namespace
+
+std::vector<double> Units::loads() const {
+  std::vector<double> result;
+  result.reserve(all.size());
+  for (const Unit& unit : all) result.push_back(unit.load);
+  return result;
+}
 
 Units form_units(const Topology& topology, const Loops& loops, const Traffic& traffic,
                  std::span<const Lane> lanes, std::uint32_t nodes, Findings& findings) {

@@ -21,11 +21,21 @@ struct Unit {
   std::vector<std::uint32_t> apart;  // In Federation::apart, in order.
 };
 
+/// A connection, with the packets a second that a link would cost if it carried no other.
+struct Arc {
+  UnitId from = 0;
+  UnitId to = 0;
+  double packets = 0;
+};
+
 /// The graph that is placed.
 struct Units {
   std::vector<Unit> all;
   std::vector<UnitId> of;  // By FederateId.
   std::vector<Tie> ties;   // Between different units.
+  std::vector<Arc> arcs;   // Likewise.
+
+  [[nodiscard]] std::vector<double> loads() const;
 };
 
 /// Reports groups that contradict each other or their pins.

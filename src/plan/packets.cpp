@@ -1,0 +1,69 @@
+#include "plan/packets.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+namespace tw::plan {
+namespace {
+
+constexpr double keepalives = 5;
+constexpr double most_acknowledgements = 20;
+/// Parcels that come while a batch is on its way share the next.
+constexpr double most_batches = 700;
+/// The slower follower gets its batches together this often, and an idle one its heartbeats.
+constexpr double realtime_beats = 100;
+constexpr double bulk_beats = 20;
+
+double at_most_every(Duration spacing, double rate) {
+  return spacing > Duration{} ? std::min(rate, std::chrono::duration<double>{1} / spacing) : rate;
+}
+
+}  // namespace
+
+double link_packets(double parcels) {
+  parcels = std::max(parcels, keepalives);
+  return parcels + std::min(2 * parcels, most_acknowledgements);
+}
+
+std::vector<double> estimate_packets(const Topology& topology, const Traffic& traffic, const Plan& plan) {
+  std::map<Pair, double> ticks;  // By link.
+  std::vector<double> own_ticks(plan.shards.size());
+  for (const Connection& wire : topology.federation.connections) {
+    const ShardId from = plan.placements[wire.from].shard;
+    const ShardId to = plan.placements[wire.to].shard;
+    const double rate = traffic.tags(topology, wire);
+    if (!topology.federate(wire.from).timers.empty()) own_ticks[from] = std::max(own_ticks[from], rate);
+    if (from != to) ticks[{from, to}] = std::max(ticks[{from, to}], rate);
+  }
+
+  std::vector<double> packets(plan.cluster.nodes.size());
+  const auto exchange = [&](WorkerAddress one, WorkerAddress other, double rate) {
+    if (one.node == other.node) return;
+    packets[one.node] += rate;
+    packets[other.node] += rate;
+  };
+  std::vector<double> arrivals(plan.shards.size());
+  for (const ShardSpec& shard : plan.shards) {
+    for (const OutboundLinkSpec& link : shard.outbound) {
+      const double parcels =
+          at_most_every(std::max(link.spacing, shard.commit_spacing), ticks[{shard.id, link.to}]);
+      arrivals[link.to] += parcels;
+      exchange(shard.copies.front(), link.copies.front(), link_packets(parcels));
+    }
+  }
+  for (const ShardSpec& shard : plan.shards) {
+    const double caused = arrivals[shard.id] / (1 + arrivals[shard.id] / most_batches);
+    const double batches = at_most_every(shard.commit_spacing, own_ticks[shard.id] + caused);
+    const double beats = shard.realtime ? realtime_beats : bulk_beats;
+    const auto followers = static_cast<double>(shard.copies.size() - 1);
+    // Either follower may be the quicker.
+    const double grouped = shard.lease > Duration{} ? std::max(followers - 1, 0.0) : 0;
+    for (const WorkerAddress copy : std::span{shard.copies}.subspan(1))
+      exchange(shard.copies.front(), copy,
+               2 * std::lerp(std::max(batches, beats), beats, grouped / followers));
+  }
+  return packets;
+}
+
+}  // namespace tw::plan
