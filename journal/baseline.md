@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 8bbcd0d, the first with everything that the port needs end to end and a README. Copies, failover and TLS were written alongside, so it has them too, and
+The baseline is commit 8bbcd0d, the first with everything that the port needs end to end and a README. Copies, failover and TLS were written alongside, so it has them too, and
 `./dev port` there keeps three copies unless told otherwise. Its data folders do not open in later commits.
 
 On a 32-core virtual machine that ran nothing else, three runs a row:

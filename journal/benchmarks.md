@@ -1,6 +1,6 @@
 # Benchmarks: one instrument for every shape and system
 
-Until now only the port had been timed, and its traffic is kind to us: every event falls on one of a hundred tags a second.
+At first only the port had been timed, and its traffic is kind to us: every event falls on one of a hundred tags a second.
 All figures here are single runs of 4 or 5 s, with logs in memory, on 12 cores of a 32-core virtual machine whose load average was between 25 and 115. They show ratios, not the product's speed.
 
 ## The scoreboard
@@ -26,17 +26,10 @@ lack any report. That is a limit of the check, and the test now uses a shape tha
 
 The other shapes took at most 2.5 times the cores and 3.5 times the memory, and `publish`, `tail` and recovery at most 11 times as long.
 
-**Wide fan-in.** Three designs were weighed on paper. A heap of the inputs' next tags costs a push and a pop for each message, which would slow the port's zones, where all inputs share a tag.
-A list of the events that are ready, refilled by one pass, helps the engine but not replay or recovery. A tree of *lower bounds* over blocks of 16 inputs needs to hear only of a new message, since
-`known` and a queue's first tag otherwise only rise, and where all inputs share a tag it is one pass, as before. With it ("Find a wide federate's next event without a pass over its inputs", 2db4fc4) `hub` had a p50 of 4 ms, and later 1 ms.
-The random federations of the tests have little fan-in, so it was also built once with a tree for every federate and blocks of one: 2,000 seeds against the sequential reference and 1,000 in the simulator passed.
-A federate still takes the full pass while it has a timeout pending, and for an output that is in a loop or that only some inputs trigger.
-
-**Loops.** With a binary search and one pass to set them all up ("Make many loops cost in proportion to their number", a33fcc9), 1,000 rings went from p50 28 ms and 1.94 cores to 16 ms and 1.35, back to back.
-3,000 still overload one thread a node. The profile is now flat: each ring still makes and sends whole reports of its own.
+[Wide fan-in and many loops](fan-in-and-loops.md) has the cures for the first two.
 
 **What is linear and still dear.** A shard commits as soon as it has anything. With tags that do not line up, 25,000 messages a second took 3.5 cores and 31,000 packets a second, and ten times as many took 4.9.
-Three fifths of the samples were in the kernel, most of them in waking threads.
+Three fifths of the samples were in the kernel, most of them in waking threads. [Sealing](sealing.md#tags-that-are-not-aligned) has what was done about it.
 
 ## The peers
 
@@ -82,8 +75,4 @@ lead the profile. A likely cause is that a stage which is behind goes on reading
 |---|---|---|
 | `plan`, `check` | Ten times the machines on the same 100 nodes took about 10 times the CPU. With ten times the nodes too it was 9.5 and 17 times in two tries. | Nothing. |
 | `verify`, `replay`, `history` | 16, 20 and 12.5 times by the clock. By profile samples on equal histories, 12.8 and 13.5: the same functions, waiting for memory once 15,000 federates leave the cache. | A replay fetches ahead. A later run gave 13.1, 11.3 and 8.3 times by the clock, and 13.5, 13.1 and 11.8 in CPU time. |
-| `cycles --size 3000` | Each ring was a dozen pieces of heap, and its reports were 8 bytes a count. | One piece, and varints: 263 to 192 MB/s, and a worst lag of 2.1 s for 3.4 s. It still overloads. |
-| A wide federate with a timeout | Three passes over all inputs at each tag. | They use the tree. Checked against the sequential reference, and 500 simulator seeds, with a tree for every federate. Not timed. |
 | The cost of a step | 71% of `Engine::record_effects`, the costliest function, was one read of the federate's spec. | A flag beside its other state. Two side-by-side runs of the port on one node showed no gain beyond their noise: 0.94 and 1.04 cores before, 1.01 and 1.00 after. |
-
-An output that is in a loop, or that only some inputs trigger, still takes the pass.

@@ -26,15 +26,3 @@ The larger window was not kept, since on a slow path it would put 17 ms of catch
 
 - **On one disk it still does not recover within 6 s**, before or after. Catching up at three times the clock is 1.5 GB/s for that disk.
 - Sources run a second ahead while the links are still being set up, and those queues take most of the time. Holding them back would also hold back federates that wait for nobody, so it was not built.
-
-## Batches for tags that are not aligned
-
-Each tag had a batch of its own. Now a batch stays open for up to 1 ms if another tick is due within that time and no client waits for it. One run each:
-
-| | Cores, before and after | Packets a second | p50, ms |
-|---|---|---|---|
-| `hub --size 200` | 1.93, 1.42 | 30,300, 11,900 | 0.5, 0.9 |
-| `jitter --size 50` | 2.73, 2.14 | 38,800, 13,700 | 0.6, 1.4 |
-| The port, `--unaligned` | 4.07, 4.05 | | 1.5, 2.2 |
-
-The port gains nothing. The first version also counted deadlines as ticks, and a run with 1 ms of delay fell to 96.8% on time with it.

@@ -22,7 +22,7 @@ The port at scale 1 on 8 nodes, logs in memory, three seeds, run in turn on 16 c
 
 ## The choice
 
-Replay as it goes lost, and is removed. The guess was that it would buy a shorter gap with its cores. It bought none: followers share a thread with a leader, so their replay slowed the live work, and the thread that
+Replay as it goes lost, and 470efcf removes it. The guess was that it would buy a shorter gap with its cores. It bought none: followers share a thread with a leader, so their replay slowed the live work, and the thread that
 took over had less time to spare for catching up. It also runs users' code on three nodes at once.
 
 The other two cannot be told apart here. Replay on suspicion stays, because the overlap can only matter more for a shard that is slower to replay than these, which take an eighth of the port each. That has not been measured.

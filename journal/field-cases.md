@@ -24,11 +24,11 @@ had not drained 6 ms after the stop tag. Links now acknowledge at once when the 
 - Memory seemed to grow with a backlog: 38 KB after a minute and 180 KB after ten. That was the bookkeeping for the simulator's
   8 KiB segments. With a real node's segment size it is 29 KB and 32 KB, beside 5.4 MB on disk.
 - A federate that wrote an output for each action of its tardy handler passed in the simulator and was quarantined on real
-  nodes, where five tardy messages came in one burst and their actions shared a tag. The SDK's page now says so.
+  nodes, where five tardy messages came in one burst and their actions shared a tag. Each now gets [a microstep of its own](ordering.md#a-microstep-for-each-tardy-message).
 
-## Left open
+## A full disk
 
-A sole copy whose disk is full loses nothing, but stays stuck after its receiver has taken the backlog, until someone makes room.
+A sole copy whose disk was full lost nothing, but stayed stuck after its receiver had taken the backlog. [The quota](quota.md) now falls as the disk fills.
 
 ## Real processes without wall-clock bounds
 

@@ -14,13 +14,15 @@ may be minutes behind its neighbour, and the head of the queue would have to be 
 
 **A thread or coroutine for each federate.** Rejected: a switch costs about as much as the whole allowance.
 
-**Sweeps over an agenda.** Chosen. Federates are numbered in topological order, and a bit says that one has something new to look at.
+**Sweeps over an agenda.** Chosen (083b0b9). Federates are numbered in topological order, and a bit says that one has something new to look at.
 A sweep visits the set bits in order and runs one tag of each. A sender comes before its receivers, so a whole tick of the port is one sweep
 in which nearly every federate is visited once. Alarms share pages of a calendar, so 20,000 timers at one instant are one tree node.
 One tag for each visit keeps a federate with a backlog from starving the rest.
 
-A visit reads all of the federate's inputs. A tournament tree would make that logarithmic, but the port's widest federates get all of their
-inputs at once, where the scan is the cheaper. Very wide federates with unrelated tags will pay for this.
+At first a visit read all of the federate's inputs. A tournament tree would make that logarithmic, but the port's widest federates get all of their
+inputs at once, where the scan is the cheaper. Very wide federates with unrelated tags paid so much for this that they [got a tree after all](fan-in-and-loops.md).
+
+As built, the port on one node takes about 0.7 cores with its log. [Waiting for memory](waiting-for-memory.md) has where that goes, and the [sequential reference](sequential-reference.md) the faults that were found.
 
 ## Timeouts
 

@@ -5,15 +5,6 @@
 With `--pinned`, a node that was cut off for 10 s hurt bystanders when it came back: 97-99% of their decisions were on time. Three backlogs ran at once, each with the priority of live work.
 Its sensors caught up and sent 10 s of readings that could only be tardy. Other shards read their logs for its drives. And they fed its copies, in bursts of 2 MiB.
 
-## Fewer batches
-
-Simulator seed 7088226 left a follower behind for good, with a shard that wrote 16,000 entries a second. A batch now follows the last by 0.25 ms for each one that is still waiting, up to 1 ms (97afc97).
-On the simulator of that day, the seed went from 954,484 entries and no recovery in 30 s to 4,290 entries and a complete stop after 1.1 s. A seed means another run now.
-
-A limit of two batches in flight was not built: the third would miss the sync that it can share today. What the spacing adds to the brakes' lag was not measured by itself.
-
-The simulator's P3 check took the time of writing an entry for the time of its steps. It now allows for the open batch: 1.1 ms after the last entry, or longer only with a freeze or a handover.
-
 ## Overtaking
 
 Only the last of these was built (07a8055).

@@ -28,7 +28,7 @@ cut takes a hop from the maxwait of a whole zone.
 | 10, 1,000 | **k-way, 3%** | 1.11 | 145 | 11 | 3 |
 | 10, 1,000 | k-way, 10% | 1.19 | 153 | 19 | 231 |
 
-On 4 and 8 nodes neither method is clearly better.
+On 4 and 8 nodes neither method is clearly better. Recursive bisection is in d4a85f6, and bc40ccc replaces it.
 
 ## Packing a hot zone
 

@@ -64,5 +64,5 @@ then throw the shard away and replay it.
 
 ## Quotas
 
-We expected a full receiver to stop its sender's timers. It does not: it takes one more window of up to 16 MiB, and the sender's log then grows past its own quota.
-A sender pauses only for a receiver that is absent, since two shards that pause for each other would never wake.
+We expected a full receiver to stop its sender's timers. It did not: it took one more window of up to 16 MiB, and the sender's log then grew past its own quota.
+A sender paused only for a receiver that was absent, since two shards that pause for each other would never wake. [Making the quota hold](quota.md) has the cure.

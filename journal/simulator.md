@@ -161,7 +161,7 @@ A seed takes about 45 ms of CPU. The hunt used seeds 1 to 50,000. The first fres
 | 100,000 (7000001..7100000) at 8385dbb, after every fix | 0 | 1, since fixed |
 
 That one is seed 7088226, a failure of liveness. Its follower does not catch up within 30 s with a shard that writes 16,000 entries a second, which looks like the kind described
-above but was not traced. Sealing fewer, larger batches while earlier ones wait cured it (overtaking.md).
+above but was not traced. Sealing fewer, larger batches while earlier ones wait cured it ([sealing](sealing.md)).
 
 | Reached in 5000001..5100000 | |
 |---|---|

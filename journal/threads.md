@@ -42,7 +42,7 @@ Scale 1 on four nodes and twelve cores, 8 s each, one run a row:
 
 The first guess was that workers blocked, on the mapped file of release times or on a lock. Sampling their state every
 2 ms never found one waiting anywhere but in epoll. They are simply full: with three copies each also replays two other
-shards, and a profile has ordering and replay on top, with sockets far down. The one disk is the other limit. It takes
+shards, and a profile has ordering and replay on top, with sockets far down. (Followers [no longer do](failover.md).) The one disk is the other limit. It takes
 550 MB/s of writes, and the report's reading of the logs adds about as much. `up --threads` trades cores for latency; its
 default stays 1, so that the plan does not depend on the machine.
 

@@ -28,8 +28,8 @@ not the federate's fan-in, which is 584 at the ledger.
 **A timeout goes round a loop once.** In the port a zone feeds a yard chain that feeds the zone 200 ms later. Followed
 without limit, one timeout would make every later tick on that grid uninformed.
 
-**Release samples go through a shared mapping**, as distances between federates under a common tag and time. They survive
-SIGKILL and need no system call. Lags are rounded up, so rounding never makes a late decision timely.
+**Release samples go through a shared mapping**, as distances between federates under a common tag and time. They need
+no system call, and what is written survives SIGKILL. The writing later moved to [a thread of its own](holds.md#when-the-disk-stalls). Lags are rounded up, so rounding never makes a late decision timely.
 
 ## What went wrong
 

@@ -14,7 +14,7 @@ The price is up to 3 ms more at each hop to such a worker.
 ## Feeding the third copy less often: built, and removed
 
 A commit needs one follower. So the other got its entries once a heartbeat, and at once when an answer was 4 ms overdue; whichever answered first then became the prompt one.
-The commit is "Feed the third copy once a heartbeat while commits are quick" (5a62a9e).
+The commit is "Feed the third copy once a heartbeat while commits are quick" (5a62a9e), and 2ecef60 removes it.
 
 | Cores, with and without | |
 |---|---|
@@ -23,11 +23,11 @@ The commit is "Feed the third copy once a heartbeat while commits are quick" (5a
 | With leases, the same way | 2.49, 2.50 and 2.74, 2.72 and 2.64, 2.72 |
 
 The guess was a tenth of the CPU. It saved 3%, and nothing once leases had followers write in groups anyway. Lag was the same. That does not pay for making a stalled follower cost 4 ms.
-Packets were not counted, so it may be worth another look where they are scarce.
+Packets were not counted. On one-core machines they proved to be what is scarce, and [a form of it came back](scale.md#what-the-machines-were-short-of) (e0db18f).
 
 The first version held up to 32 entries whatever the shard needed. Under random faults (seed 791) leadership then never went back to the planned copy. It passed once the leader held back
 no more than a quarter of what the shard needs, so the likely cause is that it trimmed what that copy still lacked.
 
 ## What is left
 
-`--unaligned` is healthy, with a p99.9 of 5 to 6 ms, but takes 4.3 to 4.5 cores against 2.5 to 2.7. Its ticks fall at 200 phases, so its batches are presumably many and small.
+`--unaligned` is healthy, with a p99.9 of 5 to 6 ms, but takes 4.3 to 4.5 cores against 2.5 to 2.7. Its ticks fall at 200 phases, so its batches are presumably many and small. [Sharing batches](sealing.md#tags-that-are-not-aligned) did not help it.

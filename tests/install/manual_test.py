@@ -12,6 +12,7 @@ from pages import anchors_of, blocks_of, spans_of
 from scratch import BUILD, SOURCE, ScratchTest
 
 MANUAL = sorted(SOURCE.glob("docs/*.md"))
+JOURNAL = sorted(SOURCE.glob("journal/*.md"))
 FOLDERS = ["bench", "examples", "packaging", "python", "tests"]
 PAGES = [SOURCE / "README.md", *MANUAL, *(page for name in FOLDERS for page in (SOURCE / name).rglob("*.md"))]
 BLOCKS = [block for page in PAGES for block in blocks_of(page)]
@@ -34,7 +35,7 @@ def links_of(page):
 class ManualTest(ScratchTest):
     def test_every_link_leads_somewhere(self):
         broken = []
-        for page in [*PAGES, *SOURCE.glob("journal/*.md")]:
+        for page in [*PAGES, SOURCE / "CHANGELOG.md", *JOURNAL]:
             for link in links_of(page):
                 path, _, anchor = link.partition("#")
                 target = page.parent / path if path else page

@@ -1,0 +1,38 @@
+# When a batch is sealed
+
+## The problem
+
+At first a shard sealed a batch as soon as it had anything. But a commit costs 0.1 to 0.2 ms of CPU [whatever its size](log.md#the-real-log), and a packet or two for each copy.
+Holding a batch open saves those, and adds to the lag of all that is in it. One fixed spacing was [tried on one-core machines](scale.md#what-the-machines-were-short-of): it did as well in one pair of runs
+and worse in another, and it delays a shard that is idle. So each rule holds a batch only where there is a sign that this pays.
+
+| A batch stays open | For | Commit | Figures |
+|---|---|---|---|
+| In a bulk shard beside busy ones with deadlines | 10 ms | d09ea10 | [Three copies on one disk](one-disk.md#what-was-tried) |
+| While earlier ones wait | 0.25 ms for each, up to 1 ms | 97afc97 | Below |
+| If nobody awaits it | 25 ms | af252b4, 4da95d5 | [Scale](scale.md#what-the-machines-were-short-of) |
+| Under a lease on a small host, while one is on its way | A hop at most | af252b4, c616304 | [Scale](scale.md#what-the-machines-were-short-of), [leases](leases.md#round-trips-that-are-not-free) |
+| If another tick is about to come | Up to 1 ms | 6262394 | Below |
+
+Three of them were first too wide. Bulk spacing beside any shard with deadlines slowed small federations, one batch at a time on every host made a hop take 6-8 ms of its 4 under delay, and the last rule counted deadlines as ticks.
+
+## While earlier ones wait
+
+Simulator seed 7088226 left a follower behind for good, with a shard that wrote 16,000 entries a second. A batch now follows the last by 0.25 ms for each one that is still waiting, up to 1 ms (97afc97).
+On the simulator of that day, the seed went from 954,484 entries and no recovery in 30 s to 4,290 entries and a complete stop after 1.1 s. A seed means another run now.
+
+A limit of two batches in flight was not built: the third would miss the sync that it can share today. What the spacing adds to the brakes' lag was not measured by itself.
+
+The simulator's P3 check took the time of writing an entry for the time of its steps. It now allows for the open batch: 1.1 ms after the last entry, or longer only with a freeze or a handover.
+
+## Tags that are not aligned
+
+Each tag had a batch of its own. Now a batch stays open for up to 1 ms if another tick is due within that time and no client waits for it. One run each:
+
+| | Cores, before and after | Packets a second | p50, ms |
+|---|---|---|---|
+| `hub --size 200` | 1.93, 1.42 | 30,300, 11,900 | 0.5, 0.9 |
+| `jitter --size 50` | 2.73, 2.14 | 38,800, 13,700 | 0.6, 1.4 |
+| The port, `--unaligned` | 4.07, 4.05 | | 1.5, 2.2 |
+
+The port gains nothing. The first version also counted deadlines as ticks, and a run with 1 ms of delay fell to 96.8% on time with it.

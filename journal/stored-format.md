@@ -1,0 +1,28 @@
+# Freezing the stored format
+
+## The problem
+
+The format is the fields of about a hundred structs, encoded in order. So adding a field to a plan or a note changes it, and no test noticed, because each wrote its data with the code that then read it.
+The [baseline's](baseline.md) folders stopped opening in just that way, under the same version number.
+
+## What pins it
+
+| Option | Verdict |
+|---|---|
+| A schema language with field numbers | Not built. It would allow fields to be added, but a number for each field undoes the [packing of notes](one-disk.md#fewer-bytes). |
+| Expected bytes for each record, written by hand | Not built. It says nothing of whether a node can go on from them. |
+| **Folders that real nodes wrote** | They cover whatever a run really does, from the label to the replay. But a short run has no quarantine and no overtaken range. |
+| **A list of every stored struct's fields** | The compiler gives the names, so it costs one small test, and it covers the rare records. It cannot see a changed meaning or a reordered enum. |
+
+The last two are both kept. The folders are an archive, since they are 75 MB of mostly zeros and compress to 0.23 MB.
+
+A folder's tags count from a date, so a test of it could pass this year and fail the next, or on a host whose clock is behind. The writer therefore sets the nodes' clocks back by 3,000 days.
+Every run of the test is then a restart after eight years or more. The one timer skips, or the killed folders would have all those ticks to catch up.
+
+There are no keys in it: nodes on loopback need none, and a certificate would expire.
+
+## What checking each file found
+
+- The readings of `--measure`, the release samples and the mark of a staged change had no version. They have one now.
+- **`verify` passed a log of a later format.** Its reader expected any error but damage to come from a node that was trimming, and took the log for empty. The same went for a log that could not be opened.
+  Now only a trim, a cut or a missing log is passed over.
