@@ -13,14 +13,14 @@ from harrowgate.driver import number_from
 from harrowgate.processes import BUILD
 
 from .interfaces import GROUPS
-from .ours import Failure, run_shape
+from .ours import run_shape
 from .peers import DRIVERS
 from .plots import draw
 from .port_settings import COLUMNS, SETTINGS, run_setting
 from .shapes import SHAPES
 from .side_by_side import CORES, SYSTEMS, WORKLOADS, compare, loads
 from .tables import RUN, Table, growth, plain
-from .trial import Figures, Trial
+from .trial import Failure, Figures, Trial
 
 
 def parser_for(command: str, about: str | None, seconds: int, epilog: str = "") -> argparse.ArgumentParser:
@@ -88,9 +88,8 @@ def shapes(arguments: list[str]) -> bool:
     runs = record(options, run_all())
     if options.scaling:
         keys = ["cores", "peak_rss_mib", "packets_per_second", "bytes_per_second"]
-        print("", *(growth(small["shape"], small, large, keys) for small,
-                    large in zip(runs[::2], runs[1::2])),
-              sep="\n")
+        print("", *(growth(small["shape"], small, large, keys)
+                    for small, large in zip(runs[::2], runs[1::2])), sep="\n")
     return not any(run["failure"] for run in runs)
 
 
@@ -142,8 +141,8 @@ def interfaces(arguments: list[str]) -> bool:
 
 def peers(arguments: list[str]) -> bool:
     parser = parser_for("peers", f"Runs the same workloads on each system, on the same {CORES} cores.", 4,
-                        "\n".join(["systems:", *(f"  {key:13} {each.title}" for key,
-                                                 each in SYSTEMS.items())]))
+                        "\n".join(["systems:", *(f"  {key:13} {each.title}"
+                                                 for key, each in SYSTEMS.items())]))
     add = parser.add_argument
     add("systems", nargs="*", type=one_of(list(SYSTEMS)), metavar="SYSTEM", help="[all that are built]")
     add("--only", action="append", choices=WORKLOADS, help="this workload; repeatable [all]")
@@ -151,8 +150,8 @@ def peers(arguments: list[str]) -> bool:
         help="run a once, with N pipelines [search]")
     add("--plots", type=Path, metavar="DIR", help="draw the results here")
     options = parser.parse_args(arguments)
-    unbuilt = [key for key,
-               each in SYSTEMS.items() if each.peer and not (DRIVERS / each.peer.driver).exists()]
+    unbuilt = [key for key, each in SYSTEMS.items()
+               if each.peer and not (DRIVERS / each.peer.driver).exists()]
     for key in set(unbuilt) & set(options.systems):
         parser.error(f"the driver for {key} is not built; see bench/README.md")
     systems = options.systems or [key for key in SYSTEMS if key not in unbuilt]

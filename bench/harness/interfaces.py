@@ -14,9 +14,10 @@ from harrowgate import files
 from harrowgate.layout import lay_out
 from harrowgate.processes import BUILD, TAGWARDEN, start
 
-from .ours import PORT_MACHINES, TEMPLATES, Failure, write_federation
+from .ours import TEMPLATES, write_federation
+from .port import PORT_MACHINES
 from .shapes import pipelines
-from .trial import Figures, Trial
+from .trial import Failure, Figures, Trial
 
 HISTORY_SECONDS = 3
 

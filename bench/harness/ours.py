@@ -1,30 +1,23 @@
 """Runs a shape on a local Tagwarden cluster."""
 
-import contextlib
 import dataclasses
-import io
 import json
 import string
 import subprocess
 from pathlib import Path
 
-from harrowgate import driver
 from harrowgate.files import write_table
 from harrowgate.processes import EXIT_SUSPENDED, start
 
 from .board import Board
+from .port import PORT_MACHINES, run_port
 from .shapes import SHAPES, Workload
-from .trial import MS, Figures, Loopback, Trial
+from .trial import Failure, Figures, Loopback, Trial
 
 TEMPLATES = Path(__file__).resolve().parent.parent / "shapes"
-PORT_MACHINES = 3000
 FROM_REPORT = ("federates", "nodes", "copies", "messages_per_second", "cores", "peak_rss_mib",
                "ready_seconds",
                "timeouts", "tardy", "hold_overruns", "data_bytes", "progress_bytes", "copy_bytes")
-
-
-class Failure(Exception):
-    """A run gave no figures. The text names the cause."""
 
 
 def write_federation(workload: Workload, trial: Trial, folder: Path) -> tuple[Path, Board]:
@@ -66,18 +59,12 @@ def run_workload(workload: Workload, trial: Trial) -> Figures:
         return figures(json.loads(text), score, loopback.rates(trial.seconds), failure)
 
 
-def run_port(machines: int, trial: Trial, cluster: dict[str, int]) -> Figures:
-    """Its answers are checked by the verifier and against the ledger's own totals."""
-    with trial.folders() as (logs, _), contextlib.redirect_stdout(io.StringIO()):
-        loopback = Loopback()
-        code, report = driver.run([
-            f"--scale={machines / PORT_MACHINES}", f"--seed={trial.seed}", f"--data={logs}",
-            f"--for={trial.end_ns // MS}ms", "--verify", *(f"--{key}={value}" for key,
-                                                           value in cluster.items())])
-        if not report:
-            raise Failure("the port did not run")
-        return figures(report, report["budgets"]["avoid"] | {"wrong": report["verify"]["violations"]},
-                       loopback.rates(trial.seconds), f"its driver exited with {code}" if code else "")
+def run_machines(machines: int, trial: Trial, cluster: dict[str, int]) -> Figures:
+    loopback = Loopback()
+    report, failure = run_port(trial, [f"--scale={machines / PORT_MACHINES}",
+                                       *(f"--{key}={value}" for key, value in cluster.items())])
+    return figures(report, report["budgets"]["avoid"] | {"wrong": report["verify"]["violations"]},
+                   loopback.rates(trial.seconds), failure)
 
 
 def figures(report: Figures, score: Figures, network: Figures, failure: str) -> Figures:
@@ -89,10 +76,9 @@ def run_shape(name: str, size: int, trial: Trial, cluster: dict[str, int]) -> Fi
     lay_out = SHAPES[name].workload
     if lay_out:
         workload = lay_out(size, trial)
-        run = run_workload(dataclasses.replace(
-            workload, nodes=cluster.get("nodes", workload.nodes), copies=cluster.get("copies",
-                                                                                     workload.copies),
-            threads=cluster.get("threads", workload.threads)), trial)
+        nodes, copies, threads = (cluster.get(key, getattr(workload, key))
+                                  for key in ("nodes", "copies", "threads"))
+        run = run_workload(dataclasses.replace(workload, nodes=nodes, copies=copies, threads=threads), trial)
     else:
-        run = run_port(size, trial, cluster)
+        run = run_machines(size, trial, cluster)
     return {"shape": name, "size": size, "seed": trial.seed, "seconds": trial.seconds} | run

@@ -15,9 +15,8 @@ from pathlib import Path
 from harrowgate.processes import BUILD
 
 from .board import ALWAYS, Board, Sheet
-from .ours import Failure
 from .shapes import OUTAGES_MS, fault_at_ms
-from .trial import MS, SECOND, Figures, Loopback, Trial
+from .trial import MS, SECOND, Failure, Figures, Loopback, Trial
 
 DRIVERS = BUILD / "peers" / "bin"
 DDS_SETTINGS = Path(__file__).resolve().parent.parent / "peers" / "cyclonedds.xml"

@@ -1,13 +1,8 @@
 """Runs the port in calm and under each fault that it has to stand, with every message checked."""
 
-import json
-import subprocess
-import tempfile
-from pathlib import Path
+import dataclasses
 
-from harrowgate.processes import BUILD
-
-from .ours import Failure
+from .port import ROOT, run_port
 from .tables import Column, plain, share
 from .trial import Figures, Trial
 
@@ -56,17 +51,8 @@ COLUMNS: list[Column] = [
 
 def run_setting(name: str, trial: Trial) -> Figures:
     lasts, arguments = SETTINGS[name]
-    root = BUILD.parent
-    lossy = [str(root / "tools/lossy"), "1%"] if name == "loss" else []
-    with tempfile.TemporaryDirectory(prefix="port-", dir=trial.data) as folder:
-        file = Path(folder) / "report.json"
-        done = subprocess.run([
-            *lossy, root / "examples/port/run",
-            f"--seed={trial.seed}", f"--for={trial.seconds + lasts:g}s", f"--data={folder}/data", "--verify",
-            f"--report={file}", *arguments], capture_output=True, text=True, check=False)
-        if not file.exists() or not (text := file.read_text()):
-            raise Failure(f"the port did not run: {done.stderr}")
-    report = json.loads(text)
+    lossy = [str(ROOT / "tools/lossy"), "1%"] if name == "loss" else []
+    report, failure = run_port(dataclasses.replace(trial, seconds=trial.seconds + lasts), arguments, lossy)
     avoid, yard, incidents = report["budgets"]["avoid"], report["budgets"]["yard"], report["incidents"]
     return {
         **report, **avoid, "setting": name, "bystanders": avoid.get("bystander_on_time"),
@@ -77,4 +63,4 @@ def run_setting(name: str, trial: Trial) -> Figures:
         "held_p99_ms": report["holds"].get("p99_ms"),
         "overruns": " ".join(f"{each['count']} {cause}"
                              for cause, each in report["holds"]["overruns"].items()),
-        "failure": done.stderr.strip().splitlines()[-1] if done.returncode else ""}
+        "failure": failure}

@@ -13,6 +13,10 @@ SECOND = 1000 * MS
 Figures = dict[str, Any]
 
 
+class Failure(Exception):
+    """A run gave no figures. The text names the cause."""
+
+
 @dataclass(frozen=True)
 class Trial:
     seed: int
