@@ -1,5 +1,6 @@
 #include "native/client.hpp"
 
+#include "base/json.hpp"
 #include "client/status_json.hpp"
 #include "client/stop.hpp"
 #include "config/load.hpp"
@@ -31,8 +32,7 @@ std::pair<Addresses, std::string> read_cluster(const Path& file) {
 std::string status(const Addresses& addresses, const Path& identity, Duration timeout) {
   return interruptibly([=] {
     client::Operator federation{addresses, {.timeout = timeout, .identity = identity}};
-    return client::status_json(federation, federation.survey())
-        .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    return json_line(client::status_json(federation, federation.survey()));
   });
 }
 

@@ -1,12 +1,11 @@
 #include "audit/listing.hpp"
 
+#include "base/json.hpp"
 #include "module/json.hpp"
 #include "skew/text.hpp"
 
 namespace tw::audit {
 namespace {
-
-Listing::Json to_json(Tag tag) { return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}}; }
 
 Listing::Json to_json(history::Offset offset) {
   if (offset.bound == forever) return {{"offset_ns", nullptr}, {"bound_ns", nullptr}};
@@ -105,7 +104,7 @@ Listing::Json Listing::connection(std::uint32_t federate, std::uint32_t input) c
 void Listing::on(const history::Step& step) {
   if (!wanted("step", step.federate)) return;
   list("step", step.federate,
-       {{"tag", to_json(step.tag)}, {"phase", step.second_phase ? 2 : 1}, {"consumed", step.consumed}});
+       {{"tag", tag_json(step.tag)}, {"phase", step.second_phase ? 2 : 1}, {"consumed", step.consumed}});
 }
 
 void Listing::on(const history::Emit& emit) {
@@ -118,7 +117,7 @@ void Listing::on(const history::Emit& emit) {
   if (name.empty()) name = wiring_.spec().channel_name(emit.channel);
   list("message", writer,
        {{"output", name},
-        {"tag", to_json(emit.tag)},
+        {"tag", tag_json(emit.tag)},
         {"value", module::to_json(wiring_.type(writer).outputs[port].schema, emit.payload)}});
 }
 
@@ -127,7 +126,7 @@ void Listing::on(const history::Effect& effect) {
   Json details = connection(effect.federate, effect.input);
   const std::uint16_t port = wiring_.federate(effect.federate).inputs[effect.input].port;
   details.update(
-      {{"tag", to_json(effect.tag)},
+      {{"tag", tag_json(effect.tag)},
        {"tardy", effect.tardy},
        {"value", module::to_json(wiring_.type(effect.federate).inputs[port].schema, effect.payload)}});
   list("effect", effect.federate, details);
@@ -136,15 +135,16 @@ void Listing::on(const history::Effect& effect) {
 void Listing::on(const history::Timeout& timeout) {
   if (!wanted("timeout", timeout.federate)) return;
   Json details = connection(timeout.federate, timeout.input);
-  details.update(
-      {{"tag", to_json(timeout.event)}, {"from", to_json(timeout.from)}, {"until", to_json(timeout.until)}});
+  details.update({{"tag", tag_json(timeout.event)},
+                  {"from", tag_json(timeout.from)},
+                  {"until", tag_json(timeout.until)}});
   list_late("timeout", timeout.federate, details);
 }
 
 void Listing::on(const history::Tardy& tardy) {
   if (!wanted("tardy", tardy.federate)) return;
   Json details = connection(tardy.federate, tardy.input);
-  details.update({{"intended", to_json(tardy.intended)}, {"delivered", to_json(tardy.delivered)}});
+  details.update({{"intended", tag_json(tardy.intended)}, {"delivered", tag_json(tardy.delivered)}});
   details["verdict"] = skew::to_text(tardy.verdict);
   details["passage"] = passage_.sender == none ? Json() : to_json(passage_);
   list_late("tardy", tardy.federate, details);
@@ -154,7 +154,7 @@ void Listing::on(const history::Overrun& overrun) {
   if (!wanted("overrun", overrun.federate)) return;
   list_late(
       "overrun", overrun.federate,
-      {{"tag", to_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}});
+      {{"tag", tag_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}});
 }
 
 void Listing::on(const history::MaxwaitChange& change) {
@@ -170,7 +170,7 @@ void Listing::on(const history::Skip& skip) {
 }
 
 void Listing::on(const history::Quarantine& quarantine) {
-  list("quarantine", quarantine.federate, {{"tag", to_json(quarantine.tag)}, {"reason", quarantine.reason}});
+  list("quarantine", quarantine.federate, {{"tag", tag_json(quarantine.tag)}, {"reason", quarantine.reason}});
 }
 
 void Listing::on(const history::Release& release) { list("release", release.federate, Json::object()); }
@@ -180,7 +180,7 @@ void Listing::on(const history::Resume& resume) {
   list("leader", none, {{"node", resume.node}, {"term", resume.term}});
 }
 
-void Listing::on(const history::StopAt& stop) { list("stop", none, {{"tag", to_json(stop.tag)}}); }
+void Listing::on(const history::StopAt& stop) { list("stop", none, {{"tag", tag_json(stop.tag)}}); }
 
 void Listing::on(const history::Gap& gap) {
   list("gap", none, {{"stopped_ns", gap.stopped.count()}, {"resumed_ns", gap.resumed.count()}});

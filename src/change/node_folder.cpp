@@ -3,8 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <random>
-
+#include "base/random.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
 
@@ -91,10 +90,7 @@ storage::Descriptor lock_directory(const fs::path& directory) {
 
 Frozen freeze(const folder::DataFolder& folder) {
   const fs::path file = folder.path() / folder::frozen_file;
-  if (!fs::exists(file)) {
-    std::random_device random;
-    folder::store(file, std::uniform_int_distribution<std::uint64_t>{1}(random), 0);
-  }
+  if (!fs::exists(file)) folder::store(file, random_number(), 0);
   return {folder.node_name(), folder::load<std::uint64_t>(file, 0)};
 }
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "base/text.hpp"
 
 namespace tw::change {
@@ -82,7 +83,7 @@ nlohmann::ordered_json to_json(const Review& review) {
   return {{"refused", review.refused()},
           {"made", review.made},
           {"generation", review.generation},
-          {"stop", {{"time_ns", review.stop.time.count()}, {"microstep", review.stop.microstep}}},
+          {"stop", tag_json(review.stop)},
           {"edits", std::move(edits)},
           {"losses", std::move(losses)},
           {"unclean", review.unclean},

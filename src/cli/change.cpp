@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json.hpp"
 #include "cli/run_options.hpp"
 #include "node/create.hpp"
 
@@ -26,7 +27,7 @@ struct Arguments {
 using Shared = std::shared_ptr<Arguments>;
 
 void tell(const Arguments& arguments, const Json& json, const std::string& text) {
-  fmt::print("{}", arguments.json ? json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n" : text);
+  fmt::print("{}", arguments.json ? json_line(json) + "\n" : text);
 }
 
 void conclude(const Arguments& arguments, const change::Review& review, Json json, const std::string& next) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "base/json.hpp"
 #include "cli/planning_options.hpp"
 #include "config/load.hpp"
 
@@ -49,7 +50,7 @@ void print_json(const Verdict& verdict) {
                 {"shards", verdict.shards},
                 {"nodes", verdict.nodes}});
   }
-  fmt::print("{}\n", out.dump(2, ' ', false, Json::error_handler_t::replace));
+  fmt::print("{}\n", json_indented(out));
 }
 
 void print_text(const std::string& file, const Verdict& verdict) {

@@ -10,8 +10,9 @@
 #include <string>
 #include <vector>
 
+#include "base/json.hpp"
 #include "cli/command.hpp"
-#include "client/status_json.hpp"
+#include "client/operator.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::cli {
@@ -50,13 +51,5 @@ void print_reasons(const std::vector<std::string>& reasons);
 
 /// Prints a line on standard error.
 void remark(const std::string& text);
-
-using client::tag_json;
-
-/// One line of JSON, in which bytes that are not UTF-8 are replaced.
-template <class Json>
-std::string json_line(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
 
 }  // namespace tw::cli

@@ -2,6 +2,7 @@
 
 #include "audit/listing.hpp"
 #include "audit/stored_history.hpp"
+#include "base/json.hpp"
 #include "cli/command.hpp"
 #include "cli/stored_options.hpp"
 
@@ -28,10 +29,8 @@ void list_history(const Options& options) {
     if (std::ranges::none_of(shard.federates,
                              [&](const FederateSpec& one) { return filter.federates[one.id]; }))
       continue;
-    audit::Listing listing{graph, shard, filter, [](const audit::Listing::Json& line) {
-                             fmt::print("{}\n",
-                                        line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-                           }};
+    audit::Listing listing{graph, shard, filter,
+                           [](const audit::Listing::Json& line) { fmt::print("{}\n", json_line(line)); }};
     Index whole = 0;
     Index last = 0;
     history.read(shard.id, [&](ShardId, const storage::Entry& entry) {

@@ -4,6 +4,7 @@
 
 #include "audit/incident_history.hpp"
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "cli/stored_options.hpp"
@@ -22,10 +23,6 @@ struct Options {
   std::size_t list = 0;
   std::size_t trace = 0;
 };
-
-std::string dump(const Json& json) {
-  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
 
 std::vector<report::Tally> read_tallies(audit::IncidentHistory& history, const audit::Graph& graph) {
   std::vector<report::TallyReader> readers;
@@ -60,7 +57,7 @@ void add_to(Json& all, const audit::IncidentHistory& history,
 }
 
 void print_incidents(const Json& all, bool as_json) {
-  if (as_json) return fmt::print("{}\n", dump({{"incidents", all}}));
+  if (as_json) return fmt::print("{}\n", json_line(Json{{"incidents", all}}));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
   for (const Json& incident : all) {
     fmt::print("{}. {}\n", incident["number"].dump(), report::describe_incident(incident));
@@ -119,7 +116,7 @@ void print_one(const Options& options, const Plan& plan, const audit::Graph& gra
     return fmt::print("{}", trace.finish(list_records(options, graph, incident, events_of)));
   }
   for (const std::string& line :
-       list_records(options, graph, incident, options.json ? dump : describe_record))
+       list_records(options, graph, incident, options.json ? json_line<Json> : describe_record))
     fmt::print("{}\n", line);
 }
 

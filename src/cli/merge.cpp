@@ -1,5 +1,6 @@
 #include "gather/merge.hpp"
 
+#include "base/json.hpp"
 #include "cli/run_options.hpp"
 #include "node/fault.hpp"
 #include "report/report.hpp"
@@ -32,7 +33,8 @@ void merge(Options options) {
 
   const nlohmann::ordered_json report = gather::merge(plan, std::move(summaries), options.merging);
   fmt::print("{}{}", report::summary(report), gather::describe_machines(report));
-  if (!options.report.empty() && !(std::ofstream{options.report} << report.dump(2) << '\n' << std::flush))
+  if (!options.report.empty() && !(std::ofstream{options.report} << json_indented(report) << '\n'
+                                                                 << std::flush))
     throw Error("cannot write the report to {}", options.report.string());
   if (report.at("verify").at("violations") != 0) throw Error("the check of this run failed");
 }

@@ -1,6 +1,7 @@
 #include <limits>
 
 #include "cli/connect.hpp"
+#include "client/status_json.hpp"
 #include "operate/status_text.hpp"
 
 namespace tw::cli {

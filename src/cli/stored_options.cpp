@@ -1,6 +1,7 @@
 #include "cli/stored_options.hpp"
 
 #include "config/select.hpp"
+#include "plan/lookup.hpp"
 
 namespace tw::cli {
 
@@ -17,10 +18,7 @@ void add_federates(CLI::App& command, std::vector<std::string>& patterns) {
 }
 
 std::vector<bool> choose_federates(const Plan& plan, const std::vector<std::string>& patterns) {
-  std::vector<std::string> names;
-  names.reserve(plan.placements.size());
-  for (const Placement& place : plan.placements)
-    names.push_back(plan.shards[place.shard].federates[place.federate].name);
+  const std::vector<std::string> names = plan::federate_names(plan);
   std::vector<bool> chosen(names.size(), patterns.empty());
   for (const std::string& pattern : patterns) {
     for (const std::uint32_t id : config::select(names, pattern)) chosen[id] = true;

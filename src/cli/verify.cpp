@@ -5,6 +5,7 @@
 #include "audit/stored_history.hpp"
 #include "audit/verifier.hpp"
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "cli/stored_options.hpp"
@@ -29,7 +30,7 @@ void print_json(const audit::Findings& findings, const std::vector<audit::Output
   for (const auto& [name, messages, digest] : digests)
     json["digests"].push_back(
         {{"output", name}, {"messages", messages}, {"digest", fmt::format("{:016x}", digest)}});
-  fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  fmt::print("{}\n", json_indented(json));
 }
 
 void print_text(const audit::Findings& findings, const std::vector<audit::OutputDigest>& digests) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/json.hpp"
+
 namespace tw::client {
 namespace {
 
@@ -131,8 +133,6 @@ class StatusJson {
 };
 
 }  // namespace
-
-Json tag_json(Tag tag) { return {{"time_ns", tag.time.count()}, {"microstep", tag.microstep}}; }
 
 Json status_json(Operator& federation, const Survey& survey) { return StatusJson{federation, survey}.json(); }
 

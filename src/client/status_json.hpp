@@ -6,8 +6,6 @@
 
 namespace tw::client {
 
-nlohmann::ordered_json tag_json(Tag tag);
-
 /// As `tagwarden status --json` prints it. `federation` is asked for the names of federates.
 nlohmann::ordered_json status_json(Operator& federation, const Survey& survey);
 

@@ -9,6 +9,7 @@
 #include "base/overloaded.hpp"
 #include "config/select.hpp"
 #include "config/suggest.hpp"
+#include "plan/lookup.hpp"
 
 namespace tw::directory {
 namespace {
@@ -120,12 +121,9 @@ struct Directory::Names {
   std::vector<std::string> federates;                                   // By FederateId.
   std::unordered_map<std::string_view, std::vector<FederateId>> banks;  // A bank's ids follow its order.
 
-  explicit Names(const Plan& plan) {
-    federates.reserve(plan.placements.size());
-    for (const Placement& place : plan.placements) {
-      federates.push_back(plan.shards[place.shard].federates[place.federate].name);
-      banks[split_brackets(federates.back()).name].push_back(federates.size() - 1);
-    }
+  explicit Names(const Plan& plan) : federates(plan::federate_names(plan)) {
+    for (FederateId id = 0; id < federates.size(); ++id)
+      banks[split_brackets(federates[id]).name].push_back(id);
   }
 };
 

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "plan/planner.hpp"
 #include "plan/summary.hpp"
 
@@ -17,9 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration longest_overrun = 5ms;  // What a federate may hold a tag past its maxwait.
 constexpr std::uint64_t wanted_socket_buffer = 2U << 20U;
 
-std::string short_text(Duration duration) {
-  return fmt::format("{:.2f} ms", std::chrono::duration<double, std::milli>{duration}.count());
-}
+std::string short_text(Duration duration) { return fmt::format("{:.2f} ms", in_ms(duration)); }
 
 std::string text_of(const Spread& spread) {
   return fmt::format("p50 {}, p99 {}, p99.9 {}, worst {}", short_text(spread.p50), short_text(spread.p99),

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/units.hpp"
 #include "node/priority.hpp"
 
 namespace tw::doctor {
@@ -124,8 +125,7 @@ Readings measure(const fs::path& folder, Duration length) {
                     .socket_buffer_bytes = socket_buffer_bytes()};
 
   ScratchFile file{existing};
-  readings.disk_bytes_per_second =
-      file_bytes / std::chrono::duration<double>{file.write_and_sync(0, file_bytes)}.count();
+  readings.disk_bytes_per_second = file_bytes / in_seconds(file.write_and_sync(0, file_bytes));
 
   // Both at once, as in a node: a disk's interrupts can delay timers.
   const Steady::time_point until = Steady::now() + length;

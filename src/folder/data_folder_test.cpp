@@ -5,9 +5,9 @@
 
 #include <fstream>
 
+#include "base/scratch_directory.hpp"
 #include "folder/files.hpp"
 #include "storage/sim/log_rig.hpp"
-#include "storage/sim/scratch_directory.hpp"
 #include "storage/state_file.hpp"
 
 namespace tw::folder {
@@ -46,7 +46,7 @@ class Folder : public testing::Test {
 
   static void overwrite(const fs::path& file, std::string_view text) { std::ofstream{file} << text; }
 
-  storage::ScratchDirectory scratch;
+  ScratchDirectory scratch;
   fs::path data = scratch.path() / "data";
   fs::path north = data / "north";
   fs::path south = data / "south";

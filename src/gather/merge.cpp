@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/scratch_directory.hpp"
 #include "report/build.hpp"
 
 namespace tw::gather {
@@ -10,24 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
-
-class ScratchFolder {
- public:
-  ScratchFolder() : path_(fs::temp_directory_path() / "tagwarden-XXXXXX") {
-    if (::mkdtemp(path_.data()) == nullptr) throw Error("cannot create {}: {}", path_, std::strerror(errno));
-  }
-  ~ScratchFolder() {
-    std::error_code ignored;
-    fs::remove_all(path_, ignored);
-  }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ScratchFolder& operator=(const ScratchFolder&) = delete;
-
-  [[nodiscard]] fs::path path() const { return path_; }
-
- private:
-  std::string path_;
-};
 
 void check_and_sort(const Plan& plan, std::vector<Summary>& summaries) {
   std::ranges::sort(summaries, {}, &Summary::node);
@@ -146,7 +129,7 @@ Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions&
   }
   compare_links(plan, digests, run.stop_completed, findings);
 
-  const ScratchFolder scratch;
+  const ScratchDirectory scratch;
   run.releases = scratch.path();
   history::ReleaseWriter releases{run.releases};
   for (const Summary& summary : summaries)

@@ -1,6 +1,7 @@
 #include "gather/usage.hpp"
 
 #include "base/error.hpp"
+#include "base/units.hpp"
 #include "folder/packed_file.hpp"
 #include "storage/sealed.hpp"
 
@@ -57,7 +58,7 @@ Usage usage_within(const std::vector<Reading>& readings, report::Span span) {
     add_growth(usage.used, before.used, after.used);
     const auto packets = static_cast<double>(usage.used.packets - packets_before);
     usage.peak_packets_per_second =
-        std::max(usage.peak_packets_per_second, packets / report::seconds(after.time - before.time));
+        std::max(usage.peak_packets_per_second, packets / in_seconds(after.time - before.time));
     usage.peak_rss_bytes = std::max(usage.peak_rss_bytes, after.peak_rss_bytes);
     usage.peak_sockets = std::max(usage.peak_sockets, after.sockets);
     if (after.ready_after != forever) usage.ready_after = std::max(usage.ready_after, after.ready_after);
@@ -68,7 +69,7 @@ Usage usage_within(const std::vector<Reading>& readings, report::Span span) {
 nlohmann::ordered_json to_json(const Usage& usage) {
   return {{"cores", usage.cores()},
           {"peak_rss_mib", static_cast<double>(usage.peak_rss_bytes) / (1U << 20U)},
-          {"ready_seconds", report::seconds(usage.ready_after)},
+          {"ready_seconds", in_seconds(usage.ready_after)},
           {"sockets", usage.peak_sockets},
           {"commits_per_second", usage.rate(usage.used.commits)},
           {"packets_per_second", usage.rate(usage.used.packets)},

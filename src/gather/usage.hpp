@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/units.hpp"
 #include "report/spans.hpp"
 
 namespace tw::gather {
@@ -61,7 +62,7 @@ struct Usage {
   Duration ready_after{};  // The longest.
 
   [[nodiscard]] double rate(std::uint64_t count) const {
-    return covered > Duration{} ? static_cast<double>(count) / report::seconds(covered) : 0;
+    return covered > Duration{} ? static_cast<double>(count) / in_seconds(covered) : 0;
   }
   [[nodiscard]] double cores() const { return rate(used.cpu_ns) / std::nano::den; }
 };

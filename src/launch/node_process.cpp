@@ -77,7 +77,7 @@ Duration NodeProcess::cpu_time() const {
 
 shard::Counters NodeProcess::counters() const {
   shard::Counters total = earlier_counters_;
-  node::add(total, counters_);
+  total += counters_;
   return total;
 }
 
@@ -91,7 +91,7 @@ void NodeProcess::read() {
       if (const auto* counters = std::get_if<shard::Counters>(&bulletin)) {
         // Only a node that has restarted itself counts less than before.
         if (counters->batches < counters_.batches || counters->copy_bytes < counters_.copy_bytes)
-          node::add(earlier_counters_, counters_);
+          earlier_counters_ += counters_;
         counters_ = *counters;
       }
       handlers_.bulletin(bulletin);
@@ -111,7 +111,7 @@ void NodeProcess::reap() {
   while (::wait4(pid_, &status, 0, &usage) < 0 && errno == EINTR) continue;
   pid_ = 0;
   earlier_cpu_time_ += to_duration(usage.ru_utime) + to_duration(usage.ru_stime);
-  node::add(earlier_counters_, std::exchange(counters_, {}));
+  earlier_counters_ += std::exchange(counters_, {});
   handlers_.exited(status);
 }
 

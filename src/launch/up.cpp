@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/json.hpp"
 #include "base/text.hpp"
 #include "launch/supervisor.hpp"
 #include "node/system_clock.hpp"
@@ -80,7 +81,7 @@ int up(const Options& options) {
   const nlohmann::ordered_json report = watcher.finish(outcome.record);
   std::filesystem::remove_all(cluster.releases());
   fmt::print("{}", report::summary(report));
-  if (report_file.is_open() && !(report_file << report.dump(2) << '\n' << std::flush)) {
+  if (report_file.is_open() && !(report_file << json_indented(report) << '\n' << std::flush)) {
     throw Error("cannot write the report to {}", options.report.string());
   }
 

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "audit/listing.hpp"
+#include "base/units.hpp"
 #include "report/spans.hpp"
 #include "skew/text.hpp"
 
@@ -12,7 +13,6 @@ namespace tw::metrics {
 namespace {
 
 using prometheus::MetricType;
-using report::seconds;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
 class Exposition {
@@ -46,7 +46,7 @@ class Exposition {
 
 void expose(Exposition& out, const Legend::NamedBudget& budget, const BudgetCounts& counts) {
   const Labels labels{{"budget", budget.name}};
-  out.gauge("budget_seconds", "The budget's limit.", labels, seconds(budget.within));
+  out.gauge("budget_seconds", "The budget's limit.", labels, in_seconds(budget.within));
   out.counter("on_time_total", "Releases within their budget.", labels, counts.on_time);
   auto& histogram =
       out.series("lag_seconds", "From a tag to the release of its work.", MetricType::Histogram, labels)
@@ -55,7 +55,7 @@ void expose(Exposition& out, const Legend::NamedBudget& budget, const BudgetCoun
   for (std::size_t bucket = 0; bucket < counts.lags.size(); ++bucket) {
     histogram.sample_count += counts.lags.at(bucket);
     histogram.bucket.push_back({histogram.sample_count, bucket < protocol::lag_bounds.size()
-                                                            ? seconds(protocol::lag_bounds.at(bucket))
+                                                            ? in_seconds(protocol::lag_bounds.at(bucket))
                                                             : std::numeric_limits<double>::infinity()});
   }
 }
@@ -77,7 +77,7 @@ void expose(Exposition& out, const std::string& name, const ClassCounts& counts)
 
 void expose_leader(Exposition& out, const Labels& shard, const protocol::ShardStatus& status) {
   out.gauge("shard_current_copies", "Copies that keep up with the leader.", shard, status.current_copies);
-  out.gauge("shard_lag_seconds", "How long the oldest event has been due.", shard, seconds(status.lag));
+  out.gauge("shard_lag_seconds", "How long the oldest event has been due.", shard, in_seconds(status.lag));
   out.gauge("shard_waiting_federates", "Federates that hold a due event for an input.", shard,
             status.waiting);
   out.gauge("shard_queued_bytes", "Messages queued at federates with a due event.", shard,
@@ -135,8 +135,8 @@ void expose_clock(Exposition& out, const Figures& figures) {
   const history::Offset offset = clock.bearing.offset;
   if (offset.bound == forever) return;
   out.gauge("clock_skew_seconds", "How far the host is ahead of the cluster time.", {},
-            seconds(-offset.value));
-  out.gauge("clock_skew_bound_seconds", "The most by which that may be wrong.", {}, seconds(offset.bound));
+            in_seconds(-offset.value));
+  out.gauge("clock_skew_bound_seconds", "The most by which that may be wrong.", {}, in_seconds(offset.bound));
 }
 
 void expose(Exposition& out, const shard::Counters& traffic) {
@@ -161,10 +161,10 @@ std::string exposition(const NodeFacts& node, const Legend& legend, const std::v
   expose_clock(out, figures);
   expose(out, figures.traffic);
   out.gauge("worker_silence_seconds", "The longest since any worker last reported.", {},
-            seconds(figures.silence));
+            in_seconds(figures.silence));
   out.gauge("drained", "1 while an operator keeps leadership off the node.", {}, node.drained);
   out.gauge("certificate_left_seconds", "Until the node's certificate expires.", {},
-            seconds(node.certificate_left));
+            in_seconds(node.certificate_left));
   return out.text();
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/units.hpp"
 #include "metrics/counts.hpp"
 #include "model/legend.hpp"
 #include "protocol/client_messages.hpp"
@@ -37,7 +38,7 @@ class Recorder {
     BudgetCounts& counts = counts_.budgets[budget_rows_[row.budget]];
     ++counts.lags.at(std::ranges::lower_bound(protocol::lag_bounds, lag) - protocol::lag_bounds.begin());
     counts.on_time += lag <= legend_.budgets[row.budget].within ? 1 : 0;
-    counts.lag_seconds += std::chrono::duration<double>(std::max(lag, Duration{})).count();
+    counts.lag_seconds += in_seconds(std::max(lag, Duration{}));
   }
   ClassCounts& of_class(const ShardSpec& shard, std::uint32_t federate) {
     return row(counts_.classes, row_of(shard, federate).federate_class);

@@ -11,7 +11,7 @@
 
 namespace tw::module {
 
-/// A string's bytes pass unchanged, so dump the result with `error_handler_t::replace`.
+/// A string's bytes pass unchanged, so print the result with base/json.hpp.
 nlohmann::json to_json(const Schema& schema, ByteView bytes);
 
 /// Every field must be given, except optional ones. Unknown fields and numbers out of range are refused.

@@ -1,6 +1,7 @@
 #include "mqtt/payload.hpp"
 
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "config/json_input.hpp"
 #include "module/conform.hpp"
 #include "module/json.hpp"
@@ -60,12 +61,10 @@ std::string write_payload(Format format, const Received& message,
   if (format == Format::raw) return std::string{as_text(bytes.subspan(sizeof(std::uint32_t)))};
   nlohmann::json json = module::to_json(*message.source->schema, bytes);
   if (format == Format::envelope) {
-    json = {{"id", message.id()},
-            {"tag", {{"time_ns", message.tag.time.count()}, {"microstep", message.tag.microstep}}},
-            {"value", std::move(json)}};
+    json = {{"id", message.id()}, {"tag", tag_json(message.tag)}, {"value", std::move(json)}};
     if (expires) json["expires_unix_ms"] = expires->count();
   }
-  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return json_line(json);
 }
 
 }  // namespace tw::mqtt

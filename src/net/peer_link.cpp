@@ -5,6 +5,7 @@
 #include <boost/asio/connect.hpp>
 
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "net/loopback.hpp"
 
 namespace tw::net {
@@ -194,8 +195,7 @@ std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
   const Duration limit = most_clock_error + station_.cluster.max_skew;
   const Time now = station_.now();
   if (welcome.now > now + limit || welcome.now < greeted_at_ - limit) {
-    const double apart =
-        std::chrono::duration<double>(welcome.now).count() - std::chrono::duration<double>(now).count();
+    const double apart = in_seconds(welcome.now) - in_seconds(now);
     return fmt::format("its clock is {:.0f} s {} this host's, and {} is the most allowed; set both clocks",
                        std::abs(apart), apart > 0 ? "ahead of" : "behind", to_text(limit));
   }

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "config/select.hpp"
+#include "plan/lookup.hpp"
 
 namespace tw::node {
 namespace {
@@ -102,11 +103,7 @@ NodeId parse_node(const std::string& text, const Cluster& cluster) {
 }
 
 std::vector<Placement> select_federates(const std::string& pattern, const Plan& plan) {
-  std::vector<std::string> names;
-  names.reserve(plan.placements.size());
-  for (const Placement& place : plan.placements) {
-    names.push_back(plan.shards[place.shard].federates[place.federate].name);
-  }
+  const std::vector<std::string> names = plan::federate_names(plan);
   std::vector<Placement> selected;
   for (const FederateId id : config::select(names, pattern)) selected.push_back(plan.placements[id]);
   return selected;

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "config/load.hpp"
 #include "module/load.hpp"
+#include "plan/lookup.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::node {
@@ -41,22 +42,16 @@ Wire wire(std::uint16_t port, Source source, Delay delay, Duration absent_after)
   return {port, source, delay.after, delay.microstep, absent_after};
 }
 
-const FederateSpec& stored(const Plan& plan, FederateId id) {
-  return plan.shards[plan.placements[id].shard].federates[plan.placements[id].federate];
-}
-
 Source source_of(const Plan& plan, FederateId id, std::uint16_t output, std::uint32_t slot) {
-  return {plan.placements[id].shard, stored(plan, id).outputs[output].first_channel + slot};
+  return {plan.placements[id].shard, plan::spec_of(plan, id).outputs[output].first_channel + slot};
 }
 
 void compare_names(const Federation& federation, const Plan& plan, Findings& findings) {
   std::vector<std::string_view> now;
-  std::vector<std::string_view> before;
+  const std::vector<std::string> before = plan::federate_names(plan);
   now.reserve(federation.federates.size());
-  before.reserve(plan.placements.size());
   for (const FederateDecl& federate : federation.federates) now.emplace_back(federate.name);
-  for (FederateId id = 0; id < plan.placements.size(); ++id) before.emplace_back(stored(plan, id).name);
-  if (now == before) return;
+  if (std::ranges::equal(now, before)) return;
   std::set<std::string_view> gone{before.begin(), before.end()};
   for (const std::string_view name : now) {
     if (gone.erase(name) == 0) findings.add("{} is new", name);
@@ -83,7 +78,7 @@ void compare_types(const Federation& federation, const Plan& plan, Findings& fin
   for (FederateId id = 0; id < plan.placements.size(); ++id) {
     const FederateDecl& federate = federation.federates[id];
     const abi::TypeInfo& now = federation.types[federate.type];
-    const abi::TypeInfo& before = plan.shards[plan.placements[id].shard].types[stored(plan, id).type];
+    const abi::TypeInfo& before = plan::shard_of(plan, id).types[plan::spec_of(plan, id).type];
     if (now.name != before.name) {
       findings.add("{} is now of type {}, and was of type {}", federate.name, now.name, before.name);
     } else if (compared.insert(federate.type).second) {
@@ -95,8 +90,8 @@ void compare_types(const Federation& federation, const Plan& plan, Findings& fin
 void compare_settings(const Federation& federation, const Plan& plan, Findings& findings) {
   for (FederateId id = 0; id < plan.placements.size(); ++id) {
     const FederateDecl& now = federation.federates[id];
-    const FederateSpec& before = stored(plan, id);
-    const ShardSpec& shard = plan.shards[plan.placements[id].shard];
+    const FederateSpec& before = plan::spec_of(plan, id);
+    const ShardSpec& shard = plan::shard_of(plan, id);
     findings.compare(now.params, before.params, "params", now.name);
     findings.compare(now.timers, before.timers, "timers", now.name);
     findings.compare(now.deadline, before.deadline, "deadline", now.name);

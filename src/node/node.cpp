@@ -241,7 +241,7 @@ void Node::tell(const Bulletin& bulletin) {
 
 void Node::tell_counters() {
   shard::Counters total;
-  for (const auto& [number, worker] : workers_) add(total, worker.counters());
+  for (const auto& [number, worker] : workers_) total += worker.counters();
   tell(total);
   if (meter_) meter_->tick(total);
 }

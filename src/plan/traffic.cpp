@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/units.hpp"
+
 namespace tw::plan {
 namespace {
 
@@ -56,7 +58,7 @@ double tag_rate(const Topology& topology, const Traffic& traffic, FederateId id,
   double rate = least_rate;
   const std::vector<TimerSpec>& specs = topology.federate(id).timers;
   for (std::size_t timer = 0; timer < specs.size(); ++timer) {
-    const double period = std::chrono::duration<double>{specs[timer].period}.count();
+    const double period = in_seconds(specs[timer].period);
     if ((timers & abi::bit(timer)) != 0 && period > 0) rate = std::max(rate, 1 / period);
   }
   for (const ConnectionId incoming : topology.incoming(id)) {

@@ -1,5 +1,6 @@
 #include "report/budgets.hpp"
 
+#include "base/units.hpp"
 #include "report/blindness.hpp"
 #include "report/bystanders.hpp"
 #include "report/lags.hpp"
@@ -77,14 +78,11 @@ class BudgetFigures::Figures {
   }
 
   [[nodiscard]] nlohmann::ordered_json to_json() const {
-    nlohmann::ordered_json json{{"within_ms", milliseconds(within_)},
-                                {"owed", owed_},
-                                {"on_time", on_time_},
-                                {"informed", informed_},
-                                {"missing", owed_ - released_},
-                                {"timed_by_clients", timed_by_clients_}};
+    nlohmann::ordered_json json{{"within_ms", in_ms(within_)},  {"owed", owed_},
+                                {"on_time", on_time_},          {"informed", informed_},
+                                {"missing", owed_ - released_}, {"timed_by_clients", timed_by_clients_}};
     json.update(quantiles(lags_));
-    json["longest_gap_ms"] = milliseconds(longest_gap_);
+    json["longest_gap_ms"] = in_ms(longest_gap_);
     json["bystander_owed"] = bystander_owed_;
     json["bystander_on_time"] = bystander_on_time_;
     if (recovered_ != forever) {

@@ -5,6 +5,7 @@
 #include "audit/describe.hpp"
 #include "audit/listing.hpp"
 #include "base/text.hpp"
+#include "base/units.hpp"
 
 namespace tw::report {
 namespace {
@@ -34,8 +35,9 @@ Totals totals(const std::vector<Tally>& tallies, Time from, Time until) {
 double messages_per_second(const std::vector<Tally>& tallies, Span measured) {
   const Time from = slice_of(measured.first + slice_width - Duration{1});
   const Time until = slice_of(measured.last);
-  return until <= from ? 0
-                       : static_cast<double>(totals(tallies, from, until).messages) / seconds(until - from);
+  return until <= from
+             ? 0
+             : static_cast<double>(totals(tallies, from, until).messages) / in_seconds(until - from);
 }
 
 Json to_json(const Plan& plan, const std::vector<Incident>& incidents) {
@@ -86,19 +88,19 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
       {"federates", federates},
       {"nodes", plan.cluster.nodes.size()},
       {"copies", copies},
-      {"seconds", seconds(length)},
+      {"seconds", in_seconds(length)},
       {"started_ns", run.started.count()},
       {"stopped_ns", run.stopped.count()},
       {"messages_per_second", messages_per_second(tallies, measured)},
       {"cores", run.cores},
       {"peak_rss_mib", static_cast<double>(run.peak_rss_bytes) / (1U << 20U)},
-      {"ready_seconds", seconds(run.ready_after)},
+      {"ready_seconds", in_seconds(run.ready_after)},
       {"timeouts", counted.lateness.timeouts},
       {"tardy", counted.lateness.tardy},
       {"hold_overruns", counted.holds.overrun_count()},
       {"holds", report::to_json(counted.holds)},
       {"warm_up",
-       {{"seconds", seconds(measured.first - run.started)},
+       {{"seconds", in_seconds(measured.first - run.started)},
         {"timeouts", left_out.lateness.timeouts},
         {"tardy", left_out.lateness.tardy},
         {"hold_overruns", left_out.holds.overrun_count()}}},

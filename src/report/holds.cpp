@@ -4,6 +4,7 @@
 
 #include "audit/listing.hpp"
 #include "audit/wiring.hpp"
+#include "base/units.hpp"
 
 namespace tw::report {
 
@@ -46,8 +47,8 @@ Json to_json(const Holds& holds) {
 
   json["overruns"] = Json::object();
   for (const auto& [cause, some] : holds.overruns) {
-    json["overruns"][std::string{audit::to_text(cause)}] = {
-        {"count", some.count}, {"max_ms", milliseconds(to_lag(to_code(some.longest)))}};
+    json["overruns"][std::string{audit::to_text(cause)}] = {{"count", some.count},
+                                                            {"max_ms", in_ms(to_lag(to_code(some.longest)))}};
   }
   return json;
 }

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/units.hpp"
 #include "report/incidents.hpp"
 #include "skew/text.hpp"
 
@@ -19,8 +20,8 @@ Json to_json(const Plan& plan, const Incident& incident) {
           {"node_name", plan.cluster.nodes.at(incident.node).name},
           {"timeouts", lateness.timeouts},
           {"tardy", lateness.tardy},
-          {"from_s", seconds(lateness.tags.first)},
-          {"until_s", seconds(lateness.tags.last)},
+          {"from_s", in_seconds(lateness.tags.first)},
+          {"until_s", in_seconds(lateness.tags.last)},
           {"direct_timeouts", incident.direct_timeouts},
           {"verdicts", verdicts}};
 }

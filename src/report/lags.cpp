@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/units.hpp"
 #include "history/releases.hpp"
 
 namespace tw::report {
@@ -30,8 +31,6 @@ Duration to_lag(LagCode code) {
   return code <= fine_codes ? code * release_grain : fine_limit + (code - fine_codes) * coarse_grain;
 }
 
-double milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>{duration}.count(); }
-
 nlohmann::ordered_json quantiles(const std::vector<std::uint64_t>& counts) {
   const std::uint64_t total = std::reduce(counts.begin(), counts.end());
   const auto quantile = [&](double share) -> nlohmann::ordered_json {
@@ -39,7 +38,7 @@ nlohmann::ordered_json quantiles(const std::vector<std::uint64_t>& counts) {
     const auto rank = static_cast<std::uint64_t>(std::ceil(share * static_cast<double>(total)));
     LagCode code = 0;
     for (std::uint64_t seen = counts[0]; seen < rank;) seen += counts[++code];
-    return milliseconds(to_lag(code));
+    return in_ms(to_lag(code));
   };
   return {{"p50_ms", quantile(0.5)},
           {"p99_ms", quantile(0.99)},

@@ -21,7 +21,6 @@ inline constexpr LagCode never_released = std::numeric_limits<LagCode>::max();
 
 LagCode to_code(Duration lag);
 Duration to_lag(LagCode code);
-double milliseconds(Duration duration);
 /// `p50_ms`, `p99_ms`, `p999_ms` and `max_ms`, from how many had each code. They are null if none had any.
 nlohmann::ordered_json quantiles(const std::vector<std::uint64_t>& counts);
 

@@ -20,6 +20,4 @@ struct Span {
 /// A set of instants, in nanoseconds.
 using Spans = boost::icl::interval_set<Time::rep, std::less, boost::icl::right_open_interval<Time::rep>>;
 
-inline double seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
-
 }  // namespace tw::report

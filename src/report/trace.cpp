@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/json.hpp"
 #include "report/incident_records.hpp"
 
 namespace tw::report {
@@ -39,7 +40,7 @@ class Track {
                      {"id2", {{"local", id_}}},
                      {"ts", std::chrono::duration<double, std::micro>{reached_}.count()},
                      {"args", details}};
-    text_ += (text_.empty() ? "" : ",\n") + event.dump(-1, ' ', false, Json::error_handler_t::replace);
+    text_ += (text_.empty() ? "" : ",\n") + json_line(event);
   }
 
   NodeId process_;

@@ -4,12 +4,13 @@
 
 #include <array>
 
+#include "base/units.hpp"
+
 namespace tw::skew {
 
 std::string to_text(history::Offset offset) {
-  using Milliseconds = std::chrono::duration<double, std::milli>;
-  return fmt::format("{:.2f} ms (+/- {:.2f}) {}", std::abs(Milliseconds{offset.value}.count()),
-                     Milliseconds{offset.bound}.count(), offset.value < Duration{} ? "behind" : "ahead of");
+  return fmt::format("{:.2f} ms (+/- {:.2f}) {}", std::abs(in_ms(offset.value)), in_ms(offset.bound),
+                     offset.value < Duration{} ? "behind" : "ahead of");
 }
 
 std::string_view to_text(history::Verdict verdict) {

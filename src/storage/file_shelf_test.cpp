@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "storage/sim/scratch_directory.hpp"
+#include "base/scratch_directory.hpp"
 
 namespace tw::storage {
 namespace {

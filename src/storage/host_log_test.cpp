@@ -7,11 +7,11 @@
 #include <atomic>
 #include <thread>
 
+#include "base/scratch_directory.hpp"
 #include "storage/log_reader.hpp"
 #include "storage/sim/log_rig.hpp"
-#include "storage/sim/scratch_directory.hpp"
+#include "storage/sim/write_log.hpp"
 #include "storage/waiter.hpp"
-#include "storage/write_log.hpp"
 
 namespace tw::storage {
 namespace {

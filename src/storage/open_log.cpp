@@ -1,7 +1,6 @@
 #include "storage/open_log.hpp"
 
-#include <random>
-
+#include "base/random.hpp"
 #include "storage/log_writer.hpp"
 #include "storage/read_ahead.hpp"
 
@@ -177,11 +176,7 @@ class DiskLog final : public Log {
 }  // namespace
 
 void create_log(Disk& disk, std::optional<std::uint64_t> id) {
-  if (!id) {
-    std::random_device random;
-    id = std::uniform_int_distribution<std::uint64_t>{}(random);
-  }
-  StateFile::create(disk, *id);
+  StateFile::create(disk, id ? *id : random_number());
 }
 
 bool has_log(Disk& disk) {

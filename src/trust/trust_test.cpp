@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "storage/sim/scratch_directory.hpp"
+#include "base/scratch_directory.hpp"
 #include "tagwarden/codec.hpp"
 #include "trust/authority.hpp"
 #include "trust/packet_cipher.hpp"
@@ -53,7 +53,7 @@ class Trust : public testing::Test {
   [[nodiscard]] fs::path file(const Holder& holder) const { return identity_file(keys_, holder); }
   [[nodiscard]] auto load(const Holder& holder) const { return std::make_shared<Credentials>(file(holder)); }
 
-  storage::ScratchDirectory scratch_;
+  ScratchDirectory scratch_;
   fs::path keys_ = scratch_.path() / "keys";
   Authority authority_{keys_};
   Holder quay_ = node_holder("quay");

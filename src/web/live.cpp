@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/units.hpp"
 #include "report/lags.hpp"
 #include "report/spans.hpp"
 
@@ -18,14 +19,14 @@ double rounded(double number) { return std::round(number * 1000) / 1000; }
 
 Json lag_json(const metrics::BudgetCounts& counts, double share) {
   const std::optional<Duration> lag = metrics::quantile(counts, share);
-  return lag ? Json(rounded(report::milliseconds(*lag))) : Json();
+  return lag ? Json(rounded(in_ms(*lag))) : Json();
 }
 
 std::uint64_t misses(const metrics::BudgetCounts& counts) { return total(counts.lags) - counts.on_time; }
 
 double per_second(std::uint64_t count, const Trend::Round& round) {
   if (round.until <= round.from) return 0;
-  return rounded(static_cast<double>(count) / report::seconds(round.until - round.from));
+  return rounded(static_cast<double>(count) / in_seconds(round.until - round.from));
 }
 
 struct NodeSummary {
@@ -79,7 +80,7 @@ Json budgets_json(const Trend& trend) {
       const metrics::BudgetCounts then =
           found == round.counts.budgets.end() ? metrics::BudgetCounts{} : *found;
       rounds.push_back(
-          {rounded(report::seconds(round.until)), lag_json(then, 0.5), lag_json(then, 0.999), misses(then)});
+          {rounded(in_seconds(round.until)), lag_json(then, 0.5), lag_json(then, 0.999), misses(then)});
     }
     all.push_back({{"id", counts.id},
                    {"released", total(counts.lags)},
@@ -125,18 +126,17 @@ Json nodes_json(const client::Survey& survey, const Trend& trend) {
     if (!clock.alarms.empty()) summary.troubles.emplace_back("its clock is past max_skew from a peer's");
     const history::Offset offset = clock.bearing.offset;
     const char* state = node.drained ? "drained" : "up";
-    all.push_back(
-        {{"state", summary.troubles.empty() ? state : "troubled"},
-         {"note", summary.troubles.empty() ? "" : summary.troubles.front()},
-         {"restart_risk", risks[id].value_or("")},
-         {"leads", summary.leads},
-         {"copies", summary.copies},
-         {"federates", summary.federates},
-         {"lag_ms", rounded(report::milliseconds(summary.lag))},
-         {"backlog", summary.backlog},
-         {"quota_used", rounded(summary.quota_used)},
-         {"skew_ms", offset.bound == forever ? Json() : Json(rounded(report::milliseconds(-offset.value)))},
-         {"sent_per_second", std::lround(trend.sent_bytes_per_second(id))}});
+    all.push_back({{"state", summary.troubles.empty() ? state : "troubled"},
+                   {"note", summary.troubles.empty() ? "" : summary.troubles.front()},
+                   {"restart_risk", risks[id].value_or("")},
+                   {"leads", summary.leads},
+                   {"copies", summary.copies},
+                   {"federates", summary.federates},
+                   {"lag_ms", rounded(in_ms(summary.lag))},
+                   {"backlog", summary.backlog},
+                   {"quota_used", rounded(summary.quota_used)},
+                   {"skew_ms", offset.bound == forever ? Json() : Json(rounded(in_ms(-offset.value)))},
+                   {"sent_per_second", std::lround(trend.sent_bytes_per_second(id))}});
   }
   return all;
 }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/units.hpp"
 #include "report/lags.hpp"
 
 namespace tw::web {
@@ -36,7 +37,7 @@ struct Edge {
   bool delayed = true;
 };
 
-Json wait_json(Duration wait) { return wait == forever ? Json() : Json(report::milliseconds(wait)); }
+Json wait_json(Duration wait) { return wait == forever ? Json() : Json(in_ms(wait)); }
 
 Json to_json(const std::string& name, const Class& group) {
   constexpr std::array kinds{"federate", "sink", "ingress"};
@@ -80,7 +81,7 @@ Json outline(const Plan& plan, const audit::Graph& graph, const Legend& legend) 
                              {"delayed", edge.delayed}});
   }
   for (const Legend::NamedBudget& budget : legend.budgets)
-    json["budgets"].push_back({{"name", budget.name}, {"within_ms", report::milliseconds(budget.within)}});
+    json["budgets"].push_back({{"name", budget.name}, {"within_ms", in_ms(budget.within)}});
   for (const NodeSpec& node : plan.cluster.nodes) json["nodes"].push_back(node.name);
   return json;
 }

@@ -1,5 +1,6 @@
 #include "web/trend.hpp"
 
+#include "base/units.hpp"
 #include "report/spans.hpp"
 
 namespace tw::web {
@@ -15,7 +16,7 @@ void Trend::add(NodeId node, const protocol::Reading& reading, Time now) {
   metrics::add(open_.counts, since);
   if (now - last.sent_at < std::chrono::milliseconds{500}) return;
   const std::uint64_t sent = reading.sent_bytes - std::min(last.sent_bytes, reading.sent_bytes);
-  last.sent_per_second = static_cast<double>(sent) / report::seconds(now - last.sent_at);
+  last.sent_per_second = static_cast<double>(sent) / in_seconds(now - last.sent_at);
   last.sent_bytes = reading.sent_bytes;
   last.sent_at = now;
 }

@@ -1,5 +1,7 @@
 #include "web/watch.hpp"
 
+#include "base/json.hpp"
+#include "base/units.hpp"
 #include "operate/why.hpp"
 #include "web/live.hpp"
 #include "web/outline.hpp"
@@ -9,9 +11,7 @@ namespace {
 
 constexpr const char* json_type = "application/json";
 
-Response reply(const Json& json) {
-  return {.body = json.dump(-1, ' ', false, Json::error_handler_t::replace), .type = json_type};
-}
+Response reply(const Json& json) { return {.body = json_line(json), .type = json_type}; }
 
 std::string address_of(const NodeSpec& node) { return client::Address{node.host, node.port}.text(); }
 
@@ -91,9 +91,9 @@ Json Watch::live() {
   update_survey();
   regroup();
   return {{"ready", true},
-          {"now_s", report::seconds(site_.now())},
-          {"round_s", report::seconds(poller_.round())},
-          {"recent_s", report::seconds(recent_span)},
+          {"now_s", in_seconds(site_.now())},
+          {"round_s", in_seconds(poller_.round())},
+          {"recent_s", in_seconds(recent_span)},
           {"measured", !trend_.rounds().empty()},
           {"healthy", survey_.healthy()},
           {"budgets", budgets_json(trend_)},
@@ -108,7 +108,7 @@ Response Watch::answer(const Request& request) {
   if (request.path == "/api/live") return reply(live());
   if (request.path == "/api/outline") {
     Json json = outline(plan_, graph_, legend_);
-    json.update({{"served_by", site_.node}, {"origin_s", report::seconds(site_.topology.origin)}});
+    json.update({{"served_by", site_.node}, {"origin_s", in_seconds(site_.topology.origin)}});
     return reply(json);
   }
   if (request.path == "/api/why")

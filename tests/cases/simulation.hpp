@@ -1,10 +1,10 @@
 #pragma once
 
+#include "base/scratch_directory.hpp"
 #include "cases/federations.hpp"
 #include "client/stop_tally.hpp"
 #include "module/load.hpp"
 #include "sim/cluster.hpp"
-#include "storage/sim/scratch_directory.hpp"
 
 namespace tw::cases {
 
@@ -79,7 +79,7 @@ class Simulation : public testing::TestWithParam<std::uint32_t> {
   }
 
   abi::Catalog catalog_ = module::load(CASES_MODULE);
-  std::optional<storage::ScratchDirectory> folder_;
+  std::optional<ScratchDirectory> folder_;
   std::optional<sim::Cluster> cluster_;
 };
 

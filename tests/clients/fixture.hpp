@@ -64,7 +64,8 @@ inline void charge(Publisher& publisher, std::int64_t first, std::int64_t last) 
 
 class BooksTest : public ProcessTest {
  protected:
-  void create(std::uint32_t nodes, std::string_view federation = two_ledgers) {
+  /// Writes a cluster file with free ports.
+  Cluster write_cluster(std::uint32_t nodes) {
     Cluster cluster = config::local_cluster(nodes);
     cluster.copies = copies_;
     for (NodeSpec& node : cluster.nodes) {
@@ -72,6 +73,11 @@ class BooksTest : public ProcessTest {
       addresses_.push_back(fmt::format("{}:{}", node.host, node.port));
     }
     write("cluster.toml", config::cluster_file_text(cluster));
+    return cluster;
+  }
+
+  void create(std::uint32_t nodes, std::string_view federation = two_ledgers) {
+    write_cluster(nodes);
     write("books.toml", fmt::format("module = \"{}\"\n{}", module_, federation));
     Program& init = start({"init", "books.toml", "--cluster=cluster.toml", "--start-in=0s"});
     if (init.exit_code() != 0) throw std::runtime_error(init.err());

@@ -8,12 +8,12 @@
 #include <semaphore>
 
 #include "audit/stored_history.hpp"
+#include "base/scratch_directory.hpp"
 #include "cli/command.hpp"
 #include "folder/data_folder.hpp"
 #include "module/load.hpp"
 #include "sim/cluster.hpp"
-#include "storage/sim/scratch_directory.hpp"
-#include "storage/write_log.hpp"
+#include "storage/sim/write_log.hpp"
 
 namespace tw::cli {
 namespace {
@@ -110,7 +110,7 @@ class Stored : public testing::Test {
   }
 
   Plan plan_;
-  std::optional<storage::ScratchDirectory> data_;
+  std::optional<ScratchDirectory> data_;
   std::vector<std::vector<storage::Entry>> logs_;
   Placement source_;
   Placement mixer_;

@@ -10,9 +10,9 @@
 #include <random>
 #include <thread>
 
+#include "base/scratch_directory.hpp"
 #include "storage/log_reader.hpp"
 #include "storage/open_log.hpp"
-#include "storage/sim/scratch_directory.hpp"
 
 namespace tw::storage {
 namespace {
@@ -158,7 +158,7 @@ int main(int argc, char** argv) {
   app.add_flag("--read-behind", load.read_behind, "Keep reading old entries meanwhile");
   CLI11_PARSE(app, argc, argv);
   try {
-    const tw::storage::ScratchDirectory scratch{load.directory};
+    const tw::ScratchDirectory scratch{load.directory};
     tw::storage::measure_commits(scratch.path(), load);
     tw::storage::measure_reading(scratch.path() / "0");
   } catch (const tw::Error& error) {

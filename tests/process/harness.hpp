@@ -17,6 +17,8 @@
 #include <sstream>
 #include <thread>
 
+#include "base/scratch_directory.hpp"
+
 namespace tw::test {
 
 namespace fs = std::filesystem;
@@ -68,19 +70,12 @@ class Program {
 
 class ProcessTest : public testing::Test {
  protected:
-  ProcessTest() {
-    std::string name = fs::temp_directory_path() / "tagwarden-test-XXXXXX";
-    folder_ = ::mkdtemp(name.data());
-    write_federation();
-  }
+  ProcessTest() { write_federation(); }
 
   ~ProcessTest() override {
     for (const Program& program : programs_) {
       if (HasFailure()) fmt::print("--- process {} ---\n{}", program.pid(), program.err());
     }
-    programs_.clear();
-    std::error_code ignored;
-    fs::remove_all(folder_, ignored);
   }
 
   /// Each federate is on another node than the one before it, as far as there are nodes.
@@ -147,7 +142,8 @@ within = "50ms"
     return count;
   }
 
-  fs::path folder_;
+  ScratchDirectory scratch_;
+  fs::path folder_ = scratch_.path();
   std::list<Program> programs_;
 };
 

@@ -26,17 +26,6 @@ inline Crate crate(std::int64_t number) {
 
 class DepotFixture : public BooksTest {
  protected:
-  /// Writes a cluster file with free ports.
-  Cluster write_cluster() {
-    Cluster cluster = config::local_cluster(depot_nodes);
-    for (NodeSpec& node : cluster.nodes) {
-      node.port = ports_.emplace_back(io_).number();
-      addresses_.push_back(fmt::format("{}:{}", node.host, node.port));
-    }
-    write("cluster.toml", config::cluster_file_text(cluster));
-    return cluster;
-  }
-
   Program& start_node(NodeId node, Arguments more = {}) {
     more.insert(more.begin(), {"node", "depot.toml", "--data=data", fmt::format("--name=node{}", node),
                                "--no-realtime", "--measure"});

@@ -16,7 +16,7 @@ class Unpacked : public DepotFixture {
     for (const auto& entry : fs::directory_iterator{folder_ / name})
       fs::rename(entry, folder_ / entry.path().filename());
     fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
-    write_cluster();
+    write_cluster(depot_nodes);
   }
 
   void expect_sound(Arguments arguments) {

@@ -44,7 +44,7 @@ class Depot : public DepotFixture {
   void create_folders() {
     fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
     write("depot.toml", federation);
-    const Plan plan = config::prepare(folder_ / "depot.toml", write_cluster()).plan;
+    const Plan plan = config::prepare(folder_ / "depot.toml", write_cluster(depot_nodes)).plan;
     const auto identity = folder::new_identity(folder::fingerprint(plan), (node::wall_time() - age).count());
     fs::create_directory(folder_ / "data");
     for (NodeId node = 0; node < depot_nodes; ++node) {

@@ -1,32 +1,7 @@
 #pragma once
 
-#include <cstdlib>
-#include <filesystem>
-#include <string>
-
-#include "base/error.hpp"
+#include "base/scratch_directory.hpp"
 
 namespace tw::storage {
-
-/// A real directory for a test. It is removed with all that it holds.
-class ScratchDirectory {
- public:
-  explicit ScratchDirectory(const std::filesystem::path& parent = std::filesystem::temp_directory_path()) {
-    std::string name = parent / "tagwarden-XXXXXX";
-    if (::mkdtemp(name.data()) == nullptr) throw Error("cannot make a directory in {}", parent.string());
-    path_ = name;
-  }
-  ScratchDirectory(const ScratchDirectory&) = delete;
-  ScratchDirectory& operator=(const ScratchDirectory&) = delete;
-  ~ScratchDirectory() {
-    std::error_code ignored;
-    std::filesystem::remove_all(path_, ignored);
-  }
-
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
-
+using tw::ScratchDirectory;
 }  // namespace tw::storage

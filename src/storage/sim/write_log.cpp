@@ -1,4 +1,4 @@
-#include "storage/write_log.hpp"
+#include "storage/sim/write_log.hpp"
 
 #include "storage/log_reader.hpp"
 #include "storage/open_log.hpp"
