@@ -152,8 +152,6 @@ void WorkerThread::add(const Copy& copy) {
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
   replica.incidents = copy.incidents.get();
-  // There the kernel's work on packets takes its time from the workers.
-  replica.saves_packets = std::thread::hardware_concurrency() <= 2;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   for (const WorkerAddress holder : copy.spec->copies)
     replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);

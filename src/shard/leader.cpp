@@ -188,8 +188,6 @@ Duration Leader::next_seal_at() {
   const std::size_t waiting = gate_.batch().size();
   if (waiting == 0 || waiting >= batch_bytes) return Duration::min();
   if (!is_awaited()) return sealed_at_ + std::max(seat_.spec.commit_spacing, unawaited_spacing);
-  if (seat_.options.saves_packets && parts_.tables.lease.in_force() && gate_.sealed() > gate_.let_out())
-    return sealed_at_ + seat_.spec.hop;
   // Where tags are not aligned, each would otherwise have a batch and its packets to itself.
   if (const Duration crowded = std::min(seat_.spec.hop / 4, longest_crowded_spacing);
       !has_work_ && !gate_.has_actions() && engine_.next_event() < sealed_time_ + crowded)

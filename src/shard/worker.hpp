@@ -30,8 +30,6 @@ struct ReplicaOptions {
   std::optional<Time> stopped_at;
   /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
   Duration snapshot_interval = std::chrono::seconds{1};
-  /// Under a lease, keep only one batch on its way. That costs up to a round trip at each hop.
-  bool saves_packets = false;
   /// Of the nodes that hold the shard's copies, in the spec's order. A status names them.
   std::vector<std::string> node_names;
   /// It outlives the worker. With none, incidents are kept only for the replay window.

@@ -95,7 +95,6 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
     host(node).log_options = world.scenario.log_options;
   }
   world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
-  world.cluster.options.saves_packets = world.nodes() % 2 == 0;
   mend_network();
   world.cluster.start_all();
 }
