@@ -22,6 +22,7 @@ class Arrivals {
     peer_floor_ = std::max(peer_floor_, head.floor);
     if (head.haste == Haste::never) return;
     due_ = std::min(due_, now + ack_delay(head.haste));
+    prompted_ = prompted_ || head.haste != Haste::lazily;
     repeats_ = 2;
   }
 
@@ -39,6 +40,7 @@ class Arrivals {
     if (repeats_ == 0) return std::nullopt;
     --repeats_;
     due_ = forever;
+    prompted_ = false;
     Acknowledgement ack{.delay = now - highest_at_, .unread = highest_unread_};
     for (auto range = numbers_.all().rbegin(); range != numbers_.all().rend(); ++range) {
       if (ack.ranges.size() == max_ack_ranges || (!ack.ranges.empty() && range->end <= peer_floor_)) break;
@@ -48,6 +50,8 @@ class Arrivals {
   }
 
   [[nodiscard]] Duration due() const { return due_; }
+  /// Whether the peer will soon probe unless the next packet reaches it.
+  [[nodiscard]] bool is_prompted() const { return prompted_; }
 
  private:
   static constexpr std::size_t remembered_ranges = 128;
@@ -60,6 +64,7 @@ class Arrivals {
   Duration highest_unread_{};
   Duration due_ = forever;
   unsigned repeats_ = 0;
+  bool prompted_ = false;
 };
 
 }  // namespace tw::net

@@ -29,6 +29,7 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   first_heard_at_ = std::min(first_heard_at_, now);
   route_.on_heard();
   if (head.ack) on_ack(*head.ack, now, unread);
+  if (head.haste == Haste::now) resend_lost_answer(now);
   if (head.echo) on_echo(*head.echo, now);
   if (head.trial) trial_to_echo_ = std::max(trial_to_echo_, size);
   // The peer may have turned to TCP because it is our datagrams that do not arrive.
@@ -66,6 +67,14 @@ void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) 
   }
   drop_settled();
   give_up_overtaken(now);
+}
+
+/// The peer is probing, and has not acknowledged what should long have reached it.
+void Courier::resend_lost_answer(Duration now) {
+  for (Flight& flight : flights_) {
+    if (now - flight.sent_at < gauge_.answer_time()) return;
+    if (flight.bytes > 0 && flight.wary && !flight.is_hurried() && resend(flight, now)) probe_due_ = true;
+  }
 }
 
 void Courier::on_echo(const Echo& echo, Duration now) {
@@ -112,17 +121,25 @@ void Courier::expire(Duration heard) {
 
 Duration Courier::probe_at() const {
   if (flights_.empty()) return forever;
-  const Flight& oldest = flights_.front();
   if (probes_ > 0) return probed_at_ + gauge_.answer_time() * (1U << std::min(probes_ - 1, most_tries));
-  return std::max(oldest.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(oldest.haste);
+  const auto overdue_at = [this](const Flight& flight) {
+    return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.haste);
+  };
+  const Duration oldest = overdue_at(flights_.front());
+  if (flights_.front().sent_at >= wary_until_) return oldest;
+  const auto hurried = std::ranges::find_if(flights_, &Flight::is_hurried);
+  return hurried == flights_.end() ? oldest : std::min(oldest, overdue_at(*hurried));
 }
 
 /// Resends one packet, whatever the window. Its acknowledgement shows what has become of the others.
 void Courier::probe(Duration now) {
   probed_at_ = now;
   if (++probes_ == most_tries) route_.give_up(now);
-  probe_due_ = outbox_.has_lost() ||
-               std::ranges::any_of(flights_, [&](Flight& it) { return it.bytes > 0 && resend(it, now); });
+  // An answer that nobody has asked for again has most likely arrived.
+  probe_due_ =
+      outbox_.has_lost() ||
+      std::ranges::any_of(flights_, [&](Flight& it) { return it.is_hurried() && resend(it, now); }) ||
+      std::ranges::any_of(flights_, [&](Flight& it) { return it.bytes > 0 && resend(it, now); });
   if (probe_due_) return;
   // All that they carry has arrived in other packets.
   flights_.clear();
@@ -175,28 +192,33 @@ std::optional<Route> Courier::write(Bytes& out, Duration now) {
 Route Courier::write_loads(Bytes& out, Duration now) {
   const std::size_t start = out.size();
   const std::size_t size = std::min(route_.packet_bytes(), std::max(small_packet_bytes, gauge_.window() / 2));
+  const bool is_answer = arrivals_.is_prompted();
   PacketHead head = next_head();
   head.ack = arrivals_.take_ack(now);
   pack(out, head);
-  const bool twice = now < wary_until_ && probes_ == 0 && !gauge_.is_congested();
-  Loads loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
-  if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
-  const Haste haste = haste_for(out.size() - start, now);
-  set_haste(std::span{out}.subspan(start), haste);
   if (flights_.empty()) answered_at_ = now;
-  in_flight_ += out.size() - start;
-  flights_.push_back({head.number, now, forever, out.size() - start, haste, std::move(loads)});
+  Flight& flight = flights_.emplace_back();
+  flight.number = head.number;
+  flight.sent_at = now;
+  flight.wary = now < wary_until_;
+  const bool twice = flight.wary && probes_ == 0 && !gauge_.is_congested();
+  flight.loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
+  if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
+  flight.bytes = out.size() - start;
+  flight.haste = haste_for(flight.bytes, is_answer, now);
+  set_haste(std::span{out}.subspan(start), flight.haste);
+  in_flight_ += flight.bytes;
   return route_.route();
 }
 
-Haste Courier::haste_for(std::size_t bytes, Duration now) {
+Haste Courier::haste_for(std::size_t bytes, bool is_answer, Duration now) {
   unprompted_bytes_ = std::min(unprompted_bytes_, in_flight_) + bytes;
   if (std::exchange(probe_due_, false) ||
       unprompted_bytes_ >= std::min(most_unprompted_bytes, gauge_.window() / 4)) {
     unprompted_bytes_ = 0;
     return Haste::now;
   }
-  return now < wary_until_ ? Haste::soon : Haste::lazily;
+  return now < wary_until_ && !is_answer ? Haste::soon : Haste::lazily;
 }
 
 }  // namespace tw::net

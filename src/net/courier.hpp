@@ -14,7 +14,8 @@ namespace tw::net {
 /// reordered, and delivers each once, in the order of its flow. It does no I/O and reads no clock.
 ///
 /// A packet is resent as soon as a later one is acknowledged, or when its own acknowledgement is overdue.
-/// Acknowledgements wait for a packet that goes back anyway, unless there has lately been loss.
+/// Acknowledgements wait for a packet that goes back anyway, unless there has lately been loss. Even then a
+/// packet that answers a hurried one asks for no hurry: if it is lost, the peer's probe fetches it as soon.
 ///
 /// The owner passes in what has arrived, calls `expire`, then calls `write` until it gives nothing, and does
 /// so again by the time that is `due`.
@@ -57,10 +58,14 @@ class Courier {
     Duration lost_at = forever;  // Set once a later packet is acknowledged.
     std::size_t bytes = 0;       // Zero once it is acknowledged or given up.
     Haste haste = Haste::lazily;
+    bool wary = false;  // There had lately been loss.
     Loads loads;
+
+    [[nodiscard]] bool is_hurried() const { return bytes > 0 && wary && haste != Haste::lazily; }
   };
 
   void on_ack(const Acknowledgement& ack, Duration now, Duration unread);
+  void resend_lost_answer(Duration now);
   void on_echo(const Echo& echo, Duration now);
   void give_up_overtaken(Duration now);
   bool resend(Flight& flight, Duration now);
@@ -71,7 +76,7 @@ class Courier {
 
   PacketHead next_head();
   Route write_loads(Bytes& out, Duration now);
-  Haste haste_for(std::size_t bytes, Duration now);
+  Haste haste_for(std::size_t bytes, bool is_answer, Duration now);
   void be_wary(Duration now);
 
   std::size_t max_frame_bytes_;

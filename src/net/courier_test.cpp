@@ -80,6 +80,7 @@ class Pair {
 
   Path path;
   std::mt19937 random;
+  std::size_t reply_bytes = 0;  // If set, the second end replies to each frame at once.
   std::array<End, 2> ends;
 
  private:
@@ -140,6 +141,7 @@ class Pair {
       ASSERT_TRUE(std::ranges::equal(frame, body_of(label)));
       lags.push_back(now_ - sender.sent_at[label.flow].at(label.place));
       --sender.undelivered;
+      if (packet.from == 0 && reply_bytes > 0) send(1, label.flow, reply_bytes);
     });
   }
 
@@ -177,6 +179,20 @@ TEST(Courier, ALossCostsAFewRoundTrips) {
     pair.tick(2000, 0, size);
     EXPECT_GT(pair.ends[0].dropped, 10);
     EXPECT_LE(pair.worst_lag(0, 500), 9ms);
+  }
+}
+
+TEST(Courier, UnderLossAReplyIsNotAcknowledgedByItselfAndYetIsSoonRepaired) {
+  constexpr std::size_t ticks = 20'000;
+  Pair pair{{.loss = 0.01}};
+  pair.reply_bytes = 20;
+  pair.tick(ticks, 0, 100);
+  EXPECT_GT(pair.ends[1].dropped, 100);
+  EXPECT_LT(pair.ends[0].packets + pair.ends[1].packets, ticks * 22 / 10);
+  for (Pair::End& end : pair.ends) {
+    std::vector<Duration>& lags = end.lags[0];
+    std::ranges::sort(lags);
+    EXPECT_LE(lags[ticks * 999 / 1000], 5ms);
   }
 }
 
