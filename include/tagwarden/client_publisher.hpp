@@ -35,7 +35,8 @@ struct PublisherOptions {
   /// older one. If it is empty, the session ends with the publisher.
   std::string session;
   /// The program sends the session's messages again from the first, in the same order, and those that are
-  /// already saved are passed over. Otherwise every message is a new one.
+  /// already saved are passed over. If they differ from those, the publisher fails, at the first or
+  /// else the last of them. Without this, every message is a new one.
   bool replays = false;
   /// The most that waits to be saved, for each shard.
   std::size_t window_bytes = std::size_t{4} << 20U;
@@ -112,8 +113,8 @@ class Publisher {
   /// Waits until all that was sent is saved.
   virtual void flush() = 0;
 
-  /// How many numbers earlier publishers of this session saved on the port's shard. For a session with one
-  /// port, this is where a restarted program goes on.
+  /// How many numbers earlier publishers of this session saved on the port: a restarted program goes on from
+  /// there.
   virtual std::uint64_t saved_earlier(const RawPort& port) = 0;
 
   /// For each port, the first tag that it can still take, or Tag::never() if its stream has ended. A program
@@ -123,6 +124,11 @@ class Publisher {
 
   /// Flushes, then has the federation forget the session, so that its name starts afresh.
   virtual void close_session() = 0;
+
+  /// With `replays`: all that was passed over has been found equal to what is saved. A port is compared in
+  /// full only once it has had as many messages as before, so after the last flush false means a shorter
+  /// sequence.
+  [[nodiscard]] virtual bool replay_confirmed() const = 0;
 };
 
 }  // namespace tw

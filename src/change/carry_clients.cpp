@@ -12,7 +12,7 @@ void carry_sessions(const Crossing& crossing) {
   std::set<std::string_view> kept;
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
-      for (const auto [federate, items] : session.ports) {
+      for (const auto& [federate, items, digest] : session.ports) {
         const FederateId is =
             crossing.successor(crossing.before.plan().shards[shard.id].federates.at(federate).id);
         if (is == none) continue;
@@ -20,7 +20,7 @@ void carry_sessions(const Crossing& crossing) {
         history::Session& heir = by_shard[place.shard][session.name];
         heir.name = session.name;
         heir.saved += items;
-        heir.ports.push_back({place.federate, items});
+        heir.ports.push_back({place.federate, items, digest});
         kept.insert(session.name);
       }
     }

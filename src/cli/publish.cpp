@@ -77,6 +77,12 @@ class Publication {
     } catch (const MessageRefused& refused) {
       throw Error("line {}: refused: {}", receipts_.line_of(refused.number), refused.what());
     }
+    if (!bad_line && !publisher_->replay_confirmed()) {
+      throw Error(
+          "session \"{}\" has saved more lines than came now, so these cannot be compared with them, and may "
+          "not be saved. Give the whole input again, or a new name for new input",
+          options_.session);
+    }
     if (receipts_.passed_over() > 0) {
       remark(fmt::format("session \"{}\" had already saved {} of the lines, so they were not sent again",
                          options_.session, receipts_.passed_over()));
@@ -153,9 +159,8 @@ void add_publish(CLI::App& app) {
   command.add_option("--input", options->input, "Read this file instead of standard input")
       ->type_name("FILE");
   command
-      .add_option(
-          "--session", options->session,
-          "Names this input. Run again under the same name, it passes over as many lines as are saved")
+      .add_option("--session", options->session,
+                  "Names this input. Run again under the same name, it passes over the lines that are saved")
       ->type_name("NAME");
   options->connect.add_to(command, "10s", "Give up after this long without progress");
   command.footer(R"(Without a port, each line names its own:

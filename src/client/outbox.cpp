@@ -24,34 +24,57 @@ struct PublishHead {
 }  // namespace
 
 void Outbox::add(std::uint64_t number, const protocol::ItemView& item) {
-  if (const auto port = to_pass_.find(item.federate); port != to_pass_.end()) {
-    if (--port->second == 0) to_pass_.erase(port);
-    return passed_.push_back(number);
+  if (differing_port_) return;
+  if (replays_) {
+    const auto port = earlier_.find(item.federate);
+    if (port != earlier_.end() && port->second.passed.items < port->second.saved.items)
+      return pass_over(number, item, port->second);
   }
   const std::size_t before = bytes_.size();
   protocol::put_item(bytes_, item);
   entries_.push_back({number, static_cast<std::uint32_t>(bytes_.size() - before)});
 }
 
-void Outbox::pass_over(const std::vector<history::PortCount>& ports) {
-  for (const auto [federate, items] : ports) {
-    if (items > 0) to_pass_[federate] = items;
+void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier) {
+  if (earlier.passed.items == 0) ++ports_in_doubt_;
+  earlier.passed.add({item.federate, 1, protocol::digest_of(item)});
+  const bool is_last = earlier.passed.items == earlier.saved.items;
+  const std::optional<history::ItemsDigest>& saved = earlier.saved.digest;
+  const history::ItemsDigest passed = earlier.passed.digest.value();
+  if (saved && (passed.first != saved->first || (is_last && passed.sum != saved->sum))) {
+    differing_port_ = item.federate;
+    differing_number_ = number;
+    return;
   }
+  if (is_last) --ports_in_doubt_;
+  passed_.push_back(number);
+}
+
+void Outbox::add_again() {
   const Bytes waiting = std::exchange(bytes_, {});
   ByteView items = waiting;
   for (const Entry& entry : std::exchange(entries_, {})) add(entry.number, protocol::take_item(items));
 }
 
 std::optional<std::uint64_t> Outbox::oldest() const {
-  if (passed_.empty()) return number_at(first_);
-  return std::min(passed_.front(), number_at(first_).value_or(passed_.front()));
+  std::optional<std::uint64_t> oldest = number_at(first_);
+  const auto include = [&](std::uint64_t number) { oldest = std::min(number, oldest.value_or(number)); };
+  if (!passed_.empty()) include(passed_.front());
+  if (differing_port_) include(differing_number_);
+  return oldest;
+}
+
+std::uint64_t Outbox::saved_earlier(std::uint32_t federate) const {
+  const auto port = earlier_.find(federate);
+  return port == earlier_.end() ? 0 : port->second.saved.items;
 }
 
 void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& ports) {
   if (!saved_earlier_) {
     saved_earlier_ = ever_sent_ = saved;
     if (!replays_ || !ports.empty()) first_ = saved + 1;
-    if (replays_) pass_over(ports);
+    for (const history::PortCount& port : ports) earlier_[port.federate] = {port};
+    if (replays_) add_again();
   }
   if (saved < saved_) {
     throw ClientError(fmt::format(

@@ -40,8 +40,14 @@ class Outbox {
 
   [[nodiscard]] std::optional<std::uint64_t> oldest() const;
   [[nodiscard]] std::size_t bytes() const { return bytes_.size() - head_ + entries_.size() * sizeof(Entry); }
-  /// What the session had saved when this publisher first opened it.
-  [[nodiscard]] std::optional<std::uint64_t> saved_earlier() const { return saved_earlier_; }
+  [[nodiscard]] bool ever_opened() const { return saved_earlier_.has_value(); }
+  /// What the session had saved on a port when this publisher first opened it.
+  [[nodiscard]] std::uint64_t saved_earlier(std::uint32_t federate) const;
+
+  /// A port whose replay has turned out to differ from what is saved. The outbox then takes nothing more.
+  [[nodiscard]] std::optional<std::uint32_t> differing_port() const { return differing_port_; }
+  /// No port has been passed over only in part, and so without a comparison, and none differs.
+  [[nodiscard]] bool replay_confirmed() const { return ports_in_doubt_ == 0; }
 
  private:
   struct Entry {
@@ -50,11 +56,20 @@ class Outbox {
     bool skipped = false;
   };
 
-  void pass_over(const std::vector<history::PortCount>& ports);
+  struct Earlier {
+    history::PortCount saved;
+    history::PortCount passed;
+  };
+
+  void pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier);
+  void add_again();
 
   bool replays_;
   // A replay is passed over port by port, since a change may have brought ports together from several shards.
-  std::map<std::uint32_t, std::uint64_t> to_pass_;
+  std::map<std::uint32_t, Earlier> earlier_;
+  std::size_t ports_in_doubt_ = 0;
+  std::optional<std::uint32_t> differing_port_;
+  std::uint64_t differing_number_ = 0;
   std::vector<std::uint64_t> passed_;  // Numbers whose receipts are owed.
   std::deque<Entry> entries_;
   Bytes bytes_;  // The encoded items, from `head_` on.

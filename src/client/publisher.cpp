@@ -150,8 +150,14 @@ class SessionPublisher final : public Publisher {
   std::uint64_t saved_earlier(const RawPort& port) override {
     std::unique_lock lock(mutex_);
     Lane* const lane = route_of(port).lane;
-    wait(lock, [&] { return lane->outbox.saved_earlier() ? nullptr : lane; });
-    return *lane->outbox.saved_earlier();
+    wait(lock, [&] { return lane->outbox.ever_opened() ? nullptr : lane; });
+    return lane->outbox.saved_earlier(route_of(port).federate);
+  }
+
+  [[nodiscard]] bool replay_confirmed() const override {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::all_of(lanes_,
+                               [](const auto& lane) { return lane.second.outbox.replay_confirmed(); });
   }
 
   std::vector<Tag> progress(std::span<const RawPort> ports) override {
@@ -214,12 +220,25 @@ class SessionPublisher final : public Publisher {
     const Route& route = route_of(port);
     if (full(*route.lane)) return std::nullopt;
     route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress});
+    check_replay(*route.lane);
     if (gathering_ == 0) {
       post_pump(*route.lane);
     } else if (!std::exchange(route.lane->gathered, true)) {
       gathered_.push_back(route.lane);
     }
     return numbered_;
+  }
+
+  void check_replay(Lane& lane) {
+    const std::optional<std::uint32_t> federate = lane.outbox.differing_port();
+    if (!federate) return;
+    const auto route = std::ranges::find_if(
+        routes_, [&](const Route& each) { return each.lane == &lane && each.federate == federate; });
+    break_session(
+        lane,
+        fmt::format("the messages for {} differ from the {} that it has saved, so none of them counts as "
+                    "saved. New input needs a session of another name",
+                    route->name, lane.outbox.saved_earlier(*federate)));
   }
 
   void post_pump(Lane& lane) {
@@ -292,15 +311,15 @@ class SessionPublisher final : public Publisher {
     const auto [position, added] = lanes_.try_emplace(shard, options_.replays);
     Lane& lane = position->second;
     if (!added) return lane;
-    lane.link =
-        hub_->link_to(shard, {.connected =
-                                  [this, &lane](const protocol::ShardStatus&) {
-                                    if (!lane.broken && !lane.closed)
-                                      lane.link->send(protocol::OpenSession{
-                                          session_, holder_, lane.outbox.saved_earlier().has_value()});
-                                  },
-                              .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
-                              .lost = [&lane] { lane.open = lane.asked = false; }});
+    lane.link = hub_->link_to(
+        shard, {.connected =
+                    [this, &lane](const protocol::ShardStatus&) {
+                      if (!lane.broken && !lane.closed)
+                        lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened(),
+                                                              options_.replays && !options_.session.empty()});
+                    },
+                .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
+                .lost = [&lane] { lane.open = lane.asked = false; }});
     return lane;
   }
 
@@ -330,6 +349,7 @@ class SessionPublisher final : public Publisher {
     try {
       lane.outbox.opened(opened.saved, opened.ports);
       lane.open = true;
+      check_replay(lane);
     } catch (const ClientError& error) {
       break_session(lane, error.what());
     }

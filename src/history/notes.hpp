@@ -161,9 +161,25 @@ struct Overtaken {
   bool arriving = false;  // The arrivals up to that LinkPosition are some that it lacked.
 };
 
+/// What a replay of some items is compared against: the hash of the first, and the sum of all their hashes.
+struct ItemsDigest {
+  std::uint64_t first = 0;
+  std::uint64_t sum = 0;
+};
+
 struct PortCount {
   std::uint32_t federate = 0;
   std::uint64_t items = 0;
+  std::optional<ItemsDigest> digest;  // None if any of them went unhashed.
+
+  void add(const PortCount& more) {
+    if (items == 0 || !more.digest) {
+      digest = more.digest;
+    } else if (digest) {
+      digest->sum += more.digest->sum;
+    }
+    items += more.items;
+  }
 };
 
 /// A client's messages are saved through this number.

@@ -1,1 +1,1 @@
-tagwarden_library(protocol USES tw_skew tw_history)
+tagwarden_library(protocol USES tw_skew tw_history ${XXHASH_LIBRARY})

@@ -48,6 +48,9 @@ inline ItemView take_item(ByteView& in) {
   return item;
 }
 
+/// It leaves out the port's number, which a change may alter.
+history::ItemsDigest digest_of(const ItemView& item);
+
 inline constexpr std::uint8_t messages_kind = boost::mp11::mp_find<Reply, Messages>::value;
 
 /// A Message whose payload stays in the frame.

@@ -21,6 +21,7 @@ struct OpenSession {
   std::string name;
   std::uint64_t holder = 0;  // Random for each publisher.
   bool resuming = false;     // It has held the session before. It is refused if another has held it since.
+  bool replays = false;      // A later publisher may send the same items again, so their digest is kept.
 };
 
 /// Such a name is made up by a publisher, and nobody opens the session once that is gone.

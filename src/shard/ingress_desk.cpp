@@ -50,7 +50,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
         fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
   }
   forget(client);
-  connections_[client] = {request.name};
+  connections_[client] = {request.name, request.replays};
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
   record({request.name, saved, request.holder});
@@ -142,7 +142,9 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       saved.through = number;
       if (!counts_ports || item.federate >= ports_.size()) continue;
       if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
-      ++ports.back().items;
+      // An empty item stands in for one that was refused, whose content is not known here.
+      const bool hashed = connection->replays && (item.payload || item.progress);
+      ports.back().add({item.federate, 1, hashed ? std::optional{protocol::digest_of(item)} : std::nullopt});
     }
   }
   if (saved.through != before.saved)

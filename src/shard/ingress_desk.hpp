@@ -37,6 +37,7 @@ class IngressDesk {
 
   struct Connection {
     std::string session;
+    bool replays = false;
     bool refused = false;
   };
 

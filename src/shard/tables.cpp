@@ -57,12 +57,13 @@ void Tables::apply(const history::Session& session) {
   known.saved = session.saved;
   known.holder = session.holder;
   auto port = known.ports.begin();
-  for (const auto [federate, items] : session.ports) {
+  for (const history::PortCount& more : session.ports) {
+    const std::uint32_t federate = more.federate;
     // A gateway goes through its ports in order.
     if (port == known.ports.end() || port->federate != federate)
       port = std::ranges::lower_bound(known.ports, federate, {}, &history::PortCount::federate);
     if (port == known.ports.end() || port->federate != federate) port = known.ports.insert(port, {federate});
-    port++->items += items;
+    port++->add(more);
   }
 }
 

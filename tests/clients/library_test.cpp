@@ -38,6 +38,41 @@ TEST_F(Library, ARestartedPublisherGoesOnOrReplays) {
   expect_balances(*subscription, 1, 31);
 }
 
+TEST_F(Library, EachPortOfASessionHasItsOwnCountAndComparison) {
+  launch(1);
+  Client client = connect();
+  const auto first = client.publisher({.session = "till", .replays = true});
+  first->publish(first->port<Charge>("meter"), {1}, Tag{1ms});
+  charge(*first, 1, 5);
+
+  const auto second = client.publisher({.session = "till", .replays = true});
+  const auto meter = second->port<Charge>("meter");
+  EXPECT_EQ(second->saved_earlier(meter), 1);
+  EXPECT_EQ(second->saved_earlier(second->port<Charge>("gate")), 5);
+  charge(*second, 1, 2);
+  EXPECT_FALSE(second->replay_confirmed());
+  charge(*second, 3, 5);
+  EXPECT_TRUE(second->replay_confirmed());
+  second->publish(meter, {1}, Tag{2ms});
+  expect_throw<ClientError>([&] { second->flush(); }, "for meter differ");
+}
+
+TEST_F(Library, ARefusedMessageDoesNotSpoilAReplay) {
+  launch(1);
+  Client client = connect();
+  for (const std::int64_t last : {3, 4}) {
+    const auto publisher =
+        client.publisher({.session = "till", .replays = true, .on_refused = [](const MessageRefused&) {}});
+    const auto meter = publisher->port<Charge>("meter");
+    publisher->publish(meter, {1}, Tag{1ms});
+    publisher->publish(meter, {99}, Tag{1ms});
+    for (std::int64_t amount = 2; amount <= last; ++amount)
+      publisher->publish(meter, {amount}, Tag{amount * 1ms});
+    publisher->flush();
+  }
+  expect_balances(*client.subscribe<Balance>({.ports = {"metered"}, .from_start = true}), 1, 4);
+}
+
 TEST_F(Library, ARestartedPublisherLearnsHowFarItsPortsHaveGot) {
   launch(1);
   Client client = connect();
