@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.hpp"
+#include "cli/output.hpp"
 
 int main(int argc, char** argv) {
   CLI::App app{"Runs federations of deterministic programs in logical order, with bounded waits and a log.",
@@ -45,6 +46,7 @@ int main(int argc, char** argv) {
       fmt::print(stderr, "{}", app.help());
       return 1;
     }
+    tw::cli::flush_output();
   } catch (const CLI::RuntimeError& outcome) {
     return outcome.get_exit_code();
   } catch (const CLI::ParseError& error) {

@@ -3,6 +3,7 @@
 
 #include "base/error.hpp"
 #include "cli/connect.hpp"
+#include "cli/output.hpp"
 #include "module/json.hpp"
 #include "tagwarden/client.hpp"
 
@@ -44,11 +45,10 @@ void tail(TailOptions options) {
   remark(fmt::format("reading from cursor {}", subscriber->cursor()));
 
   std::uint64_t unflushed = 0;
-  // A line is acknowledged only once it has left this process.
   const auto flush = [&] {
     if (std::exchange(unflushed, 0) == 0) return;
-    if (std::fflush(stdout) != 0) throw Error("cannot write the output: {}", std::strerror(errno));
-    if (!options.subscription.durable.empty()) subscriber->acknowledge();
+    flush_output();
+    if (!options.subscription.durable.empty() && hand_output_over(interrupted)) subscriber->acknowledge();
   };
   while (options.count > 0 && !interrupted && !subscriber->ended()) {
     const std::optional<Received> message = subscriber->next(unflushed > 0 ? 0ms : 100ms);
