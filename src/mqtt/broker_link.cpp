@@ -4,7 +4,9 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <xxhash.h>
 
+#include <array>
 #include <cstring>
 
 namespace tw::mqtt {
@@ -16,7 +18,10 @@ using namespace std::chrono_literals;
 constexpr int receive_window = 1024;
 constexpr std::size_t most_burst_bytes = std::size_t{16} << 20U;
 constexpr Duration answer_timeout = 10s;
+constexpr Duration time_to_leave = 2s;
 constexpr std::uint32_t never_expires = 0xFFFF'FFFF;
+constexpr std::uint32_t most_subscription_id = 268'435'455;
+constexpr std::size_t most_topics = std::size_t{1} << 20U;
 
 struct Properties {
   Properties() = default;
@@ -101,13 +106,15 @@ void BrokerLink::set_callbacks() {
     std::string& first = static_cast<BrokerLink*>(link)->logged_error_;
     if (level == MOSQ_LOG_ERR && first.empty()) first = text;
   });
-  mosquitto_connect_v5_callback_set(client_.get(), [](mosquitto*, void* link, int reason, int flags, Given) {
-    called(link, [&](BrokerLink& self) {
-      expect_accepted(reason, "the connection");
-      self.connected_ = true;
-      self.resumed_ = (flags & 1) != 0;
-    });
-  });
+  mosquitto_connect_v5_callback_set(client_.get(),
+                                    [](mosquitto*, void* link, int reason, int flags, Given terms) {
+                                      called(link, [&](BrokerLink& self) {
+                                        expect_accepted(reason, "the connection");
+                                        self.connected_ = true;
+                                        self.resumed_ = (flags & 1) != 0;
+                                        self.take_terms(terms);
+                                      });
+                                    });
   mosquitto_subscribe_callback_set(
       client_.get(), [](mosquitto*, void* link, int, int count, const int* granted) {
         called(link, [&](BrokerLink& self) {
@@ -124,15 +131,42 @@ void BrokerLink::set_callbacks() {
       --self.unsettled_;
     });
   });
-  mosquitto_message_callback_set(client_.get(), [](mosquitto*, void* link, const mosquitto_message* message) {
-    called(link, [&](BrokerLink& self) {
-      const ByteView payload{static_cast<const std::uint8_t*>(message->payload),
-                             static_cast<std::size_t>(message->payloadlen)};
-      self.burst_bytes_ += payload.size();
-      if (self.handlers_.message)
-        self.handlers_.message(message->topic == nullptr ? "" : message->topic, payload);
-    });
-  });
+  mosquitto_message_v5_callback_set(
+      client_.get(), [](mosquitto*, void* link, const mosquitto_message* message, Given properties) {
+        called(link, [&](BrokerLink& self) {
+          const ByteView payload{static_cast<const std::uint8_t*>(message->payload),
+                                 static_cast<std::size_t>(message->payloadlen)};
+          self.burst_bytes_ += payload.size();
+          const char* topic = message->topic == nullptr ? "" : message->topic;
+          if (self.handlers_.message && !self.is_second_copy(topic, properties))
+            self.handlers_.message(topic, payload);
+        });
+      });
+}
+
+void BrokerLink::take_terms(const mosquitto_property* terms) {
+  std::uint32_t expiry = never_expires;
+  mosquitto_property_read_int32(terms, MQTT_PROP_SESSION_EXPIRY_INTERVAL, &expiry, false);
+  if (expiry != never_expires) session_limit_ = std::chrono::seconds{expiry};
+  std::uint8_t available = 1;
+  mosquitto_property_read_byte(terms, MQTT_PROP_SUBSCRIPTION_ID_AVAILABLE, &available, false);
+  numbers_subscriptions_ = available != 0;
+}
+
+/// A broker may send a copy for each subscription that matches (MQTT 5, 3.3.4), and the session keeps those
+/// of earlier files too. None is ever removed, so the one that brings a topic's first message brings all the
+/// rest.
+bool BrokerLink::is_second_copy(const char* topic, const mosquitto_property* properties) {
+  std::uint32_t id = 0;
+  const auto read_id = [&](const mosquitto_property* from, bool skip_it) {
+    return mosquitto_property_read_varint(from, MQTT_PROP_SUBSCRIPTION_IDENTIFIER, &id, skip_it);
+  };
+  const mosquitto_property* found = read_id(properties, false);
+  if (found == nullptr) return false;
+  if (subscription_of_.size() > most_topics && !subscription_of_.contains(topic)) subscription_of_.clear();
+  const std::uint32_t chosen = subscription_of_.try_emplace(topic, id).first->second;
+  while (found != nullptr && id != chosen) found = read_id(found, true);
+  return found == nullptr;
 }
 
 void BrokerLink::check(int code) {
@@ -155,8 +189,13 @@ void BrokerLink::await(const bool& answered, const char* what) {
 void BrokerLink::subscribe(const std::string& filter) {
   subscribed_ = false;
   filter_ = filter;
+  Properties properties;
+  if (numbers_subscriptions_) {
+    mosquitto_property_add_varint(&properties.list, MQTT_PROP_SUBSCRIPTION_IDENTIFIER,
+                                  1 + XXH3_64bits(filter.data(), filter.size()) % most_subscription_id);
+  }
   check(mosquitto_subscribe_v5(client_.get(), nullptr, filter.c_str(), 1, MQTT_SUB_OPT_SEND_RETAIN_NEVER,
-                               nullptr));
+                               properties.list));
   await(subscribed_, "a subscription");
 }
 
@@ -187,6 +226,21 @@ void BrokerLink::exchange(Duration wait) {
   write();
   check(mosquitto_loop_misc(client_.get()));
   if (mosquitto_socket(client_.get()) < 0) throw BrokerLost("it fell silent");
+}
+
+/// Closing a socket with unread bytes resets the connection, and the broker then drops what it has not read.
+void BrokerLink::leave() {
+  const auto deadline = std::chrono::steady_clock::now() + time_to_leave;
+  const auto is_ready = [&](short event) {
+    pollfd socket{.fd = mosquitto_socket(client_.get()), .events = event};
+    const auto left = deadline - std::chrono::steady_clock::now();
+    return left > 0s && ::poll(&socket, 1, static_cast<int>(left / 1ms)) > 0;
+  };
+  while (mosquitto_want_write(client_.get()) && is_ready(POLLOUT)) write();
+  const int socket = mosquitto_socket(client_.get());
+  ::shutdown(socket, SHUT_WR);
+  std::array<char, 16'384> unacknowledged{};
+  while (is_ready(POLLIN) && ::recv(socket, unacknowledged.data(), unacknowledged.size(), 0) > 0) continue;
 }
 
 /// The library may read as little as one packet in a call, and does not say when there is none.

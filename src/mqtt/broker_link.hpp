@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <stop_token>
+#include <unordered_map>
 #include <vector>
 
 #include "base/error.hpp"
@@ -48,7 +49,11 @@ class BrokerLink {
 
   [[nodiscard]] bool resumed_session() const { return resumed_; }
 
-  /// At QoS 1, without retained messages. Waits for the broker's answer.
+  /// How long the broker keeps the session without a connection, if it will not do so for good.
+  [[nodiscard]] std::optional<std::chrono::seconds> session_limit() const { return session_limit_; }
+
+  /// At QoS 1, without retained messages. Waits for the broker's answer. A message that several of the
+  /// session's subscriptions match is shown once.
   void subscribe(const std::string& filter);
   /// It leaves with the next exchange.
   void publish(const Publication& publication);
@@ -57,9 +62,13 @@ class BrokerLink {
 
   /// Writes what is queued. If nothing is, or the socket is full, it first waits up to `wait` for the broker.
   void exchange(Duration wait);
+  /// Hangs up so that the broker gets every acknowledgement.
+  void leave();
 
  private:
   void set_callbacks();
+  void take_terms(const mosquitto_property* terms);
+  bool is_second_copy(const char* topic, const mosquitto_property* properties);
   void secure(const BrokerSettings& broker);
   void await(const bool& answered, const char* what);
   void read_burst();
@@ -76,6 +85,9 @@ class BrokerLink {
   bool connected_ = false;
   bool resumed_ = false;
   bool subscribed_ = false;
+  bool numbers_subscriptions_ = true;
+  std::optional<std::chrono::seconds> session_limit_;
+  std::unordered_map<std::string, std::uint32_t> subscription_of_;  // By topic.
   std::string filter_;
   std::size_t unsettled_ = 0;
   std::size_t callbacks_ = 0;

@@ -27,6 +27,8 @@ class Inbound final : public Leg {
     for (const InRoute& route : routes) add(route, ports);
     const std::vector<Tag> progress = publisher_->progress(ports);
     for (std::size_t i = 0; i < ports.size(); ++i) progress_[ports[i].handle] = progress[i];
+    connected_before_ =
+        std::ranges::any_of(ports, [&](const RawPort& port) { return publisher_->saved_earlier(port) > 0; });
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
@@ -35,9 +37,16 @@ class Inbound final : public Leg {
                      .before_write = [this] { save(); }});
     if (std::exchange(connected_before_, true) && !link.resumed_session())
       shared_.say("the broker has forgotten the bridge's session, and any messages that waited in it");
+    if (const auto limit = link.session_limit()) {
+      shared_.say(
+          fmt::format("the broker keeps messages for only {} while the bridge is away; raise its limit "
+                      "on session expiry",
+                      to_text(Duration{*limit})));
+    }
     for (const std::string& filter : filters_) link.subscribe(filter);
     ready();
     while (!stop.stop_requested()) link.exchange(100ms);
+    link.leave();
   }
 
  private:

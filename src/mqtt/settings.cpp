@@ -44,6 +44,9 @@ Format as_format(const Value& value) {
 
 std::string as_filter(const Value& value) {
   std::string topic = as_string(value);
+  if (topic.starts_with("$share/"))
+    throw Error(
+        "a shared subscription would give this bridge only some of the messages; leave out $share/NAME/");
   if (mosquitto_sub_topic_check(boost::replace_all_copy(topic, index_mark, "+").c_str()) != MOSQ_ERR_SUCCESS)
     throw Error("+ and {{}} each stand for a whole level, and # for all the last ones");
   if (topic.find(index_mark) != std::string::npos && topic.find_first_of("+#") != std::string::npos)

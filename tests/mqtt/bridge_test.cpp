@@ -150,6 +150,58 @@ TEST_F(Bridge, TaggedMessagesAreSavedOnceThoughTheyComeAgain) {
   EXPECT_EQ(counts["repeated"].get<int>() + counts["saved"].get<int>(), 21);
 }
 
+TEST_F(Bridge, OverlappingAndEarlierRoutesMakeNoDuplicate) {
+  launch(1);
+  start_broker();
+  Device device(port_, "none");
+  Client client = connect();
+  const auto balances = client.subscribe<Balance>({.durable = "books"});
+  Program& first = start_bridge(std::string{gate_in} + "[[in]]\ntopic = 'gates/north/charge'\nport = 'gate'");
+  for (const int value : {1, 2}) device.publish("gates/north/charge", amount(value));
+  device.publish("gates/south/charge", amount(3));
+  expect_balances(*balances, 1, 3);
+  counts_at_exit(first);
+
+  // The session keeps the old subscriptions, and what waits under them.
+  device.publish("gates/north/charge", amount(4));
+  start_bridge("[[in]]\ntopic = 'gates/#'\nport = 'gate'");
+  device.publish("gates/north/charge", amount(5));
+  device.publish("gates/south/charge", amount(6));
+  device.publish("gates/west", amount(7));
+  expect_balances(*balances, 4, 7);
+}
+
+TEST_F(Bridge, ACleanStopAmidABacklogMakesNoDuplicate) {
+  launch(1);
+  start_broker();
+  counts_at_exit(start_bridge(gate_in));
+  constexpr int backlog = 20'000;
+  std::string lines;
+  for (int value = 1; value <= backlog; ++value) lines += amount(value) + '\n';
+  write("lines", lines);
+  ASSERT_EQ(process::system("/usr/bin/mosquitto_pub", "-p", std::to_string(port_), "-t", "gates/north/charge",
+                            "-q", "1", "-l", process::std_in < (folder_ / "lines").string()),
+            0);
+  for (int restart = 0; restart < 3; ++restart) counts_at_exit(start_bridge(gate_in));
+  start_bridge(gate_in);
+  Client client = connect();
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, backlog);
+}
+
+TEST_F(Bridge, ALaterBridgeSaysThatItsSessionIsForgotten) {
+  launch(1);
+  start_broker();
+  Program& first = start_bridge(gate_in);
+  Device(port_, "none").publish("gates/north/charge", amount(1));
+  Client client = connect();
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 1);
+  counts_at_exit(first);
+  EXPECT_THAT(first.err(), Not(HasSubstr("forgotten")));
+  broker_.terminate();
+  start_broker();
+  EXPECT_THAT(start_bridge(gate_in).err(), HasSubstr("has forgotten the bridge's session"));
+}
+
 TEST_F(Bridge, DropsBadAndRetainedMessagesAndGoesOn) {
   launch(1);
   start_broker();
@@ -281,6 +333,7 @@ TEST_F(Bridge, UsesTlsAndCredentials) {
         authority, password);
   };
   expect_failure(try_bridge(gate_in, settings("stranger.pem", "right")), "TLS with the broker failed");
+  expect_failure(try_bridge(gate_in, "tls = true"), "TLS with the broker failed");
   expect_failure(try_bridge(gate_in, settings("site.pem", "wrong")), "refused the connection");
 
   // A balance goes out and comes back in, where it is not a charge.
@@ -297,6 +350,7 @@ TEST_F(Bridge, RefusesRoutesThatCannotWork) {
   launch(1);
   expect_failure(try_bridge("[[in]]\ntopic = 'a'\nport = 'gaet'"), "gate");
   expect_failure(try_bridge("[[in]]\ntopic = 'a'\nport = 'meter'"), "the envelope format");
+  expect_failure(try_bridge("[[in]]\ntopic = '$share/g/a'\nport = 'gate'"), "shared subscription");
   expect_failure(try_bridge("[[in]]\ntopic = 'a/{}'\nport = 'gate'"), "in no bank");
   expect_failure(try_bridge("[[in]]\ntopic = 'a'\nport = 'gate'\nformat = 'raw'"), "carries a Charge");
   expect_failure(try_bridge("[[out]]\ntopic = 'a'\nport = 'ledger'"), "bridge.toml:6: error: out");
