@@ -7,10 +7,14 @@
 #include <thread>
 
 #include "base/text.hpp"
+#include "config/limits.hpp"
 #include "config/load.hpp"
+#include "config/read_file.hpp"
+#include "folder/packed_file.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
 #include "node/system_clock.hpp"
+#include "storage/disk.hpp"
 #include "trust/authority.hpp"
 
 namespace tw::launch {
@@ -48,9 +52,7 @@ void await_free(const fs::path& path) {
 }
 
 void write_file(const fs::path& path, const std::string& text) {
-  const fs::path draft = path.string() + ".new";
-  if (!(std::ofstream{draft} << text << std::flush)) throw Error("cannot write {}", draft.string());
-  fs::rename(draft, path);
+  folder::write_file(path, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
 }
 
 }  // namespace
@@ -61,6 +63,7 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
   lock();
   is_new_ = !holds_folders(options.data);
   if (is_new_) {
+    spare_others_files();
     plan_ = config::prepare(options.federation, shaped(config::local_cluster(1))).plan;
   } else {
     load_existing(folder::find_folders({options.data}));
@@ -86,9 +89,7 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
 }
 
 void LocalCluster::lock() {
-  std::error_code error;
-  fs::create_directories(options_.data, error);
-  if (error) throw Error("cannot create {}: {}", options_.data.string(), error.message());
+  storage::make_directory(options_.data);
   if (folder::is_data_folder(options_.data)) {
     throw Error("{} is one node's folder; --data takes the folder that holds it", options_.data.string());
   }
@@ -96,6 +97,18 @@ void LocalCluster::lock() {
   if (!lock_) throw Error("cannot open {}: {}", options_.data.string(), std::strerror(errno));
   if (::flock(::fileno(lock_.get()), LOCK_EX | LOCK_NB) != 0) {
     throw Error("{} is in use by another `tagwarden up`", options_.data.string());
+  }
+}
+
+/// Each run replaces the cluster file and deletes the folder of releases.
+void LocalCluster::spare_others_files() const {
+  const std::optional<Cluster> last = config::load_cluster(cluster_file()).cluster;
+  if (last &&
+      config::cluster_file_text(*last) == config::read_file(cluster_file(), config::limits::toml_bytes))
+    return;
+  for (const fs::path& path : {cluster_file(), releases()}) {
+    if (fs::exists(path))
+      throw Error("`tagwarden up` would replace {}. Give --data a folder of its own", path.string());
   }
 }
 
@@ -175,7 +188,7 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
 
 void LocalCluster::remember_suspension(std::optional<Time> tag) const {
   if (tag) return write_file(suspension_file(), to_text(*tag));
-  fs::remove(suspension_file());
+  if (fs::remove(suspension_file())) storage::open_disk(options_.data)->sync_names();
 }
 
 void LocalCluster::wipe(NodeId node) const {

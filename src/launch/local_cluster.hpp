@@ -38,6 +38,7 @@ class LocalCluster {
  private:
   [[nodiscard]] std::filesystem::path suspension_file() const { return options_.data / "suspended-at"; }
   void lock();
+  void spare_others_files() const;
   [[nodiscard]] Cluster shaped(Cluster cluster) const;
   void load_existing(const std::vector<folder::FolderView>& folders);
   void reserve_ports();

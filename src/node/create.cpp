@@ -7,6 +7,7 @@
 #include "node/fit.hpp"
 #include "node/setup.hpp"
 #include "node/system_clock.hpp"
+#include "storage/disk.hpp"
 
 namespace tw::node {
 namespace {
@@ -86,7 +87,7 @@ folder::Identity init(const InitOptions& options) {
       choose_identity(options, kits.front().part.plan_fingerprint, nodes.size() == cluster.nodes.size());
   const auto create =
       options.replace.empty() ? folder::DataFolder::create : folder::DataFolder::create_replacement;
-  std::filesystem::create_directories(options.data);
+  storage::make_directory(options.data);
   for (const folder::Kit& kit : kits) create(options.data / cluster.nodes[kit.part.node].name, kit, identity);
   return identity;
 }

@@ -146,12 +146,14 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory) {
 
 void make_directory(const fs::path& directory) {
   std::error_code error;
-  if (fs::is_directory(directory, error)) return;
-  const fs::path parent = fs::absolute(directory).parent_path();
-  make_directory(parent);
-  fs::create_directory(directory, error);
-  if (error) fail("create the directory", directory, error.value());
-  sync_directory(parent);
+  if (!fs::is_directory(directory, error)) {
+    make_directory(fs::absolute(directory).parent_path());
+    fs::create_directory(directory, error);
+    if (error) fail("create the directory", directory, error.value());
+  }
+  // Even if it was there: mkdir(1), or a process that was killed, leaves the name unsynced.
+  const fs::path parent = directory / "..";
+  if (::access(parent.c_str(), R_OK | W_OK) == 0) sync_directory(parent);
 }
 
 void write_atomically(Disk& disk, const std::string& name, ByteView content) {

@@ -65,7 +65,7 @@ class Disk {
 /// A directory of the host's file system. Throws Error if it cannot be opened.
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& directory);
 
-/// Creates the directory and its missing parents, durably.
+/// Creates the directory and its missing parents. On return its name is durable.
 void make_directory(const std::filesystem::path& directory);
 
 /// After a crash the file has either its old content or all of the new. On return it has the new.

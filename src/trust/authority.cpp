@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "storage/disk.hpp"
 #include "trust/certificate.hpp"
 #include "trust/pem.hpp"
 #include "trust/web_keys.hpp"
@@ -48,12 +49,13 @@ void write_pair(const fs::path& file, const KeyPair& pair) {
 
 void file_under(const fs::path& folder, const fs::path& record) {
   fs::rename(record, folder / (fingerprint_of(read_certificate(record).get()) + ".pem"));
+  for (const fs::path& changed : {folder, record.parent_path()}) storage::open_disk(changed)->sync_names();
 }
 
 void make_private_folder(const fs::path& folder) {
-  std::error_code error;
-  if (fs::create_directories(folder, error)) fs::permissions(folder, fs::perms::owner_all, error);
-  if (error) throw Error("cannot create {}: {}", folder.string(), error.message());
+  if (fs::is_directory(folder)) return;
+  storage::make_directory(folder);
+  fs::permissions(folder, fs::perms::owner_all);
 }
 
 }  // namespace
@@ -134,6 +136,7 @@ void Authority::withdraw_replaced() {
     if (std::ranges::none_of(in_use, [&](const Certificate& each) { return is_issued_by(each, signer); }))
       fs::remove(file);
   }
+  storage::open_disk(records(signers))->sync_names();
   publish_trust();
 }
 

@@ -7,6 +7,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "storage/disk.hpp"
+
 namespace tw::trust {
 namespace {
 
@@ -97,7 +99,7 @@ void write_pem(const fs::path& file, const std::string& pem, Secrecy secrecy) {
                        ::rename(draft.c_str(), file.c_str()) == 0;
   const int cause = errno;
   ::close(out);
-  if (written) return;
+  if (written) return storage::open_disk(fs::absolute(file).parent_path())->sync_names();
   ::unlink(draft.c_str());
   throw Error("cannot write {}: {}", file.string(), std::strerror(cause));
 }

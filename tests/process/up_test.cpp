@@ -91,6 +91,17 @@ TEST_F(Up, AnUnreachableShardSuspendsTheStopAndIsNamed) {
   EXPECT_THAT(run.err(), testing::ContainsRegex("Suspended.*\n  shard [0-9]"));
 }
 
+TEST_F(Up, ReplacesNoFileOfTheUsers) {
+  const Arguments here{"up", "counting.toml", "--data=.", "--for=100ms"};
+  fs::create_directories(folder_ / "releases/1.0");
+  expect_refusal(here, "would replace ./releases");
+  EXPECT_TRUE(fs::remove(folder_ / "releases/1.0") && fs::remove(folder_ / "releases"));
+  const std::string hosts = "[[node]]\nname = 'quay'\nhost = 'quay.example'\nport = 7400\n";
+  std::ofstream{folder_ / "cluster.toml"} << hosts;
+  expect_refusal(here, "would replace ./cluster.toml");
+  EXPECT_EQ(read_text(folder_ / "cluster.toml"), hosts);
+}
+
 TEST_F(Up, RefusesWhatDoesNotFit) {
   expect_refusal(command({"--fault=at=1s,node=4,kill=1s"}), "node= takes all or a number");
   expect_refusal(command({"--for=soon"}), "--for");
