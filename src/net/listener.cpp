@@ -1,6 +1,7 @@
 #include "net/listener.hpp"
 
 #include "base/error.hpp"
+#include "net/local_user.hpp"
 #include "net/loopback.hpp"
 #include "trust/authority.hpp"
 
@@ -22,6 +23,12 @@ Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port)
       Tcp::resolver{io}.resolve(host, std::to_string(port), Tcp::resolver::numeric_service, error);
   if (error) throw Error("cannot find the host {}: {}", host, error.message());
   return endpoints;
+}
+
+bool is_own_user_or_root(const Tcp::socket& call) {
+  ErrorCode gone;
+  const std::optional<uid_t> user = owner_of_socket(call.remote_endpoint(gone), call.local_endpoint(gone));
+  return user == ::geteuid() || user == 0U;
 }
 
 }  // namespace
@@ -51,6 +58,12 @@ Listener::Listener(EventLoop& loop, const Station& station, const std::string& h
     acceptor_ = Tcp::acceptor{loop.io(), resolve(host, port).begin()->endpoint()};
   } catch (const boost::system::system_error& error) {
     throw Error("cannot listen on {}:{}: {}", host, port, error.code().message());
+  }
+  if (!station.credentials) {
+    checks_users_ = owner_of_socket(acceptor_.local_endpoint(), {}).has_value();
+    if (!checks_users_)
+      station.warn(
+          "has no keys, and this kernel does not say who calls: any user of the host can control it");
   }
   accept();
   each_second();
@@ -112,6 +125,8 @@ void Listener::make_room() {
 void Listener::on_hello(Calls::iterator call, ByteView frame) {
   Stream stream = call->connection->release();  // The frame's bytes move with it.
   std::optional<std::string> objection = objection_to(frame, stream.peer());
+  if (!objection && checks_users_ && !is_own_user_or_root(stream.socket))
+    objection = "a node without keys answers only its own user. Make them with `tagwarden certify`";
   if (!objection) objection = route_(from_bytes<protocol::Hello>(frame), stream);
   if (!objection) return forget(call);
   reject(std::move(stream), *objection);

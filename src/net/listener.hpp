@@ -53,6 +53,7 @@ class Listener {
   std::map<std::string, std::size_t> failures_;    // Of each address, in this second.
   std::size_t reports_ = 0;                        // In this second.
   std::chrono::steady_clock::time_point next_reminder_;
+  bool checks_users_ = false;  // In place of certificates.
 };
 
 /// Tells a caller why it is turned away, and hangs up.

@@ -1,3 +1,6 @@
+#include <poll.h>
+#include <sys/fsuid.h>
+
 #include <future>
 
 #include "client/stop.hpp"
@@ -48,6 +51,57 @@ TEST_F(Commands, PublishingAgainMakesNoDuplicate) {
               ElementsAre(all[1], all[2]));
   EXPECT_THAT(output_of({"tail", "--durable=books", "--count=2"}), ElementsAre(all[0], all[1]));
   EXPECT_THAT(output_of({"tail", "--durable=books", "--count=1"}), ElementsAre(all[2]));
+}
+
+TEST_F(Commands, OtherInputUnderAnOldSessionNameIsRefused) {
+  launch(1);
+  ASSERT_EQ(publish(two_charges, {"gate", "--session=a"}).exit_code(), 0);
+  kill_node(0);
+  run_node(0);
+  await_health();
+  const Arguments again{"gate", "--session=a"};
+  expect_bad_input("{\"amount\": 99}\n", again, "for gate differ from the 2");
+  EXPECT_EQ(programs_.back().out(), "");
+  expect_bad_input("{\"amount\": 1}\n{\"amount\": 99}\n{\"amount\": 99}\n", again, "for gate differ");
+  expect_bad_input("{\"amount\": 1}\n", again, "more lines than came now");
+  ASSERT_EQ(publish(std::string{two_charges} + "{\"amount\": 3}\n", again).exit_code(), 0);
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 3);
+}
+
+TEST_F(Commands, ADurableTailKeepsWhatItsPipeWasNotReadFor) {
+  launch(1);
+  ASSERT_EQ(publish(two_charges, {"gate"}).exit_code(), 0);
+  namespace process = boost::process;
+  process::pipe unread;
+  ::fcntl(unread.native_source(), F_SETFD, FD_CLOEXEC);
+  process::child tail(TAGWARDEN, "tail", "--durable=books", "--count=2", "--cluster=cluster.toml",
+                      process::start_dir = folder_.string(), process::std_out > unread);
+  pollfd filled{.fd = unread.native_source(), .events = POLLIN};
+  await("a line", [&] { return ::poll(&filled, 1, 0) == 1; });
+  unread.close();
+  tail.wait();
+  EXPECT_NE(tail.exit_code(), 0);
+  EXPECT_THAT(column(output_of({"tail", "--durable=books", "--count=2"}), "/value/total"), ElementsAre(1, 3));
+}
+
+TEST_F(Commands, OutputThatCannotBeWrittenIsAFailure) {
+  launch(1);
+  namespace process = boost::process;
+  process::child status(TAGWARDEN, "status", "--cluster=cluster.toml", process::start_dir = folder_.string(),
+                        process::std_out > "/dev/full");
+  status.wait();
+  EXPECT_EQ(status.exit_code(), 1);
+}
+
+TEST_F(Commands, ANodeWithoutKeysAnswersNoOtherUser) {
+  launch(1);
+  // A new socket belongs to this thread's file system user, and so do those of the threads that it starts.
+  constexpr uid_t nobody = 65'534;
+  const uid_t self = ::setfsuid(nobody);
+  if (::setfsuid(nobody) != nobody || self == nobody) GTEST_SKIP() << "only root can act as another user";
+  expect_throw<ClientError>([&] { std::ignore = connect(5s); }, "only its own user");
+  ::setfsuid(self);
+  EXPECT_EQ(command({"status"}).exit_code(), 0);
 }
 
 TEST_F(Commands, LinesMayCarryTagsAndProgress) {
