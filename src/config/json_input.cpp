@@ -1,6 +1,7 @@
 #include "config/json_input.hpp"
 
 #include <charconv>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -11,7 +12,37 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int max_depth = 100;
+constexpr std::size_t max_depth = 100;
+
+/// The library's own way to watch a parse, a callback, takes quadratic time on an array of objects.
+class StrictBuilder : public nlohmann::detail::json_sax_dom_parser<json> {
+ public:
+  using json_sax_dom_parser::json_sax_dom_parser;
+
+  bool start_array(std::size_t size) { return descend() && json_sax_dom_parser::start_array(size); }
+  bool start_object(std::size_t size) { return descend() && json_sax_dom_parser::start_object(size); }
+  bool end_array() { return ascend() && json_sax_dom_parser::end_array(); }
+  bool end_object() { return ascend() && json_sax_dom_parser::end_object(); }
+
+  bool key(std::string& name) {
+    if (!fields_.back().insert(name).second) throw Error("the field \"{:.80}\" is given twice", name);
+    return json_sax_dom_parser::key(name);
+  }
+
+ private:
+  bool descend() {
+    if (fields_.size() >= max_depth) throw Error("the value is nested more than {} deep", max_depth);
+    fields_.emplace_back();
+    return true;
+  }
+
+  bool ascend() {
+    fields_.pop_back();
+    return true;
+  }
+
+  std::vector<std::set<std::string>> fields_;  // Of each open array or object.
+};
 
 Tag read_tag(const json& value) {
   if (value.is_string()) return parse_tag_text(value.get<std::string>());
@@ -49,10 +80,10 @@ void read_field(Envelope& envelope, const std::string& field, json& value) {
 
 json parse_json(std::string_view text) {
   try {
-    return json::parse(text, [](int depth, json::parse_event_t, json&) {
-      if (depth > max_depth) throw Error("the value is nested more than {} deep", max_depth);
-      return true;
-    });
+    json value;
+    StrictBuilder builder{value};
+    json::sax_parse(text, &builder);
+    return value;
   } catch (const json::exception& error) {
     // The library's text begins with its own error code, and a line number that is always 1.
     const std::string_view cause = error.what();

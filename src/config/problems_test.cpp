@@ -128,6 +128,7 @@ TEST_F(Refusals, AMistakeInATableNamesTheTablesLine) {
   EXPECT_THAT(with("zone\n0\n\n7\n8\n"), only("m.csv:4: ", "there is no h[7]"));
   EXPECT_THAT(with("zone\r\n0\r\n1.5\r\n"), only("m.csv:3: ", "a whole number"));
   EXPECT_THAT(with("zone,x\n0,1\n0\n"), only("m.csv:3: ", "1 cells"));
+  EXPECT_THAT(with("name,zone,m\na,0,2.5\nb,0,4\nTotal,,6.50\n"), only("m.csv:4: ", "the total of those"));
   EXPECT_THAT(with("zone|x\n0|1\n"), only("m.csv:1: ", "separated by commas"));
   EXPECT_THAT(with("zone;x\n1.000;1\n"), only("m.csv:2: ", "thousands or a fraction"));
   EXPECT_THAT(with("zone;x\n0,5;1\n"), only("m.csv:2: ", "0,5"));

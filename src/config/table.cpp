@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
 #include <set>
 
 #include "config/csv.hpp"
@@ -32,6 +33,23 @@ Table from_inline_rows(const toml::array& rows, std::uint32_t line) {
     table.add_row(row.source().begin.line, cells);
   }
   return table;
+}
+
+/// A spreadsheet's closing row, which would otherwise become one more federate or connection.
+bool ends_with_totals(const Table& table, std::size_t columns) {
+  if (table.size() < 3) return false;
+  const std::uint32_t last = table.size() - 1;
+  const auto number = [&](std::uint32_t row, std::size_t column) {
+    return std::strtod(std::string{table.cell(row, column)}.c_str(), nullptr);
+  };
+  if (!boost::icontains(table.cell(last, 0), "total") && !boost::istarts_with(table.cell(last, 0), "sum"))
+    return false;
+  for (std::size_t column = 1; column < columns; ++column) {
+    double sum = 0;
+    for (std::uint32_t row = 0; row < last; ++row) sum += number(row, column);
+    if (std::abs(sum - number(last, column)) < std::abs(sum) * 1e-6) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -106,7 +124,16 @@ const Table* Tables::from_file(const std::string& name) {
   const std::string text = read_file(path, limits::csv_bytes);
   const std::uint32_t file = problems_.add_file(path.string());
   Table table{"the first line of " + name, file};
-  read_csv(text, file, [&](std::uint32_t line, const auto& cells) { table.add_row(line, cells); });
+  Location last_row{file, 0};
+  std::size_t columns = 0;
+  read_csv(text, file, [&](std::uint32_t line, const auto& cells) {
+    table.add_row(line, cells);
+    last_row.line = line;
+    columns = cells.size();
+  });
+  if (ends_with_totals(table, columns))
+    throw LocatedError(last_row,
+                       "this row is the total of those above it; remove it, or give it another label");
   if (!table.has_header()) throw Error("{} is empty; its first line must name the columns", name);
   return entry->second = &tables_.emplace_back(std::move(table));
 }

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "config/json_input.hpp"
 #include "config/limits.hpp"
 
 namespace tw::config {
@@ -53,12 +54,8 @@ Value spelt_by(const Value& value) {
   const auto& text = value.get_ref<const std::string&>();
   if (boost::iequals(text, "true")) return true;
   if (boost::iequals(text, "false")) return false;
-  const auto shallow = [](int depth, Value::parse_event_t, const Value&) {
-    if (depth > deepest) throw Error("the value is nested more than {} deep", deepest);
-    return true;
-  };
-  const bool nested = text.starts_with('[') || text.starts_with('{');
-  Value parsed = Value::parse(text, nested ? Value::parser_callback_t{shallow} : nullptr, false);
+  if (text.starts_with('[') || text.starts_with('{')) return parse_json(text);
+  Value parsed = Value::parse(text, nullptr, false);
   if (parsed.is_discarded()) return value;
   return parsed.is_number_float() ? whole_if_exact(parsed.get<double>()) : parsed;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/locale/utf.hpp>
 #include <cmath>
 #include <utility>
 
@@ -67,6 +68,16 @@ Json number_to_json(T number) {
   return number;
 }
 
+/// JSON text is Unicode, so a string that holds other bytes becomes an array of them.
+Json text_to_json(std::string text) {
+  namespace utf = boost::locale::utf;
+  for (auto next = text.cbegin(); next != text.cend();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, text.cend())))
+      return std::vector<std::uint8_t>(text.begin(), text.end());
+  }
+  return text;
+}
+
 Json read_value(const Schema& schema, std::size_t position, ByteView& in, const Path& path) {
   const Schema::Node& node = schema.nodes.at(position);
   Json value;
@@ -76,7 +87,7 @@ Json read_value(const Schema& schema, std::size_t position, ByteView& in, const 
     case Kind::duration:
       return to_text(read<Duration>(in, path));
     case Kind::string:
-      return read<std::string>(in, path);
+      return text_to_json(read<std::string>(in, path));
     case Kind::optional:
       return read<bool>(in, path) ? read_value(schema, position + 1, in, path) : Json{};
     case Kind::list:
@@ -159,8 +170,7 @@ struct Encoder {
       case Kind::duration:
         return encode(out, duration_from_json(value, path));
       case Kind::string:
-        if (!value.is_string()) path.expected("a string", value);
-        return encode(out, value.get_ref<const std::string&>());
+        return write_text(value, path);
       case Kind::optional:
         encode(out, !value.is_null());
         if (!value.is_null()) write(position + 1, value, path);
@@ -171,6 +181,16 @@ struct Encoder {
       default:
         with_number(node.kind, [&]<class T>(T) { encode(out, number_from_json<T>(value, path)); });
     }
+  }
+
+  void write_text(const Json& value, const Path& path) {
+    if (value.is_string()) return encode(out, value.get_ref<const std::string&>());
+    std::string bytes;
+    for (std::size_t i = 0; value.is_array() && i < value.size() && value[i].is_number(); ++i)
+      bytes += static_cast<char>(number_from_json<std::uint8_t>(value[i], {&path, {}, i}));
+    // Only what could not have been a string, so that a list of numbers in the wrong field is still refused.
+    if (text_to_json(bytes) != value) path.expected("a string", value);
+    encode(out, bytes);
   }
 
   void write_items(std::size_t position, const Json& value, const Path& path) {

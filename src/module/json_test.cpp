@@ -38,6 +38,15 @@ TEST(Json, ConvertsBothWays) {
   EXPECT_EQ(from_json(schema_of<Route>(), route_json()), to_bytes(Route{}));
 }
 
+TEST(Json, AStringThatIsNotUnicodeKeepsItsBytes) {
+  const Schema schema = schema_of<std::string>();
+  EXPECT_EQ(to_json(schema, to_bytes(std::string{"kaj \xC3\xA5"})), "kaj \xC3\xA5");
+  const Bytes latin = to_bytes(std::string{"kaj \xE5"});
+  EXPECT_EQ(to_json(schema, latin).dump(), "[107,97,106,32,229]");
+  EXPECT_EQ(from_json(schema, to_json(schema, latin)), latin);
+  EXPECT_THROW(from_json(schema, Json::parse("[1, 2]")), Error);
+}
+
 TEST(Json, OverlaysDefaultsAtAnyDepth) {
   const Json given = Json::parse(R"({"first": {"open": false}, "stops": [], "id": 3})");
   EXPECT_EQ(from_json(schema_of<Route>(), given, to_bytes(Route{})),
