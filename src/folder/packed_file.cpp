@@ -18,6 +18,8 @@ std::unique_ptr<storage::Disk> disk_of(const fs::path& file) {
 }  // namespace
 
 Bytes pack_bytes(ByteView body, std::uint64_t seed) {
+  if (body.size() > largest_body)
+    throw Error("{} bytes would go into one file, and the limit is {} GiB", body.size(), largest_body >> 30U);
   Bytes packed(ZSTD_compressBound(body.size()));
   const std::size_t size =
       ZSTD_compress(packed.data(), packed.size(), body.data(), body.size(), ZSTD_CLEVEL_DEFAULT);

@@ -40,6 +40,18 @@ std::string choose_host(const Options& options, const NodeSpec& self) {
       self.name, host, options.cluster.string());
 }
 
+/// Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
+void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster) {
+  boost::system::error_code is_a_name;
+  boost::asio::ip::make_address(listen_host, is_a_name);
+  const auto elsewhere = [&](const NodeSpec& node) { return node.host != listen_host; };
+  if (is_a_name && listen_host != "localhost" && std::ranges::any_of(cluster.nodes, elsewhere) &&
+      net::is_loopback(listen_host)) {
+    spdlog::warn("{} is a loopback address here, so no other host can call. Mend /etc/hosts, or use --listen",
+                 listen_host);
+  }
+}
+
 std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
   std::vector<Fault> faults;
   for (const std::string& spec : options.faults) {
@@ -62,6 +74,7 @@ Setup::Setup(const Options& options)
     : station(locate(options)),
       folder(lock_folder(options)),
       listen_host(choose_host(options, station.cluster.nodes[station.node])) {
+  warn_if_out_of_reach(listen_host, station.cluster);
   folder::NodePlan part = folder.load_node_plan();
   shards = std::move(part.shards);
   name = std::move(part.name);
