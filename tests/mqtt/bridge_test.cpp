@@ -72,8 +72,9 @@ class Bridge : public BooksTest {
     return json::parse(bridge.out());
   }
 
-  void run_tool(const std::string& name, const Arguments& arguments) const {
-    ASSERT_EQ(process::system("/usr/bin/" + name, process::args = arguments,
+  void run_tool(const std::string& name, Arguments arguments) const {
+    arguments.insert(arguments.begin(), name);
+    ASSERT_EQ(process::system("/usr/bin/env", process::args = arguments,
                               process::start_dir = folder_.string(), process::std_err > process::null),
               0);
   }
