@@ -65,6 +65,45 @@ TEST_F(Elections, ShortPausesOfAnIdleLeaderSetOffNone) {
   EXPECT_EQ(group[1].term(), 1);
 }
 
+/// Whoever leads is short of processor time, as a leader has the most work.
+class StarvedLeaders : public sim::Scenario {
+ protected:
+  /// Returns how many elections that caused.
+  Term pause_each_leader(int times, Duration pause_lasts) {
+    const Term before = group[1].term();
+    for (; times > 0; --times) {
+      EXPECT_TRUE(commits());
+      pause(group.leader().value(), pause_lasts);
+      group.run(100ms);
+    }
+    return group[1].term() - before;
+  }
+
+  bool fails_over_in_time() {
+    group.member(group.leader().value()).paused = true;
+    return commits_within(80ms);
+  }
+};
+
+TEST_F(StarvedLeaders, AreSoonLeftInOffice) {
+  found();
+  EXPECT_GT(pause_each_leader(12, 120ms), 0U);
+  EXPECT_LE(pause_each_leader(100, 120ms), 1U) << "only copy 0's return";
+}
+
+TEST_F(StarvedLeaders, AreReplacedAsQuicklyAsEverOnceThatIsOver) {
+  found();
+  pause_each_leader(12, 120ms);
+  group.run(11s);
+  EXPECT_TRUE(fails_over_in_time());
+}
+
+TEST_F(StarvedLeaders, AreNotConfusedWithRepeatedOutages) {
+  found();
+  pause_each_leader(12, 300ms);
+  EXPECT_TRUE(fails_over_in_time());
+}
+
 TEST_F(Elections, CopiesThatWereAllPausedBlameNobody) {
   found();
   group.member(1).paused = group.member(2).paused = true;

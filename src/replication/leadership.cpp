@@ -120,7 +120,7 @@ bool Leadership::current(const Follower& follower) const {
 bool Leadership::overloaded() const { return local_.unsynced_bytes() >= max_leader_unsynced_bytes; }
 
 std::optional<CopyId> Leadership::choose_successor(bool retiring) {
-  const Duration proven = healthy_before_handback * local_.settings().election_timeout;
+  const Duration proven = healthy_before_handback * local_.usual_election_timeout();
   std::optional<CopyId> chosen;
   for (Follower& peer : followers_) {
     // An overloaded leader is doing no work, so even a slow start elsewhere is better.

@@ -1,6 +1,7 @@
 #include "replication/local.hpp"
 
 #include <boost/container_hash/hash.hpp>
+#include <limits>
 #include <tuple>
 
 namespace tw::replication {
@@ -44,6 +45,17 @@ void Local::begin_step(Duration now) {
   owner_now_ = std::max(owner_now_, now);
   unsynced_.drop_through(log_.synced());
   commit(log_.first() - 1);  // Only committed entries are ever trimmed.
+  patience_.forget_old_silences(awake_);
+  settings_.election_timeout = patience_.timeout();
+}
+
+void Local::heard(CopyId from, const Message& message) {
+  const Expected expected = std::exchange(expected_.at(from), {});
+  if (term() <= expected.through) patience_.note_silence(awake_ - expected.since, awake_);
+  // A follower turns to the next leader, but a leader goes on until it hears of one.
+  if (std::holds_alternative<Ack>(message)) expected_.at(from) = {awake_, term()};
+  if (std::holds_alternative<Append>(message))
+    expected_.at(from) = {awake_, std::numeric_limits<Term>::max()};
 }
 
 bool Local::due(Duration at) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <random>
 #include <utility>
@@ -8,6 +9,7 @@
 #include "replication/consensus.hpp"
 #include "replication/gatherer.hpp"
 #include "replication/messages.hpp"
+#include "replication/patience.hpp"
 
 namespace tw::replication {
 
@@ -27,7 +29,9 @@ class Local {
  public:
   Local(const Settings& settings, storage::Log& log, Send send, Duration now);
 
+  /// Its election timeout is the one in force, which `Patience` may have lengthened.
   [[nodiscard]] const Settings& settings() const { return settings_; }
+  [[nodiscard]] Duration usual_election_timeout() const { return patience_.usual(); }
   [[nodiscard]] const auto& peers() const { return peers_; }
   [[nodiscard]] std::string name_of(CopyId copy) const;
   void send(CopyId to, const Message& message, const SharedBytes& body = {});
@@ -37,6 +41,8 @@ class Local {
 
   /// Call first in each step, with the owner's clock.
   void begin_step(Duration now);
+  /// Call for each message, after `begin_step`.
+  void heard(CopyId from, const Message& message);
   /// Time spent awake. A long gap between steps counts as a short one, so that a copy which was itself paused
   /// does not blame the silence on others.
   [[nodiscard]] Duration now() const { return awake_; }
@@ -89,6 +95,12 @@ class Local {
     Index from = 1;
   };
 
+  /// A copy should be heard again within a heartbeat, unless the term goes past `through`.
+  struct Expected {
+    Duration since = long_ago;
+    Term through = 0;
+  };
+
   void note_cut(Index kept);
 
   Settings settings_;
@@ -105,6 +117,8 @@ class Local {
   Duration owner_now_;
   Duration awake_{};
   Duration next_step_ = forever;
+  std::array<Expected, max_copies> expected_;
+  Patience patience_{settings_.election_timeout};
 
   Gatherer gatherer_;
   Allowance allowance_;

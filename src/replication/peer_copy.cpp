@@ -46,6 +46,7 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
   if (!is_peer(from)) throw DecodeError("a replication message came from no other copy of the shard");
   const Message head = take_message(message);
   if (!begin_step(now)) return;
+  local_.heard(from, head);
   std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
                         [&](const auto& other) { on(from, other); }},
              head);
