@@ -1,0 +1,2 @@
+# GoogleTest's tests are listed only when ctest runs. This folder comes last, so that all are known by then.
+set_directory_properties(PROPERTIES TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest_first.cmake)
