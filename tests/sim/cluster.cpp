@@ -123,7 +123,10 @@ void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress
   }
 }
 
-void Cluster::use_packets() { wires.emplace(timeline, fabric, std::bind_front(&Cluster::host, this)); }
+void Cluster::use_packets() {
+  wires.emplace(timeline, fabric, std::bind_front(&Cluster::host, this),
+                std::bind_front(&Cluster::deliver, this));
+}
 
 void Cluster::reconnect(NodeId node) {
   if (wires) wires->hang_up(node);
@@ -164,8 +167,13 @@ void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
   if (wires && from.node != to.node) return wires->send(from, to, frame);
   fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
     host(to.node).post(to.worker,
-                       [from, frame](shard::Worker& worker) { worker.on_peer_frame(from, *frame); });
+                       [this, from, frame](shard::Worker& worker) { deliver(worker, from, *frame); });
   });
+}
+
+void Cluster::deliver(shard::Worker& to, WorkerAddress from, ByteView frame) const {
+  if (arrival_tap) arrival_tap(frame);
+  to.on_peer_frame(from, frame);
 }
 
 shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handler) {

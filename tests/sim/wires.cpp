@@ -88,8 +88,7 @@ void Wires::launch(const End& from, net::Route route, Bytes packet) {
   tally.by_stream += route == net::Route::stream ? 1 : 0;
   const auto receive = [this, route, packet = std::make_shared<const Bytes>(std::move(packet))](
                            End& end, shard::Worker& worker) {
-    end.courier.receive(*packet, route, now(),
-                        [&](ByteView frame) { worker.on_peer_frame(end.peer, frame); });
+    end.courier.receive(*packet, route, now(), [&](ByteView frame) { deliver_(worker, end.peer, frame); });
     wake(end, timeline_.now());
   };
   fabric_.carry(from.self.node, from.peer.node, [this, to = from.other, receive] { on_thread(to, receive); });

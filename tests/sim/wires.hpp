@@ -17,8 +17,10 @@ class Wires {
     std::uint64_t given_up = 0;  // Connections that were replaced because nothing came back.
   };
 
-  Wires(Timeline& timeline, Fabric& fabric, std::function<Host&(NodeId)> host)
-      : timeline_(timeline), fabric_(fabric), host_(std::move(host)) {}
+  using Deliver = std::function<void(shard::Worker& to, WorkerAddress from, ByteView frame)>;
+
+  Wires(Timeline& timeline, Fabric& fabric, std::function<Host&(NodeId)> host, Deliver deliver)
+      : timeline_(timeline), fabric_(fabric), host_(std::move(host)), deliver_(std::move(deliver)) {}
 
   void send(WorkerAddress from, WorkerAddress to, const Bytes& frame);
   /// Ends that node's connections, with whatever is on them.
@@ -43,6 +45,7 @@ class Wires {
   Timeline& timeline_;
   Fabric& fabric_;
   std::function<Host&(NodeId)> host_;
+  Deliver deliver_;
   std::map<Pair, std::shared_ptr<End>> ends_;  // By its own address and its peer's.
 };
 

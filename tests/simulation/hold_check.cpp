@@ -16,9 +16,10 @@ constexpr Duration commit_spacing = std::chrono::milliseconds{1};
 
 class HoldCheck {
  public:
-  HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
+  HoldCheck(World& world, const Faults& faults, const HeardFrontiers& heard, const ShardSpec& shard)
       : world_(world),
         faults_(faults),
+        heard_(heard),
         shard_(shard),
         waits_(shard.federates.size()),
         unbound_(shard.federates.size(), Time::min()),
@@ -49,6 +50,7 @@ class HoldCheck {
   void operator()(const history::Resume& /*resume*/) {
     set_shift({});
     recovered_ = clock_;
+    epoch_ = written_->entry.index;
     if (written_->time > Time{} && written_->time < faults_.first_fault())
       world_.outcome.fail("takeover", "shard {} changed leader at {} with no fault", shard_.id,
                           to_text(written_->time));
@@ -105,11 +107,6 @@ class HoldCheck {
   void operator()(const history::Overrun& overrun) {
     const std::string_view cause = audit::to_text(overrun.cause);
     world_.count(fmt::format("overruns: {}", cause));
-    // Such a tag waits for its inputs, and the federate's later tags for it.
-    note_if_bound(overrun.federate);
-    const Time unbound = unbound_[overrun.federate];
-    if (overrun.cause == OverrunCause::recovering && clock_ <= later_by(unbound, history::hold_tolerance))
-      return;
     const Alibis& alibis = faults_.alibis()[written_->author];
     Time thawed = Time::min();
     for (const Alibis::Freeze& freeze : alibis.freezes) {
@@ -118,6 +115,15 @@ class HoldCheck {
     // A leader that is still here after a handover has logged nothing for the whole of it.
     const bool may_hand_over =
         can_hand_over() && later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
+    // A bound tag waits for its inputs, and the federate's later tags for it.
+    note_if_bound(overrun.federate);
+    if (overrun.cause == OverrunCause::recovering &&
+        clock_ <= later_by(unbound_[overrun.federate], history::hold_tolerance)) {
+      const Time known = std::max(
+          {inputs_known_at(overrun.tag), recovered_, thawed, may_hand_over ? silence_ended_ : Time::min()});
+      world_.count(known == forever ? "overruns under a bound: not timed" : "overruns under a bound: timed");
+      if (clock_ <= later_by(known, history::hold_tolerance)) return;
+    }
     const Time cause_ended = overrun.cause == OverrunCause::recovering                ? recovered_
                              : overrun.cause == OverrunCause::frozen                  ? thawed
                              : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
@@ -143,6 +149,19 @@ class HoldCheck {
   /// Its inputs may be short of the bound until it has run a tag past it.
   void note_if_bound(std::uint32_t federate) {
     if (last_steps_[federate] < lease_.bound) unbound_[federate] = clock_;
+  }
+
+  /// The local time by which nothing outside the shard held that tag up any more, or `forever`.
+  [[nodiscard]] Time inputs_known_at(Tag tag) const {
+    const Time heard = heard_.all_known_at(shard_, epoch_, tag.next());
+    if (heard == forever) return forever;
+    Time known = faults_.alibis()[written_->author].clock.highest_reading_by(heard);
+    for (const FederateSpec& federate : shard_.federates) {
+      if (shard_.types[federate.type].kind != abi::Kind::ingress) continue;
+      known = std::max(known,
+                       federate.ingress.client_tags ? forever : tag.time + federate.ingress.progress_every);
+    }
+    return known;
   }
 
   /// Its code was seen to run while this batch was open, no later than the log says.
@@ -209,6 +228,7 @@ class HoldCheck {
 
   World& world_;
   const Faults& faults_;
+  const HeardFrontiers& heard_;
   const ShardSpec& shard_;
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
@@ -222,6 +242,7 @@ class HoldCheck {
   const Written* previous_ = nullptr;
   Time clock_{};
   Time recovered_{};
+  link::Epoch epoch_ = 0;
   bool after_silence_ = false;
   Time silence_ended_ = Time::min();
   Duration shift_{};
@@ -230,8 +251,9 @@ class HoldCheck {
 
 }  // namespace
 
-void check_holds(World& world, const Faults& faults, const ShardSpec& shard, const History& history) {
-  HoldCheck check{world, faults, shard};
+void check_holds(World& world, const Faults& faults, const HeardFrontiers& heard, const ShardSpec& shard,
+                 const History& history) {
+  HoldCheck check{world, faults, heard, shard};
   for (const Written& written : history.entries) check.feed(written);
 }
 

@@ -129,7 +129,7 @@ class Run {
     if (stopped) check_room(world_, faults_);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     for (const ShardSpec& shard : world_.shards()) {
-      check_holds(world_, faults_, shard, histories[shard.id]);
+      check_holds(world_, faults_, heard_, shard, histories[shard.id]);
       if (stopped) check_incidents(world_, faults_, shard, histories[shard.id]);
       for (const WorkerAddress copy : shard.copies) {
         sim::Host& host = world_.cluster.host(copy.node);
@@ -145,6 +145,7 @@ class Run {
   World world_;
   Chronicle chronicle_{world_};
   Wiretap wiretap_{world_};
+  HeardFrontiers heard_{world_};
   Faults faults_{world_};
   std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);
   std::size_t told_ = 0;
