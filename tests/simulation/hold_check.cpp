@@ -30,7 +30,6 @@ class HoldCheck {
   void feed(const Written& written) {
     after_silence_ = written_ != nullptr && written.time - written_->time >= longest_handover;
     previous_ = std::exchange(written_, &written);
-    leased_ = lease_.in_force();
     history::scan_batch(*written.entry.payload, *this);
   }
 
@@ -177,8 +176,7 @@ class HoldCheck {
   /// one before. Only a freeze or a handover keeps it open for longer.
   [[nodiscard]] bool waited_in_open_batch() const {
     if (previous_ == nullptr || previous_->entry.term != written_->entry.term) return false;
-    const Duration longest_open =
-        (leased_ ? std::max(shard_.hop, commit_spacing) : commit_spacing) + history::clock_grain;
+    const Duration longest_open = commit_spacing + history::clock_grain;
     const Duration open_for = written_->time - previous_->time;
     if (open_for <= longest_open)
       return written_->local_time <= clock_ + history::clock_grain + open_for || frozen_meanwhile();
@@ -234,7 +232,6 @@ class HoldCheck {
   std::vector<std::vector<Wait>> waits_;
   history::Lease lease_;
   bool timed_out_since_lease_ = false;
-  bool leased_ = false;        // When the batch was opened.
   std::vector<Time> unbound_;  // When each federate last ran a tag that a lease had bound.
   std::vector<Time> last_steps_;
   Time passed_bound_ = Time::min();
