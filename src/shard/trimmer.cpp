@@ -14,6 +14,8 @@ constexpr std::uint64_t most_per_free_byte = 8;
 /// What may still be written once a shard has been told to wait: its uncommitted work and its senders'
 /// windows.
 constexpr std::uint64_t work_in_flight = std::uint64_t{128} << 20U;
+/// About five seconds, which a disk that is only slow does not take over a page of incidents.
+constexpr std::uint64_t most_trims_held_up = 20;
 
 }  // namespace
 
@@ -54,7 +56,10 @@ void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
   const bool pressed = log_.disk_full() || log_.stored_bytes() >= std::min(quota(), room(0)) / 4 * 3;
   const Index aged = window_start(now);
   // Incidents are kept within moments. A keeper that is stuck must not hold the log at its quota.
-  const bool stuck = std::exchange(unkept_from_, unkept_from) == unkept_from && at_quota();
+  const bool stands_still =
+      std::exchange(unkept_from_, unkept_from) == unkept_from && unkept_from < round.done.checkpoint;
+  trims_held_up_ = stands_still ? trims_held_up_ + 1 : 0;
+  const bool stuck = trims_held_up_ >= most_trims_held_up && at_quota();
   const Index unwanted_before =
       std::min({round.done.checkpoint, pressed ? log_.last() : aged, stuck ? log_.last() : unkept_from});
   log_.trim_before(std::min(round.needed_from(), unwanted_before));

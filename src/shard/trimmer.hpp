@@ -37,6 +37,7 @@ class Trimmer {
   Index aged_ = 0;
   Index thinned_before_ = 0;
   Index unkept_from_ = 0;
+  std::uint64_t trims_held_up_ = 0;
   Index checkpoint_ = 0;
   bool has_backlog_ = false;  // Something still needs entries from before the previous round.
 };

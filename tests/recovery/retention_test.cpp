@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "recovery/relay.hpp"
+#include "shard/trimmer.hpp"
+#include "storage/sim/log_rig.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -62,6 +64,26 @@ TEST(Retention, AStoppedShardDoesNotSnapshotItsBacklogForEachMessageThatStillArr
   EXPECT_GT(rounds, 0U);
   EXPECT_LT(rounds, messages / 4);
   relay.expect_exact(10s, 1001);
+}
+
+TEST(Retention, ALogAtItsQuotaWaitsForASlowIncidentKeeperButNotForAStuckOne) {
+  ShardSpec spec;
+  spec.retention.replay_window = forever;
+  spec.retention.quota_bytes = 1024;
+  storage::LogRig rig;
+  rig.commit_through(500);
+  shard::Trimmer trimmer{spec, *rig.log};
+  const Index unkept = 100;
+  const auto trim = [&](Index checkpoint, int times) {
+    shard::Round round{.index = checkpoint, .done = {.checkpoint = checkpoint}};
+    round.checkpoint.sinks_done = checkpoint;
+    for (; times > 0; --times) trimmer.trim(round, unkept, {}), rig.settle();
+  };
+  trim(unkept, 100);  // The keeper has nothing to do.
+  trim(400, 8);
+  EXPECT_LE(rig.log->first(), unkept);
+  trim(400, 30);
+  EXPECT_GT(rig.log->first(), unkept);
 }
 
 TEST(Retention, ASoleCopyWithAnOldDiskStopsOnceAndNamesWhatIsMissing) {
