@@ -162,7 +162,6 @@ void take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
   };
   const order::State& state = parts.state;
   std::vector<Held> held;
-  status.activity = 0;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
     if (state.stop) {

@@ -355,7 +355,6 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.drained = sealed_through_stop() && snapshotter_.covers_everything() &&
                    parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
                    subscriptions_.sent(last_active_);
-  status.activity = (epoch_ << 32U) + engine_.activity();
   take_census(parts_, status);
 }
 

@@ -1,0 +1,136 @@
+#include "client/stop.hpp"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+#include <random>
+#include <thread>
+
+#include "client/alarm.hpp"
+#include "net/frame.hpp"
+#include "protocol/directory.hpp"
+#include "protocol/handshake.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+using boost::asio::ip::tcp;
+
+/// Answers for many nodes, each with one shard that follows the clock. It has one thread, and is slow.
+class Crowd {
+ public:
+  /// One request in `upheaval` finds that its shard has just changed leaders.
+  Crowd(std::uint32_t nodes, std::uint32_t upheaval) : shards_(nodes), upheaval_(upheaval) {
+    accept();
+    thread_ = std::thread{[this] { io_.run(); }};
+  }
+
+  ~Crowd() { halt(); }
+  Crowd(const Crowd&) = delete;
+  Crowd& operator=(const Crowd&) = delete;
+
+  [[nodiscard]] std::string address() const { return "127.0.0.1:" + std::to_string(port_); }
+
+  /// The rest may be read after this.
+  void halt() {
+    io_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  [[nodiscard]] const std::vector<protocol::ShardStatus>& shards() const { return shards_; }
+  [[nodiscard]] std::size_t exits() const { return exits_; }
+
+ private:
+  struct Call {
+    tcp::socket socket;
+    net::FrameReader reader{protocol::max_handshake_bytes};
+    std::optional<protocol::Hello> hello;
+  };
+
+  void accept() {
+    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
+      if (!error) read(std::make_shared<Call>(Call{std::move(socket)}));
+      accept();
+    });
+  }
+
+  void read(const std::shared_ptr<Call>& call) {
+    const std::span<std::uint8_t> space = call->reader.space();
+    call->socket.async_read_some(boost::asio::buffer(space.data(), space.size()),
+                                 [this, call](boost::system::error_code error, std::size_t bytes) {
+                                   if (error) return;
+                                   call->reader.filled(bytes);
+                                   Bytes out;
+                                   while (const std::optional<ByteView> frame = call->reader.next())
+                                     answer(*call, *frame, out);
+                                   boost::asio::write(call->socket,
+                                                      boost::asio::buffer(out.data(), out.size()), error);
+                                   read(call);
+                                 });
+  }
+
+  void answer(Call& call, ByteView frame, Bytes& out) {
+    if (!call.hello) {
+      call.hello = from_bytes<protocol::Hello>(frame);
+      net::append_frame(out, protocol::HelloReply{protocol::Welcome{}});
+    } else if (const auto* purpose = std::get_if<protocol::ShardPurpose>(&call.hello->purpose)) {
+      net::append_frame(out, serve(shards_.at(purpose->shard), from_bytes<protocol::Request>(frame)));
+    } else {
+      net::append_frame(out, direct(from_bytes<protocol::Question>(frame)));
+    }
+  }
+
+  protocol::Reply serve(protocol::ShardStatus& shard, const protocol::Request& request) {
+    std::this_thread::sleep_for(100us);
+    shard.serving = true;
+    shard.now = steady_now() - began_;
+    shard.furthest = std::max(shard.furthest, std::min(Tag{shard.now}, shard.stop.value_or(Tag::never())));
+    shard.activity = static_cast<std::uint64_t>(shard.furthest.time.count());
+    if (random_() % upheaval_ == 0) {
+      ++shard.term;
+      shard.drained = false;
+      return random_() % 2 == 0 ? protocol::Reply{protocol::NotLeader{}} : shard;
+    }
+    const auto* stop = std::get_if<protocol::StopAt>(&request);
+    if (stop != nullptr && stop->tag >= shard.furthest) shard.stop = stop->tag;
+    shard.drained = shard.stop == shard.furthest;
+    return shard;
+  }
+
+  protocol::Answer direct(const protocol::Question& question) {
+    if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
+      ++exits_;
+      return protocol::Exiting{exit->outcome};
+    }
+    protocol::Overview overview;
+    for (NodeId node = 0; node < shards_.size(); ++node) {
+      overview.nodes.push_back({"node" + std::to_string(node), "127.0.0.1", port_});
+      overview.shards.push_back({.copies = {node}});
+    }
+    return overview;
+  }
+
+  boost::asio::io_context io_;
+  tcp::acceptor acceptor_{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  std::uint16_t port_ = acceptor_.local_endpoint().port();
+  Instant began_ = steady_now();
+  std::vector<protocol::ShardStatus> shards_;
+  std::uint32_t upheaval_;
+  std::mt19937 random_{1};
+  std::size_t exits_ = 0;
+  std::thread thread_;
+};
+
+TEST(Stop, CompletesOnAThousandNodesWhoseLeadersKeepChanging) {
+  Crowd crowd{1000, 50};
+  const StopResult result = stop_federation({crowd.address()}, {.timeout = 60s});
+  crowd.halt();
+  ASSERT_TRUE(result.complete);
+  for (const protocol::ShardStatus& shard : crowd.shards()) ASSERT_EQ(shard.furthest, result.tag);
+  EXPECT_EQ(crowd.exits(), 1000U);
+}
+
+}  // namespace
+}  // namespace tw::client
