@@ -15,6 +15,7 @@ constexpr double standing_packets = 1'500;
 constexpr double discount = 0.2;
 constexpr double least_gain = 1e3;  // Far above rounding, and a thousandth of a packet.
 constexpr int most_passes = 8;
+constexpr std::size_t settled_one_in = 50;  // A pass that moves no more of the units is the last.
 constexpr std::size_t most_candidates = 8;
 
 }  // namespace
@@ -70,14 +71,24 @@ double Burdens::count(const Arc& arc, bool add) {
   return change(from, 0, more) + change(to, 0, more);
 }
 
-double Burdens::move(UnitId unit, NodeId to) {
-  const double load = units_.all[unit].load;
-  double strain = change(node_of_[unit], -load, 0);
+double Burdens::lift(UnitId unit) {
+  --nodes_[node_of_[unit]].units;
+  double strain = change(node_of_[unit], -units_.all[unit].load, 0);
   for (const std::uint32_t arc : arcs_of_[unit]) strain += count(units_.arcs[arc], false);
-  --nodes_[std::exchange(node_of_[unit], to)].units;
-  ++nodes_[to].units;
+  return strain;
+}
+
+double Burdens::put(UnitId unit, NodeId node) {
+  node_of_[unit] = node;
+  ++nodes_[node].units;
+  double strain = change(node, units_.all[unit].load, 0);
   for (const std::uint32_t arc : arcs_of_[unit]) strain += count(units_.arcs[arc], true);
-  return strain + change(to, load, 0);
+  return strain;
+}
+
+double Burdens::move(UnitId unit, NodeId to) {
+  const double strain = lift(unit);
+  return strain + put(unit, to);
 }
 
 double Burdens::try_move(UnitId unit, NodeId to) {
@@ -108,7 +119,7 @@ void Burdens::ease() {
     // An entry is brought up to date when it comes to the top.
     std::priority_queue<std::pair<double, NodeId>> lightest;
     for (NodeId node = 0; node < nodes_.size(); ++node) lightest.emplace(-of(node), node);
-    bool moved = false;
+    std::size_t moved = 0;
     for (UnitId unit = 0; unit < units_.all.size(); ++unit) {
       if (units_.all[unit].pin != none) continue;
       while (-lightest.top().first < of(lightest.top().second) - 1) {
@@ -118,15 +129,16 @@ void Burdens::ease() {
       }
       std::vector<NodeId> candidates = neighbouring_nodes(unit);
       candidates.push_back(lightest.top().second);
-      std::pair best{-least_gain, none};
+      const NodeId home = node_of_[unit];
+      std::pair best{-lift(unit) - least_gain, home};
       for (const NodeId node : candidates) {
-        if (const double strain = try_move(unit, node); strain < best.first) best = {strain, node};
+        if (const double strain = put(unit, node); strain < best.first) best = {strain, node};
+        lift(unit);
       }
-      if (best.second == none) continue;
-      move(unit, best.second);
-      moved = true;
+      put(unit, best.second);
+      moved += best.second == home ? 0 : 1;
     }
-    if (!moved) return;
+    if (moved <= units_.all.size() / settled_one_in) return;
   }
 }
 

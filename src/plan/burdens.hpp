@@ -37,6 +37,9 @@ class Burdens {
   /// Returns the change in the strain, which grows with the cube of each burden so that the worst count most.
   double move(UnitId unit, NodeId to);
   double try_move(UnitId unit, NodeId to);
+  /// The two halves of a move.
+  double lift(UnitId unit);
+  double put(UnitId unit, NodeId node);
   double count(const Arc& arc, bool add);
   double change(NodeId node, double load, double packets);
   [[nodiscard]] std::vector<NodeId> neighbouring_nodes(UnitId unit) const;

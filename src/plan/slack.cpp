@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
+#include <queue>
 #include <tuple>
 
 #include "base/text.hpp"
@@ -87,10 +87,15 @@ bool Slack::leads_back(PhaseId from, PhaseId to, const Components& components) c
 
 void Slack::propagate(std::span<const std::uint32_t> ranks) {
   // Successors go first, so outside cycles each phase is visited once.
-  const Components components = strong_components(topology_.phases(), topology_.phase_edges(true));
-  std::set<std::tuple<std::uint32_t, std::uint32_t, PhaseId>> pending;
+  const Components& components = topology_.components();
+  using Turn = std::tuple<std::uint32_t, std::uint32_t, PhaseId>;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> pending;
+  std::vector<bool> is_pending(topology_.phases());
   std::vector<std::uint32_t> visits(topology_.phases());
-  const auto schedule = [&](PhaseId phase) { pending.emplace(components.of[phase], ~ranks[phase], phase); };
+  const auto schedule = [&](PhaseId phase) {
+    if (!is_pending[phase]) pending.emplace(components.of[phase], ~ranks[phase], phase);
+    is_pending[phase] = true;
+  };
   const auto offer = [&](PhaseId phase, const Bound& bound) {
     if (bound.latest >= latest(phase) || visits[phase] == most_visits) return;
     if (leads_back(bound.next, phase, components)) return;
@@ -102,7 +107,9 @@ void Slack::propagate(std::span<const std::uint32_t> ranks) {
     if (latest(phase) != forever) schedule(phase);
   }
   while (!pending.empty()) {
-    const PhaseId phase = std::get<2>(pending.extract(pending.begin()).value());
+    const PhaseId phase = std::get<2>(pending.top());
+    pending.pop();
+    is_pending[phase] = false;
     const FederateId id = topology_.owner(phase);
     ++visits[phase];
     if (phase != id) offer(id, {.latest = latest(phase), .budget = budget(phase), .next = phase});

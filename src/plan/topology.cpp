@@ -22,6 +22,7 @@ Topology::Topology(const Federation& source)
     owner_.push_back(id);
   }
   incoming_ = {count, ends};
+  components_ = strong_components(phases(), phase_edges(true));
 }
 
 std::vector<Pair> Topology::phase_edges(bool with_delayed) const {

@@ -50,6 +50,8 @@ class Topology {
   }
   /// The edges between phases: first to second, and each connection, or only each that has no delay.
   [[nodiscard]] std::vector<Pair> phase_edges(bool with_delayed) const;
+  /// Of the phases, with every edge.
+  [[nodiscard]] const Components& components() const { return components_; }
 
  private:
   std::vector<std::vector<OutputTriggers>> triggers_;
@@ -58,6 +60,7 @@ class Topology {
   std::vector<PortId> first_port_{0};
   std::vector<FederateId> owner_;
   std::vector<PhaseId> last_phase_;
+  Components components_;
 };
 
 }  // namespace tw::plan

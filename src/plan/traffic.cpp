@@ -84,7 +84,7 @@ Traffic estimate_traffic(const Topology& topology) {
   }
 
   // Senders come first, except in a cycle; a second pass carries rates round those.
-  const Components components = strong_components(topology.phases(), topology.phase_edges(true));
+  const Components& components = topology.components();
   std::vector<FederateId> order = counting(topology.size());
   std::ranges::stable_sort(order, std::greater{}, [&](FederateId id) { return components.of[id]; });
   for (int pass = 0; pass < 2; ++pass) {
