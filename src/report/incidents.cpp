@@ -99,14 +99,18 @@ class Inquiry {
                  fallout_.reaches(outage.node, episode);
         });
     for (const auto& [cell, lateness] : episode.cells) {
-      // An episode with a cause of its own still yields the part that a major outage falls on.
-      const std::optional<std::size_t> part =
-          outages_at_.last_at(lateness->tags.first, [&, at = cell](std::size_t place) {
-            const Outage& outage = outages_[place];
-            return is_major(outage) &&
-                   (episode.feed.sources ? is_direct(place, at) : fallout_.reaches(outage.node, episode));
-          });
-      if (const std::optional<std::size_t> place = std::max(whole, part)) {
+      // An episode with a cause of its own still yields the part that a major outage falls on. One next door
+      // comes before a greater one further off.
+      std::optional<std::size_t> place = outages_at_.last_at(
+          lateness->tags.first,
+          [&, at = cell](std::size_t one) { return is_major(outages_[one]) && is_direct(one, at); });
+      if (!place) {
+        place = std::max(whole, outages_at_.last_at(lateness->tags.first, [&](std::size_t one) {
+          return is_major(outages_[one]) && !episode.feed.sources &&
+                 fallout_.reaches(outages_[one].node, episode);
+        }));
+      }
+      if (place) {
         give(*place, cell, *lateness);
       } else {
         rest.add(cell, *lateness);

@@ -101,5 +101,26 @@ TEST_P(Incidents, TwoFaultsWithCalmBetweenAreTwo) {
   EXPECT_THAT(outcome(), UnorderedElementsAre("node2: stalled", "node0: down"));
 }
 
+TEST_P(Incidents, AFaultInTheAftermathOfAGreaterOneKeepsItsOwnTimeouts) {
+  settle();
+  kill(2, 1s);
+  cluster_->run_for(250ms);
+  pause(0, 150ms);
+  EXPECT_THAT(outcome(), UnorderedElementsAre("node2: down", "node0: stalled"));
+  // Node 0 feeds first1 and second2.
+  const auto is_since_pause = [](const Json& line) {
+    return line.at("tag").at("time_ns") > Time{2200ms}.count();
+  };
+  const auto paused = std::ranges::find(found_, 0, &report::Incident::node);
+  ASSERT_NE(paused, found_.end());
+  std::uint64_t next_door = 0;
+  for (const Json& line : listed("timeout")) {
+    if (is_since_pause(line) && (line.at("federate") == "first1" || line.at("federate") == "second2"))
+      ++next_door;
+  }
+  EXPECT_GT(next_door, 0U);
+  EXPECT_GE(paused->direct_timeouts, next_door);
+}
+
 }  // namespace
 }  // namespace tw::cases

@@ -55,7 +55,8 @@ class Lateness : public Simulation {
     }
     Lines all;
     report::Lateness total;
-    for (const report::Incident& incident : report::find_incidents(cluster_->plan(), tallies, Time::min())) {
+    found_ = report::find_incidents(cluster_->plan(), tallies, Time::min());
+    for (const report::Incident& incident : found_) {
       all.push_back(fmt::format("node{}: {}", incident.node, incident.cause));
       total.add(incident.lateness);
     }
@@ -69,6 +70,8 @@ class Lateness : public Simulation {
     cluster_->run_for(duration);
     cluster_->host(node).resume();
   }
+
+  std::vector<report::Incident> found_;  // By the last call of `incidents`.
 };
 
 }  // namespace tw::cases
