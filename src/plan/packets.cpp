@@ -59,9 +59,11 @@ std::vector<double> estimate_packets(const Topology& topology, const Traffic& tr
     const auto followers = static_cast<double>(shard.copies.size() - 1);
     // Either follower may be the quicker.
     const double grouped = shard.lease > Duration{} ? std::max(followers - 1, 0.0) : 0;
+    // Fitted: runs show about one more exchange at each beat than entries and their receipts account for.
+    const double extra = std::min(batches, beats);
     for (const WorkerAddress copy : std::span{shard.copies}.subspan(1))
       exchange(shard.copies.front(), copy,
-               2 * std::lerp(std::max(batches, beats), beats, grouped / followers));
+               2 * (extra + std::lerp(std::max(batches, beats), beats, grouped / followers)));
   }
   return packets;
 }
