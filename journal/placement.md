@@ -1,7 +1,7 @@
 # Placement
 
 The planner has to cut 20,000 to 200,000 federates over 1 to 1,000 nodes. On small nodes packets run out before cores do,
-so the number of peers matters as much as the load. All figures are estimates from `tagwarden plan --json` on the port with
+so the number of peers matters as much as the load. Unless a run is named, figures are estimates from `tagwarden plan --json` on the port with
 seed 1, not from runs.
 
 ## `apart` and `pin`, which METIS does not have
@@ -30,13 +30,51 @@ cut takes a hop from the maxwait of a whole zone.
 
 On 4 and 8 nodes neither method is clearly better. Recursive bisection is in d4a85f6, and bc40ccc replaces it.
 
-## Packing a hot zone
+## Counting packets
 
-At scale 1 on 1,000 nodes an even load is three machines a node, so the largest zone spans 67. After a first cut, the units
-around any hub that reaches more than 8 nodes are made to look lighter, and the graph is cut again. With recursive
-bisection that took the busiest realtime shard from 139 links to 44, and the busiest node from 4.5 to 7.1 times the mean,
-which is still under 1% of the port. It made the busiest bulk shard worse, 92 links to 115. At 100 nodes it does nothing,
-as each node already has more than a light load.
+On 500 machines the busiest node had 10,000 packets a second against a median of 2,800. METIS balances events and counts each message that is cut. But a link sends a packet at each tick whether it
+carries one message or a thousand, and on those machines a packet costs as much as several hundred events. An even load is three machines a node on 1,000 nodes, so nearly every zone was in scraps.
+
+The first cure made the units round a hub look lighter and cut again (last in 92d1d58). That took the busiest shard with deadlines from 139 links to 59, did nothing on 100 nodes, and left small zones split.
+It is the "before" below. On more than 8 nodes the planner now does this (75ef472):
+
+1. A unit joins the neighbour that it clearly prefers, in rounds. That finds machines, then zones. One that is torn waits: a fusion is tied as much to a guard in another zone as to its own, and would bridge the two.
+2. METIS cuts a group only if it has over 150,000 events a second. The largest zone makes three pieces.
+3. METIS cuts the pieces into as many parts as their load needs. Single pieces then move while that lowers the sum of the cubes of the nodes' burdens, in which a link counts by its fastest tick.
+4. Heavy nodes alternate with light ones in the ring, since neighbours carry each other's copies and lidars.
+5. Each node that is still idle gets the unit that adds least. In the port those are yard stages.
+
+| Scale, nodes | Packets/s: median, most | Peers: median, most | Links of a shard with deadlines, most | Crossings on a brake's longest path, mean | Nodes behind a brake, mean |
+|---|---|---|---|---|---|
+| 1, 16, before | 7,100, 7,900 | 14, 15 | 32 | 1.4 | 3.6 |
+| After | 5,900, 6,800 | 12, 15 | 28 | 1.1 | 2.1 |
+| 1, 100, before | 4,400, 7,400 | 12, 38 | 37 | 1.9 | 7.6 |
+| After | 2,600, 4,200 | 8, 38 | 23 | 1.4 | 2.8 |
+| 1, 500, before | 3,100, 9,100 | 6, 61 | 51 | 2.7 | 12.4 |
+| After | 1,000, 4,400 | 3, 25 | 24 | 1.4 | 3.4 |
+| 1, 1,000, before | 3,000, 10,200 | 6, 121 | 59 | 2.9 | 15.3 |
+| After | 1,000, 4,500 | 3, 25 | 24 | 1.4 | 3.8 |
+| 10, 1,000, before | 4,400, 9,400 | 13, 145 | 53 | 1.8 | 8.7 |
+| After | 3,100, 5,500 | 11, 183 | 33 | 1.4 | 2.9 |
+
+The last two columns are over every seventh drive. Seed 2, which was not looked at while designing, has at most 5,300 packets on 100 nodes and 5,000 on 1,000. Plans for up to 8 nodes are as they were.
+
+On 100 one-core machines, in neighbouring runs of 15 s, the old placement had a median of 4,500 packets a second and at most 7,200. Four runs of the new, on a later build, had 2,800-2,900 and at most 4,100-4,400.
+The most sockets fell from 251 to 167.
+
+The estimate at first had only parcels, acknowledgements, entries and receipts, and the median node had 1.2 to 1.4 times that. One fitted term, an exchange with each follower at each beat, removed the bias.
+We did not find what those packets are. It was fitted to these same runs. The earlier run on 500 machines, with 2,800 and 10,000, is the only check from outside them. Node by node the correlation is 0.75 to 0.8, partly
+because the quicker follower gets most of the packets, and no plan knows which that is.
+
+The price is an uneven load. At scale 1 on 1,000 nodes most lead only a yard stage or some lidars, so that run says little about 1,000 busy machines. And at scale 10 the ledger has more peers than before: see below.
+
+A link's ends still call all three copies of the other. Those sockets are silent, and without them a takeover would begin with a TLS handshake on every link. That was not measured.
+
+## Time to plan
+
+Ten times the federates on ten times the nodes took 13.3 times the processor time, and still takes 13.5: 0.11 s and 1.49 s, down from 0.15 and 1.97 (medians of five, alternately, on a busy box). METIS now sees
+pieces, and hardly shows in the profile. The graph's cycles are found once, and not for each pass over the budgets. What is left is spread over passes whose work is linear, so the rest is probably
+the cache: the larger plan takes 240 MiB.
 
 ## Copies
 
@@ -47,7 +85,7 @@ measured.
 
 ## Billing's hubs
 
-At scale 10 the busiest bulk shard has 142 links: accounts follow their 150 tallies, and the ledger hears them all. Weighting
+At scale 10 the busiest bulk shard has 179 links, and had 142 before packets were counted: accounts follow their 150 tallies, and the ledger hears them all. Weighting
 ties between bulk federates ten times more, and those from realtime to bulk a hundred times less, only took the most peers
 from 145 to 105, and raised the 99th percentile from 67 to 91. It was dropped. The planner overrates a tally 200-fold,
 because it cannot know that moves are rare, and so never packs tallies. These links carry little but frontiers, so sending

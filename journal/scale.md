@@ -59,10 +59,30 @@ log with when each federate's code was seen to run. The first spacing, 20 ms, fe
 A start of 1,000 was refused, so 500 ran once at scale 1 and once at scale 5, with no time for a second try.
 
 - At scale 1 one machine, at 10,000 packets a second against a median of 2,800, was blamed for three quarters of the timeouts. The likely cause is a large zone spread over many small nodes. The planner
-  packs such zones by events, and should count packets.
+  packed such zones by events, and now [counts packets](placement.md#counting-packets).
 - At scale 5 a node's share of the work is as on 100 machines, yet it took twice the processor time, and the median host was 76% busy against 46%. Slower hosts and the cost of constant timeouts are
   both possible. We did not find which.
-- `stop`, on a core shared with a working node, had not finished after 41 s in the one run whose output was kept, and completed in neither. So calling 32 at a time is not shown to be enough.
+- `stop`, on a core shared with a working node, had not finished after 41 s in the one run whose output was kept, and completed in neither. See [below](#a-stop-that-never-completed).
+
+## A stop that never completed
+
+Runs on 500 machines, on 100 with loss and on 16 overloaded ones all ended without a completed stop. Reading the coordinator showed four causes. Which of them struck in which run is not known.
+
+| Cause | Cure |
+|---|---|
+| It needed two looks at every shard with no change of leader anywhere between them. Among hundreds of machines some leader is always changing. | A shard's `activity` is now a hash of how far each federate has run, which a new leader shares. A shard between leaders delays only its own second look. |
+| A leader that had not been asked anything counted as silent, so while the last were being called, the first had their other copies called and polled ten times a second. Every poll also went to all shards at once. | A leader is silent only while it owes an answer. 32 calls or 64 requests are under way at a time. |
+| A tag was never proposed more than 2 s ahead, so a coordinator that needs longer for a sweep chased the clock. | The lead follows from how long the calls took. |
+| The timeout of 10 s ran whether or not shards were working off a backlog. | It counts only time in which no shard came nearer, and not the time that the coordinator itself was held up. `up` keeps its fixed limit. |
+
+Arrivals need not count as activity. If each shard is drained at both looks and ran no step between them, nothing was sent between them, and all that was sent before had been committed by its receiver.
+
+A tree of coordinators, or a tag that spreads along the links, would make a stop's time grow more slowly than the cluster. Both need new messages between nodes, and neither cures the first or last cause, so neither was built.
+
+- Against 1,000 simulated nodes, where one request in 50 meets a new leader, the old coordinator was suspended after 60 s and the new one completes in 2.5 s.
+- Scale 1 on 16 nodes that shared two busy cores: suspended after 11 s before, and complete after 42 s now. One run of each.
+- 100 nodes with 1% loss, on six cores of a box with a load of over 100, and a stop at low priority: both were suspended. The new one had heard from no node at the end, which led to excusing its own delays.
+  256 nodes on those cores swamped the box, and neither version finished. So real processes at that size are left to separate machines.
 
 ## Found only at size
 

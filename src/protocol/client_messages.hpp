@@ -192,7 +192,7 @@ struct ShardStatus {
   /// acknowledged and given to its sinks. A stop is complete when every shard says so twice with the same
   /// `activity`.
   bool drained = false;
-  std::uint64_t activity = 0;  // Changes with every step, accepted message and new leader.
+  std::uint64_t activity = 0;  // During a stop it changes with every step, but not with the leader.
   std::vector<Wait> waits;     // The oldest few.
   std::vector<history::Quarantine> quarantined;
   Duration lag{};                  // How long its oldest event has been due.
