@@ -32,9 +32,9 @@ class System:
 
 
 SYSTEMS = {
-    "stages": System("Tagwarden, a node per stage", 16_000, threads=4),
+    "stages": System("Tagwarden, a node per stage", 18_000, threads=4),
     "one-node": System("Tagwarden, one node", 24_000, nodes=1, threads=8, workloads=WORKLOADS[:4]),
-    "three-copies": System("Tagwarden, three copies", 6000, copies=3, threads=2),
+    "three-copies": System("Tagwarden, three copies", 9000, copies=3, threads=2),
     "dds": System("Cyclone DDS", 8000, Peer("dds", 2)),
     "jetstream": System("JetStream, one copy", 500, Peer("jetstream", 2, copies=1)),
     "jetstream-3": System("JetStream, three copies", 250, Peer("jetstream", 2, copies=3)),

@@ -22,6 +22,9 @@ bool can_time_out(const Topology& topology, FederateId id, const Maxwait& maxwai
 }  // namespace
 
 void allow_leases(const Topology& topology, std::span<const Maxwait> maxwaits, Plan& plan) {
+  // After a crash under a lease, mended code could contradict what has left. One node has one copy unasked,
+  // so it must not run that risk.
+  if (plan.cluster.nodes.size() == 1) return;
   for (ShardSpec& shard : plan.shards) {
     // A loop's shards go on when their counts of messages agree, which they would not after one lost some.
     const bool shares_loop =

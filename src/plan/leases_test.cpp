@@ -44,6 +44,15 @@ TEST(Leases, AreForASoleCopyOnlyIfItHasNothingToTimeOut) {
   EXPECT_FALSE(chain.leases(chain.middle, 1));
 }
 
+TEST(Leases, AreNotForAClusterOfOneNode) {
+  Chain chain;
+  chain.apart.clear();
+  chain.set_maxwait(chain.guard, forever);
+  chain.set_maxwait(chain.middle, 10ms);
+  const Plan planned = chain.plan(cluster_of(1));
+  for (const ShardSpec& shard : planned.shards) EXPECT_EQ(shard.lease, 0s);
+}
+
 TEST(Leases, AreNotForAShardThatAClientCanHoldBackWithoutLimit) {
   Chain chain;
   chain.federates[chain.source].ingress.client_tags = true;
