@@ -49,7 +49,7 @@ TEST(Leases, AreNotForAClusterOfOneNode) {
   chain.apart.clear();
   chain.set_maxwait(chain.guard, forever);
   chain.set_maxwait(chain.middle, 10ms);
-  const Plan planned = chain.plan(cluster_of(1));
+  const Plan planned = chain.plan(Chain::cluster_of(1));
   for (const ShardSpec& shard : planned.shards) EXPECT_EQ(shard.lease, 0s);
 }
 
