@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "base/prefetch.hpp"
@@ -20,9 +21,7 @@ class Calendar {
 
   /// `forever` clears it.
   void set(std::uint32_t federate, Time at) {
-    if (alarms_[federate] == at) return;
-    alarms_[federate] = at;
-    if (at != forever) page(at).push_back(federate);
+    if (std::exchange(alarms_[federate], at) != at && at != forever) enter(federate, at);
   }
 
   /// The earliest alarm, or `forever`.
@@ -53,6 +52,9 @@ class Calendar {
  private:
   using Pages = std::map<Time, std::vector<std::uint32_t>>;
   static constexpr std::size_t spare_pages = 16;
+
+  // Out of line, so that the rest of `set` is inlined: most calls end there.
+  [[gnu::noinline]] void enter(std::uint32_t federate, Time at) { page(at).push_back(federate); }
 
   std::vector<std::uint32_t>& page(Time at) {
     const auto found = pages_.lower_bound(at);

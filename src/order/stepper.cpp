@@ -14,11 +14,12 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
   present_.clear();
   effects_.clear();
 
-  abi::Triggers fired;
+  // This and the events are filled in place: a copy would stall on reading what had just been written in
+  // smaller pieces.
+  abi::Triggers& fired = turn_.fired = {};
   member.each_input_at(tag, [&](Input& input) {
     if (input.reply != member.open) return;
     if (input.queue.next_tag() == tag) {
-      // Filled in place: a copy would stall on reading what had just been written in smaller pieces.
       abi::InputEvent& event = inputs_.emplace_back();
       event.port = input.port;
       event.slot = input.slot;
@@ -41,7 +42,11 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
       fired.actions |= abi::bit(action.action);
     }
   }
-  turn_ = {tag, member.open, fired, member.maxwait, inputs_, actions_};
+  turn_.tag = tag;
+  turn_.second_phase = member.open;
+  turn_.maxwait = member.maxwait;
+  turn_.inputs = inputs_;
+  turn_.actions = actions_;
   return static_cast<std::uint32_t>(present_.size());
 }
 
