@@ -176,6 +176,34 @@ faults and then random ones. The second came after the two fixes that the simula
 - A node that had been paused for 14 s warned that the clients' host "floods this node with bad calls", probably for the calls that they had given up meanwhile. No client suffered.
 - One start came to nothing, because four nodes joined after tag 0 and were refused.
 
+## A second list of promises
+
+The promises were listed again from the manual, and the list was held against the checker's code. Its README had been read first, to run it. Nine that a client can observe were not checked,
+mostly because the check judged only the final streams and never *when* something was seen.
+
+Each new check has a doctored record that it catches. These bugs were also planted in the runtime, one at a time (seed 502, three nodes, one round).
+
+| Planted bug | Caught by | Also by an older check? |
+|---|---|---|
+| Work under a lease leaves before a second copy has it | `majority`, once | No |
+| A leader commits on its own disk alone | `majority`, 3 times | `progress` |
+| Timers catch up through a clean stop | `ticks`, 557 times | No |
+| A sink's lag is capped at 250 ms, so that a stale command passes for fresh | `lag`, 27,962 times | No: `stale` trusted the lag |
+| `--from-start` begins with the next message | `from start`, 12 times | No |
+| A tag behind the port's progress is taken | `refused`, 115 times | Only with the new publisher |
+| Sinks lose the last 20 ms before a stop | `stop`, 8 times | `sink`, but not at the last stop |
+| Subscribers are given leased work before its commit | **Mostly missed**: `order`, in one run of five (seeds 502 to 505) | |
+
+The last is hard to see from outside, since the lost work is made again the same and a cursor mostly lands where it was. Cursors on the leased shards were added for it, and caught nothing.
+
+Two wrong guesses:
+
+- **The clients' clock would do as the origin.** It is late by as long as `status` takes to print, for which the cursor check allows 500 ms. The least of (wall clock − lag − tag) over all deliveries to sinks
+  matched the ticket's origin to 230 ns, so the checks on time use that.
+- **`pulse` would time out only once for each tick.** It timed out 2,513 times between ticks in one run. That is no fault: its output also has an input and an action as declared triggers.
+
+The short test in CI keeps its federation, clients, faults and seed. The new clients are behind `--more-clients`.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.

@@ -1,7 +1,10 @@
 """Judges a record. It runs no part of Tagwarden and reads none of its files."""
 
-from .check_edges import check_cursor_subscriber, check_ingress, check_sink, durable_stream
+from .check_edges import (check_cursor_subscriber, check_from_start, check_ingress, check_refusals,
+                          durable_stream)
 from .check_federates import check_connection, check_steps, check_ticks
+from .check_outages import check_outage, check_stops
+from .check_sinks import check_sink
 from .record import Record
 from .verdict import Verdict
 
@@ -12,7 +15,7 @@ def check_progress(record: Record, verdict: Verdict) -> None:
     for event in record.events("node failed"):
         verdict.fail("progress", f"{event['node']} exited with {event['code']}")
     for event in record.events("exit"):
-        if not event["output"].endswith(".cursor"):
+        if not event["output"].endswith((".cursor", ".backdated")):
             verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")
     if not record.events("settled"):
         verdict.fail("progress", "the recording did not come to its end")
@@ -45,6 +48,11 @@ def check(record: Record, skew: int) -> Verdict:
             check_connection(name, slot, connection, streams[connection.sender], echoes, horizon, verdict)
     for name in record.cursor_subscribers():
         check_cursor_subscriber(record, name, streams, skew, verdict)
+    check_from_start(record, streams, skew, verdict)
+    check_refusals(record, verdict)
     for name in wiring.sinks:
         check_sink(record, name, streams, horizon, skew, verdict)
+    for outage in record.events("outage"):
+        check_outage(record, outage, skew, verdict)
+    check_stops(record, streams, skew, verdict)
     return verdict

@@ -1,11 +1,11 @@
-"""The promises to publishers, subscribers and sinks."""
+"""The promises to publishers and subscribers."""
 
 import json
 from bisect import bisect_left
 
 from .record import Json, Message, Record, message_of, whole_lines
 from .verdict import Verdict
-from .wiring import MS, Federate
+from .wiring import MS
 
 Streams = dict[str, list[Message]]
 ORIGIN_ERROR = 500 * MS  # The recorder's clock is behind the tags' by as long as `status` takes to print.
@@ -75,14 +75,42 @@ def check_cursor_subscriber(record: Record, name: str, streams: Streams, skew: i
             places.clear()
 
 
+def command_of(record: Record, output: str) -> list[str]:
+    return next(event["command"] for event in record.events("start") if event["output"] == output)
+
+
 def ports_of(record: Record, output: str) -> set[str]:
-    command = next(event["command"] for event in record.events("start") if event["output"] == output)
+    command = command_of(record, output)
     return {word.split(".")[0] for word in command[1:command.index("--follow")]}
+
+
+def check_from_start(record: Record, streams: Streams, skew: int, verdict: Verdict) -> None:
+    """It is judged by its first line, since its other ports may have begun later."""
+    readings = {event["output"]: event for event in record.events("reading")}
+    for path in record.runs("*", "cursor"):
+        line, event = next(whole_lines(path), None), readings.get(path.name)
+        if line and event and "--from-start" in command_of(record, path.name):
+            first = json.loads(line)
+            stream = streams[first["port"].split(".")[0]]
+            place = find(stream, message_of(first))
+            oldest_owed = event["now_ns"] + ORIGIN_ERROR + skew - record.wiring.replay_window
+            if place > 0 and stream[place - 1].tag[0] > oldest_owed:
+                verdict.fail("from start", f"{path.name} began at {first['id']}, inside the window")
+            verdict.checked["subscriptions from the start"] += 1
+
+
+def check_refusals(record: Record, verdict: Verdict) -> None:
+    """A run that could not reach the port exits with 2, and proves nothing."""
+    for event in record.events("exit"):
+        if event["output"].endswith(".backdated") and event["code"] != 2:
+            if event["code"] != 1 or not any(why in event["said"] for why in ("is behind", "has ended")):
+                verdict.fail("refused", f"{event['output']} ended with {event['code']}: {event['said']}")
+            verdict.checked["backdated messages refused"] += 1
 
 
 def check_ingress(record: Record, port: str, stream: list[Message], settled: bool, skew: int,
                   verdict: Verdict) -> None:
-    lines = record.sent(port)
+    lines = record.sent[port]
     saved = 0
     for path in record.runs(port, "receipts"):
         known = saved
@@ -105,38 +133,3 @@ def check_ingress(record: Record, port: str, stream: list[Message], settled: boo
             verdict.fail("ingress", f"{port} was sent {line} and has {message}")
         elif not line.tag and message.tag[0] < line.written_ns - skew:
             verdict.fail("never early", f"{port} stamped {line} with {message.tag}")
-
-
-def check_sink(record: Record, name: str, streams: Streams, horizon: int, skew: int,
-               verdict: Verdict) -> None:
-    sink = record.wiring.sinks[name]
-    stream, sender = streams[sink.sender], record.wiring.federates[sink.sender]
-    first_given: dict[int, int] = {}  # By place in the stream: the wall clock.
-    for got in (got for instance in record.deliveries(name) for got in instance):
-        place = got.token[0] - 1
-        if got.id != "{}.in[0]@{}+{}".format(name, *got.tag):
-            verdict.fail("stable id", f"{got.id} has the tag {got.tag}")
-        if got.tardy:
-            verdict.fail("not tardy", f"{got.id} is tardy at a sink that waits forever")
-        if got.stale != (sink.deadline is not None and got.lag_ns > sink.deadline):
-            verdict.fail("stale", f"{name} was given {got}")
-        if not stream or got.tag > stream[-1].tag and place >= len(stream):
-            continue  # It outlived the durable subscriber.
-        if place >= len(stream) or stream[place][:2] != (got.tag, got.token):
-            verdict.fail("same content", f"{name} was given {got}, which {sink.sender} did not send")
-            continue
-        if got.lag_ns + skew < longest_wait(sender, stream[place]):
-            verdict.fail("never early", f"{name} was given {got}, sent as {stream[place]}")
-        verdict.checked["deliveries to sinks" + (", repeated" if place in first_given else "")] += 1
-        first_given[place] = min(got.wall_ns, first_given.get(place, got.wall_ns))
-    for place, message in enumerate(stream):
-        if place not in first_given:
-            if message.tag[0] <= horizon:
-                verdict.fail("sink", f"{name} was never given {message.tag}")
-        elif first_given[place] + skew < first_given.get(place - 1, 0):
-            verdict.fail("sink", f"{name} was given {message.tag} before the message before it")
-
-
-def longest_wait(federate: Federate, echo: Message) -> int:
-    """How long after its tag the federate must have held this one."""
-    return max((federate.inputs[slot].wait or 0 for slot in echo.timed_out), default=0)

@@ -27,6 +27,8 @@ def check_steps(name: str, federate: Federate, echoes: list[Message], verdict: V
             verdict.fail("order", f"{name} at {echo.tag} got its inputs in the order {slots}")
         if not (echo.present or echo.ticked or echo.late):
             verdict.fail("order", f"{name} ran at {echo.tag} with no event")
+        if len(echo.late) > 1 or any(late.delivered >= echo.tag for late in echo.late):
+            verdict.fail("order", f"{name} at {echo.tag} has tardy actions with no later microstep each")
         for slot in echo.timed_out:
             if federate.inputs[slot].wait is None or slot in slots:
                 verdict.fail("complete", f"{name} at {echo.tag} timed out on {federate.inputs[slot].sender}")

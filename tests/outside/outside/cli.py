@@ -22,10 +22,10 @@ FEDERATION = HERE / "federation.toml"
 SECONDS_A_ROUND = 45  # Roughly. It only spreads the network's faults.
 
 
-def run_local(program: Path, work: Path, count: int, rounds: int, load: Load) -> Path:
+def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, load: Load) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
-    nodes = Nodes(program, FEDERATION, work / "data", folder, count)
+    nodes = Nodes(program, FEDERATION, work / "data", folder, count, copies)
     nodes.network_faults = network_faults(load.seed, count, max(load.seconds, rounds * SECONDS_A_ROUND))
     note(folder, "network", faults=nodes.network_faults)
 
@@ -58,13 +58,15 @@ def judge(folder: Path, skew_ms: int) -> int:
 
 
 def load_of(options: argparse.Namespace) -> Load:
-    return Load(options.seconds, options.rate, options.seed, options.client_life, options.patience)
+    return Load(options.seconds, options.rate, options.seed, options.client_life, options.patience,
+                options.more_clients)
 
 
 def local(options: argparse.Namespace) -> int:
     work = Path(tempfile.mkdtemp(prefix=f"outside-{options.seed}-", dir=options.work)).resolve()
     print(f"Seed {options.seed}, in {work}, which is kept if the check fails.", flush=True)
-    folder = run_local(options.program.resolve(), work, options.nodes, options.rounds, load_of(options))
+    folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
+                       load_of(options))
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -87,6 +89,8 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--rate", type=float, default=300, help="messages a second at each of three ports")
     load.add_argument("--client-life", type=float, default=8, help="mean seconds until a client is killed")
     load.add_argument("--patience", type=float, default=120, help="seconds after which a wait is a failure")
+    load.add_argument("--more-clients", action="store_true",
+                      help="add cursors on shards with leases, and a publisher of tags that are too old")
     clocks = argparse.ArgumentParser(add_help=False)
     clocks.add_argument("--skew-ms", type=int, default=5, help="the most that two clocks differ by")
 
@@ -94,6 +98,7 @@ def parser() -> argparse.ArgumentParser:
     steps = top.add_subparsers(required=True)
     step = steps.add_parser("local", parents=[load, clocks], help="run nodes and faults, record and check")
     step.add_argument("--nodes", type=int, default=5, choices=range(3, 17), metavar="3..16")
+    step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--work", type=Path, help="where to make the run's folder")
     step.add_argument("--keep", action="store_true", help="keep that folder even if the check passes")

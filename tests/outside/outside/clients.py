@@ -1,5 +1,6 @@
 """Publishers and subscribers: `tagwarden publish` and `tail`, killed and started again as a user would."""
 
+import contextlib
 import json
 import random
 import subprocess
@@ -167,6 +168,34 @@ class Publisher(Client):
             self.add([{"end": True}])
 
 
+class Backdater(Client):
+    """Each run offers one message, tagged just behind what the port's own publisher has a receipt for."""
+
+    def __init__(self, publisher: Publisher) -> None:
+        super().__init__(publisher.setting, publisher.name, "backdated")
+        self.publisher = publisher
+        self.saved_ns = 0
+
+    def arguments(self) -> list[str]:
+        return ["publish"]
+
+    def start(self) -> None:
+        if receipt := self.publisher.last():
+            line = json.loads(self.publisher.lines[receipt["line"] - 1])
+            self.saved_ns = max(self.saved_ns, line.get("tag", line.get("progress", {})).get("time_ns", 0))
+        if self.saved_ns:
+            super().start()
+
+    def started(self, stdin: IO[bytes]) -> None:
+        line = {"port": self.name, "tag": f"{self.saved_ns - 1}ns", "value": {"n": 0, "hash": 0}}
+        with stdin, contextlib.suppress(BrokenPipeError):
+            stdin.write(json.dumps(line).encode() + b"\n")
+
+    def exited(self, code: int, said: str) -> None:
+        super().exited(code, said)
+        self.change_at = time.monotonic() + 0.2
+
+
 class DurableSubscriber(Client):
     def __init__(self, setting: Setting, name: str) -> None:
         super().__init__(setting, name, "durable")
@@ -180,6 +209,13 @@ class CursorSubscriber(Client):
         super().__init__(setting, name, "cursor")
         self.ports = ports
         self.unbroken_from = 0
+        self.noted_runs = 0
+
+    def tend(self, faults: bool) -> None:
+        super().tend(faults)
+        if self.noted_runs < len(self.outputs) and self.outputs[-1].stat().st_size:
+            self.noted_runs = len(self.outputs)
+            note(self.setting.folder, "reading", output=self.outputs[-1].name, now_ns=self.setting.now())
 
     def arguments(self) -> list[str]:
         last = self.last(self.unbroken_from)

@@ -16,7 +16,7 @@ from .cli import FEDERATION
 from .nodes import Nodes
 from .record import Json, Record, note, whole_lines
 from .recorder import Load, Recorder
-from .wiring import MS
+from .wiring import MS, SECOND
 
 PROGRAM = Path(os.environ["TAGWARDEN_PROGRAM"])
 Lines = list[Json]
@@ -65,10 +65,11 @@ class DoctoredRecords(unittest.TestCase):
         self.addCleanup(shutil.rmtree, folder)
         self.record = Record.open(folder)
 
-    def assert_caught(self, promise: str, words: str) -> None:
+    def assert_caught(self, promise: str, *all_words: str) -> None:
         verdict = check(self.record, 5 * MS)
-        self.assertTrue(any(example.startswith(promise) and words in example for example in verdict.examples),
-                        verdict)
+        examples = [example for example in verdict.examples if example.startswith(promise)]
+        for words in all_words:
+            self.assertTrue(any(words in example for example in examples), verdict)
 
     def read(self, name: str, kind: str = "durable") -> Lines:
         lines = (json.loads(line) for path in self.record.runs(name, kind) for line in whole_lines(path))
@@ -233,6 +234,60 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_stale_command_given_as_fresh(self) -> None:
         self.doctor_sink("valve", 9, lambda row: [*row[:6], str(200 * MS), "0", "0"])
         self.assert_caught("stale", "valve")
+
+    def test_a_lag_that_is_understated(self) -> None:
+        for path in self.record.folder.rglob("valve.*.sink"):
+            rows = [row.split() for row in whole_lines(path)]
+            path.write_text("".join(" ".join([*row[:6], "0", "0", "0\n"]) for row in rows))
+        self.assert_caught("lag", "valve")
+
+    def test_a_command_out_of_turn_that_the_clock_does_not_show(self) -> None:
+        rows = [row for path in self.record.folder.rglob("valve.*.sink") for row in whole_lines(path)]
+        for path in self.record.folder.rglob("valve.*.sink"):
+            path.unlink()
+        rows.sort(key=lambda row: row.split()[3] == "9")
+        (self.record.folder / "valve.0.sink").write_text("".join(rows))
+        self.assert_caught("sink", "ahead of its turn")
+
+    def test_a_pinned_sink_on_another_host(self) -> None:
+        shutil.copy(next(self.record.folder.rglob("valve.*.sink")), self.record.folder)
+        self.assert_caught("pinned", "valve")
+
+    def test_tardy_actions_that_share_a_microstep(self) -> None:
+        def merge(lines: Lines) -> None:
+            one, other = [line["value"]["late"] for line in lines if line["value"]["late"]][:2]
+            other.append(one.pop())
+
+        self.doctor("lookout", merge)
+        self.assert_caught("order", "microstep")
+
+    def test_a_start_inside_the_replay_window(self) -> None:
+        self.doctor("clerk", lambda lines: lines.__delitem__(slice(0, 9)), "cursor")
+        note(self.record.folder, "reading", output="clerk.00000.cursor", now_ns=0)
+        self.assert_caught("from start", "clerk")
+
+    def test_a_backdated_message_saved(self) -> None:
+        note(self.record.folder, "exit", output="meter.00000.backdated", code=0, said="")
+        self.assert_caught("refused", "meter")
+
+    def test_answers_from_a_lone_node(self) -> None:
+        self.doctor("ledger", lambda _: None)
+        self.write("gate", [{"line": 1, "saved": True, "earlier": True}], "receipts", run="99999")
+        outputs = [self.record.folder / name for name in ("ledger.00000.durable", "gate.99999.receipts")]
+        note(self.record.folder, "outage", since_ns=0,
+             printed={path.name: path.stat().st_size for path in outputs})
+        self.assert_caught("majority", "ledger.00000.durable", "lone node", "printer already had")
+
+    def test_work_past_a_stop_and_ticks_while_stopped(self) -> None:
+        note(self.record.folder, "stop", result="stopped", tag={"time_ns": SECOND, "microstep": 0})
+        self.assert_caught("stop", "is past")
+        self.assert_caught("ticks", "while it was stopped")
+
+    def test_a_stop_that_leaves_a_sink_short(self) -> None:
+        last_tick = self.record.events("stop")[0]["tag"]["time_ns"] // (100 * MS) * (100 * MS)
+        for path in self.record.folder.rglob("printer.*.sink"):
+            path.write_text("".join([row for row in whole_lines(path) if int(row.split()[1]) < last_tick]))
+        self.assert_caught("stop", "printer lacked")
 
     def test_a_federation_that_never_recovers(self) -> None:
         note(self.record.folder, "stuck", what="waited for the ledger")

@@ -37,6 +37,9 @@ class Faults:
             self.pause_all, self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
             self.stop_and_start, self.kill_all_under_lease, self.kill_two_under_lease,
             self.kill_all_and_keep_a_sender_away]
+        if nodes.copies < 3:
+            lose_disks = (self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk)
+            self.deck = [fault for fault in self.deck if fault not in lose_disks]
 
     def run(self, rounds: int) -> None:
         for _ in range(rounds):

@@ -7,11 +7,13 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .clients import Target
 from .record import note
+from .wiring import SECOND
 
 START_IN_S = 1
 
@@ -33,17 +35,20 @@ def free_ports(count: int) -> list[int]:
 
 
 class Nodes:
-    def __init__(self, program: Path, federation: Path, data: Path, record: Path, count: int) -> None:
-        self.federation, self.data, self.record = federation, data, record
+    def __init__(self, program: Path, federation: Path, data: Path, record: Path, count: int,
+                 copies: int = 3) -> None:
+        self.federation, self.data, self.record, self.copies = federation, data, record, copies
         self.names = [f"host{number}" for number in range(count)]
         self.target = Target(program, data / "cluster.toml")
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.network_faults: list[str] = []
         self.kept_logs: list[Path] = []
+        self.too_few = copies // 2  # So many nodes are no majority of any shard.
+        self.no_majority_since: int | None = None
         self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
         data.mkdir(parents=True)
         record.mkdir(parents=True, exist_ok=True)
-        self.target.cluster.write_text("".join(
+        self.target.cluster.write_text(f"copies = {copies}\n" + "".join(
             f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
             for name, port in zip(self.names, free_ports(count))))
         subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
@@ -56,6 +61,9 @@ class Nodes:
         return subprocess.check_output(self.command("init", *words), text=True)
 
     def start(self, name: str) -> None:
+        if self.no_majority_since and len(self.running) >= self.too_few:
+            self.note_outage(self.no_majority_since)
+            self.no_majority_since = None
         home = self.record / name  # Sinks write here.
         home.mkdir(exist_ok=True)
         faults = [word for fault in self.network_faults for word in ("--fault", fault)]
@@ -75,6 +83,15 @@ class Nodes:
             del self.running[name]
             if code != (-signal.SIGKILL if how == signal.SIGKILL else 0):
                 note(self.record, "node failed", node=name, code=code)
+            if len(self.running) == self.too_few:
+                self.no_majority_since = time.time_ns()
+
+    def note_outage(self, since_ns: int) -> None:
+        """Too few nodes have run since then. Notes how much the clients have printed meanwhile."""
+        files = ((path.name, path.stat()) for kind in ("receipts", "durable", "cursor")
+                 for path in self.record.glob(f"*.{kind}"))
+        note(self.record, "outage", since_ns=since_ns,
+             printed={name: file.st_size for name, file in files if file.st_mtime_ns > since_ns - SECOND})
 
     def send(self, names: list[str], what: signal.Signals) -> None:
         for name in names:

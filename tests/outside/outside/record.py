@@ -5,13 +5,15 @@ PORT.sent            the lines given to `publish`, each written before it was fi
 PORT.RUN.receipts    what each run of `publish` printed
 NAME.RUN.durable     what each run of the durable subscriber NAME printed
 NAME.RUN.cursor      the same for a subscriber that resumes from its cursor
+PORT.RUN.backdated   what `publish` printed for a line that it should refuse
 events.jsonl         the recorder's and the operator's diary: clients' starts and exits, faults, stops
-**/SINK.*.sink       what each process's instance of a sink was given
+HOST/SINK.*.sink     what each process's instance of a sink was given
 """
 
 import json
 import time
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
@@ -55,6 +57,13 @@ class Delivery(NamedTuple):
     tardy: bool
 
 
+class Instance(NamedTuple):
+    """A sink in one process."""
+
+    host: Path
+    given: list[Delivery]
+
+
 def tag_of(value: Json) -> Tag:
     return value["time_ns"], value["microstep"]
 
@@ -81,12 +90,13 @@ def whole_lines(path: Path) -> Iterator[str]:
         yield from (line for line in file if line.endswith("\n"))
 
 
-def last_line(path: Path) -> Json | None:
+def last_line(path: Path, size: int | None = None) -> Json | None:
+    """The last whole one, now or when the file had that size."""
     with path.open("rb") as file:
-        size, reach = file.seek(0, 2), 4096
+        size, reach = file.seek(0, 2) if size is None else size, 4096
         while True:
             file.seek(max(0, size - reach))
-            lines = file.read(reach).split(b"\n")[0 if reach >= size else 1:-1]
+            lines = file.read(min(reach, size)).split(b"\n")[0 if reach >= size else 1:-1]
             if lines or reach >= size:
                 return json.loads(lines[-1]) if lines else None
             reach *= 8
@@ -106,9 +116,12 @@ class Record:
     def open(cls, folder: Path) -> "Record":
         return cls(folder, read_wiring(folder / "federation.toml"))
 
+    @cached_property
+    def diary(self) -> list[Json]:
+        return [*map(json.loads, whole_lines(self.folder / "events.jsonl"))]
+
     def events(self, kind: str) -> list[Json]:
-        lines = map(json.loads, whole_lines(self.folder / "events.jsonl"))
-        return [event for event in lines if event["event"] == kind]
+        return [event for event in self.diary if event["event"] == kind]
 
     def runs(self, name: str, kind: str) -> list[Path]:
         return sorted(self.folder.glob(f"{name}.*.{kind}"))
@@ -116,17 +129,39 @@ class Record:
     def cursor_subscribers(self) -> list[str]:
         return sorted({path.name.split(".")[0] for path in self.runs("*", "cursor")})
 
-    def sent(self, port: str) -> list[Sent | None]:
-        """One for each line. None stands for a line with no message."""
-        lines = (line.split(" ", 1) for line in whole_lines(self.folder / f"{port}.sent"))
-        return [Sent(token_of(line["value"]), tag_of(line["tag"]) if "tag" in line else None, written)
-                if "value" in line else None
-                for written, line in ((int(written), json.loads(text)) for written, text in lines)]
+    @cached_property
+    def sent(self) -> dict[str, list[Sent | None]]:
+        """By port, one for each line. None stands for a line with no message."""
+        def parse(text: str) -> Sent | None:
+            written, text = text.split(" ", 1)
+            line = json.loads(text)
+            tag = tag_of(line["tag"]) if "tag" in line else None
+            return Sent(token_of(line["value"]), tag, int(written)) if "value" in line else None
 
-    def deliveries(self, sink: str) -> list[list[Delivery]]:
+        return {port: [*map(parse, whole_lines(self.folder / f"{port}.sent"))]
+                for port in self.wiring.client_tags}
+
+    @cached_property
+    def instances(self) -> dict[str, list[Instance]]:
+        """By sink."""
         def parse(line: str) -> Delivery:
             name, *numbers = line.split()
             time_ns, microstep, n, digest, wall, lag, stale, tardy = map(int, numbers)
             return Delivery(name, (time_ns, microstep), (n, digest), wall, lag, bool(stale), bool(tardy))
 
-        return [[*map(parse, whole_lines(path))] for path in sorted(self.folder.rglob(f"{sink}.*.sink"))]
+        return {sink: [Instance(path.parent, [*map(parse, whole_lines(path))])
+                       for path in sorted(self.folder.rglob(f"{sink}.*.sink"))] for sink in self.wiring.sinks}
+
+    def deliveries(self, sink: str) -> Iterator[Delivery]:
+        return (got for instance in self.instances[sink] for got in instance.given)
+
+    @cached_property
+    def clients_origin(self) -> int:
+        """The wall-clock time that the clients took for tag 0."""
+        return int(self.events("origin")[0]["origin_ns"])
+
+    @cached_property
+    def origin(self) -> int:
+        """The clients' estimate is late by as long as `status` took, and a sink's only by microseconds."""
+        return min([self.clients_origin, *(got.wall_ns - got.lag_ns - got.tag[0]
+                                           for sink in self.instances for got in self.deliveries(sink))])

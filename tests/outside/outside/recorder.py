@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from .clients import Client, CursorSubscriber, DurableSubscriber, Publisher, Setting, Target, readers_away_for
+from .clients import (Backdater, Client, CursorSubscriber, DurableSubscriber, Publisher, Setting, Target,
+                      readers_away_for)
 from .record import Json, note
 from .wiring import SECOND, read_wiring
 
@@ -15,6 +16,7 @@ CURSOR_SUBSCRIBERS = {
     "clerk": ["ledger.echo"],
     "monitor": ["lookout.echo", "guard.echo", "first.echo"],
 }
+LEASE_SUBSCRIBERS = {"drummer": ["beat.echo"], "tracker": ["scout.echo"]}
 
 
 class Stuck(Exception):
@@ -28,6 +30,7 @@ class Load:
     seed: int
     client_life_s: float
     patience_s: float
+    more_clients: bool = False
 
 
 def wait_for(what: str, patience_s: float, done: Callable[[], bool]) -> None:
@@ -66,11 +69,15 @@ class Recorder:
         self.wiring = read_wiring(federation)
         self.setting = Setting(target, folder, find_origin(target, load.patience_s), load.seed,
                                load.client_life_s)
+        note(folder, "origin", origin_ns=self.setting.origin_ns)
         self.publishers = [Publisher(self.setting, port, client_tags, load.rate)
                            for port, client_tags in self.wiring.client_tags.items()]
         self.durable = {name: DurableSubscriber(self.setting, name) for name in self.wiring.streams}
-        self.cursors = [CursorSubscriber(self.setting, *entry) for entry in CURSOR_SUBSCRIBERS.items()]
+        readers = CURSOR_SUBSCRIBERS | (LEASE_SUBSCRIBERS if load.more_clients else {})
+        self.cursors = [CursorSubscriber(self.setting, *entry) for entry in readers.items()]
         self.clients: list[Client] = [*self.publishers, *self.durable.values(), *self.cursors]
+        if load.more_clients:
+            self.clients += [Backdater(publisher) for publisher in self.publishers if publisher.client_tags]
         self.load_ends = time.monotonic() + load.seconds
 
     def end_load(self) -> None:
@@ -84,7 +91,7 @@ class Recorder:
                 for publisher in self.publishers:
                     publisher.produce()
                 for client in self.clients:
-                    if isinstance(client, Publisher) or readers_away_for() is None:
+                    if isinstance(client, (Publisher, Backdater)) or readers_away_for() is None:
                         client.tend(faults=True)
                     else:
                         client.kill()

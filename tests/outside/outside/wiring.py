@@ -39,6 +39,7 @@ class Federate:
 class Sink:
     sender: str
     deadline: int | None
+    pinned: bool
 
 
 @dataclass(frozen=True)
@@ -73,7 +74,7 @@ def read_wiring(path: Path) -> Wiring:
     for name, declared in file["federate"].items():
         if declared["type"] == "Scribe":
             deadline = duration(declared["deadline"]) if "deadline" in declared else None
-            sinks[name] = Sink(inputs(name, declared)[0].sender, deadline)
+            sinks[name] = Sink(inputs(name, declared)[0].sender, deadline, "pin" in declared)
         else:
             federates[name] = Federate(duration(declared["timers"]["tick"]["period"]), inputs(name, declared))
     return Wiring({name: port.get("tags") == "client" for name, port in file["ingress"].items()}, federates,
