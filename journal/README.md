@@ -42,7 +42,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Wake-ups](wake-ups.md) | Why do four nodes take so much more than one? |
 | [Fan-in and loops](fan-in-and-loops.md) | What was quadratic? |
 | [Gateways](gateways.md) | How do half a million readings a second come in through clients? |
-| [Scale](scale.md) | What runs out on hundreds of small machines? |
+| [Scale](scale.md), [small machines](small-machines.md) | What runs out on hundreds of one-core machines? |
 
 | For users | The question |
 |---|---|
@@ -73,3 +73,4 @@ None of these is in the tree.
 | Frames on TCP, with a low retransmit timer | 80d687e | 4724864 | [It needs Linux 6.15, and the right congestion control](transport.md#packet-loss) |
 | A lease with no second copy, in a shard that has one | a1f38c6 | 2c378ee | [One dead node could hold up a shard](leases.md#the-choice) |
 | Feeding the third copy once a heartbeat | 5a62a9e | 2ecef60 | [It saved no CPU under leases](wake-ups.md#feeding-the-third-copy-less-often-built-and-removed) |
+| One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |

@@ -114,4 +114,4 @@ to save packets. And each hop waits for three threads to end a slice of work: th
 | Five | 100 | 99.7 | 9.5 | 71 |
 | Five, and slices of 0.4 ms instead of 1 | 100 | 100 | 8.7 | 64 |
 
-So one at a time now holds only on a host with one or two cores, and a slice under a lease is 0.5 ms.
+So one at a time was kept only on a host with one or two cores, and [later removed](small-machines.md#one-batch-on-its-way-removed). A slice under a lease is 0.5 ms.

@@ -11,7 +11,7 @@ and worse in another, and it delays a shard that is idle. So each rule holds a b
 | In a bulk shard beside busy ones with deadlines | 10 ms | d09ea10 | [Three copies on one disk](one-disk.md#what-was-tried) |
 | While earlier ones wait | 0.25 ms for each, up to 1 ms | 97afc97 | Below |
 | If nobody awaits it | 25 ms | af252b4, 4da95d5 | [Scale](scale.md#what-the-machines-were-short-of) |
-| Under a lease on a small host, while one is on its way | A hop at most | af252b4, c616304 | [Scale](scale.md#what-the-machines-were-short-of), [leases](leases.md#round-trips-that-are-not-free) |
+| Under a lease on a small host, while one is on its way: [since removed](small-machines.md#one-batch-on-its-way-removed) | A hop at most | af252b4, c616304 | [Scale](scale.md#what-the-machines-were-short-of), [leases](leases.md#round-trips-that-are-not-free) |
 | If another tick is about to come | Up to 1 ms | 6262394 | Below |
 
 Three of them were first too wide. Bulk spacing beside any shard with deadlines slowed small federations, one batch at a time on every host made a hop take 6-8 ms of its 4 under delay, and the last rule counted deadlines as ticks.

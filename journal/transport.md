@@ -44,7 +44,7 @@ In one of the three datagram runs a node was recorded as frozen for 0.4 s, with 
 - **A UDP socket for each link**, on the TCP connection's own addresses and ports. One for each worker would save system calls with many peers, but would
   need more ports, let a stranger fill the buffer, and leave no way to say how much each peer may send ahead.
 - **Keys from TLS's exporter, and AES-GCM as QUIC uses it.** OpenSSL 3.0 has only DTLS 1.2, which needs a second handshake for each link.
-- **Acknowledgements hurry only after a loss.** Answering each packet would double the packets of a sparse link.
+- **Acknowledgements hurry only after a loss.** Answering each packet would double the packets of a sparse link. [An answer never asks for hurry](small-machines.md#answers-that-are-not-acknowledged).
 - **Lanes by the frame's envelope**, shortest first. Nothing above has to say what is bulk. Behind 40 MiB on a simulated gigabit path with a delay
   of 1 ms, live frames take at most 7 ms.
 

@@ -1,0 +1,59 @@
+# Why one-core machines missed
+
+## The problem
+
+On 100 one-core machines the port was 99.91% on time and 97.7% informed in calm, and 86% on time with 1% loss. [Scale](scale.md#what-is-left) blamed the network's silences, without telling their share from ours.
+
+A throw-away build timed each batch from its seal to its release, each parcel from sending to reading, and each sleep past its end. All runs are single ones of 15 or 20 s.
+
+## What the timings showed
+
+- **The farm's own load decides much.** The unchanged build, which had been 97.1% informed on 16 machines, was 100% on time and informed on a quieter day. So only runs on one cluster, within minutes, are compared here.
+- **On 100, the misses came from three or four machines.** Those were 65-80% busy against a median of 34%, and their hosts then withheld the core for 10-30 ms at a time. The ordinary wait for a second copy was 0.7 ms, and 2.1 ms at p99.
+- **The stalls began every 2 s, on many machines at once.** The guess was snapshots or new segments. But runs that began at other fractions of a second had the stalls at other tags, and always on an even second of the wall clock.
+  So it is something on the farm. It tips over the machines that have least room, and they take up to 0.9 s to recover.
+
+Room on the busiest node was therefore the thing to buy, and most of its cost is packets.
+
+## One batch on its way: removed
+
+A small host kept one batch on its way to the copies, to [save packets](scale.md#what-the-machines-were-short-of). That adds up to a round trip to each hop.
+
+| Longest wait behind the last batch | 4 ms, the old rule | 1.2 ms | 0.25-0.4 ms |
+|---|---|---|---|
+| 16 machines, scale 0.1, 1 ms of delay and 1% loss: on time, informed | 99.98%, 97.5% | 100%, 99.96% | 100%, 99.98% |
+| The same: `yard` p50, timeouts | 87 ms, 1,976 | 73 ms, 2 | 69 ms, 2 |
+| The same: packets/s at the median node | 7,400 | 8,300 | 8,300 |
+| 100 machines, scale 1, calm: on time, informed | 99.65%, 97.3% | 99.85%, 98.4% | 99.93%, 98.6% |
+| The same: packets/s | 4,260 | 4,240 | 4,410 |
+
+It saved 4% of the packets when round trips were short, and cost the yard its budget when they were long. Its earlier gain was measured before one follower was fed in groups.
+It is last in 75ef472 and removed by dc20f97, and with it goes the only rule that depended on the number of cores.
+
+## Answers that are not acknowledged
+
+After a loss every packet asked for an acknowledgement within 1 ms, so that the next loss would be noticed soon. That took the median node from 4,400 packets a second to 6,700.
+
+A follower's receipt needs no such thing. If it is lost, the leader's own packet stays unacknowledged, and the leader probes. A follower that is probed now resends what is overdue (b1f67ee). That arrives when its own probe would have.
+Between two couriers with 1% loss and 1 ms of delay, 20,000 requests and replies took 41,000 packets and not 61,000, and p99.9 was 5 ms against 5 and 8.
+
+## Placing by packets
+
+This was the large gain; [placement](placement.md#counting-packets) describes it. On one cluster of 100, in calm:
+
+| | On time | Informed | p99.9 | Packets/s: median, most | Busy: median, most |
+|---|---|---|---|---|---|
+| By events | 100% | 99.93% | 18 ms | 4,590, 7,240 | 34%, 60% |
+| By packets | 100% | 99.99% | 13 ms | 2,950, 4,440 | 26%, 50% |
+
+With 1 ms of delay and 1% loss, the last two changes together took the packets from 6,700 and 11,000 to 3,600 and 6,400.
+
+## Tried, and not kept
+
+| | Result |
+|---|---|
+| Feed both followers at once under loss | 3-10% more packets. p99 of the wait for a copy fell from 6.6 to 4.5 ms on 16 machines, but more machines were throttled, and fewer decisions were on time at both sizes. |
+| Seal less often the longer the oldest batch has waited, so that a throttled node recovers sooner | No gain: 99.97% on time against 99.98% under loss, and 99.99% against 100% in calm. |
+| No real-time priority on one core | Half the wake-ups, 5-8% fewer packets, and under loss 99.98% on time against 99.92%. The farm's packets pass through a process on the same core, which the worker interrupts at each one. That is the farm's peculiarity, so it stays an option, `--no-realtime`. |
+
+Having the follower forward a batch's messages would cut a hop from three crossings to two. It would need the follower to keep the links' sessions, and was not built.
