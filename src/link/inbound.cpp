@@ -113,8 +113,9 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
   if (parcel.rewound) repeats_.expect();
   if (!messages.empty()) {
     const auto arrive = [&](const history::Arrive& message) {
-      if (parcel.repays || repeats_.admit(message.channel, message.tag))
-        engine_.arrive(spec_.first_channel + message.channel, message.tag, message.payload);
+      const Tag tag{message.tag.time, message.tag.microstep};  // Field by field: see base/tags.hpp.
+      if (parcel.repays || repeats_.admit(message.channel, tag))
+        engine_.arrive(spec_.first_channel + message.channel, tag, message.payload);
     };
     const auto backdate = [&, sent = passage.sent](const history::ClockReading& ready) {
       passage.sent = std::clamp(ready.now, std::min(Time{}, sent), sent);

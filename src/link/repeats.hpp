@@ -3,7 +3,7 @@
 #include <boost/dynamic_bitset.hpp>
 #include <span>
 
-#include "tagwarden/time.hpp"
+#include "base/tags.hpp"
 
 namespace tw::link {
 
@@ -22,7 +22,7 @@ class Repeats {
   bool admit(std::uint32_t channel, Tag tag) {
     if (behind_[channel] && tag < next_tags_[channel]) [[unlikely]]
       return false;
-    next_tags_[channel] = std::max(next_tags_[channel], tag.next());
+    next_tags_[channel] = later(next_tags_[channel], tag.next());
     return true;
   }
 

@@ -157,7 +157,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
     }
   }
   ++activity_;
-  furthest_ = std::max(furthest_, tag);
+  furthest_ = later(furthest_, tag);
   const Duration old_maxwait = member.maxwait;
   const bool had_ended = member.ended;
   stepper_.finish(recorder_.logged_time());

@@ -4,16 +4,10 @@
 #include <bit>
 #include <utility>
 
+#include "base/tags.hpp"
 #include "model/loop_position.hpp"
 
 namespace tw::order {
-namespace {
-
-// By value, unlike std::min and std::max, so that tags stay in registers.
-Tag earlier(Tag a, Tag b) { return b < a ? b : a; }
-Tag later(Tag a, Tag b) { return a < b ? b : a; }
-
-}  // namespace
 
 Frontiers::Frontiers(State& state, Agenda& agenda)
     : state_(state),

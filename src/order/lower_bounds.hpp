@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "tagwarden/time.hpp"
+#include "base/tags.hpp"
 
 namespace tw::order {
 
@@ -56,7 +56,7 @@ class LowerBounds {
     const std::size_t first = (leaf - leaves_) * block;
     for (std::size_t position = first; position < std::min(first + block, items_.size()); ++position) {
       const Tag tag = TagOf(items_[position]);
-      found = std::min(found, tag);
+      found = earlier(found, tag);
       visit(items_[position], tag);
     }
     return bounds_[leaf] = found;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "base/tags.hpp"
 #include "history/haste.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
@@ -121,9 +122,9 @@ struct alignas(cache_line_bytes) Member {
   [[nodiscard]] Tag next_event() const {
     if (open) return open_tag.tag;
     Tag next = actions.empty() ? Tag::never() : actions.begin()->first;
-    for (const Timer& timer : timers) next = std::min(next, Tag{timer.next});
-    if (fan_in) return std::min(next, fan_in->queued.earliest());
-    for (const Input& input : inputs) next = std::min(next, input.queue.next_tag());
+    for (const Timer& timer : timers) next = earlier(next, Tag{timer.next});
+    if (fan_in) return earlier(next, fan_in->queued.earliest());
+    for (const Input& input : inputs) next = earlier(next, input.queue.next_tag());
     return next;
   }
 
