@@ -1,0 +1,73 @@
+# The code against its manuals, and its own caveats
+
+The simulator fakes the disk and the network, so it cannot find a place where we misread what the real ones promise. I read each use of an outside interface beside its manual or source,
+then every default and caveat in the docs and the help. Where a caveat described a loss, it was treated as a bug.
+
+## What was wrong
+
+Worst first. "Shown" says how I know; each fix has a test unless it says otherwise.
+
+| Fault | The fact behind it | Shown | Fix |
+|---|---|---|---|
+| `publish --session` reported new input under an old name as saved, and dropped it, with exit code 0. | Lines were counted and not compared. The manual said so in bold. | By reading | A digest for each port ([below](#comparing-a-replay)). |
+| The MQTT bridge saved a message twice if two routes matched it, or if a route's topic had ever been edited. | A broker may send a copy for each subscription (MQTT 5, 3.3.4), and a lasting session keeps old subscriptions. | The new test fails on the old program, 3 runs of 3 | Subscription identifiers ([below](#one-copy-from-the-broker)). |
+| A clean stop of the bridge amid a backlog saved messages twice. | `close` with unread bytes sends a reset, and the broker drops the acknowledgements that it has not read. | 1 run of 3 on the old program, 0 of 30 on the new | `shutdown`, then read to the end. |
+| A `$share/` route acknowledged and dropped every message. | They arrive under their own topic, which no route had. | By reading | Refused in the file. |
+| `tail --durable` acknowledged lines that were only in the page cache, or in a pipe whose reader then died. | `fflush` neither syncs nor delivers. | By reading | `fdatasync` for a file (no test), and `FIONREAD` until a pipe is empty. |
+| A pinned sink's fail-safe ran at normal priority, under the workers that it was meant to outrank. | `SCHED_RESET_ON_FORK` applies to new threads too, so nothing was inherited. | A probe: the new thread had policy 0 | The thread raises itself. |
+| `saved_earlier(port)` counted all of the session's ports on that shard, so a restarted program could skip messages, depending on placement. | A documented caveat. | By reading | The shard already had each port's count. |
+| `up --data .` deleted a folder named `releases`, and replaced `cluster.toml`. | | By reading | A new federation refuses such a folder. |
+| Any user of the host could read, feed and stop a node that had no keys. | Loopback is not private. | By reading | The caller's user, from `sock_diag`. |
+| A power loss could undo `init`, a withdrawal, a new authority, or the record of a suspension. | `fsync` of a file does not cover its name, nor a folder's name in its parent. On ext4 a later sync usually hides this. | By reading; no test | All go through the storage layer's synced calls. |
+| Output that could not be written, as on a full disk, gave exit code 0. | Nobody checked the last flush. | By reading | `main` checks. |
+| A string that was not UTF-8 left `tail`, `history` and the bridge with its bytes replaced. | nlohmann's `error_handler_t::replace`. | By reading | It is an array of bytes, in both directions. |
+| Of a repeated JSON field the last silently won, and an array of objects took quadratic time. | nlohmann's callback parser scans the parent after each object. | 100,000 objects: 5.95 s of CPU, now under 0.01 s | A SAX builder. |
+| A table's row of totals became one more federate. | | The variants below | Refused if it is labelled so and a column adds up. |
+| A change could write a file over 4 GiB that nothing would read back. | Only the reader had the limit. | By reading; no test | The writer refuses. |
+| The deployment bundles, which hold a key, were readable by all. | `tar` takes the umask. | By reading | The manual sets one, and the template ignores them. |
+| A node named by a host name listened only on 127.0.1.1. | Debian's `/etc/hosts`. | By reading; no test | A warning that names the cure. |
+| The manual asked for Linux 5.0. | `CLOSE_RANGE_CLOEXEC` came in 5.11. Without it a node that restarts itself keeps its own port bound. | By reading | The manual. |
+
+The bridge also says now when the broker shortens its session's life (untested, since Mosquitto 2.0.11 never does), and when a later process finds the session forgotten.
+
+## Comparing a replay
+
+| Option | Why not |
+|---|---|
+| Put a hash of the first line into the session's name | It needs no stored change. But it misses a difference further on, and certificates name sessions. |
+| A sum of hashes, with `earlier` receipts held until it has been checked | I built this first. The port's own driver writes a line and waits for its receipt, so it would have hung, as would any such program. |
+| **The first item's hash and the sum**, with receipts at once | New input almost always differs in its first line, and fails before any receipt. Anything else fails at the last saved line, or at the end if it is shorter. |
+
+A sum can be kept as a delta in each record, and follows its port through a change. Only a publisher that `replays` is hashed, so a gateway pays one byte for each port in a record.
+What remains: input that differs only in its middle gets `earlier` receipts before the failure, and a port on which a refused message was skipped is not compared.
+
+## One copy from the broker
+
+MQTT cannot list a session's subscriptions, so old ones cannot be removed. Taking only copies that carry a current route's identifier would lose what was queued before the edit.
+Subscribing only to the widest filter does nothing about old ones. But since no subscription ever goes, the one that brings a topic's first message on a connection brings all the later ones. The bridge keeps to it, and acknowledges the other copies.
+
+## What agreed
+
+| Interface | Compared |
+|---|---|
+| `pwrite`, `pread`, `fdatasync`, `rename`, `fallocate`, `O_DIRECT`, `flock`, `statx` | Short counts, `EINTR`, `ENOSPC` and `EDQUOT`, never retrying a failed sync, alignment, names synced after a rename in the log and in `change`. |
+| Sockets | `EAGAIN`, the 64 segments and 65,487 bytes of a burst, errors queued ahead of datagrams, `SIGPIPE`, descriptors across `exec`, IPv6. |
+| OpenSSL 3.0 | The error queue before `SSL_get_error`, the BIO's retry flags, depth 0, revocation lists, key updates, one nonce for each packet, lengths of names. |
+| libmosquitto 2.0.11 | No write before the save. `tls = true` with the system's authorities does verify, which now has a test. |
+| METIS 5.1 | 32-bit sums, weights above zero, no self-loops, its global random state. Its signal handlers are harmless, since no node plans. |
+| zstd, SQLite, `sd_notify`, Prometheus | Unknown and false frame sizes; WAL with `synchronous = FULL` before the acknowledgement; the stages and the unit; `promtool` on the text. |
+| pybind11 and the GIL | No Python object on another thread, signals during waits, exit with daemon threads, integer widths. |
+| Modes and logs | Keys 600 in a folder of 700, data 640. No key, token or password is logged. The bridge logs up to 300 bytes about a message that it drops. |
+
+I guessed that a full disk would kill a node through its file of release times, and had rewritten the writer before I saw that the worker catches it.
+
+## Files as people save them
+
+I ran 163 variants of a federation file, a cluster file, a data table and JSON lines, comparing the plan's fingerprint or what `tail` gave back. The row of totals was the one misreading.
+All 49 refusals named a line and a cause. Text with no-break spaces or decomposed accents is kept as it was typed, on purpose.
+
+## Left as it is
+
+- `cp` over a module that a node has loaded changes its running code, as with any shared library. Loading a private copy would break `$ORIGIN`, profilers and `addr2line`. The manual says to use `install` or `mv`.
+- A stamped MQTT port can still get a message twice after a crash, which is what QoS 1 means.
+- Timers of shards with deadlines write past the quota, since stopping them would stop the brakes.
