@@ -67,14 +67,18 @@ class CommandTimer {
 class Watchdog {
  public:
   /// `fail_safe` is given a position in `devices`, once for each lapse. It must be quick, and must neither
-  /// throw nor call the watchdog.
-  Watchdog(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe)
+  /// throw nor call the watchdog. `on_start` runs first on the watchdog's thread, to raise its priority.
+  Watchdog(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
+           std::function<void()> on_start = nullptr)
       : fail_safe_(std::move(fail_safe)), alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
     if (alarm_ < 0)
       throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
     const Duration start = now();
     for (const CommandSchedule& device : devices) timers_.emplace_back(device, start);
-    thread_ = std::thread([this] { watch(); });
+    thread_ = std::thread([this, on_start = std::move(on_start)] {
+      if (on_start) on_start();
+      watch();
+    });
   }
 
   Watchdog(CommandSchedule device, std::function<void()> fail_safe)

@@ -65,10 +65,12 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
   for (std::shared_ptr<const abi::Type>& type : catalog_.types) {
     if (type->info().has_fail_safe) type = std::make_shared<LendingType>(*this, type);
   }
-  // The watchdog's thread inherits this priority, so that a spinning worker cannot keep it from running.
-  if (realtime) set_priority(Priority::sync);
-  watchdog_.emplace(schedules, [this](std::size_t device) { fire(device); });
-  if (realtime) set_priority(Priority::normal);
+  const auto on_start = [realtime] {
+    if (realtime) set_priority(Priority::sync);  // Or a spinning worker could keep it from running.
+    ::pthread_setname_np(::pthread_self(), "fail-safe");
+  };
+  watchdog_.emplace(
+      schedules, [this](std::size_t device) { fire(device); }, on_start);
 }
 
 FailSafes::~FailSafes() {

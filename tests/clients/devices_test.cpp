@@ -1,4 +1,5 @@
 #include "clients/fixture.hpp"
+#include "node/priority.hpp"
 
 namespace tw::test {
 namespace {
@@ -83,6 +84,25 @@ TEST_F(Devices, AFailSafeNeedsNoPeerOrLeader) {
   EXPECT_EQ(nodes_[0]->exit_code(), 0);
   EXPECT_THAT(nodes_[0]->out(), testing::EndsWith("fail-safe\n"));
   EXPECT_EQ(nodes_[1]->out() + nodes_[2]->out(), "");
+}
+
+TEST_F(Devices, AFailSafeOutranksTheWorkers) {
+  create(3, valve);
+  Program& host = start({"node", "books.toml", "--cluster=cluster.toml", "--name=node0"});
+  host.await_text("fail-safe");
+  std::map<std::string, int> priorities;
+  await("the fail-safe's thread", [&] {
+    for (const fs::path& task : fs::directory_iterator{fmt::format("/proc/{}/task", host.pid())}) {
+      const std::string name = read_text(task / "comm");
+      sched_param parameters{};
+      if (::sched_getparam(std::stoi(task.filename()), &parameters) == 0)
+        priorities[name] = parameters.sched_priority;
+    }
+    return priorities.contains("fail-safe\n");
+  });
+  bool permitted = false;
+  std::jthread{[&] { permitted = node::set_priority(node::Priority::sync); }}.join();
+  EXPECT_EQ(priorities["fail-safe\n"], permitted ? 11 : 0);
 }
 
 TEST_F(Devices, TheFileMustKeepThemBesideTheirHardware) {
