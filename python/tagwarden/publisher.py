@@ -41,7 +41,7 @@ class Port(Generic[T]):
         return self.advance(never)
 
     def saved_earlier(self) -> int:
-        """How many numbers earlier publishers of this session saved on the port's shard."""
+        """How many numbers earlier publishers of this session saved on the port."""
         return self._publisher.saved_earlier(self._port)
 
 
@@ -82,6 +82,11 @@ class Publisher(Scoped):
     def saved(self) -> int:
         """Every number up to this one is saved, or was skipped as refused."""
         return self._core.saved()
+
+    @property
+    def replay_confirmed(self) -> bool:
+        """With `replays`: all that was passed over has been found equal to what is saved."""
+        return self._core.replay_confirmed()
 
     def wait_saved(self, number: int) -> None:
         self._core.wait_saved(number)

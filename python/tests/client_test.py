@@ -99,6 +99,10 @@ class ClientTest(unittest.TestCase):
                 gate = publisher.port("gate", Charge)
                 self.assertEqual(gate.saved_earlier(), 0 if count == 3 else 3)
                 publisher.together(lambda: [gate.publish(Charge(n + 1)) for n in range(count)])
+                self.assertTrue(publisher.replay_confirmed)
+        with self.assertRaisesRegex(tw.ClientError, "differ from the 5"):
+            with self.client.publisher("monday", replays=True) as publisher:
+                publisher.port("gate", Charge).publish(Charge(99))
         with self.client.subscribe("ledger", from_start=True) as early:
             first(early, 2)
             later = self.client.subscribe("ledger", of=Balance, cursor=early.cursor)
