@@ -66,6 +66,8 @@ void Inbound::start_over(Duration now) {
   sender_.reset();
   serial_ = 0;
   bytes_ = 0;
+  // The next sender may have other entries under the same indexes, and must not hear that they are clear.
+  unsealed_ = false;
   subscribe_at_ = now;
   retry_ = first_retry;
 }

@@ -36,19 +36,30 @@ Wiretap::Wiretap(World& world) : world_(world) {
   world.cluster.wiretap = [this](ByteView frame) { hear(frame); };
 }
 
+std::optional<Wiretap::Carried> Wiretap::last_cleared(const Session& session, Index clear) {
+  if (session.senders.size() != 1) return std::nullopt;
+  const auto later = std::ranges::upper_bound(session.parcels, clear, {}, &Carried::through);
+  return later == session.parcels.begin() ? std::nullopt : std::optional{*std::prev(later)};
+}
+
 void Wiretap::hear(ByteView frame) {
   const shard::Envelope envelope = shard::Envelope::unpack(frame);
   if (!envelope.between_shards()) return;
   const auto [kind, to, from, sent, beacon] = envelope;
   if (kind == shard::Envelope::Kind::link_control) {
     const auto control = from_bytes<link::Control>(frame);
-    if (const auto* ack = std::get_if<link::Ack>(&control))
-      receipts_.push_back({world_.now(), from, to, ack->receipt.position});
+    if (const auto* ack = std::get_if<link::Ack>(&control)) {
+      receipts_.push_back({world_.now(), from, to, ack->receipt.position,
+                           last_cleared(sessions_[{to, from, ack->session}], ack->receipt.clear)});
+    }
     return;
   }
   const auto& channels =
       std::ranges::find(world_.shards()[from].outbound, to, &OutboundLinkSpec::to)->channels;
   const link::Parcel parcel = link::unpack_parcel(frame);
+  Session& session = sessions_[{from, to, parcel.session}];
+  session.senders.insert(parcel.term);
+  if (!frame.empty() && !parcel.repays) session.parcels.push_back({parcel.through, parcel.term});
   Claim claim{.time = world_.now(), .shard = from, .through = parcel.through, .term = parcel.term};
   const auto add = [&](std::uint32_t position, Tag tag, std::optional<std::uint64_t> content) {
     claim.channel = channels.at(position);
@@ -97,13 +108,24 @@ void Wiretap::check(const Claim& claim, const History& history) {
 
 void Wiretap::check_receipts(const ShardSpec& shard, const History& history) {
   std::map<ShardId, std::map<Index, Time>> saved_at;
+  std::map<std::tuple<ShardId, Term, Index>, Time> parcels_saved_at;
   for (const Written& written : history.entries) {
     history::scan_batch(*written.entry.payload, [&](const history::LinkPosition& position) {
+      parcels_saved_at.try_emplace({shard.inbound.at(position.link).from, position.term, position.index},
+                                   written.safe_at);
       saved_at[shard.inbound.at(position.link).from].emplace(position.index, written.safe_at);
     });
   }
   for (const Receipt& receipt : receipts_) {
-    if (receipt.shard != shard.id || receipt.position == 0) continue;
+    if (receipt.shard != shard.id) continue;
+    if (const std::optional<Carried>& parcel = receipt.cleared) {
+      const auto saved = parcels_saved_at.find({receipt.sender, parcel->term, parcel->through});
+      if (saved == parcels_saved_at.end() || saved->second > receipt.time)
+        world_.outcome.fail("release",
+                            "at {}, shard {} cleared entry {} of shard {}, whose messages it had not saved",
+                            to_text(receipt.time), shard.id, parcel->through, receipt.sender);
+    }
+    if (receipt.position == 0) continue;
     const std::map<Index, Time>& positions = saved_at[receipt.sender];
     const auto saved = positions.lower_bound(receipt.position);
     if (saved != positions.end() && saved->second <= receipt.time) continue;

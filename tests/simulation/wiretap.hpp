@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/messages.hpp"
 #include "simulation/chronicle.hpp"
 
 namespace tw::simulation {
@@ -20,14 +21,24 @@ class Wiretap {
     Term term = 0;
     std::optional<std::uint64_t> content;  // Without it, `tag` is a frontier.
   };
+  struct Carried {
+    Index through = 0;
+    Term term = 0;
+  };
+  struct Session {
+    std::set<Term> senders;  // Two leaders may answer one subscription.
+    std::vector<Carried> parcels;
+  };
   struct Receipt {
     Time time{};
     ShardId shard = 0;
     ShardId sender = 0;
     Index position = 0;
+    std::optional<Carried> cleared;  // The last parcel with messages that it lets the sender forget.
   };
 
   void hear(ByteView frame);
+  static std::optional<Carried> last_cleared(const Session& session, Index clear);
   void check(const Claim& claim, const History& history);
   void count_backlogs(const std::vector<History>& histories);
   void check_receipts(const ShardSpec& shard, const History& history);
@@ -35,6 +46,8 @@ class Wiretap {
   World& world_;
   std::vector<Claim> claims_;
   std::vector<Receipt> receipts_;
+  /// By sender, receiver and session.
+  std::map<std::tuple<ShardId, ShardId, link::SessionId>, Session> sessions_;
 };
 
 }  // namespace tw::simulation
