@@ -132,6 +132,18 @@ TEST_F(SimulatedLog, MoreReadersThanWindowsAllGetToTheEnd) {
   EXPECT_THAT(readers, testing::Each(501));
 }
 
+TEST_F(SimulatedLog, AReaderReachesTheCacheThoughItMovesOnDuringEachFetch) {
+  const auto small = [&](Index index) { return sample_entry(index, 1, options.cache_bytes / 16); };
+  Index next = 1;
+  for (int round = 0; round < 200; ++round) {
+    log->append(small(log->last() + 1));
+    settle();
+    if (round < 50) continue;
+    for (; const auto entry = log->read(next); ++next) ASSERT_TRUE(same(*entry, small(next)));
+  }
+  EXPECT_EQ(next, log->last() + 1);
+}
+
 TEST_F(SimulatedLog, AReaderGainsOnALogThatGrowsByMoreThanOneFetchAtATime) {
   commit_through(500);
   Index next = 1;

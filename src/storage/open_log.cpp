@@ -59,7 +59,8 @@ class DiskLog final : public Log {
     if (index < first_ || index > last_) return std::nullopt;
     const Index uncached = last_ - recent_.size();
     if (index > uncached) return recent_[index - uncached - 1];
-    return read_ahead_.read(index, uncached);
+    // A fetch that stopped short of the cache would find that it had moved on, every time.
+    return read_ahead_.read(index, std::max(uncached, synced_));
   }
 
   void append(Entry entry) override {
