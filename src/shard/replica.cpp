@@ -255,6 +255,12 @@ bool Replica::has_joined() const {
   return !halted_ && role != replication::Role::recovering && role != replication::Role::halted;
 }
 
+void Replica::set_hurried(bool hurried) {
+  hurried_ = hurried;
+  // A shard that can fail over keeps both followers current.
+  consensus_->set_hurried(leader_ ? spec_.pinned && is_far_behind() : hurried);
+}
+
 bool Replica::catch_up(Time heard) {
   if (!leader_) return stand_by();
   const Duration began = monotonic();
@@ -276,10 +282,12 @@ bool Replica::stand_by() {
   // A leader with no entry yet is still replaying. If that outlasts its term, the next must not start afresh.
   const bool unserved = log_.term_at(log_.last()) < consensus_->term();
   if ((now >= suspects_leader_at() || unserved) && !spec_.pinned) stand_by_until_ = now + stay_ready_for;
-  // The planned leader gets the shard back as soon as it is ready, so it always replays.
-  if (self_ != spec_.copies.front() && now >= stand_by_until_ && !consensus_->is_heir()) {
+  // The planned leader gets the shard back as soon as it is ready, so it replays unless it has enough to do.
+  const bool planned = self_ == spec_.copies.front();
+  const bool wants_it_back = planned && (!hurried_ || spec_.pinned);
+  if (!wants_it_back && now >= stand_by_until_ && !consensus_->is_heir()) {
     replayer_.reset();
-    consensus_->set_ready_to_lead(true);
+    consensus_->set_ready_to_lead(!planned);
     consensus_->set_cold(true);
     return false;
   }

@@ -37,17 +37,9 @@ class Replica {
   bool feed_lagging_copies();
   /// It leads in place of the planned leader.
   [[nodiscard]] bool is_guest() const { return leader_ && self_ != spec_.copies.front(); }
-  /// It is the planned leader, and replays only to get the shard back from another that is well.
-  [[nodiscard]] bool awaits_return() {
-    return !leader_ && self_ == spec_.copies.front() && !consensus_->is_heir() &&
-           monotonic() < suspects_leader_at();
-  }
   [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
-  /// Whether any shard that this thread leads is far behind. One that can fail over keeps both followers
-  /// current.
-  void set_hurried(bool hurried) {
-    consensus_->set_hurried(leader_ ? spec_.pinned && is_far_behind() : hurried);
-  }
+  /// Whether any shard that this thread leads is far behind.
+  void set_hurried(bool hurried);
 
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);
@@ -109,6 +101,7 @@ class Replica {
   Duration stand_by_until_ = Duration::min();
   Term leader_term_ = 0;
   bool serving_ = false;
+  bool hurried_ = false;
   bool retiring_ = false;
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;

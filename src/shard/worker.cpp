@@ -59,10 +59,9 @@ bool Worker::use_spare_time() {
   bool worked = false;
   const bool hurried =
       std::ranges::any_of(replicas_, [](const auto& each) { return each.second->is_far_behind(); });
-  const bool prepares_returns = returns_share_.takes_turn(hurried);
   for (auto& [shard, replica] : replicas_) {
     replica->set_hurried(hurried);
-    if (prepares_returns || !replica->awaits_return()) worked |= replica->catch_up(heard_);
+    worked |= replica->catch_up(heard_);
   }
   // Federates wait for that work, and nobody for a third copy or the incident log.
   if (!copies_share_.takes_turn(worked)) {

@@ -95,7 +95,6 @@ class Worker {
   HostClock clock_;
   Time heard_ = Time::min();
   SpareTime spare_time_;
-  LesserShare returns_share_;
   LesserShare copies_share_;
   bool far_off_ = false;
   BeaconNetwork network_;
