@@ -22,6 +22,11 @@ The first guess was that the links' backlogs were starved by pacing. A line from
 
 The larger window was not kept, since on a slow path it would put 17 ms of catch-up ahead of live frames. Once the queues are empty, the shard runs at three times the clock.
 
+## Where a new leader starts letting ticks through
+
+Starting at the shard's oldest event (61fe675) kept the ticks of an outage in order. A review found its price: after a release from quarantine, or a failover with one slow federate,
+every other federate in the shard stood still until that one backlog had run. It now starts at the latest tag already run, if that is later.
+
 ## What is left
 
 - **On one disk it still does not recover within 6 s**, before or after. Catching up at three times the clock is 1.5 GB/s for that disk.

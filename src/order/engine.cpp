@@ -49,8 +49,9 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     dispatch_.deliver_postponed(federate);
     if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
   }
-  // With no alarm set, the first sweep would let every tick of the outage through at once.
-  horizon_ = std::min(now, wakes_.next());
+  // With no alarm set, the first sweep would let every tick of the outage through at once. But it never
+  // goes behind the last leader's, or one federate's backlog would hold up all the others.
+  horizon_ = std::min(now, std::max(wakes_.next(), furthest_.time));
   inherited_ = furthest_.next();
   agenda_.set();
   waits_.excuse(history::OverrunCause::recovering, forever);

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "base/overloaded.hpp"
 #include "recovery/relay.hpp"
 
@@ -82,6 +84,27 @@ TEST(Quarantine, NothingArrivesBetweenAReleaseAndTheLeaderThatActsOnIt) {
                                                    [&](const history::Resume&) { released = false; },
                                                    [&](const history::Arrive&) { EXPECT_FALSE(released); }});
   }
+}
+
+TEST(Quarantine, TheBacklogOfAReleasedFederateHoldsUpNoOtherInItsShard) {
+  const std::string file = boost::replace_first_copy(relay_file(), "apart", "together");
+  Relay relay{file, catalog_of<Counter, Adder, Recorder>(), 1};
+  outside.adder_throws_at = 5;
+  relay.run_until(2s);
+  outside.adder_throws_at = 0;
+  // So that a tick is due by the time of the release.
+  sim::Host& host = relay.host(relay.home_of("adder"));
+  host.fastest_sync = host.slowest_sync = 25ms;
+  release_adder(relay);
+  relay.expect_exact(3s, 301);
+
+  std::map<std::pair<std::uint32_t, Time>, std::size_t> place;
+  for (const history::Step& step : relay.records<history::Step>(relay.find("adder").shard))
+    place.try_emplace({step.federate, step.tag.time}, place.size());
+  const auto place_of = [&](std::string_view name, Time time) {
+    return place.at({relay.find(name).federate, time});
+  };
+  EXPECT_LT(place_of("counter", 2'010ms), place_of("adder", 1s));
 }
 
 }  // namespace
