@@ -1,9 +1,7 @@
 #include "change/node_folder.hpp"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include "base/random.hpp"
+#include "storage/directory_lock.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
 
@@ -81,11 +79,7 @@ void require_unmoved(const folder::DataFolder& held, const Manifest& manifest, c
 }  // namespace
 
 storage::Descriptor lock_directory(const fs::path& directory) {
-  storage::Descriptor lock{::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno == EWOULDBLOCK)
-    throw Error("{} is in use by `tagwarden up` or another change", directory.string());
-  throw Error("cannot open {}: {}", directory.string(), std::generic_category().message(errno));
+  return storage::lock_directory(directory, "`tagwarden up` or another change");
 }
 
 Frozen freeze(const folder::DataFolder& folder) {

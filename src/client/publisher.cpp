@@ -4,10 +4,10 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <random>
 #include <set>
 
 #include "base/overloaded.hpp"
+#include "base/random.hpp"
 #include "base/text.hpp"
 #include "client/outbox.hpp"
 
@@ -19,11 +19,6 @@ using namespace std::chrono_literals;
 constexpr Duration after_temporary_refusal = 100ms;
 constexpr Duration farewell = 1s;
 constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
-
-std::uint64_t random_number() {
-  std::random_device random;
-  return std::uniform_int_distribution<std::uint64_t>{}(random);
-}
 
 std::string unique_session_name() { return fmt::format("~{:016x}{:016x}", random_number(), random_number()); }
 

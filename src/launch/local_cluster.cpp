@@ -1,7 +1,6 @@
 #include "launch/local_cluster.hpp"
 
 #include <sched.h>
-#include <sys/file.h>
 
 #include <fstream>
 #include <thread>
@@ -93,11 +92,7 @@ void LocalCluster::lock() {
   if (folder::is_data_folder(options_.data)) {
     throw Error("{} is one node's folder; --data takes the folder that holds it", options_.data.string());
   }
-  lock_.reset(std::fopen(options_.data.c_str(), "re"));
-  if (!lock_) throw Error("cannot open {}: {}", options_.data.string(), std::strerror(errno));
-  if (::flock(::fileno(lock_.get()), LOCK_EX | LOCK_NB) != 0) {
-    throw Error("{} is in use by another `tagwarden up`", options_.data.string());
-  }
+  lock_ = storage::lock_directory(options_.data, "another `tagwarden up`, or a change");
 }
 
 /// Each run replaces the cluster file and deletes the folder of releases.

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <cstdio>
-#include <memory>
-
 #include "folder/data_folder.hpp"
 #include "launch/reserved_port.hpp"
 #include "launch/up.hpp"
 #include "node/fault.hpp"
+#include "storage/directory_lock.hpp"
 
 namespace tw::launch {
 
@@ -46,7 +44,7 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path folder_of(NodeId node) const;
 
   const Options& options_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> lock_{nullptr, std::fclose};
+  storage::Descriptor lock_{-1};
   boost::asio::io_context io_;
   std::vector<ReservedPort> ports_;
   Plan plan_;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "launch/node_process.hpp"
 #include "node/system_clock.hpp"
 
@@ -119,8 +120,7 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
   outcome_.got_ready = true;
   outcome_.record.ready_after = node::wall_time() - launched_;
   fmt::print("ready after {:.2f} s; the nodes' addresses are in {}\n",
-             std::chrono::duration<double>(outcome_.record.ready_after).count(),
-             cluster_.cluster_file().string());
+             in_seconds(outcome_.record.ready_after), cluster_.cluster_file().string());
   std::fflush(stdout);
 }
 
@@ -273,7 +273,7 @@ void Supervisor::complete_record() {
   }
   shard::Counters counters;
   for (const Member& member : members_) {
-    node::add(counters, member.process.counters());
+    counters += member.process.counters();
     record.peak_rss_bytes += member.process.peak_rss_bytes();
   }
   record.data_bytes = counters.data_bytes;
@@ -295,8 +295,7 @@ void Supervisor::at(Time time, std::function<void()> action) {
 }
 
 void Supervisor::say(const std::string& text) const {
-  fmt::print(stderr, "[{:7.3f} s] {}\n", std::chrono::duration<double>(now() - cluster_.start()).count(),
-             text);
+  fmt::print(stderr, "[{:7.3f} s] {}\n", in_seconds(now() - cluster_.start()), text);
 }
 
 }  // namespace

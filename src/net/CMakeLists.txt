@@ -1,1 +1,1 @@
-tagwarden_library(net USES tw_protocol tw_shard tw_trust TESTS_USE tw_storage_sim)
+tagwarden_library(net USES tw_protocol tw_shard tw_trust)

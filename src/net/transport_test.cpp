@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/scratch_directory.hpp"
 #include "net/listener.hpp"
-#include "storage/sim/scratch_directory.hpp"
 #include "trust/authority.hpp"
 
 namespace tw::net {
@@ -311,7 +311,7 @@ class SecureNetwork : public Network {
         std::make_shared<trust::Credentials>(trust::identity_file(keys_.path(), trust::node_holder(name))));
   }
 
-  storage::ScratchDirectory keys_;
+  ScratchDirectory keys_;
   trust::Authority authority_{keys_.path()};
 };
 

@@ -9,6 +9,7 @@
 
 #include "base/overloaded.hpp"
 #include "base/text.hpp"
+#include "client/address.hpp"
 #include "client/stop.hpp"
 #include "net/listener.hpp"
 #include "node/bulletin.hpp"
@@ -123,7 +124,7 @@ std::optional<int> Node::run() {
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
   drivers_.emplace(setup_.shards, setup_.catalog, setup_.station.node,
-                   fmt::format("{}:{}", self_.host, self_.port), identity_of(options_));
+                   client::Address{self_.host, self_.port}.text(), identity_of(options_));
   await_signal();
   tick();
 
@@ -251,7 +252,7 @@ void Node::coordinate_stop(std::optional<Tag> at) {
   coordinator_ = std::async(std::launch::async, [this, at] {
     try {
       const client::StopResult result = client::stop_federation(
-          {fmt::format("{}:{}", self_.host, self_.port)},
+          {client::Address{self_.host, self_.port}.text()},
           {.at = at, .give_up = give_up_stop_.get_token(), .identity = identity_of(options_)});
       for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
     } catch (const std::exception& error) {

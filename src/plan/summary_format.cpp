@@ -2,13 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json.hpp"
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "plan/summary.hpp"
 
 namespace tw::plan {
 namespace {
-
-double in_ms(Duration duration) { return std::chrono::duration<double, std::milli>{duration}.count(); }
 
 std::string rate_text(const Summary::Rate& rate) {
   return fmt::format("{:>10.0f} messages/s {:>9.2f} MB/s", rate.messages, rate.bytes / 1e6);
@@ -90,7 +90,7 @@ std::string summary_json(const Summary& summary) {
                                {"path", budget.path},
                                {"takes", budget.takes}});
   }
-  return json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  return json_indented(json) + '\n';
 }
 
 }  // namespace tw::plan

@@ -1,7 +1,5 @@
 #include "trust/authority.hpp"
 
-#include <sys/file.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -62,9 +60,7 @@ void make_private_folder(const fs::path& folder) {
 
 Authority::Authority(fs::path keys, Duration valid_for) : keys_(std::move(keys)), valid_for_(valid_for) {
   make_private_folder(keys_);
-  lock_.reset(std::fopen(keys_.c_str(), "re"));
-  if (!lock_ || ::flock(::fileno(lock_.get()), LOCK_EX) != 0)
-    throw Error("cannot open {}: {}", keys_.string(), std::strerror(errno));
+  lock_ = storage::await_directory_lock(keys_);
   const bool in_use = fs::exists(trusted_file(keys_));
   if (in_use && (!fs::exists(records(signers)) || files_in(records(signers)).empty())) {
     throw Error("{} has the certificates of an authority, but not its key. Certify where that is kept",

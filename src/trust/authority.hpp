@@ -1,8 +1,8 @@
 #pragma once
 
-#include <cstdio>
 #include <memory>
 
+#include "storage/directory_lock.hpp"
 #include "tagwarden/time.hpp"
 #include "trust/keys_folder.hpp"
 
@@ -41,7 +41,7 @@ class Authority {
 
   fs::path keys_;
   Duration valid_for_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> lock_{nullptr, std::fclose};
+  storage::Descriptor lock_{-1};
   std::vector<fs::path> written_;
 };
 

@@ -1,7 +1,0 @@
-#pragma once
-
-#include "base/scratch_directory.hpp"
-
-namespace tw::storage {
-using tw::ScratchDirectory;
-}  // namespace tw::storage
