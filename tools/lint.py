@@ -81,10 +81,11 @@ def main() -> int:
         Check(["mypy", "--strict", "--scripts-are-modules", f"--cache-dir={build}/mypy",
                *(path for path in files["python"] if not is_test(path))]),
         Check(["shellcheck", *files["shell"]]),
+        Check([str(ROOT / "tools/layers.py")]),
     ]
     tidy = list(tidy_checks(build))
-    print(f"lint: clang-format, flake8, mypy, shellcheck, and clang-tidy on {len(tidy)} new or changed files",
-          flush=True)
+    print("lint: clang-format, flake8, mypy, shellcheck, the layers, "
+          f"and clang-tidy on {len(tidy)} new or changed files", flush=True)
     with ThreadPoolExecutor(options.jobs) as pool:
         failures = list(pool.map(Check.run, checks + tidy)).count(False)
     print(f"lint: {failures} of {len(checks + tidy)} checks failed" if failures else "lint: clean")
