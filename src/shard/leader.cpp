@@ -13,21 +13,11 @@ using namespace std::chrono_literals;
 constexpr Duration usual_slice = 1ms;
 constexpr Duration leased_slice = 500us;  // Its batches cost no sync, and each hop waits for three slices.
 constexpr int runs_per_slice = 4'096;
-constexpr std::size_t batch_bytes = std::size_t{1} << 20U;
 
 // A shard that is this far behind the clock meets no deadline anyway, so it runs in its worker's spare time.
 // It goes at the pace of its commits, or it would flood the disks and workers of its other copies.
 constexpr Duration far_behind = 250ms;
 constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
-
-// A commit costs much the same whatever its size. So for each batch that still waits, the next stays
-// open a little longer.
-constexpr Duration spacing_per_uncommitted = 250us;
-constexpr Index most_spacings = 4;
-constexpr Duration longest_crowded_spacing = 1ms;
-// A batch that nobody waits for, such as arrivals that complete no tag, stays open for more.
-// This is off the usual 10 ms grid, or it would often be sealed just ahead of an urgent one.
-constexpr Duration unawaited_spacing = 25ms;
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
 constexpr std::size_t backlogs_in_status = 8;
@@ -58,6 +48,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       admission_(parts_, links_, seat.clock.source(),
                  [this](const protocol::Publish& request) { return no_room(request); }),
       subscriptions_(parts_, seat.node, seat.trimmer),
+      pacer_(parts_, subscriptions_),
       sinks_(parts_, seat.clock.source()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       planned_stop_(seat.options.stop_at),
@@ -123,22 +114,25 @@ void Leader::apply_quota() {
   links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
 }
 
+Leader::Slice Leader::slice_from(Time start) {
+  return {start + (parts_.tables.lease.in_force() ? leased_slice : usual_slice),
+          gate_.batch().size() + full_batch_bytes};
+}
+
+bool Leader::is_over(Slice slice, Time now) { return now >= slice.end || gate_.batch().size() >= slice.full; }
+
 Time Leader::admit(Time start) {
-  const std::size_t full = gate_.batch().size() + batch_bytes;
-  const Duration slice = parts_.tables.lease.in_force() ? leased_slice : usual_slice;
+  const Slice slice = slice_from(start);
   Time now = start;
-  for (; admission_.has_due() && now - start < slice && gate_.batch().size() < full; now = read_clock())
-    admission_.admit_some();
+  for (; admission_.has_due() && !is_over(slice, now); now = read_clock()) admission_.admit_some();
   return now;
 }
 
 void Leader::run_federates(Time heard, Time start) {
   clock_log_.update();
-  start = admit(start);
-  const std::size_t full = gate_.batch().size() + batch_bytes;
-  const Duration slice = parts_.tables.lease.in_force() ? leased_slice : usual_slice;
+  const Slice slice = slice_from(admit(start));
   for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard)); ++runs) {
-    if (read_clock() - start >= slice || runs == runs_per_slice || gate_.batch().size() >= full) break;
+    if (is_over(slice, read_clock()) || runs == runs_per_slice) break;
   }
   has_work_ = has_work_ || admission_.has_due();
   if (!has_work_ || engine_.horizon() >= engine_.now() - far_behind) {
@@ -175,42 +169,14 @@ void Leader::work(Time heard) {
   seal();
 }
 
-bool Leader::has_news_for_subscribers() const {
-  return subscriptions_.any() && engine_.subscribed_messages() != sealed_subscribed_;
-}
-
-bool Leader::is_awaited() {
-  return engine_.frontiers().has_news() || engine_.results() != sealed_results_ || gate_.has_actions() ||
-         has_news_for_subscribers() || parts_.state.stop;
-}
-
-Duration Leader::next_seal_at() {
-  const std::size_t waiting = gate_.batch().size();
-  if (waiting == 0 || waiting >= batch_bytes) return Duration::min();
-  if (!is_awaited()) return sealed_at_ + std::max(seat_.spec.commit_spacing, unawaited_spacing);
-  // Where tags are not aligned, each would otherwise have a batch and its packets to itself.
-  if (const Duration crowded = std::min(seat_.spec.hop / 4, longest_crowded_spacing);
-      !has_work_ && !gate_.has_actions() && engine_.next_event() < sealed_time_ + crowded)
-    return sealed_at_ + std::max(seat_.spec.commit_spacing, crowded);
-  const auto ahead = static_cast<int>(std::min(gate_.sealed() - gate_.let_out(), most_spacings));
-  return sealed_at_ + std::max(seat_.spec.commit_spacing, ahead * spacing_per_uncommitted);
-}
-
 void Leader::seal() {
   const Duration now = monotonic();
-  if (!seat_.consensus.accepts_proposals() || now < next_seal_at()) return;
-  // Stale work gains nothing by leaving early, and only a committed entry can be overtaken.
-  if (caught_up_by_ && !gate_.batch().empty()) gate_.leases().barrier(gate_.open_index());
+  if (!seat_.consensus.accepts_proposals() || now < pacer_.next_seal_at(has_work_)) return;
   // A released federate's tardy messages are still to come.
-  if (!wants_replay_) lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever);
+  if (!wants_replay_) lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever, is_far_behind());
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
-                                       engine_.furthest().time, has_news_for_subscribers());
-  sealed_subscribed_ = engine_.subscribed_messages();
-  if (bytes > 0) {
-    sealed_at_ = now;
-    sealed_time_ = engine_.now();
-  }
-  sealed_results_ = engine_.results();
+                                       engine_.furthest().time, pacer_.has_news_for_subscribers());
+  pacer_.sealed(bytes, now);
   if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity())
     last_active_ = gate_.sealed();
   links_.sealed(gate_.sealed());
@@ -234,7 +200,7 @@ Duration Leader::release() {
     wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now, stopped_after)});
   }
   if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news())) {
-    wake = std::min(wake, next_seal_at());
+    wake = std::min(wake, pacer_.next_seal_at(has_work_));
   }
   if (!may_log()) return until(wake, now);
   if (held_by_quota_ || (caught_up_by_ && !held_since_)) return until(std::min(wake, snapshot_at_), now);

@@ -7,6 +7,7 @@
 #include "shard/lease_keeper.hpp"
 #include "shard/links.hpp"
 #include "shard/replayer.hpp"
+#include "shard/seal_pacer.hpp"
 #include "shard/sink_feed.hpp"
 #include "shard/snapshotter.hpp"
 #include "shard/subscriptions.hpp"
@@ -78,6 +79,12 @@ class Leader {
   [[nodiscard]] std::optional<protocol::FederateStatus> explain(const protocol::Explain& asked);
 
  private:
+  /// A moment of work ends at this time, or when the open batch has this size.
+  struct Slice {
+    Time end{};
+    std::size_t full = 0;
+  };
+
   Duration monotonic() { return seat_.clock.source().monotonic(); }
   Time read_clock();
   void end_earlier_stop();
@@ -88,14 +95,12 @@ class Leader {
   [[nodiscard]] protocol::Hold hold() const;
   [[nodiscard]] std::vector<protocol::Backlog> backlogs() const;
   void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
+  Slice slice_from(Time start);
+  bool is_over(Slice slice, Time now);
   /// Lets in, for a moment, what had to wait and is now needed. Returns the time.
   Time admit(Time start);
   void run_federates(Time heard, Time start);
   bool may_catch_up();
-  /// Whether anything outside the shard waits for the open batch.
-  [[nodiscard]] bool has_news_for_subscribers() const;
-  bool is_awaited();
-  Duration next_seal_at();
   void seal();
 
   Seat seat_;
@@ -109,6 +114,7 @@ class Leader {
   Links links_;
   Admission admission_;
   Subscriptions subscriptions_;
+  SealPacer pacer_;
   SinkFeed sinks_;
   Snapshotter snapshotter_;
 
@@ -118,11 +124,7 @@ class Leader {
   bool has_work_ = true;
   std::optional<Time> caught_up_by_;  // Set while it is far behind: when it should no longer be.
   Duration snapshot_at_ = forever;
-  Duration sealed_at_ = Duration::min();
-  Time sealed_time_ = Time::min();  // The same moment, in local time.
-  std::uint64_t sealed_results_ = 0;
   std::uint64_t sealed_activity_ = 0;
-  std::uint64_t sealed_subscribed_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;
   Throttle throttle_;

@@ -17,7 +17,7 @@ LeaseKeeper::LeaseKeeper(const LeaderParts& parts, bool may_lack) : parts_(parts
   if (lease.in_force()) write(Time::min());
 }
 
-void LeaseKeeper::update(Time limit) {
+void LeaseKeeper::update(Time limit, bool far_behind) {
   history::Writer& batch = parts_.gate.batch();
   const Time now = parts_.engine.now();
   if (!batch.empty()) end_bound(now);
@@ -26,8 +26,9 @@ void LeaseKeeper::update(Time limit) {
     next_try_ = now + retry_delay;
     return;
   }
-  // Only committed entries can be overtaken, and work this stale is about to be.
-  if (parts_.engine.furthest().time < now - link::long_outage) batch.weigh(history::Weight::decision);
+  // Stale work gains nothing by leaving early, and only a committed entry can be overtaken.
+  if ((far_behind && !batch.empty()) || parts_.engine.furthest().time < now - link::long_outage)
+    batch.weigh(history::Weight::decision);
   const Duration length = parts_.spec.lease;
   if (length == Duration{} || batch.empty() || now < next_try_ || now >= limit) return;
   // A lease over a sender that is already missing would hold the next leader until that one is back.

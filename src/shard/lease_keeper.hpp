@@ -10,8 +10,8 @@ class LeaseKeeper {
   /// If the log `may_lack` batches that were let out, the last leader's lease binds this one.
   LeaseKeeper(const LeaderParts& parts, bool may_lack);
 
-  /// Call before a batch is sealed. No lease reaches past `limit`.
-  void update(Time limit);
+  /// Call before a batch is sealed. No lease reaches past `limit`. `far_behind`: the shard is catching up.
+  void update(Time limit, bool far_behind);
 
  private:
   void end_bound(Time now);
