@@ -7,8 +7,8 @@
 #include <boost/asio/write.hpp>
 
 #include "base/error.hpp"
-#include "net/inlet.hpp"
-#include "net/loopback.hpp"
+#include "framing/inlet.hpp"
+#include "trust/loopback.hpp"
 
 namespace tw::client {
 namespace {
@@ -37,7 +37,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
         address.host, std::to_string(address.port), tcp::resolver::numeric_service,
         [self = shared_from_this()](error_code error, const tcp::resolver::results_type& found) {
           if (self->failed(error)) return;
-          if (!self->credentials_ && !net::all_loopback(found)) return self->refuse(net::beyond_loopback);
+          if (!self->credentials_ && !trust::all_loopback(found)) return self->refuse(trust::beyond_loopback);
           boost::asio::async_connect(self->socket_, found, [self](error_code outcome, const tcp::endpoint&) {
             self->begin(outcome);
           });
@@ -178,10 +178,10 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   tcp::socket socket_;
   std::shared_ptr<trust::Credentials> credentials_;
   std::optional<trust::Session> session_;
-  net::Inlet inlet_;
+  framing::Inlet inlet_;
   const Topology* expected_;
   Handlers handlers_;
-  net::FrameReader reader_{protocol::max_handshake_bytes};
+  framing::FrameReader reader_{protocol::max_handshake_bytes};
   Bytes writing_;
   bool connected_ = false;
   bool reading_ = false;

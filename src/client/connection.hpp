@@ -6,7 +6,7 @@
 
 #include "client/address.hpp"
 #include "client/alarm.hpp"
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 #include "protocol/handshake.hpp"
 
 namespace tw::client {
@@ -33,7 +33,7 @@ class Connection {
 
   template <class Message>
   void send(const Message& message) {
-    net::append_frame(outgoing(), message);
+    framing::append_frame(outgoing(), message);
     flush();
   }
 

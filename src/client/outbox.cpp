@@ -4,7 +4,7 @@
 
 #include <boost/mp11/algorithm.hpp>
 
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 
 namespace tw::client {
 namespace {
@@ -116,8 +116,8 @@ bool Outbox::take_frame(Bytes& out) {
     size += entries_[end].size;
 
   const std::size_t start = out.size();
-  net::append_frame(out, PublishHead{.first_number = first_ + sent_entries_,
-                                     .items = static_cast<std::uint32_t>(end - sent_entries_)});
+  framing::append_frame(out, PublishHead{.first_number = first_ + sent_entries_,
+                                         .items = static_cast<std::uint32_t>(end - sent_entries_)});
   const std::size_t first_item = out.size();
   for (; sent_entries_ < end; ++sent_entries_) {
     const Entry& entry = entries_[sent_entries_];
@@ -129,7 +129,7 @@ bool Outbox::take_frame(Bytes& out) {
       append(out, item);
     }
   }
-  for (const std::size_t from : {start + net::frame_prefix_bytes, first_item}) {
+  for (const std::size_t from : {start + framing::frame_prefix_bytes, first_item}) {
     const auto size = static_cast<std::uint32_t>(out.size() - from);
     std::memcpy(&out[from - sizeof size], &size, sizeof size);
   }

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 
 namespace tw::client {
 namespace {
@@ -28,8 +28,8 @@ std::optional<Frame> next_frame(Outbox& outbox) {
   Bytes out;
   if (!outbox.take_frame(out)) return std::nullopt;
   ByteView frame = out;
-  EXPECT_EQ(from_bytes<std::uint32_t>(take(frame, net::frame_prefix_bytes)),
-            out.size() - net::frame_prefix_bytes);
+  EXPECT_EQ(from_bytes<std::uint32_t>(take(frame, framing::frame_prefix_bytes)),
+            out.size() - framing::frame_prefix_bytes);
   const auto publish = std::get<protocol::Publish>(from_bytes<protocol::Request>(frame));
   Bytes items = to_bytes(publish.count);
   append(items, publish.items);

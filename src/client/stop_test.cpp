@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "client/alarm.hpp"
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 #include "protocol/directory.hpp"
 #include "protocol/handshake.hpp"
 
@@ -45,7 +45,7 @@ class Crowd {
  private:
   struct Call {
     tcp::socket socket;
-    net::FrameReader reader{protocol::max_handshake_bytes};
+    framing::FrameReader reader{protocol::max_handshake_bytes};
     std::optional<protocol::Hello> hello;
   };
 
@@ -74,11 +74,11 @@ class Crowd {
   void answer(Call& call, ByteView frame, Bytes& out) {
     if (!call.hello) {
       call.hello = from_bytes<protocol::Hello>(frame);
-      net::append_frame(out, protocol::HelloReply{protocol::Welcome{}});
+      framing::append_frame(out, protocol::HelloReply{protocol::Welcome{}});
     } else if (const auto* purpose = std::get_if<protocol::ShardPurpose>(&call.hello->purpose)) {
-      net::append_frame(out, serve(shards_.at(purpose->shard), from_bytes<protocol::Request>(frame)));
+      framing::append_frame(out, serve(shards_.at(purpose->shard), from_bytes<protocol::Request>(frame)));
     } else {
-      net::append_frame(out, direct(from_bytes<protocol::Question>(frame)));
+      framing::append_frame(out, direct(from_bytes<protocol::Question>(frame)));
     }
   }
 

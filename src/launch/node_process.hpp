@@ -6,7 +6,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <functional>
 
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 #include "node/bulletin.hpp"
 
 namespace tw::launch {
@@ -44,7 +44,7 @@ class NodeProcess {
   std::vector<std::string> arguments_;
   Handlers handlers_;
   boost::asio::posix::stream_descriptor bulletins_;
-  net::FrameReader reader_;
+  framing::FrameReader reader_;
   pid_t pid_ = 0;
   Duration earlier_cpu_time_{};
   shard::Counters earlier_counters_;

@@ -1,1 +1,1 @@
-tagwarden_library(net USES tw_protocol tw_shard tw_trust)
+tagwarden_library(net USES tw_framing tw_protocol tw_shard)

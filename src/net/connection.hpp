@@ -5,9 +5,9 @@
 #include <memory>
 #include <string>
 
+#include "framing/inlet.hpp"
 #include "net/allowance.hpp"
 #include "net/event_loop.hpp"
-#include "net/inlet.hpp"
 #include "net/send_queue.hpp"
 
 namespace tw::net {
@@ -20,7 +20,7 @@ inline constexpr std::size_t max_unsent_bytes = std::size_t{64} << 20U;
 /// An open socket with what has been read from it, on its way from one thread to another.
 struct Stream {
   Tcp::socket socket;
-  FrameReader reader;
+  framing::FrameReader reader;
   std::unique_ptr<trust::Session> session;  // Null on a node without certificates.
 
   /// Who is at the other end, if that has been proved.
@@ -96,7 +96,7 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   Stream stream_;
   Handlers handlers_;
   SendQueue queue_;
-  Inlet inlet_;
+  framing::Inlet inlet_;
   std::size_t sealed_written_ = 0;  // Of the session's outgoing bytes.
   std::shared_ptr<Ration> ration_;
   asio::steady_timer pause_;

@@ -42,7 +42,7 @@ void Dialer::begin(Tcp::socket socket, Duration limit, const std::function<void(
                                       call->timer.cancel();
                                       done({.stream = call->connection->release()});
                                     }};
-  Stream stream{std::move(socket), FrameReader{protocol::max_handshake_bytes},
+  Stream stream{std::move(socket), framing::FrameReader{protocol::max_handshake_bytes},
                 std::make_unique<trust::Session>(credentials_, trust::Session::Side::caller)};
   call->connection = Connection::open(loop_, std::move(stream), std::move(handlers));
 }

@@ -1,4 +1,4 @@
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ TEST(Frames, SurviveBeingWrittenAndReadInPiecesOfAnySize) {
   std::mt19937 random{1};
   const auto some_size = [&] { return random() % (std::size_t{1} << (random() % 18)); };
   SendQueue queue;
-  FrameReader reader{1 << 20};
+  framing::FrameReader reader{1 << 20};
   std::vector<Bytes> sent;
   std::vector<Bytes> received;
   while (sent.size() < 500 || queue.size() > 0) {
@@ -48,17 +48,17 @@ TEST(Frames, ALargeBodyIsNotCopied) {
 }
 
 TEST(Frames, AClaimedSizeReservesNoMemory) {
-  FrameReader reader{1 << 30};
+  framing::FrameReader reader{1 << 30};
   std::ranges::copy(to_bytes(std::uint32_t{1} << 30U), reader.space().begin());
-  reader.filled(frame_prefix_bytes);
+  reader.filled(framing::frame_prefix_bytes);
   EXPECT_FALSE(reader.next());
   EXPECT_LT(reader.space().size(), 65'536);
 }
 
 TEST(Frames, OneOverTheLimitIsRefusedAtItsPrefix) {
-  FrameReader reader{100};
+  framing::FrameReader reader{100};
   std::ranges::copy(to_bytes(std::uint32_t{101}), reader.space().begin());
-  reader.filled(frame_prefix_bytes);
+  reader.filled(framing::frame_prefix_bytes);
   EXPECT_THROW(reader.next(), DecodeError);
 }
 

@@ -5,8 +5,8 @@ namespace tw::net {
 void OutboundLane::push(ByteView head, const SharedBytes& body) {
   const auto size = static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0));
   Frame& frame = frames_.emplace_back();
-  frame.place = {end_, end_ + frame_prefix_bytes + size};
-  frame.head.resize(frame_prefix_bytes);
+  frame.place = {end_, end_ + framing::frame_prefix_bytes + size};
+  frame.head.resize(framing::frame_prefix_bytes);
   std::memcpy(frame.head.data(), &size, sizeof size);
   frame.head.insert(frame.head.end(), head.begin(), head.end());
   frame.body = body;

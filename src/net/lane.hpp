@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 #include "net/packet.hpp"
 
 namespace tw::net {
@@ -57,7 +57,7 @@ class InboundLane {
   void extend(std::uint64_t offset, ByteView bytes);
   void keep(std::uint64_t offset, ByteView bytes);
 
-  FrameReader reader_;
+  framing::FrameReader reader_;
   std::uint64_t end_ = 0;                 // The reader has had all before this.
   std::map<std::uint64_t, Bytes> early_;  // By offset. None overlap.
 };

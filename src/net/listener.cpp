@@ -2,8 +2,8 @@
 
 #include "base/error.hpp"
 #include "net/local_user.hpp"
-#include "net/loopback.hpp"
 #include "trust/authority.hpp"
+#include "trust/loopback.hpp"
 
 namespace tw::net {
 namespace {
@@ -33,11 +33,11 @@ bool is_own_user_or_root(const Tcp::socket& call) {
 
 }  // namespace
 
-bool is_loopback(const std::string& host) { return all_loopback(resolve(host, 0)); }
+bool is_loopback(const std::string& host) { return trust::all_loopback(resolve(host, 0)); }
 
 void reject(Stream stream, const std::string& reason) {
   Bytes frame;
-  append_frame(frame, protocol::HelloReply{protocol::Rejection{reason}});
+  framing::append_frame(frame, protocol::HelloReply{protocol::Rejection{reason}});
   ErrorCode ignored;  // A caller that has gone needs no reason.
   if (stream.peer() != nullptr) {
     stream.session->seal(frame);
@@ -96,7 +96,7 @@ void Listener::take_call(Tcp::socket socket, const std::string& from) {
   const auto call = calls_.insert(
       calls_.end(), {.from = from, .due = std::chrono::steady_clock::now() + time_to_say_hello});
   ++calls_from_[from];
-  Stream stream{std::move(socket), FrameReader{protocol::max_handshake_bytes}};
+  Stream stream{std::move(socket), framing::FrameReader{protocol::max_handshake_bytes}};
   if (station_.credentials)
     stream.session = std::make_unique<trust::Session>(station_.credentials, trust::Session::Side::node);
   const auto on_closed = [this, call](const std::string& reason, bool fault) {

@@ -6,7 +6,7 @@
 
 #include "base/text.hpp"
 #include "base/units.hpp"
-#include "net/loopback.hpp"
+#include "trust/loopback.hpp"
 
 namespace tw::net {
 namespace {
@@ -79,7 +79,8 @@ void PeerLink::call() {
       [this, number = attempt_number_](ErrorCode error, const Tcp::resolver::results_type& endpoints) {
         if (number != attempt_number_) return;
         if (error) return fail_attempt(error.message(), true);
-        if (!station_.credentials && !all_loopback(endpoints)) return fail_attempt(beyond_loopback, true);
+        if (!station_.credentials && !trust::all_loopback(endpoints))
+          return fail_attempt(trust::beyond_loopback, true);
         connect(endpoints);
       });
 }
@@ -92,7 +93,7 @@ void PeerLink::connect(const Tcp::resolver::results_type& endpoints) {
                         if (error) return fail_attempt(error.message(), false);
                         phase_ = Phase::greeting;
                         if (station_.dialer) return secure(std::move(socket_));
-                        greet({std::move(socket_), FrameReader{protocol::max_handshake_bytes}});
+                        greet({std::move(socket_), framing::FrameReader{protocol::max_handshake_bytes}});
                       });
 }
 

@@ -1,6 +1,6 @@
 #include "net/send_queue.hpp"
 
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 
 namespace tw::net {
 namespace {
@@ -23,7 +23,7 @@ void SendQueue::push(ByteView head, const SharedBytes& body) {
   } else if (body) {
     append(piece.copied, *body);
   }
-  size_ += frame_prefix_bytes + frame_bytes;
+  size_ += framing::frame_prefix_bytes + frame_bytes;
 }
 
 SendQueue::Buffers SendQueue::front() const {

@@ -71,7 +71,7 @@ void Transport::post_frames(WorkerAddress from, Bytes frames) {
   posted_bytes_ += frames.size();
   loop_.post([this, from, frames = std::move(frames)] {
     for (ByteView rest = frames; !rest.empty();) {
-      const auto size = from_bytes<std::uint32_t>(take(rest, frame_prefix_bytes));
+      const auto size = from_bytes<std::uint32_t>(take(rest, framing::frame_prefix_bytes));
       deliver(station_, receiver_, from, take(rest, size));
     }
     posted_bytes_ -= frames.size();

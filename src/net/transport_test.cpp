@@ -129,13 +129,13 @@ class Network : public testing::Test {
   template <class... Values>
   static Bytes framed(const Values&... values) {
     Bytes bytes;
-    (append_frame(bytes, values), ...);
+    (framing::append_frame(bytes, values), ...);
     return bytes;
   }
 
   protocol::HelloReply reply_on(Tcp::socket& socket) {
     run_until([&] { return socket.available() > 0; });
-    FrameReader reader{protocol::max_handshake_bytes};
+    framing::FrameReader reader{protocol::max_handshake_bytes};
     const auto space = reader.space();
     reader.filled(socket.read_some(asio::buffer(space.data(), space.size())));
     return from_bytes<protocol::HelloReply>(reader.next().value());
@@ -280,7 +280,7 @@ TEST_F(Network, AClientThatDoesNotReadIsDisconnected) {
   reply_on(socket);
   const Bytes frame(1 << 20, 0);
   node(0).transport.send(1, frame);
-  EXPECT_EQ(node(0).transport.unsent(1), frame.size() + frame_prefix_bytes);
+  EXPECT_EQ(node(0).transport.unsent(1), frame.size() + framing::frame_prefix_bytes);
   for (int i = 0; i < 70; ++i) node(0).transport.send(1, frame);
   EXPECT_THAT(node(0).events, IsEmpty()) << "a send must not call back";
   run_until([&] { return !node(0).events.empty(); });

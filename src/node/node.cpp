@@ -236,7 +236,7 @@ void Node::tick() {
 void Node::tell(const Bulletin& bulletin) {
   if (!options_.status_fd) return;
   Bytes frame;
-  net::append_frame(frame, bulletin);
+  framing::append_frame(frame, bulletin);
   if (::write(*options_.status_fd, frame.data(), frame.size()) < 0 && errno == EPIPE) quit();
 }
 

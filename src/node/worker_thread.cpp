@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "base/random.hpp"
 #include "base/text.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
@@ -13,11 +14,6 @@ namespace tw::node {
 namespace {
 
 using namespace std::chrono_literals;
-
-std::uint64_t fresh_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>{}(device);
-}
 
 std::uint32_t position_in(const ShardSpec& shard, FederateId id) {
   const auto found = std::ranges::find(shard.federates, id, &FederateSpec::id);
@@ -148,7 +144,7 @@ void WorkerThread::run() {
 void WorkerThread::add(const Copy& copy) {
   const Options& options = around_.options;
   shard::ReplicaOptions replica{.origin = copy.opened.origin,
-                                .seed = fresh_seed(),
+                                .seed = random_number(),
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
   replica.incidents = copy.incidents.get();

@@ -1,9 +1,9 @@
 #pragma once
 
-// How every connection to a node's port begins. The caller sends one frame (see net/frame.hpp) that holds a
-// Hello, and the node answers with one that holds a HelloReply. After a Welcome, the frames are those of the
-// purpose that the Hello named. A client need not wait for the answer before it sends them.
-// Where there are certificates, all this is inside TLS.
+// How every connection to a node's port begins. The caller sends one frame (see framing/frame.hpp) that holds
+// a Hello, and the node answers with one that holds a HelloReply. After a Welcome, the frames are those of
+// the purpose that the Hello named. A client need not wait for the answer before it sends them. Where there
+// are certificates, all this is inside TLS.
 
 #include <array>
 #include <optional>

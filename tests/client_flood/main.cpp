@@ -49,7 +49,7 @@ class Flood {
   void call(ShardId shard) {
     net::Tcp::socket socket{loop_.io()};
     socket.connect({net::asio::ip::address_v4::loopback(), options_.port});
-    net::Stream stream{std::move(socket), net::FrameReader{net::max_unsent_bytes},
+    net::Stream stream{std::move(socket), framing::FrameReader{net::max_unsent_bytes},
                        std::make_unique<trust::Session>(credentials_, trust::Session::Side::caller)};
     const auto on_frame = [this](ByteView frame) {
       ++frames_;

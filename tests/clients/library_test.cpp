@@ -2,7 +2,7 @@
 #include <boost/asio/write.hpp>
 
 #include "clients/fixture.hpp"
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 #include "protocol/client_frames.hpp"
 #include "protocol/handshake.hpp"
 
@@ -286,7 +286,7 @@ class RawCaller {
   template <class Message>
   void expect_answer(const Message& message, const std::string& text) {
     Bytes frame;
-    net::append_frame(frame, message);
+    framing::append_frame(frame, message);
     boost::asio::write(socket_, boost::asio::buffer(frame.data(), frame.size()));
     std::uint32_t size = 0;
     boost::asio::read(socket_, boost::asio::buffer(&size, sizeof size));

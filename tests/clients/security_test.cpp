@@ -3,7 +3,7 @@
 #include <boost/asio/write.hpp>
 
 #include "clients/fixture.hpp"
-#include "net/inlet.hpp"
+#include "framing/inlet.hpp"
 #include "protocol/client_frames.hpp"
 #include "protocol/directory.hpp"
 #include "protocol/handshake.hpp"
@@ -34,7 +34,7 @@ class Caller {
   template <class Answer, class Question>
   Answer ask(const Question& question) {
     Bytes frame;
-    net::append_frame(frame, question);
+    framing::append_frame(frame, question);
     session_.seal(frame);
     while (true) {
       if (const auto answer = reader_.next()) return from_bytes<Answer>(*answer);
@@ -72,8 +72,8 @@ class Caller {
 
   tcp::socket socket_;
   trust::Session session_;
-  net::Inlet inlet_;
-  net::FrameReader reader_{1 << 20};
+  framing::Inlet inlet_;
+  framing::FrameReader reader_{1 << 20};
 };
 
 class Security : public BooksTest {
@@ -259,7 +259,7 @@ TEST_F(Security, AClientThatFloodsAndNeverReadsLeavesTheOthersServed) {
   certify({"--client=greedy"});
   Caller greedy = call("client-greedy", protocol::ShardPurpose{find_port("gate").shard});
   Bytes requests;
-  for (int i = 0; i < 100'000; ++i) net::append_frame(requests, Request{protocol::GetStatus{}});
+  for (int i = 0; i < 100'000; ++i) framing::append_frame(requests, Request{protocol::GetStatus{}});
   std::jthread flood{[&] {
     expect_throw<boost::system::system_error>(
         [&] {

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "framing/frame.hpp"
 #include "history/batch.hpp"
 #include "link/messages.hpp"
-#include "net/frame.hpp"
 #include "protocol/handshake.hpp"
 #include "replication/messages.hpp"
 #include "shard/envelope.hpp"
@@ -16,7 +16,7 @@ namespace {
 using Kind = shard::Envelope::Kind;
 
 std::vector<Bytes> frames_in(ByteView stream, std::size_t bytes_per_read) {
-  net::FrameReader reader{protocol::max_handshake_bytes};
+  framing::FrameReader reader{protocol::max_handshake_bytes};
   std::vector<Bytes> frames;
   while (!stream.empty()) {
     const std::span<std::uint8_t> space = reader.space();
@@ -38,11 +38,11 @@ void read_frames(ByteView input) {
 
 std::vector<Bytes> sample_streams() {
   Bytes peer{2};
-  net::append_frame(peer,
-                    protocol::Hello{.federation = 42, .purpose = protocol::PeerPurpose{7, {0, 1}, {2, 1}}});
+  framing::append_frame(
+      peer, protocol::Hello{.federation = 42, .purpose = protocol::PeerPurpose{7, {0, 1}, {2, 1}}});
   Bytes client{200};
-  net::append_frame(client, protocol::Hello{.purpose = protocol::ShardPurpose{3}});
-  for (int i = 0; i < 3; ++i) net::append_frame(client, std::string(1500, 'x'));
+  framing::append_frame(client, protocol::Hello{.purpose = protocol::ShardPurpose{3}});
+  for (int i = 0; i < 3; ++i) framing::append_frame(client, std::string(1500, 'x'));
   return {peer, client};
 }
 

@@ -9,7 +9,7 @@
 
 #include "tagwarden/codec.hpp"
 
-namespace tw::net {
+namespace tw::framing {
 
 inline constexpr std::size_t frame_prefix_bytes = sizeof(std::uint32_t);
 
@@ -79,4 +79,4 @@ class FrameReader {
   bool filled_up_ = false;
 };
 
-}  // namespace tw::net
+}  // namespace tw::framing

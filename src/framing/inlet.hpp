@@ -2,10 +2,10 @@
 
 // Between a socket's bytes and frames, on a connection that is encrypted.
 
-#include "net/frame.hpp"
+#include "framing/frame.hpp"
 #include "trust/session.hpp"
 
-namespace tw::net {
+namespace tw::framing {
 
 /// Room for encrypted bytes on their way in. It grows only while reads fill it.
 class Inlet {
@@ -36,4 +36,4 @@ class Inlet {
   bool filled_up_ = true;
 };
 
-}  // namespace tw::net
+}  // namespace tw::framing

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 
-namespace tw::net {
+namespace tw::trust {
 
 /// Without certificates, nothing listens on or calls any other address.
 inline bool all_loopback(const boost::asio::ip::tcp::resolver::results_type& found) {
@@ -13,4 +13,4 @@ inline bool all_loopback(const boost::asio::ip::tcp::resolver::results_type& fou
 
 inline constexpr const char* beyond_loopback = "it is beyond loopback, and a call there needs a certificate";
 
-}  // namespace tw::net
+}  // namespace tw::trust

@@ -1,0 +1,1 @@
+tagwarden_library(framing USES tw_trust)
