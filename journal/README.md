@@ -59,6 +59,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The sequential reference](sequential-reference.md) | Is the ordering core right? |
 | [The simulator](simulator.md) | Do the parts keep the promises together, under faults? |
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
+| [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [The port](port.md) | How is its ledger checked? |
 
@@ -70,6 +71,7 @@ None of these is in the tree.
 |---|---|---|---|
 | Followers replay every step | 2db1560 | 470efcf | [More cores, and no shorter gap](failover.md#the-choice) |
 | Recursive bisection | d4a85f6 | bc40ccc | [It parted sinks from their senders](placement.md#which-metis) |
+| Making a hub's units look lighter, and cutting again | 92d1d58 | 75ef472 | [It left small zones split](placement.md#counting-packets) |
 | Frames on TCP, with a low retransmit timer | 80d687e | 4724864 | [It needs Linux 6.15, and the right congestion control](transport.md#packet-loss) |
 | A lease with no second copy, in a shard that has one | a1f38c6 | 2c378ee | [One dead node could hold up a shard](leases.md#the-choice) |
 | Feeding the third copy once a heartbeat | 5a62a9e | 2ecef60 | [It saved no CPU under leases](wake-ups.md#feeding-the-third-copy-less-often-built-and-removed) |

@@ -1,1 +1,1 @@
-tagwarden_library(doctor USES tw_node)
+tagwarden_library(doctor USES tw_os tw_plan TESTS_USE tw_config)

@@ -15,7 +15,7 @@
 
 #include "base/error.hpp"
 #include "base/units.hpp"
-#include "node/priority.hpp"
+#include "os/priority.hpp"
 
 namespace tw::doctor {
 namespace {
@@ -71,7 +71,7 @@ class ScratchFile {
 
 /// A log's segments are written ahead, so a commit too overwrites blocks that exist.
 Spread time_syncs(ScratchFile& file, Steady::time_point until) {
-  node::set_priority(node::Priority::sync);
+  os::set_priority(os::Priority::sync);
   std::vector<Duration> samples;
   do {
     samples.push_back(file.write_and_sync(samples.size() * batch_bytes % file_bytes, batch_bytes));
@@ -131,8 +131,7 @@ Readings measure(const fs::path& folder, Duration length) {
   const Steady::time_point until = Steady::now() + length;
   auto syncs = std::async(std::launch::async, [&] { return time_syncs(file, until); });
   auto wakes = std::async(std::launch::async, [&] {
-    readings.realtime =
-        node::set_priority(node::Priority::sync) && node::set_priority(node::Priority::worker);
+    readings.realtime = os::set_priority(os::Priority::sync) && os::set_priority(os::Priority::worker);
     return time_wakes(until);
   });
   readings.sync = syncs.get();

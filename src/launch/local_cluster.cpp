@@ -12,7 +12,7 @@
 #include "folder/packed_file.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 #include "storage/disk.hpp"
 #include "trust/authority.hpp"
 
@@ -57,7 +57,7 @@ void write_file(const fs::path& path, const std::string& text) {
 }  // namespace
 
 LocalCluster::LocalCluster(const Options& options) : options_(options) {
-  const Duration began = node::wall_time();
+  const Duration began = os::wall_time();
   if (!fs::exists(options.federation)) throw Error("there is no file {}", options.federation.string());
   lock();
   is_new_ = !holds_folders(options.data);
@@ -69,10 +69,10 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
     std::ifstream{suspension_file()} >> suspended_at_;
   }
   reserve_ports();
-  const Duration loading = node::wall_time() - began;
+  const Duration loading = os::wall_time() - began;
   certify();
 
-  const Duration ready = node::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size());
+  const Duration ready = os::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size());
   if (is_new_) identity_ = folder::new_identity(folder::fingerprint(plan_), ready.count());
   if (!is_new_)
     start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));

@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "node/meter.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 
 namespace tw::launch {
 namespace {
@@ -72,7 +72,7 @@ void NodeProcess::signal(int number) const {
 Duration NodeProcess::cpu_time() const {
   clockid_t clock{};
   if (!running() || ::clock_getcpuclockid(pid_, &clock) != 0) return earlier_cpu_time_;
-  return earlier_cpu_time_ + node::read_clock(clock);
+  return earlier_cpu_time_ + os::read_clock(clock);
 }
 
 shard::Counters NodeProcess::counters() const {

@@ -11,7 +11,7 @@
 #include "base/text.hpp"
 #include "base/units.hpp"
 #include "launch/node_process.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 
 namespace tw::launch {
 namespace {
@@ -62,7 +62,7 @@ class Supervisor {
   [[nodiscard]] bool finished() const;
   void complete_record();
 
-  [[nodiscard]] Time now() const { return node::wall_time() - cluster_.origin(); }
+  [[nodiscard]] Time now() const { return os::wall_time() - cluster_.origin(); }
   [[nodiscard]] CpuReading read_cpu() const;
   [[nodiscard]] const std::string& name(NodeId node) const {
     return cluster_.plan().cluster.nodes[node].name;
@@ -118,7 +118,7 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
   members_[node].ready = true;
   if (outcome_.got_ready || !std::ranges::all_of(members_, &Member::ready)) return;
   outcome_.got_ready = true;
-  outcome_.record.ready_after = node::wall_time() - launched_;
+  outcome_.record.ready_after = os::wall_time() - launched_;
   fmt::print("ready after {:.2f} s; the nodes' addresses are in {}\n",
              in_seconds(outcome_.record.ready_after), cluster_.cluster_file().string());
   std::fflush(stdout);

@@ -5,7 +5,7 @@
 #include "base/json.hpp"
 #include "base/text.hpp"
 #include "launch/supervisor.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 #include "report/report.hpp"
 #include "trust/web_keys.hpp"
 
@@ -62,7 +62,7 @@ std::ofstream open_report(const std::filesystem::path& path) {
 }  // namespace
 
 int up(const Options& options) {
-  const Duration launched = node::wall_time();
+  const Duration launched = os::wall_time();
   const LocalCluster cluster{options};
   std::ofstream report_file = open_report(options.report);
   introduce(cluster, options);
@@ -70,7 +70,7 @@ int up(const Options& options) {
 
   report::Watcher watcher{options.data, options.verify};
   watcher.keep_closing(planned_run(cluster),
-                       [origin = cluster.origin()] { return node::wall_time() - origin; });
+                       [origin = cluster.origin()] { return os::wall_time() - origin; });
   const Outcome outcome = supervise(cluster, options, launched);
   if (!outcome.got_ready && !outcome.failures.empty())
     throw Error("the cluster did not start: {}", outcome.failures.front());

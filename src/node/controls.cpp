@@ -1,8 +1,8 @@
 #include "node/controls.hpp"
 
 #include "node/logging.hpp"
-#include "node/system_clock.hpp"
 #include "node/worker_thread.hpp"
+#include "os/system_clock.hpp"
 
 namespace tw::node {
 namespace {
@@ -18,7 +18,7 @@ Controls::Controls(const folder::DataFolder& folder, std::map<std::uint32_t, Wor
       workers_(workers),
       worker_of_(worker_of),
       restart_(std::move(restart)),
-      process_(wall_time().count()),
+      process_(os::wall_time().count()),
       drained_(folder.drained()) {
   if (drained_) spdlog::info("this node is drained, until `tagwarden drain {} --undo`", folder.node_name());
 }

@@ -6,7 +6,7 @@
 #include "config/load.hpp"
 #include "node/fit.hpp"
 #include "node/setup.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 #include "storage/disk.hpp"
 
 namespace tw::node {
@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_fingerprint, bool all_here) {
   if (options.join.empty() && options.replace.empty()) {
     const Duration start_in = options.start_in.value_or(all_here ? Duration{2s} : 2min);
-    return folder::new_identity(plan_fingerprint, (wall_time() + start_in).count());
+    return folder::new_identity(plan_fingerprint, (os::wall_time() + start_in).count());
   }
   const folder::Identity identity = parse_ticket(options.join.empty() ? options.replace : options.join);
   if (identity.plan_fingerprint != plan_fingerprint) {
@@ -26,7 +26,7 @@ folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_
         "module and version of tagwarden as when the federation was created");
   }
   // A folder that claims to be new would vote at once, and could outvote the copy that has the history.
-  if (!options.join.empty() && wall_time().count() > identity.origin_ns) {
+  if (!options.join.empty() && os::wall_time().count() > identity.origin_ns) {
     throw Error(
         "this federation's start has passed, so it may have a history already. Use --replace for this "
         "node, or create the federation again with a longer --start-in");

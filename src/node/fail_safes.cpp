@@ -2,8 +2,8 @@
 
 #include "base/error.hpp"
 #include "node/logging.hpp"
-#include "node/priority.hpp"
 #include "order/user_code.hpp"
+#include "os/priority.hpp"
 
 namespace tw::node {
 
@@ -66,7 +66,7 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
     if (type->info().has_fail_safe) type = std::make_shared<LendingType>(*this, type);
   }
   const auto on_start = [realtime] {
-    if (realtime) set_priority(Priority::sync);  // Or a spinning worker could keep it from running.
+    if (realtime) os::set_priority(os::Priority::sync);  // Or a spinning worker could keep it from running.
     ::pthread_setname_np(::pthread_self(), "fail-safe");
   };
   watchdog_.emplace(

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "model/plan.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 
 namespace tw::node {
 
@@ -39,7 +39,7 @@ struct Conditions {
   bool cut = false;
   Duration delay{};
   double loss = 0;
-  Skew skew;
+  os::Skew skew;
   Time until = forever;  // When the next fault starts or ends.
 };
 

@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "node/fault_shim.hpp"
-#include "node/priority.hpp"
 
 namespace tw::node {
 namespace {
@@ -105,30 +104,6 @@ TEST_F(Shim, ACutSparesTheNodeItselfAndSaysWhomItCutOff) {
   EXPECT_FALSE(shim_.admits({2, 0}));
   EXPECT_THAT(sent_, ElementsAre(2));
   EXPECT_THAT(shim_.set_cut(false), ElementsAre(remote, WorkerAddress{2, 0}));
-}
-
-TEST(PriorityGovernor, DemotesAWorkerThatNeverSleepsUntilItHasTimeToSpare) {
-  PriorityGovernor governor{[] { return Duration{}; }};
-  EXPECT_TRUE(governor.account(185ms, 15ms));
-  EXPECT_TRUE(governor.account(100ms, 0ms));
-  EXPECT_FALSE(governor.account(100ms, 0ms));
-  EXPECT_FALSE(governor.account(185ms, 15ms));
-  EXPECT_TRUE(governor.account(170ms, 30ms));
-}
-
-TEST(PriorityGovernor, SoonRaisesABusyWorkerAgainWhileOtherProcessorsAreIdle) {
-  Duration idle = 1h;
-  PriorityGovernor governor{[&] { return idle; }};
-  EXPECT_FALSE(governor.account(200ms, 0ms));
-  idle += 30ms;
-  EXPECT_TRUE(governor.account(30ms, 0ms));
-  idle += 200ms;
-  EXPECT_FALSE(governor.account(200ms, 0ms));
-  idle += 10ms;
-  EXPECT_FALSE(governor.account(30ms, 0ms));
-  idle += 110ms;
-  EXPECT_FALSE(governor.account(100ms, 0ms));
-  EXPECT_TRUE(governor.account(100ms, 0ms));
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 
 namespace tw::node {
 namespace {
@@ -67,7 +67,7 @@ Meter::Meter(const fs::path& folder, const net::Station& station, Duration began
   read();
 }
 
-Time Meter::now() const { return wall_time() - origin_; }
+Time Meter::now() const { return os::wall_time() - origin_; }
 
 void Meter::stopped(const protocol::StopOutcome& outcome) {
   reading_.stopped = outcome.tag.time;
@@ -89,7 +89,7 @@ void Meter::read() {
   reading_.time = now();
   reading_.peak_rss_bytes = peak_rss_bytes(::getpid());
   reading_.sockets = open_sockets();
-  reading_.used.cpu_ns = static_cast<std::uint64_t>(read_clock(CLOCK_PROCESS_CPUTIME_ID).count());
+  reading_.used.cpu_ns = static_cast<std::uint64_t>(os::read_clock(CLOCK_PROCESS_CPUTIME_ID).count());
   reading_.used.packets = both_ways(interface_, "packets");
   reading_.used.wire_bytes = both_ways(interface_, "bytes");
   writer_.add(reading_);

@@ -36,7 +36,7 @@ constexpr Duration time_to_quit = 10s;
 /// The main thread: it takes calls and signals, and decides when the process ends.
 class Node final : Overseer {
  public:
-  Node(const Options& options, Legacy& legacy);
+  Node(const Options& options, containment::Legacy& legacy);
   /// Returns the exit code, or nothing if the process is to start again.
   std::optional<int> run();
 
@@ -64,12 +64,12 @@ class Node final : Overseer {
   void memory_suspect(Duration delay) override;
 
   const Options& options_;
-  Duration began_ = wall_time();
+  Duration began_ = os::wall_time();
   net::EventLoop loop_;
   net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
   Setup setup_;
   const NodeSpec& self_;
-  Containment containment_;
+  containment::Containment containment_;
   FailSafes fail_safes_;
   net::Listener listener_;
   std::map<std::uint32_t, WorkerThread> workers_;
@@ -93,7 +93,7 @@ class Node final : Overseer {
   std::future<void> coordinator_;
 };
 
-Node::Node(const Options& options, Legacy& legacy)
+Node::Node(const Options& options, containment::Legacy& legacy)
     : options_(options),
       setup_(options),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
@@ -341,7 +341,7 @@ void prepare_process(const Options& options) {
 
 int run(const Options& options) {
   prepare_process(options);
-  static Legacy legacy{options.status_fd};
+  static containment::Legacy legacy{options.status_fd};
   const std::optional<int> code = [&] {
     const Logging logging{options.name, options.quiet};
     return Node{options, legacy}.run();

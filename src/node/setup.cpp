@@ -7,7 +7,7 @@
 #include "node/fit.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 #include "storage/sealed.hpp"
 
 namespace tw::node {
@@ -100,7 +100,7 @@ Setup::Setup(const Options& options)
   station.generation = identity.generation;
   station.origin = Duration{identity.origin_ns};
   station.now = [this] {
-    const Time now = wall_time() - station.origin;
+    const Time now = os::wall_time() - station.origin;
     return now + conditions_at(faults, station.node, now).skew.step;
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };

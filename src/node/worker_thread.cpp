@@ -6,7 +6,7 @@
 #include "base/text.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
-#include "node/priority.hpp"
+#include "os/priority.hpp"
 #include "skew/text.hpp"
 #include "storage/file_shelf.hpp"
 
@@ -61,7 +61,7 @@ folder::OpenedLog WorkerThread::open_log(const ShardSpec& spec) {
                                 id = spec.id](storage::Lane lane) {
     const bool syncs = lane == storage::Lane::sync;
     name_thread(fmt::format("{} {}", syncs ? "sync" : "disk", id));
-    if (realtime && syncs) set_priority(Priority::sync);
+    if (realtime && syncs) os::set_priority(os::Priority::sync);
   };
   return around_.folder.open_log(spec.id, {.wake = [this] { loop_.wake(); }}, on_thread_start);
 }
@@ -122,7 +122,7 @@ shard::Counters WorkerThread::counters() const {
 void WorkerThread::run() {
   name_thread(fmt::format("worker {}", self_.worker));
   std::optional<std::string> failure;
-  const Containment::Guard guard{around_.containment};
+  const containment::Containment::Guard guard{around_.containment};
   try {
     if (!around_.options.releases.empty()) releases_.emplace(around_.options.releases);
     for (const auto& [id, copy] : copies_) add(copy);
@@ -154,7 +154,7 @@ void WorkerThread::add(const Copy& copy) {
   worker_->add(*copy.spec, *copy.opened.log, replica);
   worker_->set_drained(drained_);
   connect_ahead(*copy.spec);
-  for (const Verdict& verdict : around_.containment.legacy().verdicts()) {
+  for (const containment::Verdict& verdict : around_.containment.legacy().verdicts()) {
     const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
     if (federate != none) worker_->bar(copy.spec->id, federate, describe(verdict.offence));
   }
@@ -169,12 +169,12 @@ void WorkerThread::heed_verdicts() {
     }
     loop_.wake();
   }
-  for (const Verdict& verdict : Containment::Guard::take_verdicts()) {
+  for (const containment::Verdict& verdict : containment::Containment::Guard::take_verdicts()) {
     for (const auto& [id, copy] : copies_) {
       const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
       if (federate == none) continue;
-      spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name, locate(verdict.place),
-                    verdict.reason);
+      spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name,
+                    containment::locate(verdict.place), verdict.reason);
       worker_->bar(id, federate, verdict.reason);
       // The shard's other copies may have met the same fate, and they should not all be away at once.
       const auto turn = std::ranges::find(copy.spec->copies, self_) - copy.spec->copies.begin();
@@ -196,13 +196,13 @@ void WorkerThread::connect_ahead(const ShardSpec& spec) {
 }
 
 void WorkerThread::loop() {
-  if (realtime_ && !set_priority(Priority::worker)) {
+  if (realtime_ && !os::set_priority(os::Priority::worker)) {
     spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
     realtime_ = false;
   }
   Duration longest_nap = copies_.empty() ? Duration{} : forever;
   for (const auto& [id, copy] : copies_) longest_nap = std::min(longest_nap, copy.spec->commit_spacing / 3);
-  PriorityGovernor governor;
+  os::PriorityGovernor governor;
   bool raised = realtime_;
   Duration woke = clock_.monotonic();
   Duration published{};
@@ -234,7 +234,7 @@ void WorkerThread::loop() {
     const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
     if (realtime_ && governor.account(worked, woke - flushed) != raised) {
       raised = !raised;
-      set_priority(raised ? Priority::worker : Priority::normal);
+      os::set_priority(raised ? os::Priority::worker : os::Priority::normal);
     }
   }
 }

@@ -5,15 +5,15 @@
 #include <mutex>
 #include <thread>
 
+#include "containment/containment.hpp"
 #include "folder/data_folder.hpp"
 #include "metrics/recorder.hpp"
 #include "net/transport.hpp"
-#include "node/containment.hpp"
 #include "node/fault.hpp"
 #include "node/fault_shim.hpp"
 #include "node/incident_folder.hpp"
 #include "node/node.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 #include "report/release_scribe.hpp"
 #include "shard/worker.hpp"
 
@@ -41,7 +41,7 @@ struct Surroundings {
   const std::vector<Fault>& faults;
   folder::DataFolder& folder;
   Overseer& overseer;
-  Containment& containment;
+  containment::Containment& containment;
   const Legend& legend;
 };
 
@@ -118,7 +118,7 @@ class WorkerThread final : net::Receiver, shard::Observer {
   net::EventLoop loop_;
   net::Transport transport_;
   FaultShim shim_;
-  SystemClock clock_;
+  os::SystemClock clock_;
   std::map<ShardId, Copy> copies_;
   std::set<ShardId> damaged_;
   std::optional<report::ReleaseScribe> releases_;

@@ -1,5 +1,5 @@
 #include "clients/fixture.hpp"
-#include "node/priority.hpp"
+#include "os/priority.hpp"
 
 namespace tw::test {
 namespace {
@@ -101,7 +101,7 @@ TEST_F(Devices, AFailSafeOutranksTheWorkers) {
     return priorities.contains("fail-safe\n");
   });
   bool permitted = false;
-  std::jthread{[&] { permitted = node::set_priority(node::Priority::sync); }}.join();
+  std::jthread{[&] { permitted = os::set_priority(os::Priority::sync); }}.join();
   EXPECT_EQ(priorities["fail-safe\n"], permitted ? 11 : 0);
 }
 

@@ -2,7 +2,7 @@
 
 #include "base/text.hpp"
 #include "folder/data_folder.hpp"
-#include "node/system_clock.hpp"
+#include "os/system_clock.hpp"
 #include "stored_format/depot_fixture.hpp"
 
 namespace tw::test {
@@ -45,7 +45,7 @@ class Depot : public DepotFixture {
     fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
     write("depot.toml", federation);
     const Plan plan = config::prepare(folder_ / "depot.toml", write_cluster(depot_nodes)).plan;
-    const auto identity = folder::new_identity(folder::fingerprint(plan), (node::wall_time() - age).count());
+    const auto identity = folder::new_identity(folder::fingerprint(plan), (os::wall_time() - age).count());
     fs::create_directory(folder_ / "data");
     for (NodeId node = 0; node < depot_nodes; ++node) {
       folder::DataFolder::create(folder_ / "data" / plan.cluster.nodes[node].name,

@@ -1,4 +1,4 @@
-#include "node/trap.hpp"
+#include "containment/trap.hpp"
 
 #include <dlfcn.h>
 #include <ucontext.h>
@@ -6,7 +6,7 @@
 #include <array>
 #include <thread>
 
-namespace tw::node {
+namespace tw::containment {
 namespace {
 
 using namespace std::chrono_literals;
@@ -136,13 +136,15 @@ void Trap::interrupt(std::uint64_t call, Offence offence, bool asleep) {
   }
 }
 
-}  // namespace tw::node
+}  // namespace tw::containment
 
 // A module's calls to these find the program's before the C library's. A handler given to atexit would run
 // too late, after other threads' objects had been destroyed.
 extern "C" {
-void exit(int status) noexcept { tw::node::exit_by("exit", status, __builtin_return_address(0)); }
-void quick_exit(int status) noexcept { tw::node::exit_by("quick_exit", status, __builtin_return_address(0)); }
-void _exit(int status) { tw::node::exit_by("_exit", status, __builtin_return_address(0)); }
-void _Exit(int status) noexcept { tw::node::exit_by("_exit", status, __builtin_return_address(0)); }
+void exit(int status) noexcept { tw::containment::exit_by("exit", status, __builtin_return_address(0)); }
+void quick_exit(int status) noexcept {
+  tw::containment::exit_by("quick_exit", status, __builtin_return_address(0));
+}
+void _exit(int status) { tw::containment::exit_by("_exit", status, __builtin_return_address(0)); }
+void _Exit(int status) noexcept { tw::containment::exit_by("_exit", status, __builtin_return_address(0)); }
 }

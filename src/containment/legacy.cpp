@@ -1,4 +1,4 @@
-#include "node/legacy.hpp"
+#include "containment/legacy.hpp"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -9,9 +9,9 @@
 #include <map>
 
 #include "base/error.hpp"
-#include "node/priority.hpp"
+#include "os/priority.hpp"
 
-namespace tw::node {
+namespace tw::containment {
 namespace {
 
 constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
@@ -96,7 +96,7 @@ void Legacy::restart() {
     ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
     ::fcntl(file_.get(), F_SETFD, 0);
     if (status_fd_) ::fcntl(*status_fd_, F_SETFD, 0);
-    set_priority(Priority::normal);
+    os::set_priority(os::Priority::normal);
     sigset_t nothing;
     ::sigemptyset(&nothing);
     ::pthread_sigmask(SIG_SETMASK, &nothing, nullptr);
@@ -105,4 +105,4 @@ void Legacy::restart() {
   std::_Exit(1);
 }
 
-}  // namespace tw::node
+}  // namespace tw::containment

@@ -1,14 +1,14 @@
-#include "node/containment.hpp"
+#include "containment/containment.hpp"
 
 #include <fcntl.h>
 #include <pthread.h>
 
 #include <array>
 
-#include "node/priority.hpp"
-#include "node/system_clock.hpp"
+#include "os/priority.hpp"
+#include "os/system_clock.hpp"
 
-namespace tw::node {
+namespace tw::containment {
 namespace {
 
 using namespace std::chrono_literals;
@@ -59,7 +59,7 @@ Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi:
   Trap::install(legacy, interpreter);
   watchdog_ = std::jthread{[this, realtime](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "watchdog");
-    if (realtime) set_priority(Priority::sync);  // Or a spinning worker could keep it from running.
+    if (realtime) os::set_priority(os::Priority::sync);  // Or a spinning worker could keep it from running.
     keep_watch(stop);
   }};
 }
@@ -81,7 +81,7 @@ void Containment::look_at(Watch& watch) {
     if (watch.stuck > longest_stuck) legacy_.restart();
     return;
   }
-  const Duration cpu_time = read_clock(watch.cpu_clock);
+  const Duration cpu_time = os::read_clock(watch.cpu_clock);
   const Duration used = cpu_time - std::exchange(watch.cpu_time, cpu_time);
   if (std::exchange(watch.call, call) != call) {
     watch.running = watch.blocked = {};
@@ -102,4 +102,4 @@ void Containment::look_at(Watch& watch) {
   watch.trap.interrupt(call, watch.blocked > watch.running ? Offence::blocked : Offence::spun, asleep);
 }
 
-}  // namespace tw::node
+}  // namespace tw::containment

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "node/verdict.hpp"
+#include "containment/verdict.hpp"
 #include "storage/descriptor.hpp"
 
-namespace tw::node {
+namespace tw::containment {
 
 /// What a node hands down when it restarts itself. It is kept in a nameless file that the next process
 /// inherits, so it needs no disk, and a start by an operator gives every federate a fresh chance.
@@ -51,4 +51,4 @@ class Legacy {
   std::vector<char*> envp_;
 };
 
-}  // namespace tw::node
+}  // namespace tw::containment

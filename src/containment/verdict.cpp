@@ -1,11 +1,11 @@
-#include "node/verdict.hpp"
+#include "containment/verdict.hpp"
 
 #include <dlfcn.h>
 #include <fmt/core.h>
 
 #include <filesystem>
 
-namespace tw::node {
+namespace tw::containment {
 
 const char* describe(Offence offence) {
   switch (offence) {
@@ -32,4 +32,4 @@ std::string locate(const void* place) {
                      static_cast<const char*>(place) - static_cast<const char*>(object.dli_fbase));
 }
 
-}  // namespace tw::node
+}  // namespace tw::containment

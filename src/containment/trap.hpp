@@ -6,10 +6,10 @@
 #include <csignal>
 #include <vector>
 
-#include "node/legacy.hpp"
+#include "containment/legacy.hpp"
 #include "order/user_code.hpp"
 
-namespace tw::node {
+namespace tw::containment {
 
 /// While this lasts, a call into the module that crashes or calls exit on the thread that made it is
 /// abandoned.
@@ -54,4 +54,4 @@ class Trap {
   std::atomic<bool> wherever_ = false;
 };
 
-}  // namespace tw::node
+}  // namespace tw::containment

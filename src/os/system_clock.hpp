@@ -4,7 +4,7 @@
 
 #include "base/clock.hpp"
 
-namespace tw::node {
+namespace tw::os {
 
 inline Duration read_clock(clockid_t clock) {
   timespec time{};
@@ -45,4 +45,4 @@ class SystemClock final : public Clock {
   Skew skew_;
 };
 
-}  // namespace tw::node
+}  // namespace tw::os

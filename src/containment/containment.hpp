@@ -12,11 +12,11 @@
 #include <span>
 #include <thread>
 
+#include "containment/legacy.hpp"
+#include "containment/trap.hpp"
 #include "model/shard_spec.hpp"
-#include "node/legacy.hpp"
-#include "node/trap.hpp"
 
-namespace tw::node {
+namespace tw::containment {
 
 /// Traps crashes on guarded threads, and runs a watchdog that ends their overlong calls. One for each
 /// process.
@@ -76,4 +76,4 @@ class Containment {
   std::jthread watchdog_;
 };
 
-}  // namespace tw::node
+}  // namespace tw::containment

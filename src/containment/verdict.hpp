@@ -5,7 +5,7 @@
 
 #include "model/federation.hpp"
 
-namespace tw::node {
+namespace tw::containment {
 
 enum class Offence : std::uint8_t { bad_access, bad_instruction, aborted, exited, spun, blocked };
 
@@ -23,4 +23,4 @@ const char* describe(Offence offence);
 /// Such as "port.so+0x1a2b", for addr2line.
 std::string locate(const void* place);
 
-}  // namespace tw::node
+}  // namespace tw::containment

@@ -5,7 +5,7 @@
 
 #include "tagwarden/time.hpp"
 
-namespace tw::node {
+namespace tw::os {
 
 /// A sync thread outranks its worker: it runs for microseconds, and everything waits for it.
 enum class Priority : std::uint8_t { normal = 0, worker = 10, sync = 11 };
@@ -35,4 +35,4 @@ class PriorityGovernor {
   bool just_lowered_ = false;
 };
 
-}  // namespace tw::node
+}  // namespace tw::os

@@ -1,4 +1,4 @@
-#include "node/priority.hpp"
+#include "os/priority.hpp"
 
 #include <sched.h>
 #include <unistd.h>
@@ -7,7 +7,7 @@
 #include <limits>
 #include <utility>
 
-namespace tw::node {
+namespace tw::os {
 namespace {
 
 constexpr Duration window = std::chrono::milliseconds{200};
@@ -57,4 +57,4 @@ bool PriorityGovernor::account(Duration working, Duration sleeping) {
   return realtime_;
 }
 
-}  // namespace tw::node
+}  // namespace tw::os

@@ -1,0 +1,1 @@
+tagwarden_library(containment USES tw_order tw_os tw_storage)

@@ -1,0 +1,1 @@
+tagwarden_library(os USES tw_base)
