@@ -225,6 +225,7 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
   };
   if (now >= due()) {
     ack.closed_before = closed_before();
+    ack.sender = sender_epoch_;
     wire_.send(*sender_, spec_.from, ack);
     if (repayment_ != Repayment::accepted) repayment_ = Repayment::none;
     acknowledged_ = ack;

@@ -46,6 +46,7 @@ struct Ack {
   history::Receipt receipt;
   std::uint64_t bytes = 0;  // Of this session's messages, committed.
   Time closed_before = Time::min();
+  Epoch sender = 0;  // Whose entries the receipt counts. A later leader may have answered the same Subscribe.
 };
 
 /// The sender knows that the receiver once had more than it now claims.

@@ -84,7 +84,8 @@ void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::L
 }
 
 void Outbound::receive(const Ack& ack, Duration now) {
-  if (ack.session != session_ || ack.receipt.clear > furthest_sent_ || ack.bytes > bytes_sent_) return;
+  if (ack.session != session_ || ack.sender != epoch_) return;
+  if (ack.receipt.clear > furthest_sent_ || ack.bytes > bytes_sent_) return;
   receipt_ = {std::max(receipt_.position, ack.receipt.position), std::max(receipt_.clear, ack.receipt.clear)};
   bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
   arrears_.close_before(ack.closed_before);

@@ -1,11 +1,13 @@
 #include "link/inbound.hpp"
+#include "link/outbound.hpp"
 #include "recovery/relay.hpp"
 #include "shard/replayer.hpp"
+#include "storage/sim/log_rig.hpp"
 
 namespace tw::recovery {
 namespace {
 
-struct Sender final : link::Wire {
+struct FarEnd final : link::Wire {
   void send(WorkerAddress /*to*/, ShardId /*shard*/, const link::Control& control) override {
     if (const auto* subscribe = std::get_if<link::Subscribe>(&control)) session = subscribe->session;
     if (const auto* ack = std::get_if<link::Ack>(&control)) acks.push_back(*ack);
@@ -27,7 +29,7 @@ TEST(Acknowledgement, ANewSenderIsNotToldHowFarTheOldOneHadGot) {
   history::Writer batch;
   order::Engine engine{fresh.state(), batch, {}};
   shard::Tables& tables = fresh.tables();
-  Sender sender;
+  FarEnd sender;
   link::Inbound inbound{spec,   0,     1, tables.inbound[0], tables.next_arrivals, tables.overtaken[0],
                         engine, sender};
   const auto receive = [&](link::Parcel parcel) {
@@ -50,6 +52,26 @@ TEST(Acknowledgement, ANewSenderIsNotToldHowFarTheOldOneHadGot) {
   inbound.poll(2, false, {});
   ASSERT_EQ(sender.acks.size(), 1U);
   EXPECT_EQ(sender.acks[0].receipt.clear, 12U);
+  EXPECT_EQ(sender.acks[0].sender, 11U);
+}
+
+TEST(Acknowledgement, OneForAnEarlierLeaderIsIgnoredThoughItsSessionIsTheSame) {
+  const OutboundLinkSpec spec{.channels = {0}};
+  const link::Tenure tenure{2};
+  const storage::LogRig rig;
+  history::Receipt receipt;
+  FarEnd receiver;
+  link::Outbound outbound{spec, 11, tenure, receipt, receiver};
+  const link::SessionId session{1, 1};
+  outbound.receive({}, link::Subscribe{.session = session}, *rig.log, {});
+  outbound.note_message(12);
+  outbound.finish_entry(12);
+  outbound.flush(12, {});
+
+  outbound.receive(link::Ack{.session = session, .receipt = {12, 12}, .sender = 1}, {});
+  EXPECT_EQ(receipt.clear, 0U);
+  outbound.receive(link::Ack{.session = session, .receipt = {12, 12}, .sender = 11}, {});
+  EXPECT_EQ(receipt.clear, 12U);
 }
 
 }  // namespace

@@ -36,10 +36,9 @@ Wiretap::Wiretap(World& world) : world_(world) {
   world.cluster.wiretap = [this](ByteView frame) { hear(frame); };
 }
 
-std::optional<Wiretap::Carried> Wiretap::last_cleared(const Session& session, Index clear) {
-  if (session.senders.size() != 1) return std::nullopt;
-  const auto later = std::ranges::upper_bound(session.parcels, clear, {}, &Carried::through);
-  return later == session.parcels.begin() ? std::nullopt : std::optional{*std::prev(later)};
+std::optional<Wiretap::Carried> Wiretap::last_cleared(const std::vector<Carried>& parcels, Index clear) {
+  const auto later = std::ranges::upper_bound(parcels, clear, {}, &Carried::through);
+  return later == parcels.begin() ? std::nullopt : std::optional{*std::prev(later)};
 }
 
 void Wiretap::hear(ByteView frame) {
@@ -49,17 +48,17 @@ void Wiretap::hear(ByteView frame) {
   if (kind == shard::Envelope::Kind::link_control) {
     const auto control = from_bytes<link::Control>(frame);
     if (const auto* ack = std::get_if<link::Ack>(&control)) {
-      receipts_.push_back({world_.now(), from, to, ack->receipt.position,
-                           last_cleared(sessions_[{to, from, ack->session}], ack->receipt.clear)});
+      receipts_.push_back(
+          {world_.now(), from, to, ack->receipt.position,
+           last_cleared(carried_[{to, from, ack->session, ack->sender}], ack->receipt.clear)});
     }
     return;
   }
   const auto& channels =
       std::ranges::find(world_.shards()[from].outbound, to, &OutboundLinkSpec::to)->channels;
   const link::Parcel parcel = link::unpack_parcel(frame);
-  Session& session = sessions_[{from, to, parcel.session}];
-  session.senders.insert(parcel.term);
-  if (!frame.empty() && !parcel.repays) session.parcels.push_back({parcel.through, parcel.term});
+  if (!frame.empty() && !parcel.repays)
+    carried_[{from, to, parcel.session, parcel.sender}].push_back({parcel.through, parcel.term});
   Claim claim{.time = world_.now(), .shard = from, .through = parcel.through, .term = parcel.term};
   const auto add = [&](std::uint32_t position, Tag tag, std::optional<std::uint64_t> content) {
     claim.channel = channels.at(position);

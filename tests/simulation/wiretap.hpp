@@ -25,10 +25,6 @@ class Wiretap {
     Index through = 0;
     Term term = 0;
   };
-  struct Session {
-    std::set<Term> senders;  // Two leaders may answer one subscription.
-    std::vector<Carried> parcels;
-  };
   struct Receipt {
     Time time{};
     ShardId shard = 0;
@@ -38,7 +34,7 @@ class Wiretap {
   };
 
   void hear(ByteView frame);
-  static std::optional<Carried> last_cleared(const Session& session, Index clear);
+  static std::optional<Carried> last_cleared(const std::vector<Carried>& parcels, Index clear);
   void check(const Claim& claim, const History& history);
   void count_backlogs(const std::vector<History>& histories);
   void check_receipts(const ShardSpec& shard, const History& history);
@@ -46,8 +42,8 @@ class Wiretap {
   World& world_;
   std::vector<Claim> claims_;
   std::vector<Receipt> receipts_;
-  /// By sender, receiver and session.
-  std::map<std::tuple<ShardId, ShardId, link::SessionId>, Session> sessions_;
+  /// By sender, receiver, session and the sender's epoch.
+  std::map<std::tuple<ShardId, ShardId, link::SessionId, link::Epoch>, std::vector<Carried>> carried_;
 };
 
 }  // namespace tw::simulation
