@@ -98,6 +98,19 @@ TEST_F(StarvedLeaders, AreReplacedAsQuicklyAsEverOnceThatIsOver) {
   EXPECT_TRUE(fails_over_in_time());
 }
 
+TEST_F(StarvedLeaders, GiveUpAHandoverAsSoonAsEver) {
+  found();
+  pause_each_leader(12, 120ms);
+  group.run(2s);
+  ASSERT_EQ(group.leader(), 0);
+  group[2].set_ready_to_lead(false);
+  group.run(20ms);
+  group[0].retire();
+  group.power_off(1);
+  ASSERT_TRUE(group.run_until([&] { return !group[0].accepts_proposals(); }, 5ms));
+  EXPECT_TRUE(group.run_until([&] { return group[0].accepts_proposals(); }, 50ms));
+}
+
 TEST_F(StarvedLeaders, AreNotConfusedWithRepeatedOutages) {
   found();
   pause_each_leader(12, 300ms);

@@ -146,7 +146,7 @@ bool Leadership::is_warming_up(std::optional<CopyId> successor, bool retiring) {
 
 // The shard stands still from now until its whole log is on the successor's disk, so no write is saved up.
 void Leadership::begin_handover(CopyId to) {
-  handover_ = {to, local_.now() + local_.settings().election_timeout};
+  handover_ = {to, local_.now() + local_.usual_election_timeout()};
   local_.await(local_.log().last(), {});
   local_.write_gathered();
   for (Follower& peer : followers_) {
