@@ -37,6 +37,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 |---|---|
 | [The baseline](baseline.md), [benchmarks](benchmarks.md) | What is measured, against what, and how? |
 | [Three copies on one disk](one-disk.md) | How few bytes and syncs will do? |
+| [Leases with one copy](one-copy.md) | Why did one copy carry less than three? |
 | [Sealing](sealing.md) | How long does a batch stay open? |
 | [Waiting for memory](waiting-for-memory.md) | Why did the same work take more CPU on a busy host? |
 | [Wake-ups](wake-ups.md) | Why do four nodes take so much more than one? |

@@ -76,3 +76,6 @@ lead the profile. A likely cause is that a stage which is behind goes on reading
 | `plan`, `check` | Ten times the machines on the same 100 nodes took about 10 times the CPU. With ten times the nodes too it was 9.5 and 17 times in two tries. | Nothing. |
 | `verify`, `replay`, `history` | 16, 20 and 12.5 times by the clock. By profile samples on equal histories, 12.8 and 13.5: the same functions, waiting for memory once 15,000 federates leave the cache. | A replay fetches ahead. A later run gave 13.1, 11.3 and 8.3 times by the clock, and 13.5, 13.1 and 11.8 in CPU time. |
 | The cost of a step | 71% of `Engine::record_effects`, the costliest function, was one read of the federate's spec. | A flag beside its other state. Two side-by-side runs of the port on one node showed no gain beyond their noise: 0.94 and 1.04 cores before, 1.01 and 1.00 after. |
+
+Measured again with no further change, `verify` took 9.3 and 10.5 times as long on two machines, and `replay` 10.1 and 11.6. `cycles` took 3.5 times the cores for 3,000 rings as for 300, so it is not steep: it fills its one thread a node.
+It was 100% on time on a quiet host, 97% on a second and 0% on a busy one. On the quiet one, `--threads 2` took its p99.9 from 37 to 22 ms.

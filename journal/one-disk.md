@@ -60,7 +60,8 @@ What remains is payload: 102 emitted, 42 accepted and 7 for sinks.
 | A verifier that reads from memory | One copy would have to write through the page cache, at twice the CPU (log.md). |
 
 **The default window still does not fit this disk.** It is 31 GB of new space, against the 17 that the disk takes at full speed, so the driver still shortens it. Leases took the disk off the path to the brakes,
-but only for a second at a time, and a 60 s window has not been run again at scale 1.
+but only for a second at a time. One run of 90 s with leases and the 60 s window, on an otherwise idle machine, left 33 GB and was 43% on time, with lags of up to 7.8 s.
+The first of its large incidents began at 27 s, after about 14 GB. The short window was not run beside it.
 
 ## Thirty minutes with the default window
 

@@ -47,4 +47,19 @@ Prefetching in those queues as well brought it to 2.6-3.8 s. That is no cure, an
 ## What is left
 
 The profile is flat. The prefetching itself is 8% of the worker, reading the clock before each timed step 5%, and the two passes that links and sinks make over each batch 4% together.
-Link-time optimisation was not tried.
+
+None of these moved it by more than the noise, which is about 3%. Each pair ran at the same moment on four cores each, at scale 1 on the disk, and then with the cores swapped. The host was quiet, so the port took
+0.42 to 0.50 cores throughout. The same code took 0.76 to 0.84 on a second machine, and slightly older code 1.3 on a third: the host decides more than any of this.
+
+| Change | Cores without, mean | With | Pairs | Kept |
+|---|---|---|---|---|
+| Link-time optimisation | 0.46 | 0.50 | 5 | No |
+| The ordering core as one unit, with `-O3` and no vectorising | 0.46 | 0.45 | 4 | No |
+| Huge pages, again | 0.44 | 0.45 | 4 | No |
+| No seal for frontiers alone while there is work left | 0.44 | 0.44 | 4 | No |
+| Slices of 2 ms | 0.44 | 0.45 | 4 | No |
+| One clock reading for a delivery, not two | 0.46 | 0.47 | 4 | No |
+| The turn filled in place, and tags compared by value | 0.45 | 0.45 | 4 | Yes |
+
+The last stays because it is no more code. One load in `Inbound::accept` had 6.5% of the workers' samples in the peers' workload: it read a microstep's four bytes as eight. That line left the profile, but the whole
+gained about 1%, so it had mostly been waiting for earlier stores that the next line now waits for.
