@@ -32,6 +32,10 @@ What should a snapshot do with the messages that wait at its inputs?
 - Always include them. A federate that is blocked for ten minutes would have its backlog written again in each round.
 - Chosen: include up to 256 KiB. A federate with more, or one that is quarantined, is a *straggler*: the round points to its last snapshot instead.
 
+That alone left out for ever a federate that works on with a long queue. So one that has run since its last snapshot gets another once three times its backlog has been logged, as a large state does.
+The copy is made in one go, so it stops at 16 MiB, and at 1 MiB in a shard with deadlines that is below its quota. Those two figures are guesses, and their pauses were not measured.
+A snapshot that points into the log for its queue would need no limit, but it is the first option above.
+
 ## Thinning instead of spill files
 
 A stalled receiver must pin its own messages and not the whole stream. Spill files would need their own format, their own reader and their own transfer

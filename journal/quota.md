@@ -29,6 +29,18 @@ The lowered quota is eight times the free space, so one backlog can use most of 
 a shard that is let go catches up faster than the quota is checked. Hence the 128 MiB. It applies only to a shard with a backlog,
 because a healthy leader on a filling disk does better to go on and hand over than to refuse its clients.
 
+## A client that the shard waits for
+
+A federate that waits for a client-tagged port queues its other inputs, and those can fill the log. The client was then refused, though only its messages could drain the queue.
+
+| Option | Verdict |
+|---|---|
+| Take a port's messages up to the moment when the log filled | A client that replays old history would pass any quota. |
+| Take them whenever the shard waits for that port | Refusing a client is what makes a ticking federate wait, so the quota would hold nobody. |
+| **The same, but only while every reader outside the shard keeps up, and within 1 s of its oldest work** | Then only the shard's own queues fill the log, and these messages shorten them. |
+
 ## What is left
+
+A client is still refused if the federate that waits for it is in another shard, and that shard holds back this one's other messages. That was found on paper, and has no test.
 
 A shard with deadlines goes on past its quota, by choice. If that, or another program, fills an only copy's disk, it gives up its replay window and then waits for room.

@@ -77,7 +77,7 @@ Five changes were made to clear failures that seemed not to be the runtime's. A 
 Reads of a whole sync were tried throughout, and seed 2023162 failed again. A trace showed readers in four places, and every fetch at its largest. A read ends
 with its segment of 8 KiB, so the disk could give about 22,000 entries a second, and each reader needed 9,000. That is the simulated
 disk's limit, since it writes any amount in one sync. Real segments are up to 4,096 times as large. Faster reads after the faults were kept for a while on that ground,
-but they also shortened every other seed's races, so they are gone, and a seed of that kind may fail again.
+but they also shortened every other seed's races, so they are gone. A seed of that kind did fail again, and the reader was changed ([below](#the-last-three-and-what-lay-near-them)).
 
 A second review found three checks still too loose.
 
@@ -146,7 +146,9 @@ Again one at a time, with seeds from 1.
 The `lease` checker was added for three of these. An unbound leader was caught only if it also timed out: after seed 15, not until 1,173. Now all that left from a lost entry needs
 a later bound, and the next is seed 142. A lease over owed tardy messages passed 1,500 seeds. The rule against it then failed the real code too, in seeds 309 and 449.
 
-One allowance stays loose. A bound tag may be late by any amount, since the checker does not know when a frontier arrived. Only liveness limits it.
+A bound tag could at first be late by any amount, since the checker did not know when a frontier arrived. It now follows each link's parcels as they are delivered, and the excuse ends
+once every inbound channel is known past the tag. That times 5,211 of the 5,693 such overruns in 600 seeds. The rest are in shards with a client-tagged port, or behind a link that was overtaken
+or never showed that frontier, and only liveness limits them. No planted bug has tried this check: the one attempt crashed the engine instead of delaying it.
 
 ## Figures
 
@@ -185,9 +187,9 @@ Other changes came between the two commits, so most seeds took another course.
 |---|---|---|---|
 | 8048991, 8062278 | liveness | | **A shard never had a leader again after a power cut.** A copy pulled an entry of several megabytes, which took longer to cross than an election timeout. Its source seemed silent, so it gave the pull up and threw the entry away, for ever. It now waits twice as long as such a stream turned out to need. That alone cures both seeds at `e5b0cd8`. |
 | 8060725 | P3 true time | | A bound ended while a quarantined federate had lost steps to make again, since its actions were unknown. It now goes by that federate's floor. |
-| 8036739 | liveness | liveness | **Open.** A follower gets 1,000 entries a second from a shard that writes 2,000, of 5 KB each. That fits the simulated disk's one segment for each read (above), but was not proved. |
-| 8037882 | | liveness | **Open.** A loop across shards runs at a sixth of real time, and a log with a quota of 48 KiB is not trimmed for 30 s. So a publisher is refused throughout. What holds the log was not traced. |
-| 8078310 | P3 true time | P3 true time | **Open.** A sink's step follows a clock step of 30 ms, and a pause then keeps its batch open. The checker allows for either, but seemingly not for both. It was left as it is. |
+| 8036739 | liveness | liveness | A follower got 1,000 entries a second from a shard that wrote 2,000. See below. |
+| 8037882 | | liveness | A log with a quota of 48 KiB was not trimmed for 30 s, behind a loop that ran at a sixth of real time. See below. |
+| 8078310 | P3 true time | P3 true time | The checker was wrong. It took a host's clock to run evenly between two batches, and a step of 30 ms came just before a pause. It now reads the same span of true time off the clock's known settings. |
 
 | Reached at `b7eb872` | |
 |---|---|
@@ -198,6 +200,34 @@ Other changes came between the two commits, so most seeds took another course.
 | Timeouts; tardy messages | 79.1 million; 26.3 million |
 | Overruns: recovering, frozen, capped, busy | 7,768,293; 426,471; 23,359; 0 |
 | Checked: deliveries, messages and frontiers on the wire, saved messages | 377 million; 119 and 95 million; 7.9 million |
+
+### The last three, and what lay near them
+
+Each fix has a test that needs no seed.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 8036739 | **A reader of old entries could be slower than the log for ever.** One sync writes any amount, but a fetch ended with its segment and at eight times its first size. With entries of 5 KB that was one for each wait. A follower and a link shared those waits, and both fell behind. | A fetch crosses segments. It doubles, up to 32 times its first size, while the log grows by more than half of it during the wait. |
+| 8037882 | **A federate that always had over 256 KiB waiting never got a snapshot.** Its log and its replay grew without end. A slow loop is not needed: a delay of 10 s on 50 KB/s does it. | It gets one once three times its backlog has been logged ([commit and release](commit-and-release.md)). |
+| None: found by reading | **A shard that filled up while it waited for a client refused that client**, whose messages alone could drain it. A simulated publisher may give up at a quota and send only its progress, which would hide this. | It takes them ([quota](quota.md)). |
+| 13000234, with few kinds of fault | A log at its quota was trimmed past an incident keeper that had not moved for 250 ms. An only copy on a slow disk lost timeout records. | The keeper has 5 s, from when it holds the log up. |
+| 9033365 | **Saved messages were lost.** A receiver took a parcel from a leased entry, and began a new session before its next seal. That parcel's acknowledgement then bore the new session's name. The sender had lost the entry, and took its new one under that index for delivered. The receiver then lost its own unsynced entry, and the messages were never sent again. | A new session drops what is not yet sealed from the acknowledgement. |
+| None: found by reading | A late `Subscribe` could reach a sender's next leader on the same node, which then took its predecessor's acknowledgements, with the same effect. | An acknowledgement names the leader whose entries it counts. |
+| 14006793, and probably 9078279 | A handover that failed was given up after the lengthened election timeout, so the shard stood still for over 100 ms. | It has the usual timeout. |
+
+Any change to the reader gives seed 8036739 another course, so its passing proved nothing. The fix was therefore also switched on only after 20 MB of log. The run was the same through its first second, and then got well.
+
+The loss needed two crashes in a row and one window of milliseconds, and over 200,000 earlier seeds with leases had missed it. The checker of acknowledgements looked at the last entry with messages, and not at how far they let
+the sender forget. It now checks both.
+
+Aimed runs changed the draws for a while, and were not kept.
+
+| Aim | Seeds | Failures |
+|---|---|---|
+| A quota of 48 KiB and a long outage in every seed | 4,001 | 0 |
+| Only clock steps, pauses and orderly exits | 15,001 | 0 |
+| Up to eight federates, at the highest rate | 3,001 | 0 |
+| Mostly power losses, with slow and full disks | 6,001 | 13000234 |
 
 ## What it does not reach
 
