@@ -22,6 +22,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |
+| [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
 | [Change](change.md) | How is saved data carried over to another plan? |

@@ -15,6 +15,7 @@ explains is blamed by its verdicts. Following each timeout up the graph was not 
 - Counts are kept for each 100 ms and pair of shards. Listing an incident reads the logs a second time.
 - A stage that passes on a timeout misses its receiver by microseconds, which is `too close to tell`. One late source showed as five incidents until such lateness, too, was looked for upstream.
 - A first leader 1 ms after the origin counted as an outage, and took the blame for a late sender. A start now counts only if it is over 5 ms late.
+- A bulk shard that went home 5 s after its node's restart took 39 of the 40 timeouts of another node's death, since the greater outage upstream came first. Now one next door does.
 
 | Load | Fault | Timeouts | Incidents |
 |---|---|---|---|
