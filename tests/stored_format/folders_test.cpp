@@ -25,6 +25,26 @@ class Unpacked : public DepotFixture {
     EXPECT_EQ(verdict.at("violations"), 0);
     EXPECT_GT(verdict.at("messages_checked"), 0);
   }
+
+  void expect_to_go_on() {
+    start_nodes();
+    EXPECT_THAT(require(command({"status"})), HasSubstr("drained"));
+    {
+      Client client = connect();
+      send_crates(client, stored::crates + 10);
+      send_stray(client, stored::strays + 1);
+      expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), stored::acknowledged + 1,
+                     stored::crates + 10);
+      expect_tallies(*client.subscribe<Tally>({.durable = "late"}), 1, stored::strays + 1);
+      expect_tallies(*client.subscribe<Tally>({.durable = "planned"}), 1, stored::bookings);
+
+      const auto publisher = client.publisher();
+      publisher->end_stream(publisher->port<Crate>("booking"));
+      publisher->flush();
+    }
+    stop_nodes();
+    expect_sound({"data", "--stopped"});
+  }
 };
 
 /// A later version may say more.
@@ -77,24 +97,15 @@ TEST_P(Folders, VerifyAndReplay) {
     require(start({"sum-up", "data/" + node, "--out=" + node + ".summary"}));
 }
 
-TEST_P(Folders, GoOn) {
-  start_nodes();
-  EXPECT_THAT(require(command({"status"})), HasSubstr("drained"));
-  {
-    Client client = connect();
-    send_crates(client, stored::crates + 10);
-    send_stray(client, stored::strays + 1);
-    expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), stored::acknowledged + 1,
-                   stored::crates + 10);
-    expect_tallies(*client.subscribe<Tally>({.durable = "late"}), 1, stored::strays + 1);
-    expect_tallies(*client.subscribe<Tally>({.durable = "planned"}), 1, stored::bookings);
+TEST_P(Folders, GoOn) { expect_to_go_on(); }
 
-    const auto publisher = client.publisher();
-    publisher->end_stream(publisher->port<Crate>("booking"));
-    publisher->flush();
-  }
-  stop_nodes();
-  expect_sound({"data", "--stopped"});
+TEST_F(Unpacked, GoOnThroughAChange) {
+  unpack("stopped");
+  write("depot.toml",
+        read_text(folder_ / "depot.toml") + "subscriber.added = { from = \"counter.tally\" }\n");
+  EXPECT_EQ(json::parse(require(command({"change", "depot.toml", "--data=data", "--json"}))).at("generation"),
+            2);
+  expect_to_go_on();
 }
 
 class Versions : public Unpacked {
