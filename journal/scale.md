@@ -77,6 +77,9 @@ Runs on 500 machines, on 100 with loss and on 16 overloaded ones all ended witho
 
 Arrivals need not count as activity. If each shard is drained at both looks and ran no step between them, nothing was sent between them, and all that was sent before had been committed by its receiver.
 
+That argument needs the second look to come from the true leader. A review found that it need not: one that is cut off from its copies answers for two election timeouts, while its successor takes
+a slow sender's messages. In the simulator a stop was then complete with its tag not run. The second look now waits for a commit of its own, which costs each shard one small entry.
+
 A tree of coordinators, or a tag that spreads along the links, would make a stop's time grow more slowly than the cluster. Both need new messages between nodes, and neither cures the first or last cause, so neither was built.
 
 - Against 1,000 simulated nodes, where one request in 50 meets a new leader, the old coordinator was suspended after 60 s and the new one completes in 2.5 s.

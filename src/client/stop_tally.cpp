@@ -17,15 +17,17 @@ StopTally::StopTally(std::size_t shards, std::optional<Tag> at, Duration lead)
 void StopTally::connected(ShardId shard, const protocol::ShardStatus& status) {
   // A stop that is already under way is joined, so that it is not moved for nothing.
   if (!tag_) tag_ = std::min(ahead_of(status), status.stop.value_or(Tag::never()));
-  shards_[shard].asked_in = 0;
+  shards_[shard].confirming_in = 0;
   observe(shards_[shard], status);
 }
 
 protocol::Request StopTally::ask(ShardId shard) {
   Shard& asked = shards_[shard];
-  asked.asked_in = round_;
+  const bool confirms = drained_ == shards_.size() && asked.confirmed_in != round_;
+  asked.confirming_in = confirms ? round_ : 0;
   asked.proposed = asked.status.stop == tag_ ? std::nullopt : tag_;
   if (asked.proposed) return protocol::StopAt{*tag_};
+  if (confirms) return protocol::ConfirmStatus{};
   return protocol::GetStatus{};
 }
 
@@ -50,8 +52,7 @@ void StopTally::observe(Shard& shard, const protocol::ShardStatus& status) {
   drained_ += static_cast<std::size_t>(drained) - static_cast<std::size_t>(shard.drained);
   shard.drained = drained;
   shard.status = status;
-  if (drained_ == shards_.size() && status.drained && shard.asked_in == round_ &&
-      shard.confirmed_in != round_) {
+  if (status.drained && shard.confirming_in == round_ && shard.confirmed_in != round_) {
     shard.confirmed_in = round_;
     if (++confirmed_ <= most_confirmed_) return;
     most_confirmed_ = confirmed_;

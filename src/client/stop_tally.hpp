@@ -6,7 +6,7 @@
 // later, and that is drained by then. So once each has looked drained, all are asked again. If each is
 // drained then, and has run nothing since its first look, no message was on its way between the two, and
 // nothing is left to happen. A new leader spoils neither look, since among a thousand nodes there is always
-// one.
+// one. The second look waits for a commit, since a deposed leader would miss what its successor was sent.
 
 #include <limits>
 #include <optional>
@@ -51,9 +51,9 @@ class StopTally {
   struct Shard {
     protocol::ShardStatus status;
     Record record;
-    bool drained = false;         // At some look since it last ran anything.
-    std::optional<Tag> proposed;  // By the request under way.
-    std::uint64_t asked_in = 0;   // The round of the request under way.
+    bool drained = false;             // At some look since it last ran anything.
+    std::optional<Tag> proposed;      // By the request under way.
+    std::uint64_t confirming_in = 0;  // The round whose second look is under way.
     std::uint64_t confirmed_in = 0;
   };
 

@@ -74,6 +74,10 @@ struct StopAt {
   Tag tag;
 };
 
+/// The answer is a ShardStatus, after a commit that began later than this request. So unlike that of
+/// GetStatus, it cannot come from a leader that has been deposed and does not know it yet.
+struct ConfirmStatus {};
+
 /// Lets a quarantined federate run again. The answer is a ShardStatus.
 struct Release {
   std::uint32_t federate = 0;
@@ -85,7 +89,7 @@ struct GetProgress {
 };
 
 using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
-                             Release, GetProgress, Explain>;
+                             Release, GetProgress, Explain, ConfirmStatus>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
