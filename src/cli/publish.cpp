@@ -79,8 +79,8 @@ class Publication {
     }
     if (!bad_line && !publisher_->replay_confirmed()) {
       throw Error(
-          "session \"{}\" has saved more lines than came now, so these cannot be compared with them, and may "
-          "not be saved. Give the whole input again, or a new name for new input",
+          "session \"{}\" has saved more lines than came now, or another program's. These cannot be compared "
+          "with them, and may not be saved. Give the whole input again, or a new name for new input",
           options_.session);
     }
     if (receipts_.passed_over() > 0) {

@@ -46,7 +46,7 @@ void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Ear
     differing_number_ = number;
     return;
   }
-  if (is_last) --ports_in_doubt_;
+  if (is_last && saved) --ports_in_doubt_;
   passed_.push_back(number);
 }
 

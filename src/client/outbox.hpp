@@ -46,7 +46,7 @@ class Outbox {
 
   /// A port whose replay has turned out to differ from what is saved. The outbox then takes nothing more.
   [[nodiscard]] std::optional<std::uint32_t> differing_port() const { return differing_port_; }
-  /// No port has been passed over only in part, and so without a comparison, and none differs.
+  /// Each port that was passed over at all has been compared in full, and none differs.
   [[nodiscard]] bool replay_confirmed() const { return ports_in_doubt_ == 0; }
 
  private:

@@ -69,6 +69,8 @@ TEST_F(Library, ARefusedMessageDoesNotSpoilAReplay) {
     for (std::int64_t amount = 2; amount <= last; ++amount)
       publisher->publish(meter, {amount}, Tag{amount * 1ms});
     publisher->flush();
+    // The second time, nothing that was passed over could be compared.
+    EXPECT_EQ(publisher->replay_confirmed(), last == 3);
   }
   expect_balances(*client.subscribe<Balance>({.ports = {"metered"}, .from_start = true}), 1, 4);
 }
