@@ -203,7 +203,7 @@ Other changes came between the two commits, so most seeds took another course.
 
 ### The last three, and what lay near them
 
-Each fix has a test that needs no seed.
+Each fix to the runtime has a test that needs no seed.
 
 | Seed | Bug | Fix |
 |---|---|---|
@@ -214,11 +214,12 @@ Each fix has a test that needs no seed.
 | 9033365 | **Saved messages were lost.** A receiver took a parcel from a leased entry, and began a new session before its next seal. That parcel's acknowledgement then bore the new session's name. The sender had lost the entry, and took its new one under that index for delivered. The receiver then lost its own unsynced entry, and the messages were never sent again. | A new session drops what is not yet sealed from the acknowledgement. |
 | None: found by reading | A late `Subscribe` could reach a sender's next leader on the same node, which then took its predecessor's acknowledgements, with the same effect. | An acknowledgement names the leader whose entries it counts. |
 | 14006793, and probably 9078279 | A handover that failed was given up after the lengthened election timeout, so the shard stood still for over 100 ms. | It has the usual timeout. |
+| 17002413, with few kinds of fault | The `quota` checker was wrong. It counted entries that a write had left on a full disk, and the run ended before the retry. | It first waits, for up to 1 s, until that log no longer finds its disk full. |
 
 Any change to the reader gives seed 8036739 another course, so its passing proved nothing. The fix was therefore also switched on only after 20 MB of log. The run was the same through its first second, and then got well.
 
 The loss needed two crashes in a row and one window of milliseconds, and over 200,000 earlier seeds with leases had missed it. The checker of acknowledgements looked at the last entry with messages, and not at how far they let
-the sender forget. It now checks both.
+the sender forget. It now checks both, and fails that seed three seconds earlier, where nothing was lost.
 
 Aimed runs changed the draws for a while, and were not kept.
 
@@ -228,6 +229,9 @@ Aimed runs changed the draws for a while, and were not kept.
 | Only clock steps, pauses and orderly exits | 15,001 | 0 |
 | Up to eight federates, at the highest rate | 3,001 | 0 |
 | Mostly power losses, with slow and full disks | 6,001 | 13000234 |
+| A quota of 48 KiB, with slow, full and empty disks | 3,000 | 17002413 |
+| Restarts, failed syncs and bad links | 5,000 | 0 |
+| Pauses, a bad network and handovers | 5,000 | 0 |
 
 ## What it does not reach
 

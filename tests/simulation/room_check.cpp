@@ -23,6 +23,9 @@ void check_room(World& world, const Faults& faults) {
       // Damage to an entry that nobody has read since is still there.
       if (faults.disks().was_damaged(copy.node, shard.id)) continue;
       sim::Host& host = world.cluster.host(copy.node);
+      // A write that met a full disk has left entries that count only once it has been tried again.
+      for (int waits = 0; waits < 100 && host.log(shard.id)->disk_full(); ++waits)
+        world.cluster.run_for(std::chrono::milliseconds{10});
       host.log(shard.id)->poll();
       const std::uint64_t counted = host.log(shard.id)->stored_bytes();
       storage::SimDisk& disk = host.volumes().at(shard.id).disk;

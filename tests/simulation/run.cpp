@@ -126,8 +126,8 @@ class Run {
     if (detail_.history) print_histories(world_, histories);
     check_histories(world_, histories, stopped);
     wiretap_.check(histories);
-    if (stopped) check_room(world_, faults_);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
+    if (stopped) check_room(world_, faults_);
     for (const ShardSpec& shard : world_.shards()) {
       check_holds(world_, faults_, heard_, shard, histories[shard.id]);
       if (stopped) check_incidents(world_, faults_, shard, histories[shard.id]);
