@@ -8,6 +8,7 @@ import sys
 import threading
 import unittest
 from dataclasses import dataclass
+from pathlib import Path
 
 import tagwarden as tw
 from federates import Charge, Cloud
@@ -31,6 +32,13 @@ connect = [{ from = "gate", to = "ledger.charge" }, { from = "meter", to = "mete
 class Balance:
     amount: int
     total: int
+
+
+def pause(process):
+    """The other threads run on until the one that got the signal has had a turn."""
+    os.kill(process, signal.SIGSTOP)
+    threads = Path(f"/proc/{process}/task")
+    wait_for("the pause", lambda: all("State:\tT" in each.read_text() for each in threads.glob("*/status")))
 
 
 class ClientTest(unittest.TestCase):
@@ -137,7 +145,7 @@ class ClientTest(unittest.TestCase):
         gate = publisher.port("gate", Charge)
         forgotten = self.client.publisher("forgotten").port("gate", Charge)
         node = self.cluster.nodes()["node0"]
-        os.kill(node, signal.SIGSTOP)
+        pause(node)
         gate.publish(Charge(1))
         forgotten.publish(Charge(1))
         with self.assertWarnsRegex(RuntimeWarning, "may not be saved"):
