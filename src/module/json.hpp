@@ -11,7 +11,7 @@
 
 namespace tw::module {
 
-/// A string's bytes pass unchanged, so print the result with base/json.hpp.
+/// A string that is not UTF-8 becomes an array of its bytes.
 nlohmann::json to_json(const Schema& schema, ByteView bytes);
 
 /// Every field must be given, except optional ones. Unknown fields and numbers out of range are refused.
