@@ -215,6 +215,7 @@ Each fix to the runtime has a test that needs no seed.
 | None: found by reading | A late `Subscribe` could reach a sender's next leader on the same node, which then took its predecessor's acknowledgements, with the same effect. | An acknowledgement names the leader whose entries it counts. |
 | 14006793, and probably 9078279 | A handover that failed was given up after the lengthened election timeout, so the shard stood still for over 100 ms. | It has the usual timeout. |
 | 17002413, with few kinds of fault | The `quota` checker was wrong. It counted entries that a write had left on a full disk, and the run ended before the retry. | It first waits, for up to 1 s, until that log no longer finds its disk full. |
+| 9125013 | The P3 checker was wrong. A tag waited behind bound ones, and then a handover began. The checker added a handover to a recovery or a freeze, but not to a bound. | The handover's 45 ms count from when the bound let go of the tag. |
 
 Any change to the reader gives seed 8036739 another course, so its passing proved nothing. The fix was therefore also switched on only after 20 MB of log. The run was the same through its first second, and then got well.
 

@@ -130,6 +130,9 @@ class HoldCheck {
     // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
     Time limit = wait_ends(overrun.federate, std::max({recovered_, thawed, overrun.tag.time}));
     limit = std::max(limit, clock_ - overrun.held);
+    // A handover may also begin just as a bound has let go of the tag.
+    if (overrun.cause == OverrunCause::capped)
+      limit = std::max(limit, std::min(unbound_[overrun.federate], inputs_known_at(overrun.tag)));
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
         clock_ <= later_by(limit, history::hold_tolerance))
