@@ -15,7 +15,8 @@ SHIPPED = ROOT / "monitoring"
 class PrometheusTest(Rig):
     def start_prometheus(self):
         """With the shipped files, but for the targets and the pace."""
-        settings = (SHIPPED / "prometheus.yml").read_text().replace("5s", "200ms")
+        # A scrape times out after one interval, and on a busy host the web thread is the last to run.
+        settings = (SHIPPED / "prometheus.yml").read_text().replace("5s", "2s")
         targets = [f"127.0.0.1:{port}" for port in self.ports]
         settings = re.sub(r"targets: .*", f"targets: {json.dumps(targets)}", settings)
         (self.keys / "prometheus.yml").write_text(settings)
