@@ -5,3 +5,15 @@ set_tests_properties(
   changes.Change.KilledAfterAnyStepItIsFinishedByRunningItAgain
   PROPERTIES COST 3)
 set_tests_properties(simulation.seeds PROPERTIES COST 2)
+set_tests_properties(
+  changes.RandomChange.EditsKeepThePromisesAndLoseOnlyWhatIsNamed
+  changes.RandomChange.MovingEverythingEndsInTheSameStatesAsAPlainRestart
+  install.cmake_test
+  install.package_test
+  net.Courier.DeliversEachFrameOnceAndInItsFlowsOrderOnAnyPath
+  plan.Maxwaits.LongRingWithTooLittleDelayEnds
+  recovery.Quota.AFullReceiverTakesOneMoreWindowAndThenItsSenderWaitsToo
+  recovery.Resources.AFederateThatWaitsForLongKeepsItsBacklogOnDiskThroughAFailover
+  recovery.Resources.AReceiverThatIsDownForTenMinutesCostsDiskAndNotMemory
+  simulation.Simulator.ASeedGivesTheSameRunEveryTime
+  PROPERTIES COST 1)
