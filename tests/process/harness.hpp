@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <boost/process/args.hpp>
 #include <boost/process/child.hpp>
@@ -51,7 +52,12 @@ class Program {
   [[nodiscard]] std::string out() const { return read_text(out_); }
   [[nodiscard]] std::string err() const { return read_text(err_); }
   [[nodiscard]] pid_t pid() const { return child_.id(); }
-  void signal(int number) const { ::kill(pid(), number); }
+  void signal(int number) const {
+    ::kill(pid(), number);
+    // The other threads run on until the one that got the signal has been scheduled.
+    siginfo_t state{};
+    if (number == SIGSTOP) ::waitid(P_PID, static_cast<id_t>(pid()), &state, WSTOPPED | WEXITED | WNOWAIT);
+  }
 
   void await_text(const std::string& text) const {
     await(text, [&] { return (out() + err()).find(text) != std::string::npos; });
