@@ -224,11 +224,20 @@ TEST_F(Nodes, DamageThatOnlyALaterReadFindsIsRepairedToo) {
   const ShardId shard = plan.placements[0].shard;
   const NodeId leader = plan.shards[shard].copies[0].node;
   await("an old segment", [&] { return segments(leader, shard).size() >= 4; });
+  // If the others ran far ahead meanwhile, it would drop its whole log, with the damage, to catch up.
+  const auto signal_others = [&](int number) {
+    for (const Program* other : nodes) {
+      if (other != nodes[leader]) other->signal(number);
+    }
+  };
+  signal_others(SIGSTOP);
   nodes[leader]->signal(SIGTERM);
   ASSERT_EQ(nodes[leader]->exit_code(), 0);
   spoil(*segments(leader, shard).begin(), 16'384);
 
   Program& repaired = run(leader);
+  repaired.await_text("ready on");
+  signal_others(SIGCONT);
   repaired.await_text(fmt::format("leads shard {}", shard));
   // This makes the leader read the old segment.
   Program& reader = start({"tail", "counter.count", "--cluster=cluster.toml", "--from-start", "--count=500"});
