@@ -234,6 +234,16 @@ Aimed runs changed the draws for a while, and were not kept.
 | Restarts, failed syncs and bad links | 5,000 | 0 |
 | Pauses, a bad network and handovers | 5,000 | 0 |
 
+Unchanged draws, as the code moved on:
+
+| Seeds | Code | Failures |
+|---|---|---|
+| 30,001 from 9000000 | Before these fixes | 0 |
+| 29,600 from 9030001 | With the first three | 9033365 |
+| Two runs from 9061001 and 14000000, ended early, and 1,000 from 9060001 | `8cbcf29` | 9078279, 14006793 |
+| 25,000 from 9100001 and 9120001 | `c1c4847`, `bc70504` | 9125013 |
+| 19,000 from 9133001 | `cd76903`, `7b9c3b5`, after every fix | 0 |
+
 ## What it does not reach
 
 Work takes no simulated time, so P3 is checked for logic and not under load. Sockets, handshakes, threads, the data folder, the client library and code that
