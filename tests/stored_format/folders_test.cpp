@@ -176,10 +176,16 @@ class Versions : public Unpacked {
 TEST_F(Versions, EveryFileWithContentHasOne) {
   const std::set<fs::path> files = files_in("data");
   EXPECT_GT(files.size(), 100U);
+  const Bytes front{'T', 'A', 'G', 'W', 1, 0, 0, 0};
   for (const fs::path& file : files) {
-    const auto segment = storage::SegmentFile::parse(file.filename());
-    const bool spare = segment && segment->number > state_beside(file).synced().segment;
-    EXPECT_TRUE(spare || in_next_format(file)) << file;
+    if (file.extension() != ".segment") {
+      EXPECT_TRUE(in_next_format(file)) << file;
+      continue;
+    }
+    // A spare is blank, or still starts as the segment did that it was recycled from.
+    const Bytes content = folder::read_file(file);
+    const bool blank = std::ranges::count(content, 0) == std::ssize(content);
+    EXPECT_TRUE(blank || std::ranges::equal(ByteView{content}.first(front.size()), front)) << file;
   }
 }
 
