@@ -42,6 +42,9 @@ Three runs of the check under the thread sanitizer went side by side, each on fo
 | Replay mended | 10 | 756 |
 | And `Patience` | 13 | 60 |
 
+With both in place it passed 8 runs of 8 under the thread sanitizer, on 14 to 16 cores that were shared with other work. At load averages of 25 to 70 three runs took 75 to 81 s, and at 60 to 105
+five took 116 to 268 s. The limit is 600 s.
+
 ## What is still weak
 
 Safety never depended on the timeout. But for 10 s after such hiccups, a leader that really falls silent is replaced later. One whose process dies is not, since its connections close.
