@@ -1,6 +1,6 @@
 # Scale
 
-The aim was that nothing about a node grows with the cluster, and that the port is healthy on one-core machines. The first holds for memory and start-up, but not for the busiest node's sockets and packets. The second is not met.
+The aim was that nothing about a node grows with the cluster, and that the port is healthy on one-core machines. The first holds for memory and start-up, but not for the busiest node's sockets and packets. The second was not met by the work described here; [small machines](small-machines.md) tells how it later was, on up to 100.
 Figures are single runs of 7 to 30 s on rented virtual machines, whose noise is large: the same build gave 99.81% and 99.96% on time within minutes.
 
 ## Starting and reporting

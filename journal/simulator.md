@@ -243,6 +243,7 @@ Unchanged draws, as the code moved on:
 | Two runs from 9061001 and 14000000, ended early, and 1,000 from 9060001 | `8cbcf29` | 9078279, 14006793 |
 | 25,000 from 9100001 and 9120001 | `c1c4847`, `bc70504` | 9125013 |
 | 19,000 from 9133001 | `cd76903`, `7b9c3b5`, after every fix | 0 |
+| **100,800 from 20000000** | `764d34f` | **0** |
 
 ## What it does not reach
 

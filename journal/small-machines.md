@@ -57,3 +57,13 @@ With 1 ms of delay and 1% loss, the last two changes together took the packets f
 | No real-time priority on one core | Half the wake-ups, 5-8% fewer packets, and under loss 99.98% on time against 99.92%. The farm's packets pass through a process on the same core, which the worker interrupts at each one. That is the farm's peculiarity, so it stays an option, `--no-realtime`. |
 
 Having the follower forward a batch's messages would cut a hop from three crossings to two. It would need the follower to keep the links' sessions, and was not built.
+
+## What is left
+
+At 764d34f, 100 machines were healthy for five minutes, and through kills and pauses ([figures](../docs/performance.md#separate-machines)).
+
+- **Loss still fills the busiest machine.** It went from 5,300 packets a second to 8,700, and was throttled for most of the run. Timeouts add to that, since each ends the lease.
+- **A link's first loss is repaired slowly.** Until then it asks for no prompt acknowledgement, so on a link that speaks ten times a second the repair takes 60 ms. The timings showed such parcels in most runs with loss.
+  They are the likely cause of the 11 timeouts on 16 machines. Letting one loss make all of a node's links wary would cure it, and would add packets wherever loss is rare.
+- **A hop with 1 ms of delay takes 5 ms of the 5.5 that the yard gives it**, so a late first stage causes some timeouts further down. On four machines, each with a quarter of the whole port, the yard took 83 ms at the median and timed out in calm.
+- **500 and 1,000 machines were asked for once more, and neither could be started.** The new placement and the new stop have not run on more than 100.
