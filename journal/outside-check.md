@@ -204,8 +204,45 @@ Two wrong guesses:
 
 The short test in CI keeps its federation, clients, faults and seed. The new clients are behind `--more-clients`.
 
+## The release on separate machines
+
+Five nodes ran on 2-core virtual machines and the clients on a sixth, at 200 messages a second on each port, with TLS and with `O_DIRECT` refused. The runs with three copies had random
+faults and then a minute of overlapping ones. The rehearsal came before the new checks and clients. **No promise was broken**, and no run that had load was repeated or left out.
+
+| | `f24da4e`, seed 52 | `f24da4e`, one copy, seed 53 | Rehearsal at `92d1d58`, seed 51 |
+|---|---|---|---|
+| Load | 211 s | 46 s | 236 s |
+| Ingress messages saved | 126,663 | 27,530 | 141,411 |
+| Deliveries to federates, on time | 1,106,820 | 258,968 | 1,224,133 |
+| Tardy, and of those overtaken | 132,572; 6,108 | 10,837; 0 | 146,968; 1,111 |
+| Deliveries to sinks, and repeats with the same id | 510,996; 388 | 111,253; 79 | 561,765; 222 |
+| Read by durable subscribers; by cursor | 1,351,174; 654,346 | 292,788; 174,765 | 1,494,504; 869,090 |
+| Backdated messages refused | 676 | 160 | |
+| Clients killed | 124 | 34 | 172 |
+
+| Fault | Seed 52 | Seed 53 | Seed 51 |
+|---|---|---|---|
+| Power loss on one node | 3 | 6 | 8 |
+| Power loss on all five | 8 | 6 | 8 |
+| Disks read after a power loss, and of those with a log that ended under a lease | 28; 28 | 36; 23 | 33; 33 |
+| Partition, both ways; one way | 6; 7 | | 4; 1 |
+| Pause of 3 or 12 s | 3 | | 5 |
+| Slow disk (30 operations a second), once on all five just before a power loss | 4 | | 7 |
+| Full disk, once on all five with a power loss | 7 | | 5 |
+| Old disk, once after a power loss on all | 5 | | 8 |
+| Empty disk, once between two power losses on all | 3 | | 5 |
+| Loss, reordering and duplicates on all links | 1 | | |
+
+- With `fdatasync` doing nothing, one power loss at `f24da4e` gave 2,840 failures of `saved is kept`, 13,246 of `same content` and one of `refused`. So unsynced writes were dropped.
+  The first start of that control came to nothing, because four nodes joined after tag 0.
+- In seed 52 every node ran out of room, said so, and went on by itself. No host was destroyed, and no clock was stepped.
+- Two warnings misled. A node said once that the clients' host "floods this node with bad calls"; in the rehearsal that followed its pause of 12 s. And nodes advised 24 times to open UDP ports that were open.
+- On one machine, 24 runs with the new checks passed on the commits between those two, with 3 to 8 nodes and 1 to 3 copies, at load averages of up to 300.
+- Under the thread sanitizer at `b1f67ee`, with a load average over 100, both runs of the short test stalled in endless elections after an old disk. One at `f24da4e` passed in 81 s, on a quiet machine.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
+- `majority` is judged only on one machine, where the check knows when each node was down.
 - No run had direct writes that a power loss could drop, or a torn 4 KiB block. Only the simulated disk tears writes.
 - The runs on separate machines are minutes long and lightly loaded, at 4,000 to 5,500 deliveries a second.
