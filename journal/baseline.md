@@ -29,4 +29,4 @@ At 3da79ad, run in turn with the baseline while the host's other tenants were bu
 | Baseline | 60.0, 85.4, 95.3 | 1.19, 1.08, 0.86 |
 | 3da79ad | 44.7, 86.9, 95.6 | 1.13, 0.96, 0.85 |
 
-So a busy host beats both, and one node shows no gain there. The rows of docs/performance.md for one box are from 535e20f, and those with `--watched`, JetStream and the peers' lags from a97f16a.
+So a busy host beats both, and one node shows no gain there. On a quiet host, [764d34f against it](../docs/performance.md#against-the-first-version) is healthy with three copies where the baseline is not, on two thirds of the cores.
