@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/lookup.hpp"
+
 namespace tw::plan {
 namespace {
 
@@ -45,8 +47,7 @@ void allow_leases(const Topology& topology, std::span<const Maxwait> maxwaits, P
     if (federate.ingress.client_tags) hang(id);
     if (std::ranges::any_of(federate.timers, &TimerSpec::skips)) refuse(id);
     // Every crash binds a sole copy, which costs nothing only where there is no timeout to put off.
-    if (plan.shards[plan.placements[id].shard].copies.size() == 1 && can_time_out(topology, id, maxwaits[id]))
-      refuse(id);
+    if (shard_of(plan, id).copies.size() == 1 && can_time_out(topology, id, maxwaits[id])) refuse(id);
   }
   while (!unexplored.empty()) {
     const FederateId id = unexplored.back();

@@ -247,10 +247,7 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
                    stop_at(stop.tag);
                    gate_.after_commit(std::move(answer));
                  },
-                 [&](const protocol::ConfirmStatus&) {
-                   engine_.note(history::SinksDone{parts_.tables.sinks_done});  // Anything, to be committed.
-                   gate_.after_commit(std::move(answer));
-                 },
+                 [&](const protocol::ConfirmStatus&) { parts_.after_fresh_commit(std::move(answer)); },
                  [&](const protocol::Release& release) {
                    release_federate(client, release.federate, std::move(answer));
                  }},

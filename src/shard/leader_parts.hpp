@@ -23,6 +23,12 @@ struct LeaderParts {
   Network& network;
   Observer& observer;
 
+  /// Runs `action` once an entry that is written after this call is committed, even if the shard is idle.
+  void after_fresh_commit(std::function<void()> action) const {
+    engine.note(history::SinksDone{tables.sinks_done});  // Any record would do.
+    gate.after_commit(std::move(action));
+  }
+
   void reply_after_commit(ClientId client, protocol::Reply answer) const {
     gate.after_commit(
         [&network = network, client, answer = std::move(answer)] { reply(network, client, answer); });

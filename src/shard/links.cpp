@@ -120,8 +120,7 @@ void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, By
 
 void Links::found_behind(std::string evidence) {
   // A deposed leader is behind as well, and harmlessly. Only one that can still commit has lost data.
-  parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
-  parts_.gate.after_commit(
+  parts_.after_fresh_commit(
       [this, evidence = std::move(evidence)] { halt_("its disk is out of date: " + evidence); });
 }
 

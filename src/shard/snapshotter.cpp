@@ -136,8 +136,7 @@ void Snapshotter::finish() {
   parts_.gate.after_commit([this] {
     parts_.gate.set_round(round_);
     // Copies learn of the round from the header of a later batch, so make sure that there is one.
-    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
-    parts_.gate.after_commit([this] {
+    parts_.after_fresh_commit([this] {
       covered_activity_ = activity_at_start_;
       stage_ = Stage::idle;
     });
