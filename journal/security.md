@@ -49,6 +49,21 @@ a refusal and rested for up to a second, and every shard held an election.
 Now a node whose certificate changes calls again while the old connection works. The caller leaves the old one for the other side
 to close, which would otherwise see it end first and suspect a crash.
 
+## New files were shared half decoded
+The thread sanitizer failed one CI run with a race in `ASN1_STRING_cmp`, after five runs that had passed. OpenSSL decodes a certificate's extensions
+when it is first used, and the dialer's thread and the main thread had both begun a handshake under freshly loaded files. At start-up this never showed,
+because the constructor verifies the node's own certificate, which happens to decode the authority's.
+
+OpenSSL publishes the result with an atomic flag that the sanitizer cannot see in a library built without it, so this was probably no real race.
+The list of withdrawals is sorted on first use too, and there the test of its flag is outside the lock.
+
+| Four threads shake hands at once after each of 30 changes | Runs with the report |
+|---|---|
+| As it was | 10 of 10 |
+| Certificates decoded and lists sorted before they are shared | 0 of 100 |
+
+Suppressing reports from libcrypto was the other way. It would also hide two threads using one session, which is the mistake that we could really make.
+
 ## Floods
 Handshakes are on the main thread when called and on a dialer's thread when calling. Failures are counted for each address and not
 in all, since a shared limit would let one stranger lock out the cluster's own nodes. On loopback that protects nobody.

@@ -26,14 +26,24 @@ std::shared_ptr<SSL_CTX> new_context() {
   return owned;
 }
 
+/// OpenSSL decodes a certificate's extensions on first use. Done here, the threads that share it only read.
+X509* decoded(const Certificate& certificate) {
+  must(X509_check_purpose(certificate.get(), -1, 0));
+  return certificate.get();
+}
+
 void add_trust(SSL_CTX* context, const std::string& pem, const fs::path& file) {
   X509_STORE* store = SSL_CTX_get_cert_store(context);
   const std::vector<Certificate> authorities = certificates_in(pem);
   const std::vector<Withdrawals> lists = withdrawals_in(pem);
   if (authorities.empty() || authorities.size() != lists.size())
     throw Error("{} is not a whole list of authorities and their withdrawals", file.string());
-  for (const Certificate& authority : authorities) must(X509_STORE_add_cert(store, authority.get()));
-  for (const Withdrawals& list : lists) must(X509_STORE_add_crl(store, list.get()));
+  for (const Certificate& authority : authorities) must(X509_STORE_add_cert(store, decoded(authority)));
+  for (const Withdrawals& list : lists) {
+    // Likewise, the first look-up would sort the list. X509_CRL_sort would have it encoded again at each use.
+    sk_X509_REVOKED_sort(X509_CRL_get_REVOKED(list.get()));
+    must(X509_STORE_add_crl(store, list.get()));
+  }
   must(X509_STORE_set_flags(store, X509_V_FLAG_CRL_CHECK));
 }
 
@@ -81,8 +91,8 @@ bool Credentials::load(std::string own, std::string trusted) {
     throw Error("{} now names {}, and not {}", identity_.string(), holder.label(), holder_.label());
   Context fresh = new_context();
   add_trust(fresh.get(), trusted, trusted_file(identity_.parent_path()));
-  if (SSL_CTX_use_cert_and_key(fresh.get(), certificate.get(), first_key(own, identity_).get(), nullptr, 1) !=
-      1)
+  if (SSL_CTX_use_cert_and_key(fresh.get(), decoded(certificate), first_key(own, identity_).get(), nullptr,
+                               1) != 1)
     throw Error("{} cannot be used: {}", identity_.string(), take_failure());
 
   const bool renewed = own != own_;

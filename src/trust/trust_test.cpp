@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <latch>
 #include <thread>
 
 #include "base/error.hpp"
@@ -204,6 +205,29 @@ TEST_F(Trust, AtEachStepOfARotationThoseAheadStillTalkToThoseBehind) {
   }
   EXPECT_TRUE(old.node.lapsed());
   EXPECT_THROW(Call(never_updated, node), Error);
+}
+
+// Chiefly for the thread sanitizer: the first handshakes under new files must only read what they share.
+TEST_F(Trust, ThreadsShakeHandsAtOnceRightAfterAChange) {
+  constexpr int threads = 4;
+  const auto node = load(quay_);
+  const auto client = load(first_operator());
+  for (int rotation = 0; rotation < 10; ++rotation) {
+    for (const auto step :
+         {&Authority::add_authority, &Authority::renew_all, &Authority::withdraw_replaced}) {
+      (authority_.*step)();
+      ASSERT_TRUE(node->refresh());
+      ASSERT_TRUE(client->refresh());
+      std::latch start{threads};
+      std::array<std::jthread, threads> callers;
+      for (std::jthread& caller : callers) {
+        caller = std::jthread{[&] {
+          start.arrive_and_wait();
+          EXPECT_EQ(Call(client, node).node.peer()->role, Role::operator_);
+        }};
+      }
+    }
+  }
 }
 
 TEST_F(Trust, AConnectionOutlastsItsFirstKey) {
