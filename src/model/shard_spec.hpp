@@ -109,6 +109,8 @@ struct ShardSpec {
   Duration max_skew{};
 
   [[nodiscard]] bool runs_python() const { return std::ranges::any_of(types, &abi::TypeInfo::python); }
+  /// Between a leader's messages to a follower that has nothing to save.
+  [[nodiscard]] Duration heartbeat() const { return std::chrono::milliseconds{realtime ? 10 : 50}; }
   [[nodiscard]] Channel own_channels() const;
   [[nodiscard]] Channel all_channels() const;
   /// The federate that writes one of the shard's own channels.

@@ -9,33 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A portion of replay ends at the first of these. The same thread sends other shards' heartbeats.
-constexpr std::size_t replay_bytes_per_poll = 128 * std::size_t{1024};
-constexpr Duration replay_slice = 2ms;
-constexpr Duration housekeeping_period = 250ms;
-/// A follower this few entries behind can take over at once.
-constexpr Index ready_within = 64;
-
-/// After a false alarm, in case another follows.
-constexpr Duration stay_ready_for = 200ms;
-
-Duration heartbeat_of(const ShardSpec& spec) { return spec.realtime ? 10ms : 50ms; }
-
 /// Bulk shards may run long reactions on the thread that sends their heartbeats.
 Duration election_timeout(const ShardSpec& spec) { return spec.realtime ? 45ms : 500ms; }
-
-replication::Settings settings_for(const ShardSpec& spec, replication::CopyId self,
-                                   const ReplicaOptions& options) {
-  return {.self = self,
-          .copies = static_cast<std::uint32_t>(spec.copies.size()),
-          .pinned = spec.pinned,
-          .origin = options.origin,
-          .heartbeat = heartbeat_of(spec),
-          .election_timeout = election_timeout(spec),
-          .seed = options.seed,
-          .names = options.node_names,
-          .uses_spare_time = true};
-}
 
 }  // namespace
 
@@ -45,25 +20,30 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
     : spec_(spec),
       self_(self),
       options_(options),
-      catalog_(catalog),
-      shelf_(shelf),
       log_(log),
       clock_(clock),
       network_(network),
       observer_(observer),
-      trimmer_(spec, log),
-      incidents_(spec, self, options.incidents, log, clock, network, observer),
-      heard_leader_at_(monotonic()) {
-  order::check_types(spec, catalog);
-  invariant(copy_at(self) != none, "a worker was given a shard that has no copy on it");
-  replication::Settings settings = settings_for(spec, copy_at(self), options);
+      consensus_(make_consensus()),
+      rebuilder_(spec, catalog, shelf, log, clock.source(), observer),
+      standby_(spec, self, log, *consensus_, rebuilder_, monotonic()),
+      housekeeper_(spec, log, clock, observer),
+      incidents_(spec, self, options.incidents, log, clock, network, observer) {}
+
+std::unique_ptr<replication::Consensus> Replica::make_consensus() {
+  invariant(copy_at(self_) != none, "a worker was given a shard that has no copy on it");
+  replication::Settings settings{.self = copy_at(self_),
+                                 .copies = static_cast<std::uint32_t>(spec_.copies.size()),
+                                 .pinned = spec_.pinned,
+                                 .origin = options_.origin,
+                                 .heartbeat = spec_.heartbeat(),
+                                 .election_timeout = election_timeout(spec_),
+                                 .seed = options_.seed,
+                                 .names = options_.node_names,
+                                 .uses_spare_time = true};
   settings.may_drop_log = [this] { return has_kept_incidents(); };
-  consensus_ = replication::make_consensus(
-      settings, log,
-      [this](replication::CopyId to, ByteView head, const SharedBytes& body) {
-        send_to_copy(to, head, body);
-      },
-      monotonic());
+  return replication::make_consensus(settings, log_, std::bind_front(&Replica::send_to_copy, this),
+                                     monotonic());
 }
 
 replication::CopyId Replica::copy_at(WorkerAddress address) const {
@@ -99,7 +79,7 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   }
   const Duration now = monotonic();
   consensus_->receive(copy, message, now);
-  if (consensus_->leader() == copy) heard_leader_at_ = now;
+  if (consensus_->leader() == copy) standby_.on_leader_heard(now);
   step_down_if_deposed();
 }
 
@@ -110,7 +90,7 @@ void Replica::on_peer_connected(WorkerAddress peer) {
 void Replica::on_peer_lost(WorkerAddress peer) {
   const replication::CopyId copy = copy_at(peer);
   if (halted_ || peer == self_ || copy == none) return;
-  if (consensus_->leader() == copy) stand_by_until_ = monotonic() + stay_ready_for;
+  if (consensus_->leader() == copy) standby_.on_leader_suspected(monotonic());
   consensus_->suspect(copy, monotonic());
 }
 
@@ -174,10 +154,10 @@ Duration Replica::poll(Time heard) {
   if (halted_) return forever;
   const Duration now = monotonic();
   if (now > began) allow_for_slow_call(now - began);
-  if (now >= housekeeping_at_) keep_house(now);
-  if (trim_as_of_) trim();
-  if (!leader_ && suspects_leader_at() > now) wake = std::min(wake, suspects_leader_at());
-  return std::min(wait, std::max(std::min(wake, housekeeping_at_), now) - now);
+  if (now >= housekeeper_.due_at()) keep_house(now);
+  housekeeper_.trim(incidents_, rebuilder_);
+  if (!leader_ && standby_.suspects_leader_at() > now) wake = std::min(wake, standby_.suspects_leader_at());
+  return std::min(wait, std::max(std::min(wake, housekeeper_.due_at()), now) - now);
 }
 
 // Whoever took over meanwhile is now in the same slow call. Deposing it too would go on for ever.
@@ -186,68 +166,9 @@ void Replica::allow_for_slow_call(Duration lasted) {
   if (lasted > timeout) consensus_->be_patient(std::min<Duration>(3 * timeout + lasted / 4, 3s));
 }
 
-// A takeover that was cut short has replayed entries that may since have been replaced.
-bool Replica::fits_log(const Replayer& replayer) const {
-  const Index fed = replayer.next() - 1;
-  if (replayer.next() < log_.first()) return false;
-  return !replayer.last_term() || (fed <= log_.last() && log_.term_at(fed) == replayer.last_term());
-}
-
-bool Replica::replay_through(Index last) {
-  if (replayer_ && !fits_log(*replayer_)) replayer_.reset();
-  try {
-    if (!replayer_) {
-      const Round* round = rounds_.latest(log_);
-      if (round == nullptr || round->replay_from() < log_.first()) return false;
-      replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_);
-      replayer_made_at_ = log_.last();
-    }
-    const Duration began = monotonic();
-    for (std::size_t bytes = 0; replayer_->next() <= last;) {
-      if (bytes >= replay_bytes_per_poll || monotonic() - began >= replay_slice) return true;
-      const std::optional<storage::Entry> entry = log_.read(replayer_->next());
-      if (!entry) break;
-      if (!replayer_->can_use(*entry)) {
-        replayer_.reset();
-        break;
-      }
-      replayer_->feed(*entry);
-      bytes += entry->payload->size();
-      if (honour_releases(entry->index)) {
-        replayer_.reset();
-        return true;
-      }
-    }
-  } catch (const std::exception& error) {
-    halt(fmt::format("entry {} of its log cannot be replayed: {}",
-                     replayer_ ? replayer_->next() : log_.last(), error.what()));
-  }
-  return false;
-}
-
-Duration Replica::suspects_leader_at() const { return heard_leader_at_ + 2 * heartbeat_of(spec_); }
-
-bool Replica::honour_releases(Index index) {
-  bool afresh = false;
-  for (const std::uint32_t federate : replayer_->released()) {
-    const auto bar = barred_at_.find(federate);
-    if (bar == barred_at_.end()) {
-      afresh |= index > replayer_made_at_;
-    } else if (index > bar->second) {
-      barred_at_.erase(bar);
-      barred_.erase(federate);
-      observer_.unbarred(spec_, federate);
-      afresh = true;
-    }
-  }
-  return afresh;
-}
-
 void Replica::bar(std::uint32_t federate, std::string reason) {
   if (leader_) leader_->quarantine(federate, reason);
-  if (replayer_ && !replayer_->state().broken.contains(federate)) replayer_.reset();
-  barred_[federate] = std::move(reason);
-  barred_at_[federate] = log_.last();
+  rebuilder_.bar(federate, std::move(reason));
 }
 
 bool Replica::has_joined() const {
@@ -256,7 +177,7 @@ bool Replica::has_joined() const {
 }
 
 void Replica::set_hurried(bool hurried) {
-  hurried_ = hurried;
+  standby_.set_hurried(hurried);
   // A shard that can fail over keeps both followers current.
   consensus_->set_hurried(leader_ ? spec_.pinned && is_far_behind() : hurried);
 }
@@ -277,36 +198,20 @@ bool Replica::feed_lagging_copies() {
 
 bool Replica::stand_by() {
   if (halted_ || consensus_->leading()) return false;
-
-  const Duration now = monotonic();
-  // A leader with no entry yet is still replaying. If that outlasts its term, the next must not start afresh.
-  const bool unserved = log_.term_at(log_.last()) < consensus_->term();
-  if ((now >= suspects_leader_at() || unserved) && !spec_.pinned) stand_by_until_ = now + stay_ready_for;
-  // The planned leader gets the shard back as soon as it is ready, so it replays unless it has enough to do.
-  const bool planned = self_ == spec_.copies.front();
-  const bool wants_it_back = planned && (!hurried_ || spec_.pinned);
-  if (!wants_it_back && now >= stand_by_until_ && !consensus_->is_heir()) {
-    replayer_.reset();
-    consensus_->set_ready_to_lead(!planned);
-    consensus_->set_cold(true);
-    return false;
-  }
-  const bool more = replay_through(consensus_->committed());
-  const bool ready = replayer_ && replayer_->next() + ready_within > consensus_->committed();
-  consensus_->set_ready_to_lead(ready || consensus_->is_heir());
-  consensus_->set_cold(!replayer_ || more);
+  const bool more = standby_.poll(monotonic());
+  if (rebuilder_.failure()) halt(*rebuilder_.failure());
   return more;
 }
 
 bool Replica::take_over() {
   leader_term_ = consensus_->term();
-  if (replay_through(log_.last())) return true;
-  if (halted_ || !replayer_ || replayer_->next() <= log_.last()) return false;
-  const Round* round = rounds_.latest(log_);
-  if (round == nullptr) return false;
-  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,     trimmer_,
+  if (rebuilder_.replay_through(log_.last())) return true;
+  if (rebuilder_.failure()) halt(*rebuilder_.failure());
+  std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
+  if (!rebuilt) return false;
+  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,     housekeeper_.trimmer(),
                   *consensus_, clock_,     network_, observer_,        counters_};
-  leader_ = std::make_unique<Leader>(seat, std::move(replayer_), *round);
+  leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
   return true;
@@ -337,23 +242,12 @@ bool Replica::has_kept_incidents() {
 void Replica::halt(const std::string& reason) {
   halted_ = reason;
   step_down();
-  replayer_.reset();
+  rebuilder_.abandon();
   observer_.halted(spec_, reason);
 }
 
-void Replica::trim() {
-  const Round* round = lasting_rounds_.as_of(log_, *trim_as_of_);
-  if (round == nullptr) return;
-  trim_as_of_.reset();
-  // Starting again from newer snapshots is quicker than replaying up to them.
-  if (replayer_ && replayer_->next() < round->replay_from()) replayer_.reset();
-  trimmer_.trim(*round, incidents_.needed_from(), clock_.local());
-}
-
 void Replica::keep_house(Duration now) {
-  housekeeping_at_ = now + housekeeping_period;
-  // A later entry can still be lost, and the one before it may need an older round.
-  trim_as_of_ = std::min(consensus_->committed(), log_.synced());
+  housekeeper_.inspect(now, consensus_->committed());
   // With other copies this can end, when an operator vouches for one of them.
   const replication::Status copy = consensus_->status();
   if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {
@@ -361,11 +255,6 @@ void Replica::keep_house(Duration now) {
     observer_.warn(spec_, copy.detail);
   }
   if (serving_) leader_->apply_quota();
-  if (!std::exchange(disk_full_, log_.disk_full()) && disk_full_)
-    observer_.warn(spec_, "its disk is full, so this copy saves nothing more until there is room");
-  if (!std::exchange(at_quota_, trimmer_.at_quota()) && at_quota_)
-    observer_.warn(spec_,
-                   trimmer_.describe_quota() + ", so new ingress is refused; nothing saved is dropped");
 }
 
 protocol::ShardStatus Replica::status(bool brief) const {
@@ -381,7 +270,7 @@ protocol::ShardStatus Replica::status(bool brief) const {
                                .stored_bytes = log_.stored_bytes()};
   status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
   status.serving = leader_ && leader_->serving();
-  status.quota_bytes = trimmer_.quota();
+  status.quota_bytes = housekeeper_.trimmer().quota();
   status.disk_full = log_.disk_full();
   for (const replication::CopyId behind : copy.behind) status.behind.push_back(spec_.copies[behind].node);
   if (leader_) leader_->describe(status, brief);

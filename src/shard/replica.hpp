@@ -4,14 +4,15 @@
 #include <memory>
 #include <set>
 
+#include "shard/housekeeper.hpp"
 #include "shard/incident_keeper.hpp"
 #include "shard/leader.hpp"
-#include "shard/trimmer.hpp"
+#include "shard/standby.hpp"
 
 namespace tw::shard {
 
-/// One copy of one shard. A follower only stores the log, until it may have to lead: then it replays from the
-/// last snapshots, while the election is still to come.
+/// One copy of one shard. It passes frames to its parts, and makes or drops a Leader as the consensus
+/// decides.
 class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
@@ -56,30 +57,22 @@ class Replica {
   Duration monotonic() { return clock_.source().monotonic(); }
   [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
   void send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body);
+  std::unique_ptr<replication::Consensus> make_consensus();
   /// Replays a little as a follower. Returns whether there is more.
   bool stand_by();
   Duration poll_consensus();
   void step_down_if_deposed();
   void allow_for_slow_call(Duration lasted);
-  [[nodiscard]] bool fits_log(const Replayer& replayer) const;
-  /// Returns whether it stopped only to let other work run.
-  bool replay_through(Index last);
-  /// Returns whether the entry just replayed gives a broken federate another chance.
-  bool honour_releases(Index index);
   /// Returns whether it should be called again at once.
   bool take_over();
-  [[nodiscard]] Duration suspects_leader_at() const;
   [[nodiscard]] bool can_hand_over() const;
   bool has_kept_incidents();
   void halt(const std::string& reason);
-  void trim();
   void keep_house(Duration now);
 
   const ShardSpec& spec_;
   WorkerAddress self_;
   ReplicaOptions options_;
-  const abi::Catalog& catalog_;
-  Shelf& shelf_;
   storage::Log& log_;
   HostClock& clock_;
   Network& network_;
@@ -87,29 +80,18 @@ class Replica {
   Counters counters_;
   Bytes frame_;
   std::unique_ptr<replication::Consensus> consensus_;
-  RoundFinder rounds_;
-  RoundFinder lasting_rounds_;
-  Trimmer trimmer_;
+  Rebuilder rebuilder_;
+  Standby standby_;
+  Housekeeper housekeeper_;
   IncidentKeeper incidents_;
-  std::unique_ptr<Replayer> replayer_;
-  Index replayer_made_at_ = 0;  // The end of the log at that time.
-  order::Barred barred_;
-  std::map<std::uint32_t, Index> barred_at_;  // Only a release after this entry lifts the bar.
   std::unique_ptr<Leader> leader_;
   Index last_round_ = 0;  // Known from the log alone to be committed.
-  Duration heard_leader_at_;
-  Duration stand_by_until_ = Duration::min();
   Term leader_term_ = 0;
   bool serving_ = false;
-  bool hurried_ = false;
   bool retiring_ = false;
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
-  Duration housekeeping_at_ = Duration::min();
-  std::optional<Index> trim_as_of_;
   bool stalled_ = false;
-  bool at_quota_ = false;
-  bool disk_full_ = false;
   std::optional<std::string> halted_;
 };
 

@@ -16,6 +16,7 @@ Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Cl
 Worker::~Worker() = default;
 
 void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
+  order::check_types(spec, catalog_);
   clock_.wound_watch().declare(spec.max_skew);
   replicas_[spec.id] =
       std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_, network_, observer_);

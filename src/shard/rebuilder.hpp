@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/clock.hpp"
+#include "shard/environment.hpp"
+#include "shard/replayer.hpp"
+
+namespace tw::shard {
+
+/// Replays a copy's log from its last round, a portion at a time, and starts again whenever the log or the
+/// set of barred federates has changed under it.
+class Rebuilder {
+ public:
+  struct Rebuilt {
+    std::unique_ptr<Replayer> replayer;
+    const Round& round;
+  };
+
+  Rebuilder(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, Clock& clock,
+            Observer& observer)
+      : spec_(spec), catalog_(catalog), shelf_(shelf), log_(log), clock_(clock), observer_(observer) {}
+
+  /// Returns whether it stopped only to let other work run.
+  bool replay_through(Index last);
+  /// The entry that it wants next, if a replay is under way.
+  [[nodiscard]] std::optional<Index> next() const;
+  /// Hands the state over, if the whole log has been replayed.
+  std::optional<Rebuilt> finish();
+  void abandon() { replayer_.reset(); }
+  /// Why the log cannot be replayed at all.
+  [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+
+  /// Runs none of that federate's code until the log holds a later release.
+  void bar(std::uint32_t federate, std::string reason);
+
+ private:
+  [[nodiscard]] bool fits_log() const;
+  bool begin();
+  bool replay_portion(Index last);
+  /// Returns whether the entry just replayed gives a broken federate another chance.
+  bool honour_releases(Index index);
+
+  const ShardSpec& spec_;
+  const abi::Catalog& catalog_;
+  Shelf& shelf_;
+  storage::Log& log_;
+  Clock& clock_;
+  Observer& observer_;
+  RoundFinder rounds_;
+  std::unique_ptr<Replayer> replayer_;
+  Index begun_at_ = 0;  // The end of the log at that time.
+  order::Barred barred_;
+  std::map<std::uint32_t, Index> barred_at_;  // Only a release after this entry lifts the bar.
+  std::optional<std::string> failure_;
+};
+
+}  // namespace tw::shard
