@@ -1,0 +1,75 @@
+#include "node/witness.hpp"
+
+#include "base/text.hpp"
+#include "node/logging.hpp"
+#include "skew/text.hpp"
+
+namespace tw::node {
+
+void Witness::start() {
+  if (!around_.options.releases.empty()) releases_.emplace(around_.options.releases);
+}
+
+void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag) {
+  const Time now = clock_.unskewed();
+  recorder_.released(shard, federate, now - tag.time);
+  if (!releases_) return;
+  try {
+    releases_->record({shard.id, federate, tag.time, now});
+  } catch (const std::exception& error) {
+    spdlog::warn("release times are no longer recorded, so the report will count misses: {}", error.what());
+    releases_.reset();
+  }
+}
+
+void Witness::timed_out(const ShardSpec& shard, const history::Timeout& timeout) {
+  ++recorder_.of_class(shard, timeout.federate).timeouts;
+}
+
+void Witness::tardy(const ShardSpec& shard, const history::Tardy& tardy) {
+  ++recorder_.of_class(shard, tardy.federate).tardy.at(static_cast<std::size_t>(tardy.verdict));
+}
+
+void Witness::overran(const ShardSpec& shard, const history::Overrun& overrun) {
+  ++recorder_.of_class(shard, overrun.federate).overruns.at(static_cast<std::size_t>(overrun.cause));
+}
+
+void Witness::serving(const ShardSpec& shard, bool serving) {
+  spdlog::info("{} shard {}", serving ? "leads" : "no longer leads", shard.id);
+  around_.overseer.shard_serving(shard.id, serving);
+}
+
+void Witness::stop_requested(const ShardSpec& shard, std::uint32_t federate) {
+  spdlog::info("{} asks the federation to stop", shard.federates[federate].name);
+  around_.overseer.stop_requested();
+}
+
+void Witness::quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) {
+  spdlog::error("{} is quarantined at {}: {}", shard.federates[quarantine.federate].name,
+                to_text(quarantine.tag), quarantine.reason);
+}
+
+void Witness::unbarred(const ShardSpec& shard, std::uint32_t federate) {
+  around_.containment.legacy().pardon(shard.federates[federate].id);
+}
+
+void Witness::warn(const ShardSpec& shard, const std::string& text) {
+  spdlog::warn("shard {}: {}", shard.id, text);
+}
+
+void Witness::clock_alarm(const skew::Alarm& alarm) {
+  const Cluster& cluster = around_.station.cluster;
+  spdlog::log(alarm.raised ? spdlog::level::warn : spdlog::level::info,
+              "{}: {} is {} this host, {} max_skew of {}", alarm.raised ? "clock alarm" : "clock alarm over",
+              cluster.nodes.at(alarm.peer.node).name, skew::to_text(alarm.peer.offset),
+              alarm.raised ? "past" : "within", to_text(cluster.max_skew));
+}
+
+void Witness::clock_far_off(bool far_off) {
+  if (!far_off) return spdlog::info("this host's clock is near its peers' again, so it goes back to work");
+  spdlog::error(
+      "this host's clock is more than {} from most of its peers', so it does no work until that is set right",
+      to_text(skew::far_off));
+}
+
+}  // namespace tw::node
