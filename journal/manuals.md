@@ -35,11 +35,15 @@ The bridge also says now when the broker shortens its session's life (untested, 
 | Option | Why not |
 |---|---|
 | Put a hash of the first line into the session's name | It needs no stored change. But it misses a difference further on, and certificates name sessions. |
-| A sum of hashes, with `earlier` receipts held until it has been checked | I built this first. The port's own driver writes a line and waits for its receipt, so it would have hung, as would any such program. |
-| **The first item's hash and the sum**, with receipts at once | New input almost always differs in its first line, and fails before any receipt. Anything else fails at the last saved line, or at the end if it is shorter. |
+| The first item's hash and the sum, with receipts at once | I chose this first, because a program that writes a line and waits for its receipt goes on working. But input that differed only in its middle got receipts, and failed afterwards. |
+| A hash for each item | It would serve both, but a session's record would grow without end. The log has the items only for the replay window. |
+| **The first item's hash and the sum, with the other receipts held until the sum is checked** | No receipt is ever wrong. A program that waits for each receipt must first give again all that it gave before, as the port's driver now does. |
 
 A sum can be kept as a delta in each record, and follows its port through a change. Only a publisher that `replays` is hashed, so a gateway pays one byte for each port in a record.
-What remains: input that differs only in its middle gets `earlier` receipts before the failure, and a port on which a refused message was skipped is not compared.
+
+Holding back `on_saved` was not enough, since a `flush` that returns is a receipt too. Waiting there would never end, so it throws and says how many messages are missing.
+The test found a second wrong receipt: a port with no digest was passed over as saved, even for the very message that had been refused. Such a replay now fails, or with `on_refused` gets no receipts.
+What remains: a sum does not see order, so saved lines that come again in another order pass. Each of them was saved. A replay's held receipts take memory until its last line.
 
 ## One copy from the broker
 

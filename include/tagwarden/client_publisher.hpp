@@ -35,8 +35,9 @@ struct PublisherOptions {
   /// older one. If it is empty, the session ends with the publisher.
   std::string session;
   /// The program sends the session's messages again from the first, in the same order, and those that are
-  /// already saved are passed over. If they differ from those, the publisher fails, at the first or
-  /// else the last of them. Without this, every message is a new one.
+  /// already saved are passed over. They count as saved only once all of a port's have come again and proved
+  /// equal, so wait for none before that. If they differ, the publisher fails. Without this, every message is
+  /// a new one.
   bool replays = false;
   /// The most that waits to be saved, for each shard.
   std::size_t window_bytes = std::size_t{4} << 20U;
@@ -44,7 +45,7 @@ struct PublisherOptions {
   // These run on the client's thread, in order for each port. They must not block or throw.
   std::function<void(Receipt)> on_saved;
   /// With this, a refused message is skipped. Without, it fails the publisher: nothing after it is saved on
-  /// that shard, and later calls throw MessageRefused.
+  /// that shard, and later calls throw MessageRefused. A replay that cannot be compared is likewise skipped.
   std::function<void(const MessageRefused&)> on_refused;
 };
 
@@ -107,8 +108,9 @@ class Publisher {
   }
   std::uint64_t end_stream(const RawPort& port) { return advance(port, Tag::never()); }
 
-  /// Every number up to this one is saved, or was given to `on_refused`.
+  /// Every number up to this one is saved, or was skipped because there is an `on_refused`.
   [[nodiscard]] virtual std::uint64_t saved() const = 0;
+  /// Throws ClientError, and does not wait, if that needs more of a replay than has been sent.
   virtual void wait_saved(std::uint64_t number) = 0;
   /// Waits until all that was sent is saved.
   virtual void flush() = 0;

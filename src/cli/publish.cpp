@@ -38,7 +38,9 @@ class Receipts {
                                          lines_.extract(receipt.number).mapped(), receipt.earlier);
     std::fputs(text.c_str(), stdout);
     std::fflush(stdout);
-    passed_over_ += receipt.earlier ? 1 : 0;
+    // A program that waits for each receipt before it writes the next line would otherwise hang in silence.
+    if (receipt.earlier && passed_over_++ == 0)
+      remark("this session has saved lines before. Their receipts wait until all of them have come again");
   }
 
   std::uint64_t passed_over() {
@@ -76,12 +78,9 @@ class Publication {
       publisher_->flush();
     } catch (const MessageRefused& refused) {
       throw Error("line {}: refused: {}", receipts_.line_of(refused.number), refused.what());
-    }
-    if (!bad_line && !publisher_->replay_confirmed()) {
-      throw Error(
-          "session \"{}\" has saved more lines than came now, or another program's. These cannot be compared "
-          "with them, and may not be saved. Give the whole input again, or a new name for new input",
-          options_.session);
+    } catch (const ClientError& error) {
+      if (bad_line && *bad_line != error.what()) remark(fmt::format("line {}: {}", lines.line(), *bad_line));
+      throw;
     }
     if (receipts_.passed_over() > 0) {
       remark(fmt::format("session \"{}\" had already saved {} of the lines, so they were not sent again",

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t frame_target_bytes = std::size_t{128} << 10U;
 /// Past this many, items gather into larger frames, which spares the node packets.
 constexpr std::size_t max_frames_under_way = 16;
+constexpr std::size_t replayed_receipts_at_once = 4096;
 
 /// An encoded Request that holds a Publish, up to its first item.
 struct PublishHead {
@@ -38,16 +39,26 @@ void Outbox::add(std::uint64_t number, const protocol::ItemView& item) {
 void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier) {
   if (earlier.passed.items == 0) ++ports_in_doubt_;
   earlier.passed.add({item.federate, 1, protocol::digest_of(item)});
-  const bool is_last = earlier.passed.items == earlier.saved.items;
   const std::optional<history::ItemsDigest>& saved = earlier.saved.digest;
+  if (!saved && skips_) return;
+  const bool is_last = earlier.passed.items == earlier.saved.items;
   const history::ItemsDigest passed = earlier.passed.digest.value();
-  if (saved && (passed.first != saved->first || (is_last && passed.sum != saved->sum))) {
+  if (!saved || passed.first != saved->first || (is_last && passed.sum != saved->sum)) {
     differing_port_ = item.federate;
     differing_number_ = number;
     return;
   }
-  if (is_last && saved) --ports_in_doubt_;
-  passed_.push_back(number);
+  // Only the first item has a hash of its own. The others are known to be equal once their sum is.
+  if (earlier.passed.items == 1 || is_last) {
+    passed_.push(number);
+  } else {
+    if (earlier.held.empty()) doubts_[number] = item.federate;
+    earlier.held.push_back(number);
+  }
+  if (!is_last) return;
+  --ports_in_doubt_;
+  if (!earlier.held.empty()) doubts_.erase(earlier.held.front());
+  for (const std::uint64_t held : std::exchange(earlier.held, {})) passed_.push(held);
 }
 
 void Outbox::add_again() {
@@ -59,9 +70,19 @@ void Outbox::add_again() {
 std::optional<std::uint64_t> Outbox::oldest() const {
   std::optional<std::uint64_t> oldest = number_at(first_);
   const auto include = [&](std::uint64_t number) { oldest = std::min(number, oldest.value_or(number)); };
-  if (!passed_.empty()) include(passed_.front());
+  if (!passed_.empty()) include(passed_.top());
   if (differing_port_) include(differing_number_);
   return oldest;
+}
+
+std::optional<Outbox::Doubt> Outbox::oldest_doubt() const {
+  if (doubts_.empty()) return std::nullopt;
+  const auto [number, federate] = *doubts_.begin();
+  return Doubt{number, federate, earlier_.at(federate).passed.items};
+}
+
+bool Outbox::can_compare(std::uint32_t federate) const {
+  return earlier_.at(federate).saved.digest.has_value();
 }
 
 std::uint64_t Outbox::saved_earlier(std::uint32_t federate) const {
@@ -70,9 +91,9 @@ std::uint64_t Outbox::saved_earlier(std::uint32_t federate) const {
 }
 
 void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& ports) {
-  if (!saved_earlier_) {
-    saved_earlier_ = ever_sent_ = saved;
-    if (!replays_ || !ports.empty()) first_ = saved + 1;
+  if (!std::exchange(ever_opened_, true)) {
+    ever_sent_ = saved;
+    first_ = saved + 1;
     for (const history::PortCount& port : ports) earlier_[port.federate] = {port};
     if (replays_) add_again();
   }
@@ -90,12 +111,14 @@ void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& 
 void Outbox::saved(std::uint64_t through) { saved_ = std::max(saved_, std::min(through, ever_sent_)); }
 
 void Outbox::settle(std::vector<Receipt>& receipts) {
-  for (const std::uint64_t number : passed_) receipts.push_back({number, true});
-  passed_.clear();
+  for (std::size_t given = 0; !passed_.empty(); ++given, passed_.pop()) {
+    if (given == replayed_receipts_at_once) return;
+    receipts.push_back({passed_.top(), true});
+  }
   for (; !entries_.empty() && first_ <= saved_; ++first_) {
     const Entry entry = entries_.front();
     entries_.pop_front();
-    if (!entry.skipped) receipts.push_back({entry.number, first_ <= *saved_earlier_});
+    if (!entry.skipped) receipts.push_back({entry.number});
     head_ += entry.size;
     if (sent_entries_ > 0) {
       --sent_entries_;

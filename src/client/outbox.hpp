@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <queue>
 #include <vector>
 
 #include "protocol/client_frames.hpp"
@@ -16,7 +17,15 @@ namespace tw::client {
 /// session, which is the one on the wire.
 class Outbox {
  public:
-  explicit Outbox(bool replays) : replays_(replays) {}
+  /// With `skips`, a number may go without a receipt, as one does whose replay cannot be compared.
+  explicit Outbox(bool replays, bool skips = false) : replays_(replays), skips_(skips) {}
+
+  /// A port whose replay has begun, and is still too short to be compared.
+  struct Doubt {
+    std::uint64_t number = 0;  // The first whose receipt is held back.
+    std::uint32_t federate = 0;
+    std::uint64_t passed = 0;
+  };
 
   void add(std::uint64_t number, const protocol::ItemView& item);
 
@@ -27,6 +36,8 @@ class Outbox {
 
   /// Removes the items that are saved, and appends their receipts.
   void settle(std::vector<Receipt>& receipts);
+  /// A long replay's receipts take several calls of `settle`, so that the link is served in between.
+  [[nodiscard]] bool owes_receipts() const { return !passed_.empty(); }
 
   /// Appends one frame of unsent items, unless there are none or enough frames are under way. Settle first.
   bool take_frame(Bytes& out);
@@ -38,13 +49,17 @@ class Outbox {
   /// Drops that item and all after it.
   void truncate(std::uint64_t place);
 
+  /// The lowest number that waits for the shard or for `settle`. Those in doubt wait for the user.
   [[nodiscard]] std::optional<std::uint64_t> oldest() const;
+  [[nodiscard]] std::optional<Doubt> oldest_doubt() const;
   [[nodiscard]] std::size_t bytes() const { return bytes_.size() - head_ + entries_.size() * sizeof(Entry); }
-  [[nodiscard]] bool ever_opened() const { return saved_earlier_.has_value(); }
+  [[nodiscard]] bool ever_opened() const { return ever_opened_; }
   /// What the session had saved on a port when this publisher first opened it.
   [[nodiscard]] std::uint64_t saved_earlier(std::uint32_t federate) const;
 
-  /// A port whose replay has turned out to differ from what is saved. The outbox then takes nothing more.
+  [[nodiscard]] bool can_compare(std::uint32_t federate) const;
+  /// A port whose replay differs from what is saved, or cannot be compared. The outbox then takes nothing
+  /// more.
   [[nodiscard]] std::optional<std::uint32_t> differing_port() const { return differing_port_; }
   /// Each port that was passed over at all has been compared in full, and none differs.
   [[nodiscard]] bool replay_confirmed() const { return ports_in_doubt_ == 0; }
@@ -59,24 +74,27 @@ class Outbox {
   struct Earlier {
     history::PortCount saved;
     history::PortCount passed;
+    std::vector<std::uint64_t> held;  // Numbers that get receipts if the whole replay proves equal.
   };
 
   void pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier);
   void add_again();
 
   bool replays_;
+  bool skips_;
   // A replay is passed over port by port, since a change may have brought ports together from several shards.
   std::map<std::uint32_t, Earlier> earlier_;
   std::size_t ports_in_doubt_ = 0;
   std::optional<std::uint32_t> differing_port_;
   std::uint64_t differing_number_ = 0;
-  std::vector<std::uint64_t> passed_;  // Numbers whose receipts are owed.
+  std::map<std::uint64_t, std::uint32_t> doubts_;  // The ports that hold numbers, by their first.
+  std::priority_queue<std::uint64_t, std::deque<std::uint64_t>, std::greater<>> passed_;  // Owed receipts.
   std::deque<Entry> entries_;
   Bytes bytes_;  // The encoded items, from `head_` on.
   std::size_t head_ = 0;
   std::uint64_t first_ = 1;  // The place of the first entry.
   std::uint64_t saved_ = 0;
-  std::optional<std::uint64_t> saved_earlier_;
+  bool ever_opened_ = false;
   std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.
   std::size_t sent_entries_ = 0;
   std::size_t sent_bytes_ = 0;

@@ -47,12 +47,18 @@ std::vector<std::uint64_t> settle(Outbox& outbox, bool earlier = false) {
   return numbers;
 }
 
+history::PortCount saved_items(std::initializer_list<std::uint64_t> values) {
+  history::PortCount count{.federate = 3};
+  for (const std::uint64_t value : values) count.add({3, 1, protocol::digest_of(item(value))});
+  return count;
+}
+
 // After a change, one shard may have two ports of which only the second had saved anything.
 TEST(Outbox, AReplayIsPassedOverPortByPort) {
   Outbox outbox{true};
   outbox.add(1, {.federate = 7, .progress = Tag{}});
   outbox.add(2, item(20));
-  outbox.opened(2, {{.federate = 3, .items = 2}});
+  outbox.opened(2, {saved_items({20, 30})});
   outbox.add(3, item(30));
   outbox.add(4, item(40));
   EXPECT_EQ(outbox.oldest(), 1U);
@@ -84,12 +90,27 @@ TEST(Outbox, NewMessagesFollowThoseOfAnEarlierPublisher) {
 
 TEST(Outbox, AReplayPassesOverWhatIsSaved) {
   Outbox outbox = with_three(true);
-  outbox.opened(2);
+  outbox.opened(2, {saved_items({2, 4})});
   EXPECT_THAT(settle(outbox, true), ElementsAre(2, 4));
   const Frame frame = *next_frame(outbox);
   EXPECT_EQ(frame.first_number, 3);
   ASSERT_EQ(frame.items.size(), 1);
   EXPECT_EQ(frame.items[0].payload, to_bytes(std::uint64_t{6}));
+}
+
+TEST(Outbox, AReplaysReceiptsWaitForItsComparison) {
+  for (const std::uint64_t middle : {4, 5}) {
+    Outbox outbox = with_three(true);
+    outbox.opened(4, {saved_items({2, middle, 6, 8})});
+    EXPECT_THAT(settle(outbox, true), ElementsAre(2));
+    EXPECT_EQ(outbox.oldest_doubt()->number, 4U);
+    outbox.add(8, item(8));
+    const bool equal = middle == 4;
+    EXPECT_EQ(settle(outbox, true),
+              (equal ? std::vector<std::uint64_t>{4, 6, 8} : std::vector<std::uint64_t>{}));
+    EXPECT_NE(outbox.differing_port().has_value(), equal);
+    EXPECT_NE(outbox.oldest_doubt().has_value(), equal);
+  }
 }
 
 TEST(Outbox, ASkippedItemKeepsItsPlaceAndGetsNoReceipt) {

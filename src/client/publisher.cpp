@@ -42,16 +42,21 @@ void check(const RawPort& port, const Outgoing& message) {
 
 /// The session on one shard.
 struct Lane {
-  explicit Lane(bool replays) : outbox(replays) {}
+  explicit Lane(const PublisherOptions& options) : outbox(options.replays, options.on_refused != nullptr) {}
 
-  /// The lowest number that the user has not yet been told is saved.
+  /// The lowest number that the user has not yet been told is saved, but for those in doubt.
   [[nodiscard]] std::uint64_t unsaved() const {
     return std::min({reporting, outbox.oldest().value_or(no_number), refused});
   }
 
+  [[nodiscard]] std::uint64_t in_doubt() const {
+    const std::optional<Outbox::Doubt> doubt = outbox.oldest_doubt();
+    return doubt ? doubt->number : no_number;
+  }
+
   /// Nothing more will be saved.
   [[nodiscard]] bool dead() const {
-    return failure && reporting == no_number && (broken || !outbox.oldest());
+    return failure && reporting == no_number && !outbox.owes_receipts() && (broken || !outbox.oldest());
   }
 
   Outbox outbox;
@@ -130,7 +135,8 @@ class SessionPublisher final : public Publisher {
   [[nodiscard]] std::uint64_t saved() const override {
     const std::scoped_lock lock(mutex_);
     std::uint64_t through = numbered_;
-    for (const auto& [shard, lane] : lanes_) through = std::min(through, lane.unsaved() - 1);
+    for (const auto& [shard, lane] : lanes_)
+      through = std::min({through, lane.unsaved() - 1, lane.in_doubt() - 1});
     return through;
   }
 
@@ -138,6 +144,15 @@ class SessionPublisher final : public Publisher {
     std::unique_lock lock(mutex_);
     number = std::min(number, numbered_);
     wait_for_lanes(lock, [&](const Lane& lane) { return lane.unsaved() <= number; });
+    const Lane* const doubted = find_lane([&](const Lane& lane) { return lane.in_doubt() <= number; });
+    if (doubted == nullptr) return;
+    if (failure_) std::rethrow_exception(failure_);
+    const Outbox::Doubt doubt = doubted->outbox.oldest_doubt().value();
+    throw ClientError(fmt::format(
+        "session \"{}\" has saved {} messages for {}, and only {} have come again. They can be compared only "
+        "all together: send the rest before waiting for them. New input needs a session of another name",
+        session_, doubted->outbox.saved_earlier(doubt.federate), name_of(*doubted, doubt.federate),
+        doubt.passed));
   }
 
   void flush() override { wait_saved(no_number); }
@@ -224,16 +239,22 @@ class SessionPublisher final : public Publisher {
     return numbered_;
   }
 
+  [[nodiscard]] const std::string& name_of(const Lane& lane, std::uint32_t federate) const {
+    const auto is_it = [&](const Route& each) { return each.lane == &lane && each.federate == federate; };
+    return std::ranges::find_if(routes_, is_it)->name;
+  }
+
   void check_replay(Lane& lane) {
     const std::optional<std::uint32_t> federate = lane.outbox.differing_port();
     if (!federate) return;
-    const auto route = std::ranges::find_if(
-        routes_, [&](const Route& each) { return each.lane == &lane && each.federate == federate; });
+    const bool compared = lane.outbox.can_compare(*federate);
     break_session(
         lane,
-        fmt::format("the messages for {} differ from the {} that it has saved, so none of them counts as "
-                    "saved. New input needs a session of another name",
-                    route->name, lane.outbox.saved_earlier(*federate)));
+        fmt::format("the messages for {} {} the {} that it has saved{}, so they do not count as saved. "
+                    "New input needs a session of another name",
+                    name_of(lane, *federate), compared ? "differ from" : "cannot be compared with",
+                    lane.outbox.saved_earlier(*federate),
+                    compared ? "" : " (their publisher did not set `replays`, or skipped a refused one)"));
   }
 
   void post_pump(Lane& lane) {
@@ -303,7 +324,7 @@ class SessionPublisher final : public Publisher {
   // These run on the hub's thread.
 
   Lane& lane_of(ShardId shard) {
-    const auto [position, added] = lanes_.try_emplace(shard, options_.replays);
+    const auto [position, added] = lanes_.try_emplace(shard, options_);
     Lane& lane = position->second;
     if (!added) return lane;
     lane.link = hub_->link_to(
@@ -391,13 +412,14 @@ class SessionPublisher final : public Publisher {
     receipts_.clear();
     const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
     lane.outbox.settle(receipts_);
-    const bool moved = oldest != lane.outbox.oldest();
+    const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
     Connection* const connection = lane.open && !closing_ ? lane.link->leader() : nullptr;
     while (connection != nullptr && lane.outbox.take_frame(connection->outgoing())) {
     }
     if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
       connection->send(protocol::Request{*lane.question});
     if (moved) lane.reporting = *oldest;
+    if (lane.outbox.owes_receipts()) post_pump(lane);
     lock.unlock();
 
     if (connection != nullptr) connection->flush();
@@ -436,6 +458,8 @@ class SessionPublisher final : public Publisher {
 }  // namespace
 
 std::unique_ptr<Publisher> make_publisher(std::shared_ptr<Hub> hub, PublisherOptions options) {
+  if (protocol::is_nameless(options.session))
+    throw ClientError("a session's name of 33 bytes may not begin with ~, which marks those that have none");
   return std::make_unique<SessionPublisher>(std::move(hub), std::move(options));
 }
 

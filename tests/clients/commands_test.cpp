@@ -63,9 +63,29 @@ TEST_F(Commands, OtherInputUnderAnOldSessionNameIsRefused) {
   expect_bad_input("{\"amount\": 99}\n", again, "for gate differ from the 2");
   EXPECT_EQ(programs_.back().out(), "");
   expect_bad_input("{\"amount\": 1}\n{\"amount\": 99}\n{\"amount\": 99}\n", again, "for gate differ");
-  expect_bad_input("{\"amount\": 1}\n", again, "more lines than came now");
   ASSERT_EQ(publish(std::string{two_charges} + "{\"amount\": 3}\n", again).exit_code(), 0);
   expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 3);
+}
+
+TEST_F(Commands, OnlyLinesThatAreFoundEqualToTheSavedOnesGetReceipts) {
+  launch(1);
+  const auto charges = [](std::initializer_list<int> amounts) {
+    std::string lines;
+    for (const int amount : amounts) lines += json{{"amount", amount}}.dump() + '\n';
+    return lines;
+  };
+  const Arguments options{"gate", "--session=a"};
+  ASSERT_EQ(publish(charges({1, 2, 3, 4}), options).exit_code(), 0);
+  for (const auto& [input, cause] : {std::pair{charges({1, 99, 3, 4, 5}), "for gate differ"},
+                                     {charges({1, 99, 3}), "only 3 have come again"},
+                                     {charges({1, 99}) + "nonsense\n", "line 3"}}) {
+    expect_bad_input(input, options, cause);
+    EXPECT_THAT(column(json_lines(programs_.back().out()), "/line"), testing::Each(1)) << cause;
+  }
+  Program& whole = publish(charges({1, 2, 3, 4, 5}), options);
+  ASSERT_EQ(whole.exit_code(), 0);
+  EXPECT_THAT(column(json_lines(whole.out()), "/line"), ElementsAre(1, 2, 3, 4, 5));
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 5);
 }
 
 TEST_F(Commands, ADurableTailKeepsWhatItsPipeWasNotReadFor) {

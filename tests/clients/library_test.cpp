@@ -18,24 +18,30 @@ TEST_F(Library, ARestartedPublisherGoesOnOrReplays) {
   launch(1);
   Client client = connect();
   const auto subscription = client.subscribe<Balance>(balances);
-  charge(*client.publisher({.session = "till"}), 1, 10);
+  charge(*client.publisher({.session = "day"}), 1, 10);
 
-  const auto second = client.publisher({.session = "till"});
-  EXPECT_EQ(second->saved_earlier(second->port<Charge>("gate")), 10);
-  charge(*second, 11, 20);
+  const auto resumed = client.publisher({.session = "day"});
+  EXPECT_EQ(resumed->saved_earlier(resumed->port<Charge>("gate")), 10);
+  charge(*resumed, 11, 20);
+  const auto unchecked = client.publisher({.session = "day", .replays = true});
+  expect_throw<ClientError>([&] { charge(*unchecked, 1, 30); }, "cannot be compared");
+  EXPECT_EQ(unchecked->saved(), 0);
+
+  const auto second = client.publisher({.session = "till", .replays = true});
+  charge(*second, 21, 10'020);
 
   std::size_t passed_over = 0;
   const auto third = client.publisher({.session = "till", .replays = true, .on_saved = [&](Receipt receipt) {
                                          passed_over += receipt.earlier;
                                        }});
-  charge(*third, 1, 30);
-  EXPECT_EQ(passed_over, 20);
-  EXPECT_EQ(third->saved(), 30);
+  charge(*third, 21, 10'030);
+  EXPECT_EQ(passed_over, 10'000);
+  EXPECT_EQ(third->saved(), 10'010);
   expect_throw<ClientError>([&] { charge(*second, 99, 99); }, "another client has opened");
 
   third->close_session();
-  charge(*client.publisher({.session = "till", .replays = true}), 31, 31);
-  expect_balances(*subscription, 1, 31);
+  charge(*client.publisher({.session = "till", .replays = true}), 10'031, 10'031);
+  expect_balances(*subscription, 1, 10'031);
 }
 
 TEST_F(Library, EachPortOfASessionHasItsOwnCountAndComparison) {
@@ -49,9 +55,11 @@ TEST_F(Library, EachPortOfASessionHasItsOwnCountAndComparison) {
   const auto meter = second->port<Charge>("meter");
   EXPECT_EQ(second->saved_earlier(meter), 1);
   EXPECT_EQ(second->saved_earlier(second->port<Charge>("gate")), 5);
-  charge(*second, 1, 2);
+  expect_throw<ClientError>([&] { charge(*second, 1, 2); }, "only 2 have come again");
+  EXPECT_EQ(second->saved(), 1);
   EXPECT_FALSE(second->replay_confirmed());
   charge(*second, 3, 5);
+  EXPECT_EQ(second->saved(), 5);
   EXPECT_TRUE(second->replay_confirmed());
   second->publish(meter, {1}, Tag{2ms});
   expect_throw<ClientError>([&] { second->flush(); }, "for meter differ");
@@ -61,8 +69,12 @@ TEST_F(Library, ARefusedMessageDoesNotSpoilAReplay) {
   launch(1);
   Client client = connect();
   for (const std::int64_t last : {3, 4}) {
+    std::vector<std::uint64_t> receipts;
     const auto publisher =
-        client.publisher({.session = "till", .replays = true, .on_refused = [](const MessageRefused&) {}});
+        client.publisher({.session = "till",
+                          .replays = true,
+                          .on_saved = [&](Receipt receipt) { receipts.push_back(receipt.number); },
+                          .on_refused = [](const MessageRefused&) {}});
     const auto meter = publisher->port<Charge>("meter");
     publisher->publish(meter, {1}, Tag{1ms});
     publisher->publish(meter, {99}, Tag{1ms});
@@ -71,6 +83,7 @@ TEST_F(Library, ARefusedMessageDoesNotSpoilAReplay) {
     publisher->flush();
     // The second time, nothing that was passed over could be compared.
     EXPECT_EQ(publisher->replay_confirmed(), last == 3);
+    EXPECT_EQ(receipts, (last == 3 ? std::vector<std::uint64_t>{1, 3, 4} : std::vector<std::uint64_t>{5}));
   }
   expect_balances(*client.subscribe<Balance>({.ports = {"metered"}, .from_start = true}), 1, 4);
 }

@@ -34,6 +34,7 @@ class Home:
         self.folder = data / "port"
         self.statements = self.folder / "statements.jsonl"
         self.was_suspended = self.folder / "was-suspended"  # It exists if any run has been.
+        self.gate_marks = self.folder / "gate-marks"  # A byte for each gate event that was ever sent.
         self._settings = self.folder / "settings.json"
         self._reports = self.folder / "reports"
         self._reports.mkdir(parents=True, exist_ok=True)
@@ -46,6 +47,7 @@ class Home:
         """A port that exists keeps its settings, and refuses other ones."""
         if not (self._settings.exists() and (self.data / "cluster.toml").exists()):
             settings = Settings(**asked)
+            self.gate_marks.write_bytes(b"")
             self._settings.write_text(json.dumps(dataclasses.asdict(settings)))
             return settings
         stored = dataclasses.asdict(Settings(**json.loads(self._settings.read_text())))

@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import dataclasses
+import itertools
 import json
 import os
 import signal
@@ -36,6 +37,7 @@ class Clients:
         self._layout = layout
         self._launched_ns = launched_ns
         self._saved_after_ns: list[int] = []  # By gate event: when its receipt came, from the launch.
+        self._marks = home.gate_marks
         self._log = home.folder / "clients.log"
         connect = ["--cluster", home.data / "cluster.toml", "--timeout", "1d"]
         with home.statements.open("a") as statements, self._log.open("w") as log:
@@ -46,18 +48,24 @@ class Clients:
         self._feeder.start()
 
     def _feed_gate(self) -> None:
-        """It always begins with the first event. The session passes over those that are already saved."""
+        """It begins with all the events of earlier runs, which the session compares with the saved ones
+        before it gives their receipts. After that, each event waits for the receipt of the one before."""
         lines, receipts = self._publish.stdin, self._publish.stdout
         assert lines and receipts
-        with contextlib.suppress(BrokenPipeError), lines:
-            while True:
-                event = gate_event(self._layout, len(self._saved_after_ns) + 1)
+        with contextlib.suppress(BrokenPipeError), lines, self._marks.open("ab", buffering=0) as marks:
+            sent_earlier = marks.tell()
+            for number in itertools.count(1):
+                if number > sent_earlier:
+                    marks.write(b".")
+                event = gate_event(self._layout, number)
                 print(json.dumps(dataclasses.asdict(event)), file=lines, flush=True)
-                if not (receipt := receipts.readline()):
-                    return
-                self._saved_after_ns.append(time.monotonic_ns() - self._launched_ns)
-                if not json.loads(receipt)["earlier"]:
-                    time.sleep(GATE_PERIOD_NS / SECOND_NS)
+                if number < sent_earlier:
+                    continue
+                while len(self._saved_after_ns) < number:
+                    if not receipts.readline():
+                        return
+                    self._saved_after_ns.append(time.monotonic_ns() - self._launched_ns)
+                time.sleep(GATE_PERIOD_NS / SECOND_NS)
 
     def finish(self) -> list[str]:
         """Ends both clients once the nodes are gone, and returns their failures."""
