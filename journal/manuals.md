@@ -72,6 +72,5 @@ All 49 refusals named a line and a cause. Text with no-break spaces or decompose
 
 ## Left as it is
 
-- `cp` over a module that a node has loaded changes its running code, as with any shared library. Loading a private copy would break `$ORIGIN`, profilers and `addr2line`. The manual says to use `install` or `mv`.
 - A stamped MQTT port can still get a message twice after a crash, which is what QoS 1 means.
 - Timers of shards with deadlines write past the quota, since stopping them would stop the brakes.

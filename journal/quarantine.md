@@ -66,3 +66,18 @@ then throw the shard away and replay it.
 
 We expected a full receiver to stop its sender's timers. It did not: it took one more window of up to 16 MiB, and the sender's log then grew past its own quota.
 A sender paused only for a receiver that was absent, since two shards that pause for each other would never wake. [Making the quota hold](quota.md) has the cure.
+
+## Writing over a loaded module
+
+The way out of a quarantine is a new build, and people put it in place with `cp`. That truncates the file which the node has mapped. In a test, the next call into the module crashed.
+The manual used to say "use `mv`", which is no fix.
+
+| Option | Verdict |
+|---|---|
+| Load a copy from a temporary file or a memfd | `$ORIGIN` no longer finds the module's own libraries, and traces name the copy. |
+| Write to each page, so that it becomes private | Truncation drops private copies of a file's pages too. |
+| Replace the pages with anonymous copies after `dlopen` | A static constructor may have started a thread, whose writes would be lost during the copy. |
+| **The same, from the module's first constructor** | The loader keeps the real name, so `$ORIGIN`, `dladdr`, `addr2line` and gdb work as before. |
+
+Only the last was built. The copy is moved into place with `mremap`, which `perf` is not told of, so it goes on naming the file if it saw the load. One that attaches later sees anonymous code.
+It costs each node the module's size in memory: 0.2 MB for the port. A Python file is read once, and needed nothing.

@@ -37,8 +37,16 @@ abi::Catalog catalog_of() {
 
 }  // namespace tw
 
+/// In a program that loads modules. It makes the module's pages independent of its file.
+extern "C" [[gnu::weak, gnu::visibility("default")]] void tagwarden_module_mapped(
+    const void* address_in_module);
+
 /// Exports the listed types. Write it once in a module, outside any namespace.
 #define TAGWARDEN_MODULE(...)                                                                   \
+  [[gnu::constructor(101)]] static void tagwarden_before_constructors() {                       \
+    if (tagwarden_module_mapped != nullptr)                                                     \
+      tagwarden_module_mapped(reinterpret_cast<const void*>(&tagwarden_before_constructors));   \
+  }                                                                                             \
   extern "C" [[gnu::visibility("default")]] std::uint32_t tagwarden_abi_version() {             \
     return tw::abi::version;                                                                    \
   }                                                                                             \

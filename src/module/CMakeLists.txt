@@ -1,4 +1,5 @@
 tagwarden_library(module USES tw_base nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
+target_link_options(tw_module INTERFACE LINKER:--export-dynamic-symbol=tagwarden_module_mapped)
 
 function(add_load_fixture name source)
   tagwarden_module(${name} fixtures/${source})
@@ -8,8 +9,9 @@ function(add_load_fixture name source)
 endfunction()
 
 if(TAGWARDEN_TESTS)
-  add_load_fixture(good_module sample.cpp OUTPUT_NAME="out")
-  add_load_fixture(misdeclared_module sample.cpp OUTPUT_NAME="in")
+  add_load_fixture(good_module sample.cpp OUTPUT_NAME="out" STEP=1)
+  add_load_fixture(other_module sample.cpp OUTPUT_NAME="out" STEP=2)
+  add_load_fixture(misdeclared_module sample.cpp OUTPUT_NAME="in" STEP=1)
   add_load_fixture(future_module foreign.cpp ABI_VERSION=999)
   add_load_fixture(plain_library foreign.cpp)
   target_compile_definitions(module_test PRIVATE FIXTURES="${CMAKE_CURRENT_BINARY_DIR}")

@@ -2,13 +2,19 @@
 
 #include <dlfcn.h>
 
+#include <cerrno>
+#include <cstring>
 #include <functional>
 
 #include "base/error.hpp"
 #include "base/installation.hpp"
+#include "module/detach.hpp"
 
 namespace tw::module {
 namespace {
+
+/// While this thread loads a module: where to put the error number if it cannot be detached from its file.
+thread_local int* detach_error = nullptr;
 
 using Fill = std::function<void(abi::Catalog&)>;
 
@@ -24,9 +30,17 @@ Fill open_python(const std::filesystem::path& path) {
 
 Fill open_library(const std::filesystem::path& path) {
   const std::string name = path.string();
+  std::error_code missing;
+  const auto written = std::filesystem::last_write_time(path, missing);
+  int error = 0;
+  detach_error = &error;
   // An absolute path keeps dlopen from searching the system's folders for a bare name.
   void* library = dlopen(std::filesystem::absolute(path.empty() ? "." : path).c_str(), RTLD_NOW | RTLD_LOCAL);
+  detach_error = nullptr;
   if (library == nullptr) throw Error("cannot load the module {}: {}", name, dlerror());
+  if (error != 0) throw Error("cannot copy the module {} into memory: {}", name, std::strerror(error));
+  if (std::filesystem::last_write_time(path, missing) != written)
+    throw Error("the module {} changed while it was being loaded: try again", name);
 
   const auto version = reinterpret_cast<std::uint32_t (*)()>(dlsym(library, "tagwarden_abi_version"));
   const auto fill = reinterpret_cast<void (*)(abi::Catalog&)>(dlsym(library, "tagwarden_catalog"));
@@ -68,3 +82,9 @@ abi::Catalog load_all(std::span<const std::filesystem::path> paths) {
 }
 
 }  // namespace tw::module
+
+// A module calls this before its static constructors, which may start threads that write to its pages.
+extern "C" [[gnu::visibility("default")]] void tagwarden_module_mapped(const void* address_in_module) {
+  using namespace tw::module;
+  if (detach_error != nullptr && !detach_from_file(address_in_module)) *detach_error = errno;
+}

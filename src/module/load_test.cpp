@@ -1,8 +1,10 @@
 #include "module/load.hpp"
 
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "base/scratch_directory.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::module {
@@ -10,14 +12,38 @@ namespace {
 
 std::filesystem::path fixture(const char* name) { return std::filesystem::path{FIXTURES} / name; }
 
-TEST(Load, InstancesRunAfterTheCatalogIsGone) {
-  const auto echo = load(fixture("good_module.so")).find("Echo")->create({});
-  const Bytes payload = to_bytes(41);
+int answer(abi::Instance& echo, int question) {
+  const Bytes payload = to_bytes(question);
   const abi::InputEvent input{.payload = payload};
   abi::Effects effects;
-  echo->react({.fired = {.inputs = 1}, .inputs = {&input, 1}}, effects);
-  ASSERT_EQ(effects.writes.size(), 1);
-  EXPECT_EQ(from_bytes<int>(effects.payload(effects.writes[0])), 42);
+  echo.react({.fired = {.inputs = 1}, .inputs = {&input, 1}}, effects);
+  EXPECT_EQ(effects.writes.size(), 1);
+  return from_bytes<int>(effects.payload(effects.writes.at(0)));
+}
+
+TEST(Load, InstancesRunAfterTheCatalogIsGone) {
+  const auto echo = load(fixture("good_module.so")).find("Echo")->create({});
+  EXPECT_EQ(answer(*echo, 41), 42);
+}
+
+TEST(Load, WritingOverTheFileDoesNotChangeTheLoadedCode) {
+  const ScratchDirectory folder;
+  const std::filesystem::path file = folder.path() / "echo.so";
+  std::filesystem::copy_file(fixture("good_module.so"), file);
+  const abi::Catalog catalog = load(file);
+  const auto echo = catalog.find("Echo")->create({});
+
+  std::filesystem::copy_file(fixture("other_module.so"), file,
+                             std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(answer(*echo, 41), 42);
+  std::filesystem::resize_file(file, 0);
+  EXPECT_EQ(answer(*catalog.find("Echo")->create({}), 41), 42);
+
+  // Stack traces and debuggers go by this name.
+  const abi::Instance& instance = *echo;
+  Dl_info object{};
+  ASSERT_NE(::dladdr(&typeid(instance), &object), 0);
+  EXPECT_EQ(object.dli_fname, file);
 }
 
 TEST(Load, NamesWhatIsWrong) {

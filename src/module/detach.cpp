@@ -1,0 +1,89 @@
+#include "module/detach.hpp"
+
+#include <link.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+namespace tw::module {
+namespace {
+
+using Segment = ElfW(Phdr);
+
+struct Object {
+  std::uintptr_t base = 0;
+  std::span<const Segment> segments;
+};
+
+Object object_at(const void* address) {
+  struct Search {
+    std::uintptr_t address = 0;
+    Object found;
+  } search{reinterpret_cast<std::uintptr_t>(address)};
+  ::dl_iterate_phdr(
+      [](dl_phdr_info* info, std::size_t /*size*/, void* context) {
+        Search& wanted = *static_cast<Search*>(context);
+        const Object object{info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phnum}};
+        const auto has_it = [&](const Segment& segment) {
+          return segment.p_type == PT_LOAD &&
+                 wanted.address - object.base - segment.p_vaddr < segment.p_memsz;
+        };
+        if (std::ranges::any_of(object.segments, has_it)) wanted.found = object;
+        return 0;
+      },
+      &search);
+  return search.found;
+}
+
+/// The whole pages from the one that holds `begin` to the one before that which holds `end`.
+std::span<std::byte> pages(std::uintptr_t begin, std::uintptr_t end) {
+  const auto page = static_cast<std::uintptr_t>(::getpagesize());
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
+  return {reinterpret_cast<std::byte*>(begin / page * page), (end / page - begin / page) * page};
+}
+
+/// Not memcpy, which AddressSanitizer would stop at the gaps that it keeps between variables.
+[[gnu::no_sanitize_address]] void copy_words(std::span<const std::byte> from, void* to) {
+  const auto* words = reinterpret_cast<const volatile std::uint64_t*>(from.data());
+  for (std::size_t i = 0; i < from.size() / sizeof *words; ++i) static_cast<std::uint64_t*>(to)[i] = words[i];
+}
+
+// Writing to each page of a private mapping is not enough: truncating the file drops such copies too.
+bool replace_with_copy(std::span<std::byte> mapped, int protection) {
+  const std::size_t size = mapped.size();
+  void* const copy = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (copy == MAP_FAILED) return false;
+  copy_words(mapped, copy);
+  return ::mprotect(copy, size, protection) == 0 &&
+         ::mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, mapped.data()) != MAP_FAILED;
+}
+
+int protection_of(const Segment& segment) {
+  return PROT_READ | ((segment.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
+         ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
+}
+
+}  // namespace
+
+bool detach_from_file(const void* address_in_object) {
+  const Object object = object_at(address_in_object);
+  const auto detach = [&](const Segment& segment) {
+    if (segment.p_type != PT_LOAD || segment.p_filesz == 0) return true;
+    const std::uintptr_t begin = object.base + segment.p_vaddr;
+    return replace_with_copy(pages(begin, begin + segment.p_filesz + ::getpagesize() - 1),
+                             protection_of(segment));
+  };
+  const auto protect_relocations = [&](const Segment& segment) {
+    if (segment.p_type != PT_GNU_RELRO) return true;
+    const std::uintptr_t begin = object.base + segment.p_vaddr;
+    const std::span<std::byte> relocated = pages(begin, begin + segment.p_memsz);
+    return ::mprotect(relocated.data(), relocated.size(), PROT_READ) == 0;
+  };
+  return std::ranges::all_of(object.segments, detach) &&
+         std::ranges::all_of(object.segments, protect_relocations);
+}
+
+}  // namespace tw::module
