@@ -25,7 +25,7 @@ void add_growth(Consumption& total, const Consumption& before, const Consumption
 UsageWriter::UsageWriter(const fs::path& node_folder) : file_(usage_file(node_folder), std::ios::app) {
   const fs::path path = usage_file(node_folder);
   if (!file_) throw Error("cannot write {}", path.string());
-  fs::resize_file(path, read_usage(node_folder).size() * reading_bytes());  // Drops a torn tail.
+  fs::resize_file(path, fs::file_size(path) / reading_bytes() * reading_bytes());  // Drops a torn tail.
 }
 
 void UsageWriter::add(const Reading& reading) {
@@ -38,10 +38,11 @@ std::vector<Reading> read_usage(const fs::path& node_folder) {
   const fs::path path = usage_file(node_folder);
   if (!fs::exists(path)) return readings;
   const Bytes content = folder::read_file(path);
-  ByteView rest = content;
-  while (const auto reading = storage::unseal<Reading>(rest, 0, path.string())) {
-    readings.push_back(*reading);
-    rest = rest.subspan(*storage::sealed_size(rest));
+  const std::size_t size = reading_bytes();
+  // The file is never synced, so a power loss can leave a hole before the readings of the next process.
+  for (std::size_t offset = 0; offset < content.size(); offset += size) {
+    if (const auto reading = storage::unseal<Reading>(ByteView{content}.subspan(offset), 0, path.string()))
+      readings.push_back(*reading);
   }
   return readings;
 }
