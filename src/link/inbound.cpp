@@ -12,8 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration first_retry = 10ms;
-/// Acknowledgements only free disk and open the sender's window, so they can wait.
-constexpr Duration ack_delay = 50ms;
 /// While parcels go the other way at least this often, acknowledgements share their packets.
 constexpr Duration wait_for_company = 20ms;
 constexpr std::uint64_t ack_bytes = 512 * std::uint64_t{1024};

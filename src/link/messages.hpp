@@ -14,6 +14,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/link_timing.hpp"
 #include "order/loop.hpp"
 
 namespace tw::link {
@@ -102,9 +103,5 @@ class Wire {
   /// A peer has seen more of this shard than this leader has. Either it is deposed or its disk is old.
   virtual void found_behind(std::string evidence) = 0;
 };
-
-/// Each end says something at least this often.
-inline constexpr Duration keepalive = std::chrono::milliseconds{200};
-inline constexpr Duration silence_limit = 3 * keepalive;
 
 }  // namespace tw::link

@@ -4,26 +4,25 @@
 #include <cmath>
 #include <map>
 
+#include "model/link_timing.hpp"
+
 namespace tw::plan {
 namespace {
 
-constexpr double keepalives = 5;
-constexpr double most_acknowledgements = 20;
 /// Parcels that come while a batch is on its way share the next.
 constexpr double most_batches = 700;
-/// The slower follower gets its batches together this often, and an idle one its heartbeats.
-constexpr double realtime_beats = 100;
-constexpr double bulk_beats = 20;
+
+double a_second(Duration period) { return std::chrono::duration<double>{1} / period; }
 
 double at_most_every(Duration spacing, double rate) {
-  return spacing > Duration{} ? std::min(rate, std::chrono::duration<double>{1} / spacing) : rate;
+  return spacing > Duration{} ? std::min(rate, a_second(spacing)) : rate;
 }
 
 }  // namespace
 
 double link_packets(double parcels) {
-  parcels = std::max(parcels, keepalives);
-  return parcels + std::min(2 * parcels, most_acknowledgements);
+  parcels = std::max(parcels, a_second(link::keepalive));
+  return parcels + at_most_every(link::ack_delay, 2 * parcels);
 }
 
 std::vector<double> estimate_packets(const Topology& topology, const Traffic& traffic, const Plan& plan) {
@@ -55,7 +54,8 @@ std::vector<double> estimate_packets(const Topology& topology, const Traffic& tr
   for (const ShardSpec& shard : plan.shards) {
     const double caused = arrivals[shard.id] / (1 + arrivals[shard.id] / most_batches);
     const double batches = at_most_every(shard.commit_spacing, own_ticks[shard.id] + caused);
-    const double beats = shard.realtime ? realtime_beats : bulk_beats;
+    // The slower follower gets its batches together this often, and an idle one its heartbeats.
+    const double beats = a_second(shard.heartbeat());
     const auto followers = static_cast<double>(shard.copies.size() - 1);
     // Either follower may be the quicker.
     const double grouped = shard.lease > Duration{} ? std::max(followers - 1, 0.0) : 0;

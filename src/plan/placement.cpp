@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <queue>
 
 #include "plan/burdens.hpp"
 #include "plan/pieces.hpp"
@@ -102,35 +101,6 @@ std::vector<double> local_attachment(const Units& units, std::span<const NodeId>
   return attachment;
 }
 
-/// Gives each idle node a unit of the busiest node that has one to spare: the one that is least tied to its
-/// neighbours there, so that few paths get another hop.
-void relieve_busiest_nodes(const Units& units, std::uint32_t nodes, std::vector<NodeId>& node_of) {
-  const std::vector<double> attachment = local_attachment(units, node_of);
-  const Lists residents = Lists::positions(nodes, node_of);
-  std::vector<std::vector<UnitId>> spare(nodes);
-  std::priority_queue<std::pair<double, NodeId>> busiest;
-  for (NodeId node = 0; node < nodes; ++node) {
-    double load = 0;
-    for (const UnitId unit : residents[node]) {
-      load += units.all[unit].load;
-      if (units.all[unit].pin == none) spare[node].push_back(unit);
-    }
-    std::ranges::stable_sort(spare[node], std::greater{}, [&](UnitId unit) { return attachment[unit]; });
-    if (!spare[node].empty() && spare[node].size() == residents[node].size())
-      spare[node].erase(spare[node].begin());
-    if (!spare[node].empty()) busiest.emplace(load, node);
-  }
-  for (NodeId idle = 0; idle < nodes && !busiest.empty(); ++idle) {
-    if (!residents[idle].empty()) continue;
-    const auto [load, donor] = busiest.top();
-    busiest.pop();
-    const UnitId unit = spare[donor].back();
-    spare[donor].pop_back();
-    node_of[unit] = idle;
-    if (!spare[donor].empty()) busiest.emplace(load - units.all[unit].load, donor);
-  }
-}
-
 bool has_idle_node(std::span<const NodeId> node_of, std::uint32_t nodes) {
   std::vector<bool> busy(nodes);
   for (const NodeId node : node_of) busy[node] = true;
@@ -167,9 +137,7 @@ std::vector<WorkerAddress> place(const Federation& federation, const Units& unit
       nodes <= few_nodes ? cut(units, nodes, nodes) : place_by_packets(units, nodes, share, most_load);
 
   separate(federation, units, local_attachment(units, node_of), nodes, node_of, findings);
-  if (nodes <= few_nodes) {
-    relieve_busiest_nodes(units, nodes, node_of);
-  } else if (has_idle_node(node_of, nodes)) {
+  if (has_idle_node(node_of, nodes)) {
     Burdens burdens{units, std::move(node_of), nodes, most_load};
     burdens.employ_idle_nodes();
     node_of = burdens.node_of();
