@@ -44,22 +44,39 @@ void check_against_budget(const Topology& topology, const Slack& slack, Federate
   });
 }
 
-void check_cascade(const Topology& topology, const Plan& plan, const Connection& wire, Findings& findings) {
+void check_cascade(const Precedence& precedence, ConnectionId id, Findings& findings) {
+  const Topology& topology = precedence.topology;
+  const Connection& wire = topology.connection(id);
   const Duration first = explicit_timeout(topology, wire.from);
+  if (first == forever) return;
   const Duration second = std::min(explicit_timeout(topology, wire.to), wire.absent_after);
   // With no event of its own the receiver times nothing out, however late the message is.
   const bool has_events = !topology.federate(wire.to).timers.empty() || topology.incoming(wire.to).size() > 1;
-  if (first == forever || !has_events) return;
-  const Duration arrival = later_by(first, transit(topology, plan, wire));
+  if (!has_events) return;
+  const Duration arrival = later_by(first, precedence.input(id).transit);
   if (arrival <= later_by(second, wire.delay.after)) return;
   findings.warning("cascade", wire.location, [&] {
     return fmt::format(
         "timeouts cascade: when {0} times out after {1}, its output reaches {2} {3} after the tag, but {2} "
-        "waits "
-        "only {4}; use maxwait \"auto\" under a budget, or let {2} wait longer",
+        "waits only {4}; use maxwait \"auto\" under a budget, or let {2} wait longer",
         topology.federate(wire.from).name, to_text(first), topology.federate(wire.to).name,
         to_text(arrival - wire.delay.after), to_text(second));
   });
+}
+
+/// For each phase, the earliest that margins may make its latest start.
+std::vector<Duration> least_starts(const Precedence& precedence) {
+  const Topology& topology = precedence.topology;
+  const Slack bare{precedence, Slack::Limits::budgets_and_waits};
+  std::vector<Duration> starts(topology.phases());
+  for (PhaseId phase = 0; phase < topology.phases(); ++phase) {
+    const Duration latest = bare.latest(phase);
+    const Duration least = latest - std::max(latest, Duration{}) / 2;
+    // An explicit maxwait that fitted must still fit.
+    const Duration wait = explicit_timeout(topology, topology.owner(phase));
+    starts[phase] = wait <= latest ? std::max(least, wait) : least;
+  }
+  return starts;
 }
 
 }  // namespace
@@ -74,18 +91,10 @@ std::vector<PhaseId> tightest_phases(const Topology& topology, const Slack& slac
   return tightest;
 }
 
-Slack slack_with_margins(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks) {
-  constexpr auto limits = Slack::Limits::budgets_and_waits;
-  const Slack bare{topology, plan, ranks, limits};
-  const auto least_start = [&](PhaseId phase) {
-    const Duration latest = bare.latest(phase);
-    const Duration least = latest - std::max(latest, Duration{}) / 2;
-    // An explicit maxwait that fitted must still fit.
-    const Duration wait = explicit_timeout(topology, topology.owner(phase));
-    return wait <= latest ? std::max(least, wait) : least;
-  };
-
-  const Duration eighth = plan.cluster.hop / 8;
+Slack slack_with_margins(const Precedence& precedence) {
+  const Topology& topology = precedence.topology;
+  const std::vector<Duration> least = least_starts(precedence);
+  const Duration eighth = precedence.plan.cluster.hop / 8;
   std::vector<std::size_t> choices(topology.federation.budgets.size());
   while (true) {
     std::vector<Margin> margins;
@@ -93,11 +102,11 @@ Slack slack_with_margins(const Topology& topology, const Plan& plan, std::span<c
       const auto [hop, local] = margin_choices.at(choice);
       margins.push_back({hop * eighth, local * eighth});
     }
-    Slack slack{topology, plan, ranks, limits, std::move(margins)};
+    Slack slack{precedence, Slack::Limits::budgets_and_waits, std::move(margins)};
     std::vector<std::size_t> next = choices;
     for (PhaseId phase = 0; phase < topology.phases(); ++phase) {
       const std::uint32_t budget = slack.budget(phase);
-      if (budget != none && slack.latest(phase) < least_start(phase))
+      if (budget != none && slack.latest(phase) < least[phase])
         next[budget] = std::min(choices[budget] + 1, margin_choices.size() - 1);
     }
     if (next == choices) return slack;
@@ -107,12 +116,13 @@ Slack slack_with_margins(const Topology& topology, const Plan& plan, std::span<c
 
 std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
                                      std::span<const std::uint32_t> ranks, Findings& findings) {
-  const Slack budgeted{topology, plan, ranks, Slack::Limits::budgets};
+  const Precedence precedence{topology, plan, ranks};
+  const Slack budgeted{precedence, Slack::Limits::budgets};
   check_budgets(topology, budgeted, findings);
-  for (const Connection& wire : topology.federation.connections)
-    check_cascade(topology, plan, wire, findings);
+  for (ConnectionId id = 0; id < topology.federation.connections.size(); ++id)
+    check_cascade(precedence, id, findings);
 
-  const Slack slack = slack_with_margins(topology, plan, ranks);
+  const Slack slack = slack_with_margins(precedence);
   std::vector<Maxwait> maxwaits;
   for (FederateId id = 0; id < topology.size(); ++id) {
     const auto& federate = topology.federate(id);

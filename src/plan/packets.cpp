@@ -31,7 +31,7 @@ std::vector<double> estimate_packets(const Topology& topology, const Traffic& tr
   for (const Connection& wire : topology.federation.connections) {
     const ShardId from = plan.placements[wire.from].shard;
     const ShardId to = plan.placements[wire.to].shard;
-    const double rate = traffic.tags(topology, wire);
+    const double rate = traffic.flows[topology.port(wire)].tags;
     if (!topology.federate(wire.from).timers.empty()) own_ticks[from] = std::max(own_ticks[from], rate);
     if (from != to) ticks[{from, to}] = std::max(ticks[{from, to}], rate);
   }

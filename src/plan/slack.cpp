@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <queue>
-#include <tuple>
 
 #include "base/text.hpp"
 #include "plan/findings.hpp"
@@ -17,67 +16,45 @@ namespace {
 constexpr std::uint32_t most_visits = 16;
 constexpr std::uint32_t longest_lookback = 256;
 
-// Far past any real wait, and far from overflow.
-constexpr Duration far = std::chrono::hours{24 * 365 * 10};
-
-Duration bounded(Duration duration) { return std::clamp(duration, -far, far); }
-
-bool crosses_shards(const Plan& plan, const Connection& wire) {
-  return plan.placements[wire.from].shard != plan.placements[wire.to].shard;
-}
-
 }  // namespace
 
-Duration transit(const Topology& topology, const Plan& plan, const Connection& wire) {
-  return bounded(topology.federate(wire.from).cost) +
-         (crosses_shards(plan, wire) ? bounded(plan.cluster.hop) : Duration{});
-}
-
-Slack::Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits,
-             std::vector<Margin> margins)
-    : topology_(topology),
-      plan_(plan),
+Slack::Slack(const Precedence& precedence, Limits limits, std::vector<Margin> margins)
+    : precedence_(precedence),
+      topology_(precedence.topology),
       limits_(limits),
       margins_(std::move(margins)),
-      bounds_(topology.phases()) {
-  const std::vector<Budget>& budgets = topology.federation.budgets;
+      bounds_(topology_.phases()) {
+  const Cluster& cluster = precedence.plan.cluster;
+  const std::vector<Budget>& budgets = topology_.federation.budgets;
   margins_.resize(budgets.size());
   for (std::uint32_t budget = 0; budget < budgets.size(); ++budget) {
-    const Duration usable =
-        bounded(budgets[budget].within) - bounded(plan.cluster.reserve) - bounded(plan.cluster.hop);
+    const Duration usable = bounded(budgets[budget].within) - bounded(cluster.reserve) - bounded(cluster.hop);
     for (const FederateId id : budgets[budget].federates) {
-      const Duration latest = usable - bounded(topology.federate(id).cost);
-      Bound& bound = bounds_[topology.last_phase(id)];
+      const Duration latest = usable - bounded(topology_.federate(id).cost);
+      Bound& bound = bounds_[topology_.last_phase(id)];
       if (latest < bound.latest) bound = {.latest = latest, .budget = budget};
     }
   }
-  if (!budgets.empty()) propagate(ranks);
+  if (!budgets.empty()) propagate();
 }
 
-Duration Slack::explicit_wait(const Connection& wire) const {
-  const auto& receiver = topology_.federate(wire.to);
-  return std::min(wire.absent_after, receiver.auto_maxwait ? forever : receiver.maxwait.initial);
+Duration Slack::margin(const Precedence::Input& input, PhaseId receiver) const {
+  const Margin& margin = margins_[budget(receiver)];
+  return bounded(input.crosses_shards ? margin.hop : margin.local);
 }
 
-Duration Slack::margin(const Connection& wire) const {
-  const Margin& margin = margins_[budget(topology_.receiving_phase(wire))];
-  return bounded(crosses_shards(plan_, wire) ? margin.hop : margin.local);
+Slack::Bound Slack::through(const Precedence::Input& input, PhaseId receiver) const {
+  const bool waited = limits_ == Limits::budgets_and_waits && input.explicit_wait < latest(receiver);
+  const Duration arrival = waited ? input.explicit_wait : latest(receiver);
+  return {.latest = bounded(arrival + bounded(input.delay) - input.transit - margin(input, receiver)),
+          .budget = budget(receiver),
+          .next = receiver,
+          .wire = input.wire,
+          .waited = waited};
 }
 
-Slack::Bound Slack::through(ConnectionId id) const {
-  const Connection& wire = topology_.connection(id);
-  const PhaseId receiver = topology_.receiving_phase(wire);
-  const bool waited = limits_ == Limits::budgets_and_waits && explicit_wait(wire) < latest(receiver);
-  const Duration arrival = waited ? explicit_wait(wire) : latest(receiver);
-  return {
-      .latest = bounded(arrival + bounded(wire.delay.after) - transit(topology_, plan_, wire) - margin(wire)),
-      .budget = budget(receiver),
-      .next = receiver,
-      .wire = id,
-      .waited = waited};
-}
-
-bool Slack::leads_back(PhaseId from, PhaseId to, const Components& components) const {
+bool Slack::leads_back(PhaseId from, PhaseId to) const {
+  const Components& components = topology_.components();
   for (std::uint32_t step = 0; step < longest_lookback; ++step, from = bounds_[from].next) {
     if (from == none || components.of[from] != components.of[to]) return false;
     if (from == to) return true;
@@ -85,37 +62,35 @@ bool Slack::leads_back(PhaseId from, PhaseId to, const Components& components) c
   return false;
 }
 
-void Slack::propagate(std::span<const std::uint32_t> ranks) {
-  // Successors go first, so outside cycles each phase is visited once.
-  const Components& components = topology_.components();
-  using Turn = std::tuple<std::uint32_t, std::uint32_t, PhaseId>;
-  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> pending;
-  std::vector<bool> is_pending(topology_.phases());
-  std::vector<std::uint32_t> visits(topology_.phases());
-  const auto schedule = [&](PhaseId phase) {
-    if (!is_pending[phase]) pending.emplace(components.of[phase], ~ranks[phase], phase);
-    is_pending[phase] = true;
-  };
+void Slack::propagate() {
+  // One sweep visits each phase once. Only a cycle sends it back to an earlier turn.
+  std::priority_queue<std::uint32_t, std::vector<std::uint32_t>, std::greater<>> again;
+  std::vector<bool> is_due(topology_.phases(), true);
+  std::vector<std::uint8_t> visits(topology_.phases());
   const auto offer = [&](PhaseId phase, const Bound& bound) {
-    if (bound.latest >= latest(phase) || visits[phase] == most_visits) return;
-    if (leads_back(bound.next, phase, components)) return;
+    if (bound.latest >= latest(phase) || visits[phase] == most_visits || leads_back(bound.next, phase))
+      return;
     bounds_[phase] = bound;
-    schedule(phase);
+    if (!is_due[phase]) again.push(precedence_.turn_of(phase));
+    is_due[phase] = true;
+  };
+  const auto visit = [&](std::uint32_t turn) {
+    const PhaseId phase = precedence_.phase_at(turn);
+    is_due[phase] = false;
+    if (latest(phase) == forever) return;
+    ++visits[phase];
+    if (const FederateId id = topology_.owner(phase); id != phase)
+      offer(id, {.latest = latest(phase), .budget = budget(phase), .next = phase});
+    for (const Precedence::Input& input : precedence_.inputs_at(turn))
+      offer(input.sender, through(input, phase));
   };
 
-  for (PhaseId phase = 0; phase < topology_.phases(); ++phase) {
-    if (latest(phase) != forever) schedule(phase);
-  }
-  while (!pending.empty()) {
-    const PhaseId phase = std::get<2>(pending.top());
-    pending.pop();
-    is_pending[phase] = false;
-    const FederateId id = topology_.owner(phase);
-    ++visits[phase];
-    if (phase != id) offer(id, {.latest = latest(phase), .budget = budget(phase), .next = phase});
-    for (const ConnectionId incoming : topology_.incoming(id)) {
-      const Connection& wire = topology_.connection(incoming);
-      if (topology_.receiving_phase(wire) == phase) offer(topology_.sending_phase(wire), through(incoming));
+  for (std::uint32_t turn = 0; turn < topology_.phases(); ++turn) {
+    visit(turn);
+    while (!again.empty()) {
+      const std::uint32_t earlier = again.top();
+      again.pop();
+      visit(earlier);
     }
   }
 }
@@ -135,13 +110,14 @@ Slack::Path Slack::path(PhaseId phase) const {
     phase = bound.next;
     if (bound.wire == none) continue;
     const Connection& wire = topology_.connection(bound.wire);
+    const Precedence::Input input = precedence_.input(bound.wire);
     path.federates.push_back(wire.to);
-    path.hops += crosses_shards(plan_, wire) ? 1 : 0;
+    path.hops += input.crosses_shards ? 1 : 0;
     path.costs = later_by(path.costs, topology_.federate(wire.from).cost);
-    path.margins = later_by(path.margins, margin(wire));
+    path.margins = later_by(path.margins, margin(input, phase));
     path.delays = later_by(path.delays, wire.delay.after);
     if (bound.waited) {
-      path.limit = explicit_wait(wire);
+      path.limit = input.explicit_wait;
       return path;
     }
   }
@@ -159,7 +135,7 @@ std::string Slack::names(const Path& path) const {
 }
 
 std::string Slack::sum(const Path& path) const {
-  const Cluster& cluster = plan_.cluster;
+  const Cluster& cluster = precedence_.plan.cluster;
   Duration total = bounded(path.costs) + bounded(path.margins) - bounded(path.delays);
   for (std::uint32_t hop = 0; hop < path.hops; ++hop) total = bounded(total + bounded(cluster.hop));
   std::string text =

@@ -1,13 +1,8 @@
 #pragma once
 
-#include "model/plan.hpp"
-#include "plan/topology.hpp"
+#include "plan/precedence.hpp"
 
 namespace tw::plan {
-
-/// The time from a sender's start to its message's arrival: its cost, and a hop if the message leaves the
-/// shard.
-Duration transit(const Topology& topology, const Plan& plan, const Connection& wire);
 
 /// What a connection is given on top of its transit.
 struct Margin {
@@ -34,10 +29,8 @@ class Slack {
     Duration delays{};
   };
 
-  /// Of the plan it reads only the cluster and the placements. All arguments must outlive it.
-  /// `margins`, if given, has one for each budget.
-  Slack(const Topology& topology, const Plan& plan, std::span<const std::uint32_t> ranks, Limits limits,
-        std::vector<Margin> margins = {});
+  /// `precedence` must outlive it. `margins`, if given, has one for each budget.
+  Slack(const Precedence& precedence, Limits limits, std::vector<Margin> margins = {});
 
   /// `forever` under no budget. Negative if even starting at the tag is too late.
   [[nodiscard]] Duration latest(PhaseId phase) const { return bounds_[phase].latest; }
@@ -62,14 +55,13 @@ class Slack {
     bool waited = false;       // It comes from the explicit wait on `wire`.
   };
 
-  [[nodiscard]] Duration explicit_wait(const Connection& wire) const;
-  [[nodiscard]] Duration margin(const Connection& wire) const;
-  [[nodiscard]] Bound through(ConnectionId id) const;
-  [[nodiscard]] bool leads_back(PhaseId from, PhaseId to, const Components& components) const;
-  void propagate(std::span<const std::uint32_t> ranks);
+  [[nodiscard]] Duration margin(const Precedence::Input& input, PhaseId receiver) const;
+  [[nodiscard]] Bound through(const Precedence::Input& input, PhaseId receiver) const;
+  [[nodiscard]] bool leads_back(PhaseId from, PhaseId to) const;
+  void propagate();
 
+  const Precedence& precedence_;
   const Topology& topology_;
-  const Plan& plan_;
   Limits limits_;
   std::vector<Margin> margins_;
   std::vector<Bound> bounds_;

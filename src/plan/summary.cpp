@@ -127,8 +127,9 @@ Summary summarize(const Federation& federation, const Plan& plan) {
   const std::vector<double> packets = estimate_packets(topology, traffic, plan);
   for (NodeId node = 0; node < packets.size(); ++node) summary.nodes[node].packets = packets[node];
   add_rates(topology, plan, traffic, summary);
-  add_maxwaits(topology, plan, slack_with_margins(topology, plan, ranks), summary);
-  add_budgets(topology, {topology, plan, ranks, Slack::Limits::budgets}, summary);
+  const Precedence precedence{topology, plan, ranks};
+  add_maxwaits(topology, plan, slack_with_margins(precedence), summary);
+  add_budgets(topology, {precedence, Slack::Limits::budgets}, summary);
   return summary;
 }
 

@@ -43,10 +43,12 @@ class Topology {
   /// The second phase, or the first if the federate has no reply inputs.
   [[nodiscard]] PhaseId last_phase(FederateId id) const { return last_phase_[id]; }
   [[nodiscard]] PhaseId sending_phase(const Connection& wire) const {
-    return triggers(wire.from)[wire.output].second_phase ? last_phase(wire.from) : wire.from;
+    const PhaseId last = last_phase(wire.from);
+    return last != wire.from && triggers(wire.from)[wire.output].second_phase ? last : wire.from;
   }
   [[nodiscard]] PhaseId receiving_phase(const Connection& wire) const {
-    return type(wire.to).inputs[wire.input].reply ? last_phase(wire.to) : wire.to;
+    const PhaseId last = last_phase(wire.to);
+    return last != wire.to && type(wire.to).inputs[wire.input].reply ? last : wire.to;
   }
   /// The edges between phases: first to second, and each connection, or only each that has no delay.
   [[nodiscard]] std::vector<Pair> phase_edges(bool with_delayed) const;

@@ -52,8 +52,8 @@ double encoded_size(const Schema& schema, std::size_t& position) {
 
 /// Tags a second at which one of the triggers fires. Senders usually share a grid of tags, so the fastest
 /// trigger decides; a sum would grow without bound through fan-in and cycles.
-double tag_rate(const Topology& topology, const Traffic& traffic, FederateId id, abi::Mask timers,
-                abi::Mask inputs) {
+double tag_rate(const Topology& topology, FederateId id, std::span<const double> input_rates,
+                abi::Mask timers, abi::Mask inputs) {
   if (topology.type(id).kind == abi::Kind::ingress) return topology.federate(id).rate;
   double rate = least_rate;
   const std::vector<TimerSpec>& specs = topology.federate(id).timers;
@@ -61,10 +61,8 @@ double tag_rate(const Topology& topology, const Traffic& traffic, FederateId id,
     const double period = in_seconds(specs[timer].period);
     if ((timers & abi::bit(timer)) != 0 && period > 0) rate = std::max(rate, 1 / period);
   }
-  for (const ConnectionId incoming : topology.incoming(id)) {
-    const Connection& wire = topology.connection(incoming);
-    if ((inputs & abi::bit(wire.input)) != 0)
-      rate = std::max(rate, traffic.flows[topology.port(wire)].messages);
+  for (std::size_t input = 0; input < input_rates.size(); ++input) {
+    if ((inputs & abi::bit(input)) != 0) rate = std::max(rate, input_rates[input]);
   }
   return rate;
 }
@@ -83,27 +81,41 @@ Traffic estimate_traffic(const Topology& topology) {
     }
   }
 
-  // Senders come first, except in a cycle; a second pass carries rates round those.
+  // Senders come first, except in a cycle. A second pass carries rates round those, wherever they change.
   const Components& components = topology.components();
   std::vector<FederateId> order = counting(topology.size());
   std::ranges::stable_sort(order, std::greater{}, [&](FederateId id) { return components.of[id]; });
+  std::vector<bool> is_stale(topology.size(), true);
+  std::vector<double> input_rates;  // Of the fastest connection at each input.
   for (int pass = 0; pass < 2; ++pass) {
     for (const FederateId id : order) {
+      if (!is_stale[id]) continue;
+      is_stale[id] = false;
       const auto& federate = topology.federate(id);
-      const double turns = tag_rate(topology, traffic, id, ~abi::Mask{}, ~abi::Mask{});
-      double load = turns * (1 + static_cast<double>(federate.cost / one_event));
-      for (const ConnectionId wire : topology.incoming(id))
-        load += traffic.flows[topology.port(topology.connection(wire))].messages;
+      input_rates.assign(topology.type(id).inputs.size(), 0);
+      double deliveries = 0;
+      for (const ConnectionId incoming : topology.incoming(id)) {
+        const Connection& wire = topology.connection(incoming);
+        const double messages = traffic.flows[topology.port(wire)].messages;
+        input_rates[wire.input] = std::max(input_rates[wire.input], messages);
+        deliveries += messages;
+      }
+      const double turns = tag_rate(topology, id, input_rates, ~abi::Mask{}, ~abi::Mask{});
+      double load = turns * (1 + static_cast<double>(federate.cost / one_event)) + deliveries;
+      bool changed = false;
       const std::vector<OutputTriggers>& outputs = topology.triggers(id);
       for (std::size_t output = 0; output < outputs.size(); ++output) {
         const double rate =
-            tag_rate(topology, traffic, id, outputs[output].timers(), outputs[output].inputs());
+            tag_rate(topology, id, input_rates, outputs[output].timers(), outputs[output].inputs());
         const double slots = std::max(1U, federate.output_widths[output]);
         Traffic::Flow& flow = traffic.flows[topology.port(id, output)];
-        flow = {.messages = rate / slots, .bytes = sizes[federate.type][output]};
+        changed |= flow.tags != rate;
+        flow = {.messages = rate / slots, .tags = rate, .bytes = sizes[federate.type][output]};
         load += slots * flow.events();
       }
       traffic.load[id] = load;
+      if (!changed) continue;
+      for (const ConnectionId wire : topology.outgoing(id)) is_stale[topology.connection(wire).to] = true;
     }
   }
   return traffic;

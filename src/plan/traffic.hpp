@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "plan/topology.hpp"
 
 namespace tw::plan {
@@ -11,6 +9,7 @@ namespace tw::plan {
 struct Traffic {
   struct Flow {
     double messages = 0;  // A second, on each slot.
+    double tags = 0;      // A second. The frontier of each slot moves at every one, with a message or not.
     double bytes = 0;     // Of one message.
 
     /// Large payloads count as several events.
@@ -19,12 +18,6 @@ struct Traffic {
 
   std::vector<Flow> flows;   // By PortId.
   std::vector<double> load;  // By FederateId, in events a second: turns, deliveries and writes.
-
-  /// A second. The connection's frontier moves at each, whether or not its slot has a message.
-  [[nodiscard]] double tags(const Topology& topology, const Connection& wire) const {
-    return flows[topology.port(wire)].messages *
-           std::max(1U, topology.federate(wire.from).output_widths[wire.output]);
-  }
 };
 
 Traffic estimate_traffic(const Topology& topology);

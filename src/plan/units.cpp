@@ -102,9 +102,8 @@ void tie_units(const Topology& topology, const Traffic& traffic, std::span<const
     const UnitId to = units.of[wire.to];
     if (from == to) continue;
     const Traffic::Flow& flow = traffic.flows[topology.port(wire)];
-    const double tags = traffic.tags(topology, wire);
     const bool bulk = lanes[wire.to] == Lane::bulk;
-    units.arcs.push_back({from, to, link_packets(bulk ? std::min(tags, most_bulk_parcels) : tags)});
+    units.arcs.push_back({from, to, link_packets(bulk ? std::min(flow.tags, most_bulk_parcels) : flow.tags)});
     // A pinned unit cannot step aside later, so it must not attract one that it is kept apart from.
     const bool pinned = units.all[from].pin != none || units.all[to].pin != none;
     if (pinned && kept_apart(units.all[from], units.all[to])) continue;

@@ -17,6 +17,7 @@ class Wiring {
       : topology_(topology),
         loops_(loops),
         plan_(plan),
+        first_channel_(topology.ports()),
         channel_of_(topology.federation.connections.size()) {}
 
   void add_loops() {
@@ -73,8 +74,10 @@ class Wiring {
   }
 
   void add_inputs() {
+    std::vector<std::uint32_t> slots;
     for (FederateId id = 0; id < topology_.size(); ++id) {
-      std::vector<std::uint32_t> slots(topology_.type(id).inputs.size());
+      slots.assign(topology_.type(id).inputs.size(), 0);
+      spec_of(id).inputs.reserve(topology_.incoming(id).size());
       for (const ConnectionId incoming : topology_.incoming(id)) {
         const Connection& wire = topology_.connection(incoming);
         spec_of(id).inputs.push_back({.channel = channel_of_[incoming],
@@ -103,8 +106,8 @@ class Wiring {
   FederateSpec& spec_of(FederateId id) {
     return plan_.shards[shard_id(id)].federates[plan_.placements[id].federate];
   }
-  Channel own_channel(FederateId id, std::uint16_t output, std::uint32_t slot) {
-    return spec_of(id).outputs[output].first_channel + slot;
+  [[nodiscard]] Channel own_channel(FederateId id, std::uint16_t output, std::uint32_t slot) const {
+    return first_channel_[topology_.port(id, output)] + slot;
   }
 
   /// The port's loop in the shard's own numbers, or `none` if the shard has no part in it.
@@ -121,6 +124,7 @@ class Wiring {
       if (is_new) shard.types.push_back(topology_.type(spec.id));
       spec.type = type->second;
       for (std::size_t output = 0; output < federate.output_widths.size(); ++output) {
+        first_channel_[topology_.port(spec.id, output)] = next;
         spec.outputs.push_back(
             {next, federate.output_widths[output], local_loop(shard, topology_.port(spec.id, output))});
         next += federate.output_widths[output];
@@ -177,7 +181,8 @@ class Wiring {
   const Loops& loops_;
   Plan& plan_;
   std::map<std::pair<ShardId, ShardId>, std::vector<ConnectionId>> links_;
-  std::vector<Channel> channel_of_;  // By connection.
+  std::vector<Channel> first_channel_;  // By port, in its own shard.
+  std::vector<Channel> channel_of_;     // By connection.
 };
 
 }  // namespace

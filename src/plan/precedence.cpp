@@ -1,0 +1,39 @@
+#include "plan/precedence.hpp"
+
+namespace tw::plan {
+
+Precedence::Precedence(const Topology& graph, const Plan& placed, std::span<const std::uint32_t> ranks)
+    : topology(graph), plan(placed), turn_of_(topology.phases()) {
+  const Components& components = topology.components();
+  const Lists members = Lists::positions(components.count, components.of);
+  for (std::uint32_t component = 0; component < components.count; ++component) {
+    const auto first =
+        phase_at_.insert(phase_at_.end(), members[component].begin(), members[component].end());
+    std::ranges::sort(first, phase_at_.end(), std::greater{}, [&](PhaseId phase) { return ranks[phase]; });
+  }
+  inputs_.reserve(topology.federation.connections.size());
+  for (std::uint32_t turn = 0; turn < phase_at_.size(); ++turn) {
+    const PhaseId phase = phase_at_[turn];
+    turn_of_[phase] = turn;
+    for (const ConnectionId id : topology.incoming(topology.owner(phase))) {
+      if (topology.receiving_phase(topology.connection(id)) == phase) inputs_.push_back(input(id));
+    }
+    starts_.push_back(inputs_.size());
+  }
+}
+
+Precedence::Input Precedence::input(ConnectionId id) const {
+  const Connection& wire = topology.connection(id);
+  const auto& receiver = topology.federate(wire.to);
+  const bool crosses = plan.placements[wire.from].shard != plan.placements[wire.to].shard;
+  return {.wire = id,
+          .sender = topology.sending_phase(wire),
+          .crosses_shards = crosses,
+          .transit =
+              bounded(topology.federate(wire.from).cost) + (crosses ? bounded(plan.cluster.hop) : Duration{}),
+          .delay = wire.delay.after,
+          .explicit_wait =
+              std::min(wire.absent_after, receiver.auto_maxwait ? forever : receiver.maxwait.initial)};
+}
+
+}  // namespace tw::plan
