@@ -42,7 +42,7 @@ It is the "before" below. On more than 8 nodes the planner now does this (75ef47
 2. METIS cuts a group only if it has over 150,000 events a second. The largest zone makes three pieces.
 3. METIS cuts the pieces into as many parts as their load needs. Single pieces then move while that lowers the sum of the cubes of the nodes' burdens, in which a link counts by its fastest tick.
 4. Heavy nodes alternate with light ones in the ring, since neighbours carry each other's copies and lidars.
-5. Each node that is still idle gets the unit that adds least. In the port those are yard stages.
+5. Each node that is still idle gets the unit that adds least. In the port those are yard stages. Small clusters once had a rule of their own for this; the port's plans are the same without it.
 
 | Scale, nodes | Packets/s: median, most | Peers: median, most | Links of a shard with deadlines, most | Crossings on a brake's longest path, mean | Nodes behind a brake, mean |
 |---|---|---|---|---|---|
@@ -72,9 +72,13 @@ A link's ends still call all three copies of the other. Those sockets are silent
 
 ## Time to plan
 
-Ten times the federates on ten times the nodes took 13.3 times the processor time, and still takes 13.5: 0.11 s and 1.49 s, down from 0.15 and 1.97 (medians of five, alternately, on a busy box). METIS now sees
-pieces, and hardly shows in the profile. The graph's cycles are found once, and not for each pass over the budgets. What is left is spread over passes whose work is linear, so the rest is probably
-the cache: the larger plan takes 240 MiB.
+Ten times the federates on ten times the nodes first took 13.3 times the processor time: 0.15 s and 1.97 s. Once METIS saw pieces, and the graph's cycles were found once and not for each pass over the budgets,
+it was 0.11 s and 1.49 s, which is still 13.5 times (medians of five, alternately, on a busy box). The profile looked flat, and we blamed the cache and left it.
+
+Subtracting ten times the small profile from the large one, function by function, showed where. The budgets make up to nine passes, and `plan` repeats them to explain the result. Each went through a heap and fetched both ends'
+declarations for every connection, which was over a quarter of the time at 200,000 federates. They now share one flat list in the order of the sweep, and a heap only for turns that a cycle repeats. The traffic estimate's second pass visits only
+the federates whose inputs changed. Medians of nine, alternately: `plan` went from 0.116 and 1.54 s to 0.100 and 1.14 s, which is 11.4 times, and `check` from 12.0 to 10.8 times.
+What is over ten is spread over METIS and the passes that still read the declarations, of which the larger plan has more than the cache holds.
 
 ## Copies
 
