@@ -14,6 +14,14 @@ fs::path usage_file(const fs::path& node_folder) { return node_folder / "usage";
 
 std::size_t reading_bytes() { return storage::seal(to_bytes(Reading{})).size(); }
 
+/// Throws Error if the first reading is of another version.
+void check_version(const fs::path& path) {
+  constexpr std::size_t more_than_a_reading = 4096;
+  Bytes front(more_than_a_reading);
+  std::ifstream{path}.read(reinterpret_cast<char*>(front.data()), std::ssize(front));
+  storage::unseal<Reading>(front, 0, path.string());
+}
+
 void add_growth(Consumption& total, const Consumption& before, const Consumption& after) {
   boost::pfr::for_each_field(after, [&](std::uint64_t count, auto field) {
     boost::pfr::get<field>(total) += count - std::min(count, boost::pfr::get<field>(before));
@@ -25,6 +33,7 @@ void add_growth(Consumption& total, const Consumption& before, const Consumption
 UsageWriter::UsageWriter(const fs::path& node_folder) : file_(usage_file(node_folder), std::ios::app) {
   const fs::path path = usage_file(node_folder);
   if (!file_) throw Error("cannot write {}", path.string());
+  check_version(path);
   fs::resize_file(path, fs::file_size(path) / reading_bytes() * reading_bytes());  // Drops a torn tail.
 }
 
