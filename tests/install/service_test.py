@@ -31,18 +31,23 @@ class Service:
 
 
 class ServiceTest(ScratchTest):
+    def reserve_port(self):
+        """It stays bound, without listening, so that no other test gets it while its node is down."""
+        holder = self.enterContext(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        return holder.getsockname()[1]
+
     def create(self):
         self.use(BUILD)
         self.shell(f"mkdir -p etc/tagwarden && cp '{SOURCE}/examples/hello/federation.toml' etc/tagwarden")
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in NAMES]
+        ports = [self.reserve_port() for _ in NAMES]
         (self.folder / "etc/tagwarden/cluster.toml").write_text("".join(
-            f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {listener.getsockname()[1]}\n'
-            for name, listener in zip(NAMES, listeners)))
+            f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
+            for name, port in zip(NAMES, ports)))
         self.shell("""cd etc/tagwarden
                       tagwarden certify --cluster cluster.toml
                       tagwarden init federation.toml --cluster cluster.toml --data ../../var/lib/tagwarden""")
-        for listener in listeners:
-            listener.close()
 
     def test_a_node_is_ready_only_once_it_has_recovered_and_leaves_in_order(self):
         self.create()
