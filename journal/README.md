@@ -62,6 +62,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The simulator](simulator.md) | Do the parts keep the promises together, under faults? |
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
+| [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [The port](port.md) | How is its ledger checked? |
 

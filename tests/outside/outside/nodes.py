@@ -21,7 +21,8 @@ START_IN_S = 1
 def free_ports(count: int) -> list[int]:
     """Below the range for outgoing connections, which could take a port while its node is down."""
     ports: list[int] = []
-    for port in random.SystemRandom().sample(range(10_000, 30_000), 1000):
+    first_outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    for port in random.SystemRandom().sample(range(2000, first_outgoing), 1000):
         with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagrams:
             try:
                 stream.bind(("127.0.0.1", port))
