@@ -236,7 +236,7 @@ faults and then a minute of overlapping ones. The rehearsal came before the new 
 - With `fdatasync` doing nothing, one power loss at `f24da4e` gave 2,840 failures of `saved is kept`, 13,246 of `same content` and one of `refused`. So unsynced writes were dropped.
   The first start of that control came to nothing, because four nodes joined after tag 0.
 - In seed 52 every node ran out of room, said so, and went on by itself. No host was destroyed, and no clock was stepped.
-- Two warnings misled. A node said once that the clients' host "floods this node with bad calls"; in the rehearsal that followed its pause of 12 s. And nodes advised 24 times to open UDP ports that were open.
+- Two warnings misled. A node said once that the clients' host "floods this node with bad calls"; in the rehearsal that followed its pause of 12 s. And nodes advised 24 times to open UDP ports that were open. [Both are fixed](transport.md#warnings-that-misled).
 - On one machine, 24 runs with the new checks passed on the commits between those two, with 3 to 8 nodes and 1 to 3 copies, at load averages of up to 300.
 - Under the thread sanitizer at `b1f67ee`, with a load average over 100, both runs of the short test stalled in endless elections after an old disk. One at `f24da4e` passed in 81 s, on a quiet machine.
 

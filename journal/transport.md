@@ -99,3 +99,12 @@ socket is written once a round. A read buffer grows with the bytes that arrive, 
   every clean run would have printed warnings. Now a refusal is reported at once, and anything else after 1.5 s.
 - The ports of a local cluster were going to be found by binding and closing. While a node is dead, any outgoing connection
   could take its port, so `up` keeps each one bound, without listening, for the whole run.
+
+## Warnings that misled
+Each took the lack of an answer for evidence. A test now reproduces each.
+
+| Warning | When it was false | Now |
+|---|---|---|
+| "floods this node with bad calls" | After a pause, the accept queue held hundreds of calls that honest clients had given up. Their host's good calls were then closed too. | A call whose caller has hung up is dropped before any work, and not counted. The text gives the count, and no motive. |
+| "answers only its own user" | The kernel names no user for a socket that has been closed, and that passed for another user. | Such a call is dropped in silence. |
+| "open the nodes' ports for UDP" | A trial counted as ignored if anything was heard from the peer, as it is in a cut of one direction. It was also said when this node had no socket. | It counts only if a later packet was acknowledged over TCP. The missing socket has its own text. |

@@ -140,7 +140,7 @@ Duration Conduit::pump(Duration now) {
     return due_ = forever;
   }
   if ((limit_ == 0 || courier_.route().is_obstructed()) && handlers_.obstructed)
-    std::exchange(handlers_.obstructed, nullptr)();
+    std::exchange(handlers_.obstructed, nullptr)(limit_ > 0);
 
   release_held(now);
   if (!socket_full_) {

@@ -33,7 +33,7 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
     std::function<void(ByteView frame)> greeting;  // Before `start`.
     Courier::Deliver frame;
     std::function<void(const std::string& reason, bool fault)> closed;  // As for a Connection.
-    std::function<void()> obstructed;  // It has to do without datagrams. Called once at most.
+    std::function<void(bool tried)> obstructed;  // It has to do without datagrams. Called once at most.
   };
 
   /// It is given up when the peer's host takes nothing for `silence`. The owner ends it with `close`.

@@ -27,7 +27,6 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   if (!arrivals_.is_fresh(head.number)) return;
   arrivals_.add(head, now, unread);
   first_heard_at_ = std::min(first_heard_at_, now);
-  route_.on_heard();
   if (head.ack) on_ack(*head.ack, now, unread);
   if (head.haste == Haste::now) resend_lost_answer(now);
   if (head.echo) on_echo(*head.echo, now);
@@ -60,6 +59,7 @@ void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) 
     if (flight.number + 1 == end)
       gauge_.on_round_trip(std::max(Duration{}, now - flight.sent_at - ack.delay), ack.unread + unread, now);
     gauge_.on_acknowledged(flight.bytes, flight.sent_at, in_flight_, now);
+    route_.on_acknowledged(flight.sent_at);
     for (const Load& load : flight.loads) outbox_.acknowledge(load);
     settle(flight);
     answered_at_ = now;

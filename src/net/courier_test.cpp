@@ -20,6 +20,7 @@ struct Path {
   Duration per_byte{};                                          // A bottleneck...
   Duration longest_queue = 10s;                                 // ...which drops what would wait longer.
   std::array<std::size_t, 2> largest_datagram{65'535, 65'535};  // From each end.
+  std::array<bool, 2> cut{};                                    // Nothing gets through from that end.
 };
 
 /// Two couriers on simulated time. A frame names its flow and its place in it, and is checked on arrival.
@@ -116,6 +117,7 @@ class Pair {
 
   void launch(const Packet& packet) {
     End& end = ends[packet.from];
+    if (path.cut[packet.from]) return;
     if (packet.route == Route::stream) {
       travelling_.emplace(now_ + path.delay, packet);
       return;
@@ -261,6 +263,19 @@ TEST(Courier, TurnsToTheStreamWhileDatagramsFailEitherWay) {
     pair.path = {};
     pair.tick(100, 0, 100);
     EXPECT_EQ(route.packet_bytes(), 1456);
+  }
+}
+
+TEST(Courier, ACutInOneDirectionIsNotBlamedOnDatagrams) {
+  for (const int cut : {0, 1}) {
+    Pair pair{{}};
+    pair.tick(10, 0, 100);
+    pair.path.cut.at(cut) = true;
+    for (int tick = 0; tick < 1000; ++tick) {
+      pair.send(1, 0, 100);
+      pair.tick(1, 0, 100);
+    }
+    for (const Pair::End& end : pair.ends) EXPECT_FALSE(end.courier.route().is_obstructed());
   }
 }
 

@@ -1,5 +1,7 @@
 #include "net/listener.hpp"
 
+#include <poll.h>
+
 #include "base/error.hpp"
 #include "net/local_user.hpp"
 #include "trust/authority.hpp"
@@ -25,10 +27,15 @@ Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port)
   return endpoints;
 }
 
-bool is_own_user_or_root(const Tcp::socket& call) {
+/// Unknown once the caller has hung up.
+std::optional<uid_t> user_of(const Tcp::socket& call) {
   ErrorCode gone;
-  const std::optional<uid_t> user = owner_of_socket(call.remote_endpoint(gone), call.local_endpoint(gone));
-  return user == ::geteuid() || user == 0U;
+  return owner_of_socket(call.remote_endpoint(gone), call.local_endpoint(gone));
+}
+
+bool has_hung_up(Tcp::socket& call) {
+  pollfd end{.fd = call.native_handle(), .events = POLLRDHUP};
+  return ::poll(&end, 1, 0) == 1;
 }
 
 }  // namespace
@@ -85,7 +92,9 @@ void Listener::accept() {
     }
     const std::string from = socket.remote_endpoint(error).address().to_string();
     const auto failed = failures_.find(from);
-    if (!error && (failed == failures_.end() || failed->second < failures_per_second))
+    // After a pause, the queue is full of calls that honest clients have given up. They cost and count
+    // nothing.
+    if (!error && (failed == failures_.end() || failed->second < failures_per_second) && !has_hung_up(socket))
       take_call(std::move(socket), from);
     accept();
   });
@@ -125,8 +134,12 @@ void Listener::make_room() {
 void Listener::on_hello(Calls::iterator call, ByteView frame) {
   Stream stream = call->connection->release();  // The frame's bytes move with it.
   std::optional<std::string> objection = objection_to(frame, stream.peer());
-  if (!objection && checks_users_ && !is_own_user_or_root(stream.socket))
-    objection = "a node without keys answers only its own user. Make them with `tagwarden certify`";
+  if (!objection && checks_users_) {
+    const std::optional<uid_t> user = user_of(stream.socket);
+    if (!user) return forget(call);
+    if (user != ::geteuid() && user != 0U)
+      objection = "a node without keys answers only its own user. Make them with `tagwarden certify`";
+  }
   if (!objection) objection = route_(from_bytes<protocol::Hello>(frame), stream);
   if (!objection) return forget(call);
   reject(std::move(stream), *objection);
@@ -189,7 +202,9 @@ void Listener::each_second() {
   while (!calls_.empty() && calls_.front().due < std::chrono::steady_clock::now()) forget(calls_.begin());
   for (const auto& [from, failures] : std::exchange(failures_, {})) {
     if (failures >= failures_per_second)
-      station_.warn(fmt::format("{} floods this node with bad calls", from));
+      station_.warn(
+          fmt::format("stopped taking calls from {} for up to a second, after {} were refused or broken off",
+                      from, failures));
   }
   reports_ = 0;
   if (station_.credentials) refresh_credentials();

@@ -149,11 +149,13 @@ void PeerLink::begin_attempt(Stream stream) {
     const bool alien = fault && !station_.credentials;
     fail_attempt(alien ? "the program at that address is not a Tagwarden node" : reason, fault);
   };
-  const auto on_obstructed = [this] {
-    station_.warn(
-        fmt::format("datagrams do not get to {} and back, so it is reached over TCP, where a lost packet "
-                    "can cost 200 ms; open the nodes' ports for UDP too",
-                    station_.describe(peer_.node)));
+  const auto on_obstructed = [this](bool tried) {
+    station_.warn(fmt::format(
+        "datagrams do not get to {} and back, so it is reached over TCP, where a lost packet can cost 200 "
+        "ms; {}",
+        station_.describe(peer_.node),
+        tried ? "check that the nodes' ports are open for UDP too, and that no other program has them"
+              : "this node cannot open the link's UDP socket, or the path's MTU is too small"));
   };
   Conduit::Handlers handlers{.greeting = [this](ByteView frame) { on_greeting(frame); },
                              .frame = [this](ByteView frame) { deliver(station_, receiver_, peer_, frame); },

@@ -19,7 +19,7 @@ class RouteFinder {
     using namespace std::chrono_literals;
     if (now < due()) return std::nullopt;
     trial_at_ = now + std::clamp<Duration>((now - since_) / 8, 10ms, 5s);
-    if (std::exchange(heard_, false) && proven_ == 0) ++ignored_trials_;
+    if (proven_ == 0) unanswered_since_ = std::min(unanswered_since_, now);
     return proven_ == 0 ? std::min(limit_, small_packet_bytes) : limit_;
   }
 
@@ -27,7 +27,13 @@ class RouteFinder {
     size = std::min(size, limit_);
     if (size > proven_ && size >= small_packet_bytes) start_from(size, now);
   }
-  void on_heard() { heard_ = true; }
+  /// A trial counts as ignored once a later packet has been there and back, so a cut or a pause counts
+  /// nothing.
+  void on_acknowledged(Duration sent_at) {
+    if (sent_at < unanswered_since_) return;
+    unanswered_since_ = forever;
+    ++ignored_trials_;
+  }
   void give_up(Duration now) {
     if (proven_ > 0) start_from(0, now);
   }
@@ -35,7 +41,7 @@ class RouteFinder {
   [[nodiscard]] Route route() const { return proven_ > 0 ? Route::datagram : Route::stream; }
   [[nodiscard]] std::size_t packet_bytes() const { return proven_ > 0 ? proven_ : stream_packet_bytes; }
   [[nodiscard]] Duration due() const { return proven_ < limit_ ? trial_at_ : forever; }
-  /// The peer is alive, and yet no trial comes back.
+  /// TCP gets to the peer and back, and yet no trial comes back.
   [[nodiscard]] bool is_obstructed() const { return ignored_trials_ >= 20; }
 
  private:
@@ -44,6 +50,7 @@ class RouteFinder {
   void start_from(std::size_t proven, Duration now) {
     proven_ = proven;
     since_ = trial_at_ = now;
+    unanswered_since_ = forever;
     ignored_trials_ = 0;
   }
 
@@ -51,7 +58,7 @@ class RouteFinder {
   std::size_t proven_ = 0;
   Duration since_{};
   Duration trial_at_{};
-  bool heard_ = false;
+  Duration unanswered_since_ = forever;  // The first trial that has not been counted.
   unsigned ignored_trials_ = 0;
 };
 

@@ -261,6 +261,20 @@ TEST_F(Network, StrangersAreTurnedAway) {
   EXPECT_THAT(node(0).warnings, Contains(HasSubstr("does not speak")));
 }
 
+TEST_F(Network, ACallThatWasGivenUpIsNotTakenForAnotherUsers) {
+  call(0, framed(client_hello));
+  Tcp::socket impatient = call(0, {});
+  Tcp::socket patient = call(0, framed(client_hello));
+  reply_on(patient);
+  // This one was still there when the node took the call.
+  const Bytes hello = framed(client_hello);
+  asio::write(impatient, asio::buffer(hello.data(), hello.size()));
+  impatient.close();
+  patient = call(0, hello);
+  EXPECT_TRUE(std::holds_alternative<protocol::Welcome>(reply_on(patient)));
+  EXPECT_THAT(node(0).warnings, IsEmpty());
+}
+
 TEST_F(Network, ABusyPortIsNamed) {
   EXPECT_THAT([&] { const TestNode second(0, node(0).listener.port()); },
               testing::ThrowsMessage<Error>(HasSubstr("Address already in use")));
@@ -324,6 +338,13 @@ TEST_F(SecureNetwork, FramesOfEverySizeArriveWholeAndInOrder) {
   }
   run_until([&] { return node(1).frames.size() == sent.size(); });
   EXPECT_TRUE(node(1).frames == sent);
+}
+
+TEST_F(SecureNetwork, CallsThatWereGivenUpDuringAPauseAreNotHeldAgainstTheirHost) {
+  for (int given_up = 0; given_up < 250; ++given_up) call(0, {});
+  Tcp::socket patient = call(0, framed(client_hello));
+  run_until([&] { return !node(0).warnings.empty(); });
+  EXPECT_THAT(node(0).warnings, ElementsAre(HasSubstr("only callers with a certificate")));
 }
 
 TEST_F(SecureNetwork, RehearsedLossAndDelayLoseNoFrame) {
@@ -423,7 +444,7 @@ TEST_F(SecureNetwork, WhereDatagramsAreBlockedFramesStillArriveAndTheCauseIsName
     node(0).send(1, "ping");
     return !node(0).warnings.empty() && !node(1).frames.empty();
   });
-  EXPECT_THAT(node(0).warnings, ElementsAre(AllOf(HasSubstr("node n1"), HasSubstr("ports for UDP"))));
+  EXPECT_THAT(node(0).warnings, ElementsAre(AllOf(HasSubstr("node n1"), HasSubstr("open for UDP"))));
 }
 
 TEST_F(SecureNetwork, ANodeWithAnothersCertificateIsNotSpokenTo) {
