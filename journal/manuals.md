@@ -13,12 +13,12 @@ Worst first. "Shown" says how I know; each fix has a test unless it says otherwi
 | The MQTT bridge saved a message twice if two routes matched it, or if a route's topic had ever been edited. | A broker may send a copy for each subscription (MQTT 5, 3.3.4), and a lasting session keeps old subscriptions. | The new test fails on the old program, 3 runs of 3 | Subscription identifiers ([below](#one-copy-from-the-broker)). |
 | A clean stop of the bridge amid a backlog saved messages twice. | `close` with unread bytes sends a reset, and the broker drops the acknowledgements that it has not read. | 1 run of 3 on the old program, 0 of 30 on the new | `shutdown`, then read to the end. |
 | A `$share/` route acknowledged and dropped every message. | They arrive under their own topic, which no route had. | By reading | Refused in the file. |
-| `tail --durable` acknowledged lines that were only in the page cache, or in a pipe whose reader then died. | `fflush` neither syncs nor delivers. | By reading | `fdatasync` for a file (no test), and `FIONREAD` until a pipe is empty. |
+| `tail --durable` acknowledged lines that were only in the page cache, or in a pipe whose reader then died. | `fflush` neither syncs nor delivers. | By reading | `fdatasync` for a file, and `FIONREAD` until a pipe is empty. |
 | A pinned sink's fail-safe ran at normal priority, under the workers that it was meant to outrank. | `SCHED_RESET_ON_FORK` applies to new threads too, so nothing was inherited. | A probe: the new thread had policy 0 | The thread raises itself. |
 | `saved_earlier(port)` counted all of the session's ports on that shard, so a restarted program could skip messages, depending on placement. | A documented caveat. | By reading | The shard already had each port's count. |
 | `up --data .` deleted a folder named `releases`, and replaced `cluster.toml`. | | By reading | A new federation refuses such a folder. |
 | Any user of the host could read, feed and stop a node that had no keys. | Loopback is not private. | By reading | The caller's user, from `sock_diag`. |
-| A power loss could undo `init`, a withdrawal, a new authority, or the record of a suspension. | `fsync` of a file does not cover its name, nor a folder's name in its parent. On ext4 a later sync usually hides this. | By reading; no test | All go through the storage layer's synced calls. |
+| A power loss could undo `init`, a withdrawal, a new authority, or the record of a suspension. | `fsync` of a file does not cover its name, nor a folder's name in its parent. On ext4 a later sync usually hides this. | By reading | All go through the storage layer's synced calls. |
 | Output that could not be written, as on a full disk, gave exit code 0. | Nobody checked the last flush. | By reading | `main` checks. |
 | A string that was not UTF-8 left `tail`, `history` and the bridge with its bytes replaced. | nlohmann's `error_handler_t::replace`. | By reading | It is an array of bytes, in both directions. |
 | Of a repeated JSON field the last silently won, and an array of objects took quadratic time. | nlohmann's callback parser scans the parent after each object. | 100,000 objects: 5.95 s of CPU, now under 0.01 s | A SAX builder. |
@@ -44,6 +44,14 @@ A sum can be kept as a delta in each record, and follows its port through a chan
 Holding back `on_saved` was not enough, since a `flush` that returns is a receipt too. Waiting there would never end, so it throws and says how many messages are missing.
 The test found a second wrong receipt: a port with no digest was passed over as saved, even for the very message that had been refused. Such a replay now fails, or with `on_refused` gets no receipts.
 What remains: a sum does not see order, so saved lines that come again in another order pass. Each of them was saved. A replay's held receipts take memory until its last line.
+
+## Testing the syncs
+
+No test can cut a real disk's power, so the commands' syncs had none. `tests/syncs` preloads a library that notes every sync, rename, removal and new folder, and can make syncs fail.
+`strace` would have needed `ptrace`, which LeakSanitizer and some containers refuse.
+
+Twenty syncs were removed, one at a time, and 17 of the removals fail the test. Each of the other three has another sync of the same folder beside it, before anything relies on it:
+in `create_unstarted_log`, `set_log_aside` and a change's `stage`.
 
 ## One copy from the broker
 
