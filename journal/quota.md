@@ -39,8 +39,13 @@ A federate that waits for a client-tagged port queues its other inputs, and thos
 | Take them whenever the shard waits for that port | Refusing a client is what makes a ticking federate wait, so the quota would hold nobody. |
 | **The same, but only while every reader outside the shard keeps up, and within 1 s of its oldest work** | Then only the shard's own queues fill the log, and these messages shorten them. |
 
-## What is left
+That left the same knot across shards, found on paper and then built as a test. One shard has the port and a chatty federate. A shard downstream waits for the port by way of a third, fills,
+and holds the chatter back. The first shard then fills with a reader that does not keep up, and refused the client for ever.
 
-A client is still refused if the federate that waits for it is in another shard, and that shard holds back this one's other messages. That was found on paper, and has no test.
+A receiver that holds a link back now says in its acknowledgements which tag it stands at. The sender treats that as its own oldest work, so it takes a port's messages up to 1 s past the earliest such tag.
+A reader that is absent or merely slow still closes the door. This cannot jam, since the port that the federation's oldest tag needs is behind every such tag.
+It cannot overfill the log either: a link is held only once all its channels are past that tag, so it gains at most that second of the port's messages.
+
+## What is left
 
 A shard with deadlines goes on past its quota, by choice. If that, or another program, fills an only copy's disk, it gives up its replay window and then waits for room.

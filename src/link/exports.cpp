@@ -202,4 +202,15 @@ bool Exports::delivered(Index index) const {
   return std::ranges::all_of(links_, [index](const Outbound& link) { return link.delivered(index); });
 }
 
+std::optional<Time> Exports::held_back_for(Index index) const {
+  Time earliest = forever;
+  for (const Outbound& link : links_) {
+    if (link.delivered(index)) continue;
+    const std::optional<Time> tag = link.receiver_full_at();
+    if (!tag) return std::nullopt;
+    earliest = std::min(earliest, *tag);
+  }
+  return earliest;
+}
+
 }  // namespace tw::link

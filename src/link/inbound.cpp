@@ -208,7 +208,8 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
     if (pending_.front().repaid) repayment_ = Repayment::committed;
   }
   Ack ack = committed_;
-  if (held_ && overtaken_.empty()) ack.bytes = acknowledged_.session == session_ ? acknowledged_.bytes : 0;
+  if (overtaken_.empty()) ack.full_at = full_at_;
+  if (ack.full_at) ack.bytes = acknowledged_.session == session_ ? acknowledged_.bytes : 0;
   if (sender_ && now >= heard_at_ + silence_limit) start_over(now);
   if (!sender_) return subscribe(now);
   if (committed_.session != session_) return heard_at_ + silence_limit;

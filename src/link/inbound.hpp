@@ -27,7 +27,7 @@ class Inbound {
 
   /// Stops opening the sender's window, so that its backlog stays with it. Not while messages are overtaken,
   /// since those can hold a frontier back.
-  void hold_back(bool held) { held_ = held; }
+  void hold_back(std::optional<Time> full_at) { full_at_ = full_at; }
 
   /// The sender has answered, and has not been silent for long since.
   [[nodiscard]] bool in_touch() const { return sender_.has_value(); }
@@ -77,7 +77,7 @@ class Inbound {
   Index seen_;
   std::uint64_t bytes_ = 0;
   bool unsealed_ = false;
-  bool held_ = false;
+  std::optional<Time> full_at_;
   /// How far the last portion of overtaken messages has got.
   enum class Repayment : std::uint8_t { none, accepted, committed, invited } repayment_ = Repayment::none;
   std::deque<Pending> pending_;

@@ -48,6 +48,8 @@ struct Ack {
   std::uint64_t bytes = 0;  // Of this session's messages, committed.
   Time closed_before = Time::min();
   Epoch sender = 0;  // Whose entries the receipt counts. A later leader may have answered the same Subscribe.
+  std::optional<Time>
+      full_at;  // It holds this link back, since it is full and has to get past that tag first.
 };
 
 /// The sender knows that the receiver once had more than it now claims.

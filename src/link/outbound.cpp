@@ -89,6 +89,7 @@ void Outbound::receive(const Ack& ack, Duration now) {
   receipt_ = {std::max(receipt_.position, ack.receipt.position), std::max(receipt_.clear, ack.receipt.clear)};
   bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
   arrears_.close_before(ack.closed_before);
+  receiver_full_at_ = ack.full_at;
   heard_at_ = now;
 }
 

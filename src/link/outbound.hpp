@@ -73,6 +73,8 @@ class Outbound {
 
   /// The receiver has committed every message up to that entry.
   [[nodiscard]] bool delivered(Index index) const { return receipt_.clear >= std::min(index, last_message_); }
+  /// The tag that the receiver has to get past before it takes more, if it holds the link back.
+  [[nodiscard]] std::optional<Time> receiver_full_at() const { return receiver_full_at_; }
   /// It has messages for a receiver that does not answer.
   [[nodiscard]] bool is_abandoned(Duration now) const {
     return receipt_.clear < last_message_ && heard_at_ < now - silence_limit;
@@ -112,6 +114,7 @@ class Outbound {
   Duration sent_at_ = Duration::min();
   Duration heard_at_ = Duration::min();
   Duration hello_retry_;
+  std::optional<Time> receiver_full_at_;
 
   Arrears arrears_;
   history::Writer messages_;

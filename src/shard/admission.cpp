@@ -68,8 +68,8 @@ Time Admission::first_tag(const protocol::Request& request) const {
   return item.tag.value_or(std::min(item.progress.value_or(stamp), stamp)).time;
 }
 
-bool Admission::is_waited_for(const protocol::Publish& request) const {
-  const Time oldest = parts_.engine.oldest_event().time;
+bool Admission::is_waited_for(const protocol::Publish& request, Time oldest_in_receivers) const {
+  const Time oldest = std::min(parts_.engine.oldest_event().time, oldest_in_receivers);
   if (oldest >= parts_.engine.now()) return false;
   const std::vector<FederateSpec>& federates = parts_.spec.federates;
   ByteView items = request.items;

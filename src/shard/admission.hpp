@@ -35,8 +35,8 @@ class Admission {
       return false;
     return parcels_.has_due(limit()) || requests_.has_due(limit_for_clients());
   }
-  /// The shard's oldest work is overdue, and it needs or will soon need one of the request's ports.
-  [[nodiscard]] bool is_waited_for(const protocol::Publish& request) const;
+  /// The oldest work, here or in a receiver, is overdue, and may soon need one of the request's ports.
+  [[nodiscard]] bool is_waited_for(const protocol::Publish& request, Time oldest_in_receivers) const;
   /// Lets in a due frame of each kind.
   void admit_some();
 

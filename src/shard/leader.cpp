@@ -105,7 +105,7 @@ void Leader::apply_quota() {
   const bool abandoned = links_.exports().has_absent_receiver(monotonic()) ||
                          behind({parts_.tables.sinks_done + 1}) ||
                          std::ranges::any_of(parts_.tables.subscribers, behind);
-  readers_keep_up_ = !abandoned && links_.exports().delivered(lately);
+  readers_wait_at_ = abandoned ? std::nullopt : links_.exports().held_back_for(lately);
   held_by_quota_ = full && !seat_.spec.realtime && abandoned;
   const Tag last =
       throttle_.review(full && !seat_.spec.realtime, links_.exports(), parts_.state, gate_.released());
@@ -223,7 +223,8 @@ void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteVie
 
 std::optional<std::string> Leader::no_room(const protocol::Publish& request) const {
   // A backlog that waits for this very client would never drain without it.
-  if (seat_.trimmer.at_quota() && !(readers_keep_up_ && admission_.is_waited_for(request))) {
+  if (seat_.trimmer.at_quota() &&
+      !(readers_wait_at_ && admission_.is_waited_for(request, *readers_wait_at_))) {
     return fmt::format("shard {}: {}: a receiver or a durable subscriber is far behind", seat_.spec.id,
                        seat_.trimmer.describe_quota());
   }

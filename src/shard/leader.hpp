@@ -130,7 +130,8 @@ class Leader {
   Throttle throttle_;
   bool throttled_ = false;
   bool held_by_quota_ = false;
-  bool readers_keep_up_ = false;  // So only its own federates can be what fills the log.
+  // Set if only federates that wait can be what fills the log: its own, or receivers that stand at this tag.
+  std::optional<Time> readers_wait_at_;
   bool winding_down_ = false;
   bool wants_replay_ = false;
   std::optional<std::string> failure_;

@@ -74,7 +74,8 @@ void Links::hold_back_beyond(Tag tag) {
              std::ranges::all_of(channel.readers,
                                  [tag](const order::Reader& reader) { return reader.input->known > tag; });
     };
-    inbound_from(link.from).hold_back(std::ranges::all_of(channels, is_past));
+    inbound_from(link.from).hold_back(std::ranges::all_of(channels, is_past) ? std::optional{tag.time}
+                                                                             : std::nullopt);
   }
 }
 

@@ -172,6 +172,31 @@ TEST(Quota, AFederateWhoseQueueIsAlwaysLongDoesNotFillTheLog) {
   }
 }
 
+/// A client of the port "door".
+struct Doorman {
+  void publish(std::initializer_list<Time> tags) {
+    const Placement door = relay.find("door");
+    const shard::ClientId client =
+        relay.connect(door.shard, relay.home_of("door"), [&](const std::optional<protocol::Reply>& reply) {
+          if (const auto* told = std::get_if<protocol::Saved>(&reply.value())) saved = told->through;
+          refusals += std::holds_alternative<protocol::Refused>(*reply) ? 1 : 0;
+        });
+    relay.request(client, protocol::OpenSession{"door"});
+    std::uint64_t number = saved;
+    for (const Time tag : tags) {
+      const protocol::PublishItem item{
+          .federate = door.federate, .payload = to_bytes(std::string{"open"}), .tag = Tag{tag}};
+      relay.request(client, protocol::publish_of(++number, {item}));
+    }
+    relay.run_for(500ms);
+    relay.disconnect(client);
+  }
+
+  Relay& relay;
+  std::uint64_t saved = 0;
+  std::uint64_t refusals = 0;
+};
+
 TEST(Quota, AShardThatFilledUpWaitingForAClientTakesItsMessagesButNoneFarAhead) {
   Relay relay{small_quota + R"(
 [federate.counter]
@@ -193,36 +218,66 @@ federates = ["counter", "adder", "door"]
   relay.run_until(300s);
   ASSERT_THAT(relay.happenings.warnings, has_text("at its quota"));
 
-  const Placement door = relay.find("door");
-  std::uint64_t saved = 0;
-  std::uint64_t refusals = 0;
-  const auto publish = [&](std::initializer_list<Time> tags) {
-    const shard::ClientId client =
-        relay.connect(door.shard, relay.home_of("door"), [&](const std::optional<protocol::Reply>& reply) {
-          if (const auto* told = std::get_if<protocol::Saved>(&reply.value())) saved = told->through;
-          refusals += std::holds_alternative<protocol::Refused>(*reply) ? 1 : 0;
-        });
-    relay.request(client, protocol::OpenSession{"door"});
-    std::uint64_t number = saved;
-    for (const Time tag : tags) {
-      const protocol::PublishItem item{
-          .federate = door.federate, .payload = to_bytes(std::string{"open"}), .tag = Tag{tag}};
-      relay.request(client, protocol::publish_of(++number, {item}));
-    }
-    relay.run_for(500ms);
-    relay.disconnect(client);
-  };
+  Doorman door{relay};
   relay.set_lag("adder", 1h);
-  publish({500ms, 5s, 6s});
-  EXPECT_EQ(saved, 2U);
-  EXPECT_EQ(refusals, 1U);
+  door.publish({500ms, 5s, 6s});
+  EXPECT_EQ(door.saved, 2U);
+  EXPECT_EQ(door.refusals, 1U);
 
   relay.set_lag("adder", 0s);
   relay.run_for(1s);
-  publish({400s});
-  EXPECT_EQ(saved, 3U);
+  door.publish({400s});
+  EXPECT_EQ(door.saved, 3U);
   relay.run_until(320s);
   EXPECT_LT(relay.status_of("adder").stored_bytes, quota / 4);
+}
+
+// The last federate waits for the door by way of the adder, and meanwhile leaves the chatter in the door's
+// log.
+TEST(Quota, AClientIsNotRefusedWhenAnotherShardHoldsBackForWantOfItsMessages) {
+  const std::string file = small_quota + R"(
+[federate.counter]
+type = "Counter"
+[federate.adder]
+type = "Adder"
+[federate.last]
+type = "Adder"
+[ingress.door]
+tags = "client"
+[[connect]]
+from = "counter.count"
+to = "adder.count"
+[[connect]]
+from = "door"
+to = "adder.aside"
+[[connect]]
+from = "adder.sum"
+to = "last.count"
+[[connect]]
+from = "counter.chatter"
+to = "last.aside"
+[[together]]
+federates = ["counter", "door"]
+[[apart]]
+federates = ["counter", "adder", "last"]
+)";
+  Relay relay{file, catalog_of<Counter, PatientAdder, Recorder>(), 1};
+  relay.run_until(500s);
+  ASSERT_GT(relay.status_of("door").stored_bytes, quota);
+
+  Doorman door{relay};
+  relay.set_lag("last", 1h);
+  door.publish({500ms, 5s, 6s});
+  EXPECT_EQ(door.saved, 2U);
+  EXPECT_EQ(door.refusals, 1U);
+
+  relay.set_lag("last", 0s);
+  relay.run_for(1s);
+  door.publish({600s});
+  ASSERT_EQ(door.saved, 3U);
+  relay.run_until(540s);
+  EXPECT_GT(relay.status_of("last").furthest.time, 539s);
+  EXPECT_LT(relay.status_of("door").stored_bytes, quota / 4);
 }
 
 TEST(Quota, AShardWithDeadlinesGoesOn) {
