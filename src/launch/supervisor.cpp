@@ -50,7 +50,8 @@ class Supervisor {
   void on_exit(NodeId node, int wait_status);
   void await_signal();
 
-  void schedule(const node::Fault& fault, NodeId node);
+  void schedule_wipes();
+  void schedule(const node::Fault& fault, NodeId node, Duration put_off);
   void begin_fault(Kind kind, NodeId node);
   void end_fault(Kind kind, NodeId node);
   void revive(NodeId node);
@@ -90,7 +91,7 @@ Supervisor::Supervisor(const LocalCluster& cluster, const Options& options, Dura
                           NodeProcess::Handlers{std::bind_front(&Supervisor::on_bulletin, this, node),
                                                 std::bind_front(&Supervisor::on_exit, this, node)});
     for (const node::Fault& fault : cluster.faults()) {
-      if (fault.takes_out(node)) schedule(fault, node);
+      if (fault.takes_out(node) && fault.kind != Kind::wipe) schedule(fault, node, {});
     }
   }
 }
@@ -122,6 +123,7 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
   fmt::print("ready after {:.2f} s; the nodes' addresses are in {}\n",
              in_seconds(outcome_.record.ready_after), cluster_.cluster_file().string());
   std::fflush(stdout);
+  schedule_wipes();
 }
 
 void Supervisor::on_exit(NodeId node, int wait_status) {
@@ -152,12 +154,24 @@ void Supervisor::await_signal() {
   });
 }
 
-void Supervisor::schedule(const node::Fault& fault, NodeId node) {
-  at(fault.from, [this, &fault, node] {
+/// A node that has not started yet has an empty disk too, and a shard halts if it has two.
+void Supervisor::schedule_wipes() {
+  const Duration late_start = std::max(Duration{}, now() - cluster_.start());
+  for (const node::Fault& fault : cluster_.faults()) {
+    for (NodeId node = 0; node < members_.size(); ++node) {
+      if (fault.takes_out(node) && fault.kind == Kind::wipe) schedule(fault, node, late_start);
+    }
+  }
+}
+
+void Supervisor::schedule(const node::Fault& fault, NodeId node, Duration put_off) {
+  const Time from = later_by(fault.from, put_off);
+  const Time until = later_by(fault.until, put_off);
+  at(from, [this, kind = fault.kind, node, from, until] {
     if (phase_ != Phase::running) return;
-    outcome_.record.faults.push_back({node, fault.from, fault.until});
-    begin_fault(fault.kind, node);
-    at(fault.until, [this, &fault, node] { end_fault(fault.kind, node); });
+    outcome_.record.faults.push_back({node, from, until});
+    begin_fault(kind, node);
+    at(until, [this, kind, node] { end_fault(kind, node); });
   });
 }
 
