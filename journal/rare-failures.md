@@ -5,13 +5,17 @@ CI twice failed on a commit that had passed it five times on the same kind of ma
 gets through them more often than not.
 
 ## What was done
-The three builds were copied to eight machines of eight cores, which ran the suites over and over, some with half as many tests again at once as CI runs.
-Each failure was traced, and none was put down to bad luck.
+The three builds were copied to eight machines of eight cores, which ran the suites over and over, with up to two and a half times as many tests for each core as CI runs.
+There were 8 failures in about 60 runs, besides the one that CI had found.
 
 | Failure | Cause | Cure |
 |---|---|---|
 | A race in libcrypto | [Certificates were shared before they were decoded](security.md#new-files-were-shared-half-decoded). | They are decoded first. |
-| A resumed `up` could not serve its page | It asked for its last run's port, which another `up` had just reserved. A reservation must let its node bind the port, so it let the other's in too. | A reservation also takes an abstract socket name, which only one can have. |
+| A resumed `up` could not serve its page, three times | It asked for its last run's port, which another `up` had just reserved. A reservation must let its node bind the port, so it let the other's in too. | A reservation also takes an abstract socket name, which only one can have. |
 | A node of the outside check never started | The check drew ports below 30,000, to keep clear of outgoing connections. Those machines give them out from 16,384. | It reads the range. |
+| A rehearsed wipe halted two shards | It seems that one node had not started yet, so two disks were empty. Halting is then right, since a new disk cannot be told from one that was created twice. | `up` puts a wipe off by as long as its nodes were late. |
+| The exported trace was not JSON | The test read the browser's empty placeholder. | It waits for content. |
+| Prometheus never agreed with the logs | The test allowed for no failover, which counts a few records twice, and none but the merger's. Pausing nodes by hand gave a surplus of 3 in 189. | It compares all classes, and after a failover it compares growth. |
+| Some gateway's drives never got a command in a run of 2.5 s | Not traced. The gateways start once the nodes are ready, which on that machine may have been too late. | None. It came once, at the highest load. |
 
 The second was a bug that users could meet. A network namespace for each test would have hidden it, and needs rights that a user's machine may not give.

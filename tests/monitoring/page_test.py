@@ -77,7 +77,9 @@ class PageTest(BrowserRig):
         self.assertIn("late to merger: 1 connection", self.texts(".edge.blamed"))
 
         self.element("#export").click()
-        file = eventually("the trace", lambda: next(self.folder.glob("incident-*.json"), None))
+        # The browser makes an empty file of that name, and then moves the whole download over it.
+        file = eventually("the trace", lambda: next(
+            (file for file in self.folder.glob("incident-*.json") if file.stat().st_size), None))
         self.check_trace(json.loads(file.read_text()), incident)
         self.check_trace(json.loads(self.tagwarden("incidents", self.data, "--trace=1")), incident)
         self.assertEqual(self.browser.get_log("browser"), [])

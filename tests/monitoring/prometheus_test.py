@@ -10,6 +10,7 @@ from urllib.parse import quote
 from rig import LATE, ROOT, Rig, eventually, get
 
 SHIPPED = ROOT / "monitoring"
+PER_FAULT = 21  # Timeouts, and as many tardy messages.
 
 
 class PrometheusTest(Rig):
@@ -48,13 +49,24 @@ class PrometheusTest(Rig):
         self.start_prometheus()
         eventually("every node", lambda: self.value("up") == 3)
 
+        first_logged_with = {}
+
         def agrees_with_the_logs():
             incidents = json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
             kinds = ("timeouts", "tardy")
             logged = [sum(incident[kind] for incident in incidents) for kind in kinds]
-            counted = [self.value(f'tagwarden_{kind}_total{{class="merger"}}') for kind in kinds]
-            return min(logged) > 0 and logged == counted
+            counted = [self.value(f"tagwarden_{kind}_total") for kind in kinds]
+            if min(logged) > 0 and logged == counted:
+                return True
+            # A failover may count a few twice. Then the two must grow alike over a whole later fault.
+            surplus = tuple(count - log for count, log in zip(counted, logged))
+            earlier = first_logged_with.setdefault(surplus, logged)
+            return (self.value("max(tagwarden_shard_term)") > 1 and min(surplus) >= 0
+                    and all(now - then >= PER_FAULT for now, then in zip(logged, earlier)))
         eventually("the counts in the logs", agrees_with_the_logs)
+        for kind in ("timeouts", "tardy"):
+            self.assertGreater(self.value(f'tagwarden_{kind}_total{{class="merger"}}'), 0)
+        self.assertEqual(self.value('tagwarden_timeouts_total{class=~"late|prompt"}'), 0)
         self.assertGreater(self.value('tagwarden_tardy_total{verdict="late sender"}'), 0)
         self.assertGreater(self.value('tagwarden_on_time_total{budget="beat"}'), 0)
         eventually("a leader for each shard", lambda: self.value("sum(tagwarden_shard_leader)") == self.value(
