@@ -5,6 +5,7 @@
 namespace tw::link {
 
 using history::append_varint;
+using history::put_varint;
 using history::take_varint;
 
 namespace {
@@ -14,6 +15,7 @@ constexpr std::uint64_t has_ranges = 1;
 constexpr std::uint64_t repays = 2;
 constexpr std::uint64_t rewound = 4;
 constexpr std::uint64_t one_report = 8;
+constexpr std::size_t least_report_bytes = 5;
 
 void append_tag(Bytes& out, Tag tag) {
   append_varint(out, static_cast<std::uint64_t>(tag.time.count()));
@@ -24,15 +26,23 @@ Tag take_tag(ByteView& in) {
   return {Time{static_cast<std::int64_t>(take_varint(in))}, static_cast<std::uint32_t>(take_varint(in))};
 }
 
-void append_counts(Bytes& out, const order::Few<std::uint64_t>& counts) {
-  append_varint(out, counts.size());
-  for (const std::uint64_t count : counts) append_varint(out, count);
+void append_report(Bytes& out, const order::LoopReport& report) {
+  append_varint(out, report.loop);
+  append_tag(out, report.earliest);
+  std::uint8_t* end = grow(out, 2 * (1 + report.exchanges.size()) * history::max_varint_bytes);
+  for (const auto count : {&order::Exchange::sent, &order::Exchange::received}) {
+    end = put_varint(end, report.exchanges.size());
+    for (const order::Exchange& exchange : report.exchanges) end = put_varint(end, exchange.*count);
+  }
+  out.resize(static_cast<std::size_t>(end - out.data()));
 }
 
-order::Few<std::uint64_t> take_counts(ByteView& in) {
-  order::Few<std::uint64_t> counts;
-  for (std::uint64_t left = take_varint(in); left > 0; --left) counts.push_back(take_varint(in));
-  return counts;
+void take_report(ByteView& in, order::LoopReport& report) {
+  report.loop = static_cast<std::uint32_t>(take_varint(in));
+  report.earliest = take_tag(in);
+  for (std::uint64_t left = take_varint(in); left > 0; --left) report.exchanges.push_back({take_varint(in)});
+  if (take_varint(in) != report.exchanges.size()) throw DecodeError("a loop's report has uneven counts");
+  for (order::Exchange& exchange : report.exchanges) exchange.received = take_varint(in);
 }
 
 }  // namespace
@@ -63,12 +73,7 @@ void pack(Bytes& out, const Parcel& parcel) {
   append_varint(out, parcel.loop_reports.size() * one_report + (parcel.overtaken ? has_ranges : 0) +
                          (parcel.repays ? repays : 0) + (parcel.rewound ? rewound : 0));
   if (parcel.overtaken) encode(out, *parcel.overtaken);
-  for (const order::LoopReport& report : parcel.loop_reports) {
-    append_varint(out, report.loop);
-    append_tag(out, report.earliest);
-    append_counts(out, report.sent);
-    append_counts(out, report.received);
-  }
+  for (const order::LoopReport& report : parcel.loop_reports) append_report(out, report);
 }
 
 Parcel unpack_parcel(ByteView& in) {
@@ -87,8 +92,9 @@ Parcel unpack_parcel(ByteView& in) {
   if ((rest & has_ranges) != 0) decode(in, parcel.overtaken.emplace());
   parcel.repays = (rest & repays) != 0;
   parcel.rewound = (rest & rewound) != 0;
+  parcel.loop_reports.reserve(std::min<std::uint64_t>(rest / one_report, in.size() / least_report_bytes));
   for (std::uint64_t reports = rest / one_report; reports > 0; --reports)
-    parcel.loop_reports.push_back({small(), take_tag(in), take_counts(in), take_counts(in)});
+    take_report(in, parcel.loop_reports.emplace_back());
   return parcel;
 }
 

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/tags.hpp"
-#include "model/loop_position.hpp"
 
 namespace tw::order {
 
@@ -14,7 +13,9 @@ Frontiers::Frontiers(State& state, Agenda& agenda)
       agenda_(agenda),
       loops_(Loop::all_of(state)),
       stale_loops_(state.spec.loops.size()),
+      unsolved_loops_(stale_loops_),
       unreported_loops_(stale_loops_) {
+  for (const LoopSpec& loop : state.spec.loops) loop_positions_.emplace(loop.id, loop_positions_.size());
   stale_loops_.set();
 }
 
@@ -104,26 +105,28 @@ void Frontiers::mark_moved(Channel channel) {
 }
 
 void Frontiers::hear(ShardId from, const LoopReport& report) {
-  const std::uint32_t loop = loop_position(state_.spec, report.loop);
-  if (loop == none) return;
-  loops_[loop].hear(from, report);
-  stale_loops_.set(loop);
+  const auto position = loop_positions_.find(report.loop);
+  if (position == loop_positions_.end()) return;
+  loops_[position->second].hear(from, report);
+  unsolved_loops_.set(position->second);
 }
 
 void Frontiers::solve_loops() {
-  for (auto position = stale_loops_.find_first(); position != Agenda::npos;
-       position = stale_loops_.find_next(position)) {
+  unsolved_loops_ |= stale_loops_;
+  for (auto position = unsolved_loops_.find_first(); position != Agenda::npos;
+       position = unsolved_loops_.find_next(position)) {
     Loop& loop = loops_[position];
-    Tag earliest = Tag::never();
-    for (const Loop::Port& port : loop.ports()) {
-      earliest = earlier(earliest, outlook(state_.members[port.federate], port.output).unprompted);
+    if (stale_loops_[position]) {
+      Tag earliest = Tag::never();
+      for (const Loop::Port& port : loop.ports())
+        earliest = earlier(earliest, outlook(state_.members[port.federate], port.output).unprompted);
+      if (loop.update_own_report(state_, earliest) && loop.is_shared()) unreported_loops_.set(position);
     }
-    if (loop.update_own_report(state_, earliest) && !loop.spec().other_shards.empty())
-      unreported_loops_.set(position);
     if (!loop.solve()) continue;
     for (const Loop::Port& port : loop.ports()) agenda_[port.federate] = true;
   }
   stale_loops_.reset();
+  unsolved_loops_.reset();
 }
 
 News Frontiers::take_news() {
@@ -137,7 +140,7 @@ News Frontiers::take_news() {
   news.loop_reports.reserve(unreported_loops_.count());
   for (auto loop = unreported_loops_.find_first(); loop != Agenda::npos;
        loop = unreported_loops_.find_next(loop)) {
-    news.loop_reports.push_back(loops_[loop].own_report());
+    loops_[loop].write_own_report(news.loop_reports.emplace_back());
   }
   unreported_loops_.reset();
   return news;
@@ -146,7 +149,7 @@ News Frontiers::take_news() {
 void Frontiers::repeat_for(const OutboundLinkSpec& link) {
   for (const Channel channel : link.channels) mark_moved(channel);
   for (std::size_t loop = 0; loop < loops_.size(); ++loop) {
-    const std::vector<ShardId>& shards = loops_[loop].spec().other_shards;
+    const std::vector<ShardId>& shards = state_.spec.loops[loop].other_shards;
     if (std::find(shards.begin(), shards.end(), link.to) != shards.end()) unreported_loops_.set(loop);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "order/loop.hpp"
 
@@ -62,7 +63,9 @@ class Frontiers {
   Agenda& agenda_;
   std::vector<Channel> moved_;
   std::vector<Loop> loops_;
-  boost::dynamic_bitset<> stale_loops_;
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> loop_positions_;  // By id.
+  boost::dynamic_bitset<> stale_loops_;  // Their own reports may have changed.
+  boost::dynamic_bitset<> unsolved_loops_;
   boost::dynamic_bitset<> unreported_loops_;
 };
 

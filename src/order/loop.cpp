@@ -1,19 +1,17 @@
 #include "order/loop.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 namespace tw::order {
 
 Loop::Loop(const LoopSpec& spec, ShardId own)
-    : spec_(&spec), shards_(spec.other_shards.begin(), spec.other_shards.end()) {
+    : id_(spec.id), stride_(spec.stride), shards_(spec.other_shards.begin(), spec.other_shards.end()) {
   shards_.push_back(own);
   std::sort(shards_.begin(), shards_.end());
   self_ = position_of(own);
-  reports_.resize(shards_.size());
-  const Few<std::uint64_t> zeros(shards_.size());
-  reports_[self_] = {spec.id, {}, zeros, zeros};
+  earliest_.resize(shards_.size());
+  exchanges_.resize(shards_.size() * shards_.size());
 }
 
 std::vector<Loop> Loop::all_of(const State& state) {
@@ -29,7 +27,7 @@ std::vector<Loop> Loop::all_of(const State& state) {
   const auto add = [&](Few<Crossing> Loop::*crossings, Channel channel, ShardId peer) {
     if (state.channels[channel].loop == none) return;
     Loop& loop = loops[state.channels[channel].loop];
-    if (const std::size_t shard = loop.position_of(peer); shard < loop.shards_.size())
+    if (const std::uint32_t shard = loop.position_of(peer); shard < loop.shards_.size())
       (loop.*crossings).push_back({channel, shard});
   };
   for (const OutboundLinkSpec& link : state.spec.outbound) {
@@ -43,42 +41,47 @@ std::vector<Loop> Loop::all_of(const State& state) {
   return loops;
 }
 
-std::size_t Loop::position_of(ShardId shard) const {
-  return static_cast<std::size_t>(std::find(shards_.begin(), shards_.end(), shard) - shards_.begin());
+std::uint32_t Loop::position_of(ShardId shard) const {
+  return static_cast<std::uint32_t>(std::find(shards_.begin(), shards_.end(), shard) - shards_.begin());
+}
+
+void Loop::write_own_report(LoopReport& report) const {
+  report.loop = id_;
+  report.earliest = earliest_[self_];
+  for (std::size_t shard = 0; shard < shards_.size(); ++shard)
+    report.exchanges.push_back(exchanges_[row_of(self_) + shard]);
 }
 
 bool Loop::update_own_report(const State& state, Tag earliest) {
-  LoopReport& report = *reports_[self_];
+  const std::span<Exchange> own{&exchanges_[row_of(self_)], shards_.size()};
   // Counts only grow, so they have changed exactly if their sum has.
-  const auto recount = [&](Few<std::uint64_t>& counts, const Few<Crossing>& crossings) {
-    const std::uint64_t before = std::reduce(counts.begin(), counts.end());
-    std::ranges::fill(counts, 0);
-    for (const Crossing& crossing : crossings)
-      counts[crossing.shard] += state.channels[crossing.channel].messages;
-    return std::reduce(counts.begin(), counts.end()) != before;
-  };
-  const bool sent = recount(report.sent, outgoing_);
-  const bool received = recount(report.received, incoming_);
-  return std::exchange(report.earliest, earliest) != earliest || sent || received;
+  std::uint64_t before = 0;
+  for (Exchange& exchange : own)
+    before += std::exchange(exchange.sent, 0) + std::exchange(exchange.received, 0);
+  for (const Crossing& crossing : outgoing_)
+    own[crossing.shard].sent += state.channels[crossing.channel].messages;
+  for (const Crossing& crossing : incoming_)
+    own[crossing.shard].received += state.channels[crossing.channel].messages;
+  std::uint64_t after = 0;
+  for (const Exchange& exchange : own) after += exchange.sent + exchange.received;
+  return std::exchange(earliest_[self_], earliest) != earliest || after != before;
 }
 
 void Loop::hear(ShardId from, const LoopReport& report) {
-  const std::size_t count = shards_.size();
   const std::size_t shard = position_of(from);
-  if (shard < count && report.sent.size() == count && report.received.size() == count)
-    reports_[shard] = report;
+  if (shard == shards_.size() || report.exchanges.size() != shards_.size()) return;
+  earliest_[shard] = report.earliest;
+  std::ranges::copy(report.exchanges, &exchanges_[row_of(shard)]);
 }
 
 bool Loop::solve() {
-  Tag earliest = Tag::never();
-  for (std::size_t from = 0; from < reports_.size(); ++from) {
-    for (std::size_t to = 0; to < reports_.size(); ++to) {
-      if (!reports_[from] || !reports_[to] || reports_[from]->sent[to] != reports_[to]->received[from])
-        return false;
-    }
-    earliest = std::min(earliest, reports_[from]->earliest);
-  }
+  const Tag earliest = *std::min_element(earliest_.begin(), earliest_.end());
   if (earliest <= bound_) return false;
+  for (std::size_t from = 0; from < shards_.size(); ++from) {
+    for (std::size_t to = 0; to < shards_.size(); ++to) {
+      if (exchanges_[row_of(from) + to].sent != exchanges_[row_of(to) + from].received) return false;
+    }
+  }
   bound_ = earliest;
   return true;
 }

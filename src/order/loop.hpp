@@ -6,7 +6,6 @@
 // bounds everything the loop will ever emit. The reports need not be from the same moment.
 
 #include <boost/container/small_vector.hpp>
-#include <optional>
 #include <vector>
 
 #include "order/state.hpp"
@@ -17,12 +16,17 @@ namespace tw::order {
 template <class T>
 using Few = boost::container::small_vector<T, 3>;
 
+/// A loop's messages so far between the shard that counts and one other.
+struct Exchange {
+  std::uint64_t sent = 0;
+  std::uint64_t received = 0;
+  friend bool operator==(const Exchange&, const Exchange&) = default;
+};
+
 struct LoopReport {
   std::uint32_t loop = 0;  // LoopSpec::id
   Tag earliest;
-  // For each of the loop's shards, in order of id.
-  Few<std::uint64_t> sent;
-  Few<std::uint64_t> received;
+  Few<Exchange> exchanges;  // With each of the loop's shards, in order of id.
   friend bool operator==(const LoopReport&, const LoopReport&) = default;
 };
 
@@ -35,15 +39,15 @@ class Loop {
   /// No member emits before this.
   [[nodiscard]] Tag bound() const { return bound_; }
   /// Frontiers go no further than this until the bound moves.
-  [[nodiscard]] Tag cap() const { return spec_->stride.apply(bound_); }
+  [[nodiscard]] Tag cap() const { return stride_.apply(bound_); }
 
   struct Port {
     std::uint32_t federate = 0;
     std::uint32_t output = 0;
   };
   [[nodiscard]] const Few<Port>& ports() const { return ports_; }
-  [[nodiscard]] const LoopSpec& spec() const { return *spec_; }
-  [[nodiscard]] const LoopReport& own_report() const { return *reports_[self_]; }
+  [[nodiscard]] bool is_shared() const { return shards_.size() > 1; }
+  void write_own_report(LoopReport& report) const;
 
   /// Returns whether this shard's report changed.
   bool update_own_report(const State& state, Tag earliest);
@@ -55,21 +59,27 @@ class Loop {
  private:
   struct Crossing {
     Channel channel = 0;
-    std::size_t shard = 0;  // In `shards_`.
+    std::uint32_t shard = 0;  // In `shards_`.
   };
 
   Loop(const LoopSpec& spec, ShardId own);
 
-  [[nodiscard]] std::size_t position_of(ShardId shard) const;
+  [[nodiscard]] std::uint32_t position_of(ShardId shard) const;
+  /// Where that shard's exchanges start.
+  [[nodiscard]] std::size_t row_of(std::size_t shard) const { return shard * shards_.size(); }
 
-  const LoopSpec* spec_;
+  std::uint32_t id_;
+  std::uint32_t self_ = 0;
+  Delay stride_;
+  Tag bound_;
   Few<ShardId> shards_;
-  std::size_t self_ = 0;
+  // Each shard's last report. Before its first, the earliest tag of all holds the bound where it is.
+  Few<Tag> earliest_;
+  boost::container::small_vector<Exchange, Few<Exchange>::static_capacity * Few<Exchange>::static_capacity>
+      exchanges_;
   Few<Port> ports_;
   Few<Crossing> outgoing_;
   Few<Crossing> incoming_;
-  Few<std::optional<LoopReport>> reports_;
-  Tag bound_;
 };
 
 }  // namespace tw::order
