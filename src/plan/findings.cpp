@@ -24,10 +24,14 @@ std::vector<Problem> Findings::problems() const {
 }
 
 std::string path_text(std::span<const std::string> steps) {
-  constexpr std::size_t shown_at_each_end = 12;
-  if (steps.size() <= 2 * shown_at_each_end + 1) return fmt::format("{}", fmt::join(steps, " -> "));
-  return fmt::format("{} -> ({} more) -> {}", fmt::join(steps.first(shown_at_each_end), " -> "),
-                     steps.size() - 2 * shown_at_each_end, fmt::join(steps.last(shown_at_each_end), " -> "));
+  if (steps.size() <= most_steps_shown) return fmt::format("{}", fmt::join(steps, " -> "));
+  return path_text(steps.first(steps_shown_at_each_end), steps.size() - 2 * steps_shown_at_each_end,
+                   steps.last(steps_shown_at_each_end));
+}
+
+std::string path_text(std::span<const std::string> front, std::size_t left_out,
+                      std::span<const std::string> back) {
+  return fmt::format("{} -> ({} more) -> {}", fmt::join(front, " -> "), left_out, fmt::join(back, " -> "));
 }
 
 }  // namespace tw::plan

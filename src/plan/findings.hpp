@@ -40,7 +40,12 @@ class Findings {
   bool failed_ = false;
 };
 
+inline constexpr std::size_t steps_shown_at_each_end = 12;
+inline constexpr std::size_t most_steps_shown = 2 * steps_shown_at_each_end + 1;
+
 /// "a -> b -> c", with the middle of a very long path left out.
 std::string path_text(std::span<const std::string> steps);
+std::string path_text(std::span<const std::string> front, std::size_t left_out,
+                      std::span<const std::string> back);
 
 }  // namespace tw::plan

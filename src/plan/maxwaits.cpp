@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/text.hpp"
+#include "plan/paths.hpp"
 
 namespace tw::plan {
 namespace {
@@ -15,13 +16,14 @@ constexpr std::array<std::pair<int, int>, 7> margin_choices{
     {{4, 4}, {4, 2}, {4, 0}, {3, 0}, {2, 0}, {1, 0}, {0, 0}}};
 
 void check_budgets(const Topology& topology, const Slack& slack, Findings& findings) {
+  Paths paths{slack};
   for (const PhaseId phase : tightest_phases(topology, slack)) {
     if (phase == none || slack.latest(phase) >= Duration{}) continue;
-    const Slack::Path path = slack.path(phase);
+    const Path path = paths.from(phase);
     const Budget& budget = topology.federation.budgets[path.budget];
     findings.error("budget", budget.location, [&] {
       return fmt::format("budget '{}' of {} cannot be met: {} takes {}", budget.name, to_text(budget.within),
-                         slack.names(path), slack.sum(path));
+                         paths.names(path), paths.sum(path));
     });
   }
 }

@@ -37,6 +37,20 @@ TEST(Maxwaits, SlackIsSharedAndHopsBetweenShardsCostMost) {
   EXPECT_THAT(maxwaits(sketch.plan(1)), ElementsAre(85ms, 87ms, 89ms, 91ms));
 }
 
+TEST(Maxwaits, EachStageOfALongChainIsExplainedWithBothEndsOfItsPath) {
+  const Sketch sketch = chain(40, 1s);
+  const std::vector<Summary::Wait> waits = summarize(sketch, sketch.plan(2)).maxwaits;
+  ASSERT_EQ(waits.size(), 40);
+  for (std::size_t stage = 0; stage < 39; ++stage) {
+    EXPECT_THAT(waits[stage].takes, testing::StartsWith(std::to_string(39 - stage) + " hop"));
+    EXPECT_THAT(waits[stage].path, testing::StartsWith(sketch.federates[stage].name + " -> "));
+    EXPECT_THAT(waits[stage].path, testing::EndsWith("stage[38] -> stage[39]"));
+  }
+  EXPECT_THAT(waits[0].path, HasSubstr("stage[11] -> (16 more) -> stage[28]"));
+  EXPECT_THAT(waits[14].path, HasSubstr("stage[25] -> (2 more) -> stage[28]"));
+  EXPECT_THAT(waits[15].path, testing::Not(HasSubstr("more")));
+}
+
 TEST(Maxwaits, MarginsTakeHalfOfTheSlackAtMost) {
   EXPECT_THAT(maxwaits(chain(3, 21ms).plan(2)), ElementsAre(2ms, 7ms, 12ms));
   EXPECT_THAT(maxwaits(chain(3, 17ms).plan(2)), ElementsAre(0ms, 4ms, 8ms));

@@ -1,12 +1,7 @@
 #include "plan/slack.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <queue>
-
-#include "base/text.hpp"
-#include "plan/findings.hpp"
 
 namespace tw::plan {
 namespace {
@@ -101,53 +96,6 @@ PhaseId Slack::waiting_phase(FederateId id) const {
   });
   const PhaseId last = topology_.last_phase(id);
   return first_waits || latest(last) == forever ? id : last;
-}
-
-Slack::Path Slack::path(PhaseId phase) const {
-  Path path{.federates = {topology_.owner(phase)}};
-  for (std::size_t step = 0; bounds_[phase].next != none && step < bounds_.size(); ++step) {
-    const Bound& bound = bounds_[phase];
-    phase = bound.next;
-    if (bound.wire == none) continue;
-    const Connection& wire = topology_.connection(bound.wire);
-    const Precedence::Input input = precedence_.input(bound.wire);
-    path.federates.push_back(wire.to);
-    path.hops += input.crosses_shards ? 1 : 0;
-    path.costs = later_by(path.costs, topology_.federate(wire.from).cost);
-    path.margins = later_by(path.margins, margin(input, phase));
-    path.delays = later_by(path.delays, wire.delay.after);
-    if (bound.waited) {
-      path.limit = input.explicit_wait;
-      return path;
-    }
-  }
-  path.costs = later_by(path.costs, topology_.federate(topology_.owner(phase)).cost);
-  path.budget = budget(phase);
-  path.limit = topology_.federation.budgets[path.budget].within;
-  return path;
-}
-
-std::string Slack::names(const Path& path) const {
-  std::vector<std::string> steps;
-  steps.reserve(path.federates.size());
-  for (const FederateId id : path.federates) steps.push_back(topology_.federate(id).name);
-  return path_text(steps);
-}
-
-std::string Slack::sum(const Path& path) const {
-  const Cluster& cluster = precedence_.plan.cluster;
-  Duration total = bounded(path.costs) + bounded(path.margins) - bounded(path.delays);
-  for (std::uint32_t hop = 0; hop < path.hops; ++hop) total = bounded(total + bounded(cluster.hop));
-  std::string text =
-      fmt::format("{} hop{} of {}", path.hops, path.hops == 1 ? "" : "s", to_text(cluster.hop));
-  if (path.margins != Duration{}) text += fmt::format(" + margins {}", to_text(path.margins));
-  if (path.costs != Duration{}) text += fmt::format(" + costs {}", to_text(path.costs));
-  if (path.budget != none) {
-    total += bounded(cluster.hop) + bounded(cluster.reserve);
-    text += fmt::format(" + final commit {} + reserve {}", to_text(cluster.hop), to_text(cluster.reserve));
-  }
-  if (path.delays != Duration{}) text += fmt::format(" - delays {}", to_text(path.delays));
-  return fmt::format("{} = {}", text, to_text(total));
 }
 
 }  // namespace tw::plan

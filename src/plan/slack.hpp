@@ -18,15 +18,12 @@ class Slack {
     budgets_and_waits,  // Also arrive before a successor's explicit maxwait or absent_after runs out.
   };
 
-  /// The chain of successors that sets a phase's latest start.
-  struct Path {
-    std::vector<FederateId> federates;  // From the phase's own to the one with the limit.
-    std::uint32_t budget = none;        // Or else the limit is an explicit wait.
-    Duration limit{};
-    std::uint32_t hops = 0;
-    Duration margins{};
-    Duration costs{};
-    Duration delays{};
+  struct Bound {
+    Duration latest = forever;
+    std::uint32_t budget = none;
+    PhaseId next = none;       // The successor that it comes from; `none` if the budget names this federate.
+    ConnectionId wire = none;  // The way there; `none` from a first phase to its second.
+    bool waited = false;       // It comes from the explicit wait on `wire`.
   };
 
   /// `precedence` must outlive it. `margins`, if given, has one for each budget.
@@ -36,26 +33,14 @@ class Slack {
   [[nodiscard]] Duration latest(PhaseId phase) const { return bounds_[phase].latest; }
   /// The budget that the phase's path ends in, even if an explicit wait on the way is tighter.
   [[nodiscard]] std::uint32_t budget(PhaseId phase) const { return bounds_[phase].budget; }
-  [[nodiscard]] Path path(PhaseId phase) const;
+  [[nodiscard]] const Bound& bound(PhaseId phase) const { return bounds_[phase]; }
+  [[nodiscard]] Duration margin(const Precedence::Input& input, PhaseId receiver) const;
+  [[nodiscard]] const Precedence& precedence() const { return precedence_; }
 
   /// The phase whose latest start limits the federate's maxwait: the first that waits for an input.
   [[nodiscard]] PhaseId waiting_phase(FederateId id) const;
 
-  /// "a -> b -> c"
-  [[nodiscard]] std::string names(const Path& path) const;
-  /// What the path takes, such as "2 hops of 4ms + final commit 4ms + reserve 5ms = 17ms".
-  [[nodiscard]] std::string sum(const Path& path) const;
-
  private:
-  struct Bound {
-    Duration latest = forever;
-    std::uint32_t budget = none;
-    PhaseId next = none;       // The successor that it comes from; `none` if the budget names this federate.
-    ConnectionId wire = none;  // The way there; `none` from a first phase to its second.
-    bool waited = false;       // It comes from the explicit wait on `wire`.
-  };
-
-  [[nodiscard]] Duration margin(const Precedence::Input& input, PhaseId receiver) const;
   [[nodiscard]] Bound through(const Precedence::Input& input, PhaseId receiver) const;
   [[nodiscard]] bool leads_back(PhaseId from, PhaseId to) const;
   void propagate();

@@ -11,6 +11,7 @@
 #include "plan/lookup.hpp"
 #include "plan/maxwaits.hpp"
 #include "plan/packets.hpp"
+#include "plan/paths.hpp"
 #include "plan/traffic.hpp"
 
 namespace tw::plan {
@@ -68,15 +69,15 @@ void add_rates(const Topology& topology, const Plan& plan, const Traffic& traffi
   }
 }
 
-std::string limit_text(const Federation& federation, const Slack::Path& path) {
+std::string limit_text(const Federation& federation, const Path& path) {
   if (path.budget != none)
     return fmt::format("budget '{}' of {}", federation.budgets[path.budget].name, to_text(path.limit));
-  return fmt::format("the {} that {} waits", to_text(path.limit),
-                     federation.federates[path.federates.back()].name);
+  return fmt::format("the {} that {} waits", to_text(path.limit), federation.federates[path.last].name);
 }
 
 void add_maxwaits(const Topology& topology, const Plan& plan, const Slack& slack, Summary& summary) {
   std::map<std::tuple<std::uint32_t, Duration, std::uint32_t>, Summary::Wait> groups;
+  Paths paths{slack};
   for (FederateId id = 0; id < topology.size(); ++id) {
     const auto& federate = topology.federate(id);
     if (!federate.auto_maxwait) continue;
@@ -84,29 +85,30 @@ void add_maxwaits(const Topology& topology, const Plan& plan, const Slack& slack
     const Duration maxwait = spec_of(plan, id).maxwait.initial;
     Summary::Wait& group = groups[{federate.bank, maxwait, slack.budget(phase)}];
     if (group.federates++ > 0) continue;
-    const Slack::Path path = slack.path(phase);
+    const Path path = paths.from(phase);
     group = {.bank = federate.name.substr(0, federate.name.find('[')),
              .federates = 1,
              .maxwait = maxwait,
              .limit = limit_text(topology.federation, path),
-             .path = slack.names(path),
-             .takes = slack.sum(path)};
+             .path = paths.names(path),
+             .takes = paths.sum(path)};
   }
   for (auto& [key, group] : groups) summary.maxwaits.push_back(std::move(group));
 }
 
 void add_budgets(const Topology& topology, const Slack& slack, Summary& summary) {
   const std::vector<PhaseId> tightest = tightest_phases(topology, slack);
+  Paths paths{slack};
   for (std::size_t index = 0; index < tightest.size(); ++index) {
     const Budget& budget = topology.federation.budgets[index];
     Summary::CriticalPath& row = summary.budgets.emplace_back();
     row.name = budget.name;
     row.within = budget.within;
     if (tightest[index] == none) continue;
-    const Slack::Path path = slack.path(tightest[index]);
+    const Path path = paths.from(tightest[index]);
     row.slack = slack.latest(tightest[index]);
-    row.path = slack.names(path);
-    row.takes = slack.sum(path);
+    row.path = paths.names(path);
+    row.takes = paths.sum(path);
   }
 }
 

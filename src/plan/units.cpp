@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
+#include <set>
 
 #include "plan/packets.hpp"
 
@@ -18,7 +19,7 @@ constexpr double most_bulk_parcels = 25;
 class Merger {
  public:
   Merger(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes)
-      : sets_(topology.size()), units_(topology.size()) {
+      : sets_(topology.size()), units_(topology.size()), apart_(topology.size()) {
     for (FederateId id = 0; id < topology.size(); ++id) {
       units_[id] = {.load = traffic.load[id],
                     .pin = topology.federate(id).pin,
@@ -26,14 +27,13 @@ class Merger {
     }
     const std::vector<Grouping>& apart = topology.federation.apart;
     for (std::uint32_t group = 0; group < apart.size(); ++group) {
-      for (const FederateId id : apart[group].federates) {
-        if (units_[id].apart.empty() || units_[id].apart.back() != group) units_[id].apart.push_back(group);
-      }
+      for (const FederateId id : apart[group].federates) apart_[id].insert(group);
     }
   }
 
   struct Merge {
     std::vector<std::size_t> roots;
+    std::size_t most_apart = 0;  // The root with the most groups, which are not gone through.
     Unit unit;
     bool pins_differ = false;
     bool has_apart_pair = false;
@@ -45,28 +45,37 @@ class Merger {
     for (const FederateId id : federates) merge.roots.push_back(sets_.find_set(id));
     std::ranges::sort(merge.roots);
     merge.roots.erase(std::ranges::unique(merge.roots).begin(), merge.roots.end());
+    if (merge.roots.empty()) return merge;
+    merge.most_apart =
+        std::ranges::max(merge.roots, {}, [&](std::size_t root) { return apart_[root].size(); });
+    std::set<std::uint32_t> others_apart;
     Unit& whole = merge.unit;
     for (const std::size_t root : merge.roots) {
       const Unit& part = units_[root];
       whole.load += part.load;
       whole.realtime |= part.realtime;
-      whole.apart.insert(whole.apart.end(), part.apart.begin(), part.apart.end());
+      if (root != merge.most_apart) {
+        for (const std::uint32_t group : apart_[root])
+          merge.has_apart_pair |=
+              apart_[merge.most_apart].contains(group) || !others_apart.insert(group).second;
+      }
       if (part.pin == none) continue;
       merge.pins_differ |= whole.pin != none && whole.pin != part.pin;
       whole.pin = part.pin;
     }
-    std::ranges::sort(whole.apart);
-    merge.has_apart_pair = std::ranges::adjacent_find(whole.apart) != whole.apart.end();
     return merge;
   }
 
   void commit(Merge merge) {
     if (merge.roots.empty()) return;
+    std::set<std::uint32_t> apart = std::exchange(apart_[merge.most_apart], {});
     for (const std::size_t root : merge.roots) {
+      apart.merge(apart_[root]);
       sets_.union_set(merge.roots.front(), root);
-      units_[root] = {};
     }
-    units_[sets_.find_set(merge.roots.front())] = std::move(merge.unit);
+    const std::size_t whole = sets_.find_set(merge.roots.front());
+    units_[whole] = std::move(merge.unit);
+    apart_[whole] = std::move(apart);
   }
 
   /// Units are numbered by their first federates.
@@ -78,6 +87,7 @@ class Merger {
       if (of_root[root] == none) {
         of_root[root] = static_cast<UnitId>(units.all.size());
         units.all.push_back(std::move(units_[root]));
+        units.all.back().apart.assign(apart_[root].begin(), apart_[root].end());
       }
       units.of.push_back(of_root[root]);
     }
@@ -86,7 +96,9 @@ class Merger {
 
  private:
   boost::disjoint_sets_with_storage<> sets_;
-  std::vector<Unit> units_;  // Valid at each set's root.
+  // Both are valid at each set's root.
+  std::vector<Unit> units_;
+  std::vector<std::set<std::uint32_t>> apart_;
 };
 
 bool kept_apart(const Unit& a, const Unit& b) {
