@@ -18,9 +18,8 @@ ShardReplay::ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, con
     : spec_(spec), catalog_(catalog) {
   for (const FederateSpec& federate : spec.federates)
     chosen_.push_back(chosen[federate.id] && spec.types[federate.type].kind == abi::Kind::federate);
+  wanted_ = std::ranges::count(chosen_, true) > 0;
 }
-
-bool ShardReplay::wanted() const { return std::ranges::count(chosen_, true) > 0; }
 
 void ShardReplay::feed(const storage::Entry& entry) {
   if (entry.thin || !wanted()) return;

@@ -37,7 +37,7 @@ class ShardReplay {
   ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen);
 
   /// Whether any federate that has code to rerun was chosen.
-  [[nodiscard]] bool wanted() const;
+  [[nodiscard]] bool wanted() const { return wanted_; }
   /// Entries come in ascending order. Throws Error if the catalog does not fit the shard.
   void feed(const storage::Entry& entry);
   Outcome finish();
@@ -48,6 +48,7 @@ class ShardReplay {
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
   std::vector<bool> chosen_;  // By position in the shard.
+  bool wanted_ = false;
   std::unique_ptr<Shelf> shelf_ = storage::open_shelf(std::filesystem::temp_directory_path());
   std::optional<shard::Replayer> replayer_;
   Index first_ = 0;
