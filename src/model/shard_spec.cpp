@@ -1,20 +1,30 @@
 #include "model/shard_spec.hpp"
 
+#include <bit>
+#include <span>
+
 #include "base/error.hpp"
 
 namespace tw {
 namespace {
 
-bool covers(const OutputSpec& output, Channel channel) {
-  return channel >= output.first_channel && channel - output.first_channel < output.width;
+Channel end_of(const OutputSpec& output) { return output.first_channel + output.width; }
+
+/// One that has outputs, or null. It looks at ever closer places, so a long run of sinks costs little.
+const FederateSpec* writer_near_middle(std::span<const FederateSpec> federates) {
+  for (std::size_t stride = std::bit_floor(federates.size() / 2 | 1U); stride > 0; stride /= 2) {
+    for (std::size_t place = stride - 1; place < federates.size(); place += stride) {
+      if (!federates[place].outputs.empty()) return &federates[place];
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
 
 Channel ShardSpec::own_channels() const {
   for (auto federate = federates.rbegin(); federate != federates.rend(); ++federate) {
-    if (!federate->outputs.empty())
-      return federate->outputs.back().first_channel + federate->outputs.back().width;
+    if (!federate->outputs.empty()) return end_of(federate->outputs.back());
   }
   return 0;
 }
@@ -25,9 +35,15 @@ Channel ShardSpec::all_channels() const {
 }
 
 std::uint32_t ShardSpec::writer_of(Channel channel) const {
-  for (std::uint32_t federate = 0; federate < federates.size(); ++federate) {
-    for (const OutputSpec& output : federates[federate].outputs) {
-      if (covers(output, channel)) return federate;
+  std::span<const FederateSpec> left = federates;
+  while (const FederateSpec* found = writer_near_middle(left)) {
+    const auto before = static_cast<std::size_t>(found - left.data());
+    if (channel < found->outputs.front().first_channel) {
+      left = left.first(before);
+    } else if (channel >= end_of(found->outputs.back())) {
+      left = left.subspan(before + 1);
+    } else {
+      return static_cast<std::uint32_t>(found - federates.data());
     }
   }
   throw Error("shard {} has no channel {}", id, channel);
@@ -41,7 +57,7 @@ std::string ShardSpec::channel_name(Channel channel) const {
   }
   const FederateSpec& federate = federates[writer_of(channel)];
   std::size_t port = 0;
-  while (!covers(federate.outputs[port], channel)) ++port;
+  while (channel >= end_of(federate.outputs[port])) ++port;
   const abi::PortInfo& info = types[federate.type].outputs[port];
   if (!info.wide) return fmt::format("{}.{}", federate.name, info.name);
   return fmt::format("{}.{}[{}]", federate.name, info.name, channel - federate.outputs[port].first_channel);

@@ -58,8 +58,8 @@ void Replayer::feed(const storage::Entry& entry) {
         knows_gaps_ = true;
       },
       [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position; },
-      [&, first_import = state_.spec.own_channels()](const history::Arrive& arrive) {
-        Tag& next = tables_.next_arrivals.at(arrive.channel - first_import);
+      [&](const history::Arrive& arrive) {
+        Tag& next = tables_.next_arrivals.at(arrive.channel - first_import_);
         next = std::max(next, arrive.tag.next());
         replay_(arrive);
       },

@@ -42,6 +42,7 @@ class Replayer {
   order::State state_;
   Tables tables_;
   order::Replay replay_;
+  Channel first_import_ = state_.spec.own_channels();
   Index round_ = 0;
   Index checkpoint_ = 0;
   bool knows_gaps_ = true;
