@@ -34,7 +34,7 @@ Time recovery_due(const std::vector<NodeFault>& faults) {
 class BudgetFigures::Figures {
  public:
   explicit Figures(const Budget& budget)
-      : within_(budget.within), lags_(never_released), missing_since_(budget.federates.size(), forever) {}
+      : within_(budget.within), missing_since_(budget.federates.size(), forever) {}
 
   void set_period(Time recovered, Time end) {
     recovered_ = recovered;
@@ -101,7 +101,7 @@ class BudgetFigures::Figures {
   Duration within_;
   Time recovered_ = forever;
   Time end_{};
-  std::vector<std::uint64_t> lags_;  // How many had each code.
+  LagCounts lags_;
   std::vector<Time> missing_since_;  // For each member.
   std::uint64_t owed_ = 0;
   std::uint64_t released_ = 0;
@@ -142,9 +142,10 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
 }
 
 nlohmann::ordered_json BudgetFigures::to_json() const {
-  auto json = nlohmann::ordered_json::object();
+  nlohmann::ordered_json::object_t json;
+  // Names differ, and looking for each would go through all the others.
   for (std::size_t budget = 0; budget < figures_.size(); ++budget)
-    json[plan_.budgets[budget].name] = figures_[budget].to_json();
+    json.emplace_back(plan_.budgets[budget].name, figures_[budget].to_json());
   return json;
 }
 

@@ -1,7 +1,5 @@
 #include "report/holds.hpp"
 
-#include <numeric>
-
 #include "audit/listing.hpp"
 #include "audit/wiring.hpp"
 #include "base/units.hpp"
@@ -27,11 +25,11 @@ std::uint64_t Holds::overrun_count() const {
 }
 
 Json to_json(const Holds& holds) {
-  std::vector<std::uint64_t> steps(never_released);
-  for (const auto& [hold, count] : holds.past_maxwait) steps[hold] = count;
-  Json json{{"timed_steps", holds.timed_steps},
-            {"past_maxwait", std::reduce(steps.begin(), steps.end())},
-            {"late_events", holds.late_events}};
+  const LagCounts steps(holds.past_maxwait.begin(), holds.past_maxwait.end());
+  std::uint64_t past_maxwait = 0;
+  for (const auto& [hold, count] : steps) past_maxwait += count;
+  Json json{
+      {"timed_steps", holds.timed_steps}, {"past_maxwait", past_maxwait}, {"late_events", holds.late_events}};
   json.update(quantiles(steps));
 
   Json histogram = Json::array();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/units.hpp"
 #include "history/releases.hpp"
@@ -31,14 +30,16 @@ Duration to_lag(LagCode code) {
   return code <= fine_codes ? code * release_grain : fine_limit + (code - fine_codes) * coarse_grain;
 }
 
-nlohmann::ordered_json quantiles(const std::vector<std::uint64_t>& counts) {
-  const std::uint64_t total = std::reduce(counts.begin(), counts.end());
+nlohmann::ordered_json quantiles(const LagCounts& counts) {
+  std::vector<std::pair<LagCode, std::uint64_t>> through(counts.begin(), counts.end());
+  std::ranges::sort(through);
+  std::uint64_t total = 0;
+  for (auto& [code, count] : through) count = total += count;
   const auto quantile = [&](double share) -> nlohmann::ordered_json {
     if (total == 0) return nullptr;
     const auto rank = static_cast<std::uint64_t>(std::ceil(share * static_cast<double>(total)));
-    LagCode code = 0;
-    for (std::uint64_t seen = counts[0]; seen < rank;) seen += counts[++code];
-    return in_ms(to_lag(code));
+    return in_ms(
+        to_lag(std::ranges::partition_point(through, [&](auto row) { return row.second < rank; })->first));
   };
   return {{"p50_ms", quantile(0.5)},
           {"p99_ms", quantile(0.99)},

@@ -3,6 +3,7 @@
 // When each piece of owed work was first released. Five minutes of the port are 90 million of them, so a lag
 // is kept in 16 bits.
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <filesystem>
 #include <limits>
@@ -19,10 +20,13 @@ namespace tw::report {
 using LagCode = std::uint16_t;
 inline constexpr LagCode never_released = std::numeric_limits<LagCode>::max();
 
+/// How many had each code.
+using LagCounts = boost::unordered_flat_map<LagCode, std::uint64_t>;
+
 LagCode to_code(Duration lag);
 Duration to_lag(LagCode code);
-/// `p50_ms`, `p99_ms`, `p999_ms` and `max_ms`, from how many had each code. They are null if none had any.
-nlohmann::ordered_json quantiles(const std::vector<std::uint64_t>& counts);
+/// `p50_ms`, `p99_ms`, `p999_ms` and `max_ms`. They are null if nothing was counted.
+nlohmann::ordered_json quantiles(const LagCounts& counts);
 
 struct OwedWork {
   const std::vector<Time>* ticks = nullptr;  // Null if the federate is in no budget.
