@@ -21,8 +21,8 @@ constexpr std::size_t bytes_a_turn = 256 << 10;
 constexpr std::chrono::duration<double> longest_pause = std::chrono::milliseconds{3};
 constexpr auto no_pause_after = std::chrono::milliseconds{500};
 
-// Each segment is read through a fresh aligned buffer, and glibc's heap cannot reuse the holes that those
-// leave.
+// Each look at a running log reads through fresh aligned buffers, and glibc's heap cannot reuse their holes.
+// Logs at rest are spared this, since it costs every large entry a mapping of its own.
 constexpr int mapped_from_bytes = 256 << 10;
 
 class StoredCopy final : public Copy {
@@ -82,7 +82,6 @@ class StoredCopy final : public Copy {
 }  // namespace
 
 StoredHistory::StoredHistory(const std::vector<std::filesystem::path>& paths, bool compare_copies) {
-  ::mallopt(M_MMAP_THRESHOLD, mapped_from_bytes);
   const std::vector<folder::FolderView> folders = folder::find_folders(paths);
   plan_ = folders.front().load_plan();
   std::vector<std::vector<std::unique_ptr<Copy>>> copies(plan_.shards.size());
@@ -122,6 +121,7 @@ bool StoredHistory::read_some(ShardId shard, const Consumer& consume) {
 }
 
 void StoredHistory::follow(Consumer consume) {
+  ::mallopt(M_MMAP_THRESHOLD, mapped_from_bytes);
   following_ = true;
   followers_ = in_parallel([this, consume = std::move(consume)](ShardId first, ShardId stride) {
     ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), low_priority);
