@@ -57,3 +57,18 @@ thinned and read back stayed at 87 MB. So nodes keep glibc's default, which spar
 
 A first model of tardiness had every verdict follow its message. A quarantined federate gets its verdicts when it is
 released, so such messages now wait, marked, and may not be consumed.
+
+## The nodes now wait for the checker
+
+After a blackout `--verify` failed with "history was trimmed before it could be checked". The replay window is in clock time, and the checker lost the race in two ways.
+Shards that catch up write two or three times as fast as usual, on a disk that then gives a low-priority reader 50 MB/s. And a new `up` first reads all that the last run left.
+
+| Option | Verdict |
+|---|---|
+| Skip what earlier runs left | It mends only the second case, and checks less. |
+| Count the window in bytes, or raise it | Any figure loses some race, and it costs disk in calm. |
+| Give the checker priority | It would take the disk from the recovery that it is there to watch. |
+| **Bookmarks** | Built. `up --verify` keeps the last index read of each shard in a mapped file, and its nodes treat what follows as inside the window. |
+
+Like the window, a bookmark gives way at three quarters of the quota, so a stuck checker cannot make a shard refuse messages. The run then fails as before.
+The test stops `up` for 500 ticks under a window of 1 ms.

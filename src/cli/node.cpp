@@ -43,6 +43,9 @@ void add_node(CLI::App& app) {
       ->type_name("DIR")
       ->excludes(measure)
       ->group(group);
+  command.add_option("--bookmarks", options->bookmarks, "Trim nothing that up --verify has yet to read")
+      ->type_name("FILE")
+      ->group(group);
   command.add_option("--status-fd", options->status_fd, "Report to the parent process, and die with it")
       ->type_name("FD")
       ->group(group);

@@ -95,13 +95,13 @@ void LocalCluster::lock() {
   lock_ = storage::lock_directory(options_.data, "another `tagwarden up`, or a change");
 }
 
-/// Each run replaces the cluster file and deletes the folder of releases.
+/// Each run replaces the cluster file and deletes the folder of releases and the bookmarks.
 void LocalCluster::spare_others_files() const {
   const std::optional<Cluster> last = config::load_cluster(cluster_file()).cluster;
   if (last &&
       config::cluster_file_text(*last) == config::read_file(cluster_file(), config::limits::toml_bytes))
     return;
-  for (const fs::path& path : {cluster_file(), releases()}) {
+  for (const fs::path& path : {cluster_file(), releases(), bookmarks()}) {
     if (fs::exists(path))
       throw Error("`tagwarden up` would replace {}. Give --data a folder of its own", path.string());
   }
@@ -169,6 +169,7 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
   std::vector<std::string> arguments{"node", fs::absolute(options_.federation),
                                      "--name=" + plan_.cluster.nodes[node].name,
                                      "--data=" + options_.data.string(), "--releases=" + releases().string()};
+  if (options_.verify) arguments.push_back("--bookmarks=" + bookmarks().string());
   if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
   if (!suspended_at_.empty()) arguments.push_back("--stopped-at=" + suspended_at_);
   if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));

@@ -23,6 +23,7 @@ class LocalCluster {
   [[nodiscard]] const std::vector<node::Fault>& faults() const { return faults_; }
   [[nodiscard]] std::filesystem::path cluster_file() const { return options_.data / "cluster.toml"; }
   [[nodiscard]] std::filesystem::path releases() const { return options_.data / "releases"; }
+  [[nodiscard]] std::filesystem::path bookmarks() const { return options_.data / "bookmarks"; }
   [[nodiscard]] std::vector<std::string> addresses() const;
   [[nodiscard]] std::filesystem::path operator_identity() const;
 

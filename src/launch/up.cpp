@@ -68,7 +68,7 @@ int up(const Options& options) {
   introduce(cluster, options);
   tell_of_page(cluster);
 
-  report::Watcher watcher{options.data, options.verify};
+  report::Watcher watcher{options.data, options.verify, cluster.bookmarks()};
   watcher.keep_closing(planned_run(cluster),
                        [origin = cluster.origin()] { return os::wall_time() - origin; });
   const Outcome outcome = supervise(cluster, options, launched);
@@ -80,6 +80,7 @@ int up(const Options& options) {
 
   const nlohmann::ordered_json report = watcher.finish(outcome.record);
   std::filesystem::remove_all(cluster.releases());
+  std::filesystem::remove(cluster.bookmarks());
   fmt::print("{}", report::summary(report));
   if (report_file.is_open() && !(report_file << json_indented(report) << '\n' << std::flush)) {
     throw Error("cannot write the report to {}", options.report.string());

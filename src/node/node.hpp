@@ -27,6 +27,7 @@ struct Options {
   std::optional<Time> stopped_at;
   std::vector<std::string> faults;  // Their times count from `resume_at`, or else from the origin.
   std::filesystem::path releases;   // Where to record release times, if anywhere.
+  std::filesystem::path bookmarks;  // Of a checker that follows the logs, if there is one.
   std::optional<int> status_fd;     // See bulletin.hpp. The node dies with the process that started it.
 };
 

@@ -24,7 +24,9 @@ WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t numbe
       transport_(loop_, around_.station, number, *this, net::flow_of),
       clock_(around_.station.origin),
       shelf_(storage::open_shelf(around_.folder.path())),
-      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, rehearsal_.network(), witness_) {}
+      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, rehearsal_.network(), witness_) {
+  if (!around_.options.bookmarks.empty()) bookmarks_.emplace(around_.options.bookmarks);
+}
 
 WorkerThread::~WorkerThread() { quit(); }
 
@@ -106,6 +108,7 @@ void WorkerThread::add(const StoredCopy& copy) {
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
   replica.incidents = copy.incidents.get();
+  if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   for (const WorkerAddress holder : copy.spec->copies)
     replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);

@@ -67,6 +67,7 @@ class WorkerThread final : net::Receiver {
   Rehearsal rehearsal_{around_.faults, self_.node, transport_, clock_};
   Witness witness_{around_, clock_, std::bind_front(&WorkerThread::on_halted, this)};
   std::unique_ptr<Shelf> shelf_;
+  std::optional<history::Bookmarks> bookmarks_;
   std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
 
   bool realtime_ = false;

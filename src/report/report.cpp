@@ -6,6 +6,7 @@
 
 #include "audit/stored_history.hpp"
 #include "audit/verifier.hpp"
+#include "history/bookmarks.hpp"
 #include "report/build.hpp"
 
 namespace tw::report {
@@ -56,8 +57,10 @@ struct Watcher::State {
   std::vector<std::mutex> locks;  // For the readers.
   Past past;
   std::optional<audit::Verifier> verifier;
+  std::optional<history::Bookmarks> bookmarks;
   audit::StoredHistory::Consumer consume = [this](ShardId shard, const storage::Entry& entry) {
     if (verifier) verifier->feed(shard, entry);
+    if (bookmarks) bookmarks->place(shard, entry.index);
     const std::lock_guard lock{locks[shard]};
     readers[shard].feed(entry);
   };
@@ -65,8 +68,9 @@ struct Watcher::State {
   std::jthread closer;
 };
 
-Watcher::Watcher(const std::filesystem::path& data, bool verify)
+Watcher::Watcher(const std::filesystem::path& data, bool verify, const std::filesystem::path& bookmarks)
     : state_(std::make_unique<State>(data, verify)) {
+  if (verify) state_->bookmarks = history::Bookmarks::create(bookmarks, state_->readers.size());
   state_->history.follow(state_->consume);
 }
 

@@ -14,8 +14,9 @@ namespace tw::report {
 /// promises, cover the whole run however much of it has been trimmed by the end.
 class Watcher {
  public:
-  /// `data` holds the nodes' folders, which exist by now. Start it before the nodes, or with them.
-  Watcher(const std::filesystem::path& data, bool verify);
+  /// `data` holds the nodes' folders, which exist by now. Start it before the nodes. With `verify` it
+  /// makes the file of `bookmarks` for them.
+  Watcher(const std::filesystem::path& data, bool verify, const std::filesystem::path& bookmarks);
   ~Watcher();
 
   /// From now on it sums up all that is over a minute old, so that neither memory nor files grow. `planned`

@@ -11,8 +11,9 @@ namespace tw::shard {
 /// Looks after the size of a copy's log a few times a second, and warns when it runs out of room.
 class Housekeeper {
  public:
-  Housekeeper(const ShardSpec& spec, storage::Log& log, HostClock& clock, Observer& observer)
-      : spec_(spec), log_(log), clock_(clock), observer_(observer), trimmer_(spec, log) {}
+  Housekeeper(const ShardSpec& spec, storage::Log& log, const history::Bookmarks* bookmarks, HostClock& clock,
+              Observer& observer)
+      : spec_(spec), log_(log), clock_(clock), observer_(observer), trimmer_(spec, log, bookmarks) {}
 
   [[nodiscard]] Duration due_at() const { return due_at_; }
   void inspect(Duration now, Index committed);

@@ -27,7 +27,7 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       consensus_(make_consensus()),
       rebuilder_(spec, catalog, shelf, log, clock.source(), observer),
       standby_(spec, self, log, *consensus_, rebuilder_, monotonic()),
-      housekeeper_(spec, log, clock, observer),
+      housekeeper_(spec, log, options.bookmarks, clock, observer),
       incidents_(spec, self, options.incidents, log, clock, network, observer) {}
 
 std::unique_ptr<replication::Consensus> Replica::make_consensus() {

@@ -54,7 +54,8 @@ void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
     has_backlog_ = round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint);
   // The window is a convenience, and gives way before anything is refused.
   const bool pressed = log_.disk_full() || log_.stored_bytes() >= std::min(quota(), room(0)) / 4 * 3;
-  const Index aged = window_start(now);
+  const Index aged =
+      std::min(window_start(now), bookmarks_ != nullptr ? bookmarks_->of(spec_.id) : log_.last() + 1);
   // Incidents are kept within moments. A keeper that is stuck must not hold the log at its quota.
   const bool stands_still =
       std::exchange(unkept_from_, unkept_from) == unkept_from && unkept_from < round.done.checkpoint;

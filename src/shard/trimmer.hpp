@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "history/bookmarks.hpp"
 #include "shard/round.hpp"
 
 namespace tw::shard {
@@ -9,7 +10,8 @@ namespace tw::shard {
 /// Lets go of the entries of one copy's log that nobody needs and the replay window has passed.
 class Trimmer {
  public:
-  Trimmer(const ShardSpec& spec, storage::Log& log) : spec_(spec), log_(log) {}
+  Trimmer(const ShardSpec& spec, storage::Log& log, const history::Bookmarks* bookmarks = nullptr)
+      : spec_(spec), log_(log), bookmarks_(bookmarks) {}
 
   /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
   void trim(const Round& round, Index unkept_from, Time now);
@@ -33,6 +35,7 @@ class Trimmer {
 
   const ShardSpec& spec_;
   storage::Log& log_;
+  const history::Bookmarks* bookmarks_;
   std::deque<Mark> marks_;
   Index aged_ = 0;
   Index thinned_before_ = 0;

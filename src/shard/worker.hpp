@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/shelf.hpp"
+#include "history/bookmarks.hpp"
 #include "protocol/permit.hpp"
 #include "replication/consensus.hpp"
 #include "shard/beacon_network.hpp"
@@ -34,6 +35,8 @@ struct ReplicaOptions {
   std::vector<std::string> node_names;
   /// It outlives the worker. With none, incidents are kept only for the replay window.
   IncidentStore* incidents = nullptr;
+  /// It outlives the worker. What a checker has yet to read is kept as if it were in the replay window.
+  const history::Bookmarks* bookmarks = nullptr;
 };
 
 /// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs

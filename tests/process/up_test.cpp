@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "process/harness.hpp"
+#include "storage/log_reader.hpp"
 
 namespace tw::test {
 namespace {
@@ -40,6 +41,32 @@ TEST_F(Up, RunsExactlyAsLongAsAskedAndGoesOnFromThere) {
   ASSERT_EQ(up({"--for=500ms", "--verify"}).exit_code(), 0);
   EXPECT_THAT(sums_printed(), testing::AnyOf(101, 102)) << "no ticks between the runs";
   EXPECT_EQ(report()["nodes"], 3);
+}
+
+TEST_F(Up, NothingIsTrimmedAheadOfACheckThatHasFallenBehind) {
+  const std::string federation = read_text(folder_ / "counting.toml");
+  std::ofstream{folder_ / "counting.toml"} << "retention.replay_window = \"1ms\"\n"
+                                           << federation
+                                           << "[federate.crowd]\ntype = \"Counter\"\ncount = 200\n";
+  Program& run = up({"--nodes=3", "--verify"});
+  await("some sums", [&] { return sums_printed() > 10; });
+  const auto trimmed = [&] {
+    try {
+      return std::ranges::any_of(fs::directory_iterator{folder_ / "data/node0"}, [](const fs::path& log) {
+        return fs::is_directory(log) && !log.has_extension() && storage::LogReader{log}.first() > 1;
+      });
+    } catch (const Error&) {
+      return false;  // It changed while it was opened.
+    }
+  };
+  run.signal(SIGSTOP);
+  const std::uint64_t before = sums_printed();
+  await("several rounds of snapshots", [&] { return sums_printed() > before + 500; });
+  run.signal(SIGCONT);
+  await("trimming to go on", trimmed);
+  run.signal(SIGINT);
+  EXPECT_EQ(run.exit_code(), 0);
+  EXPECT_EQ(report()["history_complete"], true);
 }
 
 TEST_F(Up, StopsCleanlyAtCtrlC) {
