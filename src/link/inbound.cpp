@@ -50,7 +50,8 @@ void Inbound::set_overtaken(const history::Ranges& ranges) {
 
 // It may rest on work that is not committed: so does whatever this leader logs because of it.
 Time Inbound::closed_before() const {
-  if (position_.repeating) return Time::min();
+  // A shard that is far behind has no fresh work to protect, and its senders would have to read their disks.
+  if (position_.repeating || engine_.is_far_behind()) return Time::min();
   Time closed = forever;
   for (Channel channel = 0; channel < overtakable_.size(); ++channel) {
     if (overtakable_[channel])

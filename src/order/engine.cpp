@@ -104,14 +104,14 @@ bool Engine::begin_sweep(Time heard) {
       first_alarm < now() - late_tick && agenda_.any() && ++draining_sweeps_ < most_draining_sweeps;
   if (!drains) {
     draining_sweeps_ = 0;
-    horizon_ = std::max(horizon_, std::min(now(), later_by(first_alarm, sweep_width)));
+    horizon_ = std::max(horizon_, std::min({now(), later_by(first_alarm, sweep_width), last_tick_}));
   }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));
   if (agenda_.any()) return true;
   backlog_front_.clear();
-  waits_.caught_up();
+  if (last_tick_ == forever) waits_.caught_up();
   return false;
 }
 

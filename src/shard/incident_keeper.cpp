@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t scan_bytes_per_poll = 256 * std::size_t{1024};
+constexpr std::size_t scan_bytes_per_poll = 512 * std::size_t{1024};
 constexpr std::uint64_t largest_page_bytes = 128 * std::uint64_t{1024};
 constexpr Duration between_pages = 200ms;
 constexpr Index longest_stride = Index{1} << 20U;

@@ -14,10 +14,8 @@ constexpr Duration usual_slice = 1ms;
 constexpr Duration leased_slice = 500us;  // Its batches cost no sync, and each hop waits for three slices.
 constexpr int runs_per_slice = 4'096;
 
-// A shard that is this far behind the clock meets no deadline anyway, so it runs in its worker's spare time.
-// It goes at the pace of its commits, or it would flood the disks and workers of its other copies.
-constexpr Duration far_behind = 250ms;
-constexpr std::size_t catch_up_uncommitted_bytes = std::size_t{2} << 20U;
+/// While ticks are held back, no alarm says when they may go on.
+constexpr Duration held_ticks_poll = 2ms;
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
 constexpr std::size_t backlogs_in_status = 8;
@@ -49,6 +47,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
                  [this](const protocol::Publish& request) { return no_room(request); }),
       subscriptions_(parts_, seat.node, seat.trimmer),
       pacer_(parts_, subscriptions_),
+      ticks_(parts_, links_),
       sinks_(parts_, seat.clock.source()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       planned_stop_(seat.options.stop_at),
@@ -130,24 +129,19 @@ Time Leader::admit(Time start) {
 
 void Leader::run_federates(Time heard, Time start) {
   clock_log_.update();
+  ticks_.hold_if_buried();
   const Slice slice = slice_from(admit(start));
   for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard)); ++runs) {
     if (is_over(slice, read_clock()) || runs == runs_per_slice) break;
   }
   has_work_ = has_work_ || admission_.has_due();
-  if (!has_work_ || engine_.horizon() >= engine_.now() - far_behind) {
-    caught_up_by_.reset();
-  } else if (!caught_up_by_) {
-    caught_up_by_ = engine_.now() + (engine_.now() - std::max(engine_.horizon(), Time{}));
-  }
+  ticks_.review(has_work_);
 }
 
-// However slow commits are, it runs at twice the speed of the clock if it can.
 bool Leader::may_catch_up() {
-  if (!caught_up_by_ || !may_log() || held_by_quota_ || held_since_) return false;
-  const Time now = read_clock();
-  return gate_.uncommitted_bytes() < catch_up_uncommitted_bytes ||
-         engine_.horizon() < now - (*caught_up_by_ - now);
+  if (!is_far_behind() || !has_work_ || !may_log() || held_by_quota_ || held_since_) return false;
+  read_clock();
+  return ticks_.commits_keep_up();
 }
 
 bool Leader::catch_up(Time heard) {
@@ -161,7 +155,7 @@ void Leader::work(Time heard) {
   if (may_log() && !held_by_quota_) {
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
-    if (!caught_up_by_) run_federates(heard, start);
+    if (!is_far_behind() || !has_work_) run_federates(heard, start);
   } else if (!held_since_) {
     held_since_ = start;
   }
@@ -203,7 +197,8 @@ Duration Leader::release() {
     wake = std::min(wake, pacer_.next_seal_at(has_work_));
   }
   if (!may_log()) return until(wake, now);
-  if (held_by_quota_ || (caught_up_by_ && !held_since_)) return until(std::min(wake, snapshot_at_), now);
+  if (is_far_behind() && !has_work_) wake = std::min(wake, now + held_ticks_poll);
+  if (held_by_quota_ || (is_far_behind() && !held_since_)) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
 
   Time next = engine_.next_wake();
@@ -283,7 +278,7 @@ protocol::Hold Leader::hold() const {
   if (held_by_quota_ || throttled_) return Hold::quota;
   if (gate_.uncommitted_bytes() >= max_uncommitted_bytes) return Hold::uncommitted;
   if (!may_log()) return Hold::handover;
-  return caught_up_by_ ? Hold::catching_up : Hold::free;
+  return is_far_behind() ? Hold::catching_up : Hold::free;
 }
 
 std::vector<protocol::Backlog> Leader::backlogs() const {

@@ -12,6 +12,7 @@
 #include "shard/snapshotter.hpp"
 #include "shard/subscriptions.hpp"
 #include "shard/throttle.hpp"
+#include "shard/tick_pacer.hpp"
 #include "shard/worker.hpp"
 
 namespace tw::shard {
@@ -42,7 +43,7 @@ class Leader {
   [[nodiscard]] bool serving() const { return gate_.released() >= epoch_; }
 
   /// Its ticks are so long overdue that they run in spare time.
-  [[nodiscard]] bool is_far_behind() const { return caught_up_by_.has_value(); }
+  [[nodiscard]] bool is_far_behind() const { return ticks_.is_far_behind(); }
 
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
   void on_recalled(WorkerAddress from, Recalled answer) {
@@ -115,6 +116,7 @@ class Leader {
   Admission admission_;
   Subscriptions subscriptions_;
   SealPacer pacer_;
+  TickPacer ticks_;
   SinkFeed sinks_;
   Snapshotter snapshotter_;
 
@@ -122,7 +124,6 @@ class Leader {
   Duration lost_;
   std::optional<Time> held_since_;
   bool has_work_ = true;
-  std::optional<Time> caught_up_by_;  // Set while it is far behind: when it should no longer be.
   Duration snapshot_at_ = forever;
   std::uint64_t sealed_activity_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.

@@ -20,6 +20,8 @@ constexpr std::size_t max_state_bytes = std::size_t{64} << 20U;
 constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
 /// About what a follower can replay while it waits out an election.
 constexpr std::size_t quick_replay_bytes = std::size_t{6} << 20U;
+/// A shard that is far behind has no deadline left to save, and needs the disk for its backlog.
+constexpr std::size_t far_behind_replay_bytes = 8 * quick_replay_bytes;
 /// However little happens, so that the log can be trimmed.
 constexpr Duration longest_interval = 10s;
 /// The most that a stop waits for its last round to begin.
@@ -57,7 +59,9 @@ Duration Snapshotter::next_round_at() const {
     return started_at_ + longest_interval;
   const ShardSpec& spec = parts_.spec;
   const bool fails_over_quickly = spec.realtime && !spec.pinned && spec.copies.size() > 1;
-  return started_at_ + (fails_over_quickly && logged_since >= quick_replay_bytes ? 0ns : interval_);
+  const std::size_t most_replay =
+      parts_.engine.is_far_behind() ? far_behind_replay_bytes : quick_replay_bytes;
+  return started_at_ + (fails_over_quickly && logged_since >= most_replay ? 0ns : interval_);
 }
 
 // Messages can go on arriving after a stop, for as long as their sender is behind. A round for each would

@@ -64,8 +64,11 @@ bool Worker::use_spare_time() {
     replica->set_hurried(hurried);
     worked |= replica->catch_up(heard_);
   }
-  // Federates wait for that work, and nobody for a third copy or the incident log.
-  if (!copies_share_.takes_turn(worked)) {
+  // Federates wait for that work, and nobody for a third copy.
+  const bool feeds_copies = copies_share_.takes_turn(worked);
+  // Nor for the incident log. But if it fell behind the log's cache, each copy would read its disk again.
+  for (auto& [shard, replica] : replicas_) worked |= replica->keep_incidents();
+  if (!feeds_copies) {
     // But a shard that is here as a guest may be the very cause of the backlog, and leaves only once it is
     // fed.
     constexpr int portions_for_guest = 4;
@@ -75,10 +78,7 @@ bool Worker::use_spare_time() {
     }
     return true;
   }
-  for (auto& [shard, replica] : replicas_) {
-    worked |= replica->feed_lagging_copies();
-    worked |= replica->keep_incidents();
-  }
+  for (auto& [shard, replica] : replicas_) worked |= replica->feed_lagging_copies();
   return worked;
 }
 
