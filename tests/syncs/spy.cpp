@@ -46,8 +46,9 @@ int fsync(int descriptor) { return sync_by(SYS_fsync, descriptor); }
 int fdatasync(int descriptor) { return sync_by(SYS_fdatasync, descriptor); }
 
 int mkdir(const char* name, mode_t mode) noexcept {
-  const std::string deed = "make\t" + path_of(AT_FDCWD, name);
-  return noted(::syscall(SYS_mkdirat, AT_FDCWD, name, mode), deed);
+  // A sanitizer calls this for the folder of its reports, which exists, before memory can be allocated.
+  if (::syscall(SYS_mkdirat, AT_FDCWD, name, mode) != 0) return -1;
+  return noted(0, "make\t" + path_of(AT_FDCWD, name));
 }
 
 int rename(const char* from, const char* to) noexcept {
