@@ -147,9 +147,8 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   if (const auto failure = state_.attempt(federate, [&] { stepper_.react(); })) [[unlikely]] {
     return quarantine(federate, tag, failure->reason);
   }
-  if (later_by(later_by(tag.time, member.patience()), history::hold_tolerance) < now()) [[unlikely]] {
-    waits_.account(federate, tag, stepper_.first_arrival());
-  }
+  if (later_by(tag.time, member.patience()) < later_by(now(), state_.spec.hop)) [[unlikely]]
+    judge_hold(federate, tag);
   history::Writer& batch = recorder_.timed(tag.time);
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
@@ -164,6 +163,14 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   stepper_.finish(recorder_.logged_time());
   if (consumed > 0) backlog_front_.count_step(stepper_.present().front()->queue.next_tag(), now());
   record_effects(federate, tag, old_maxwait, had_ended);
+}
+
+void Engine::judge_hold(std::uint32_t federate, Tag tag) {
+  if (tag.time + state_.members[federate].patience() + history::hold_tolerance < now()) {
+    waits_.account(federate, tag, stepper_.first_arrival());
+  } else if (later_by(tag.time, state_.spec.hop) < now()) {
+    ++close_calls_;
+  }
 }
 
 void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended) {

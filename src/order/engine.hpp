@@ -72,6 +72,8 @@ class Engine {
   [[nodiscard]] std::uint64_t activity() const { return activity_; }
   /// Steps so far of sinks, and of federates with a budget.
   [[nodiscard]] std::uint64_t results() const { return results_; }
+  /// Steps so far that waited for over a hop, and had less than a hop of their maxwait left.
+  [[nodiscard]] std::uint64_t close_calls() const { return close_calls_; }
   /// Messages so far on the channels that clients read.
   [[nodiscard]] std::uint64_t subscribed_messages() const { return dispatch_.subscribed_messages(); }
 
@@ -110,6 +112,8 @@ class Engine {
   /// Whether the clock and any stop let the federate start `event`. If not, it is woken when the clock does.
   bool is_due(std::uint32_t federate, Tag event);
   void step(std::uint32_t federate, Tag tag);
+  /// For a step that is near the end of its maxwait, or past it.
+  void judge_hold(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
   void skip_missed_ticks(Duration outage);
   [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
@@ -134,6 +138,7 @@ class Engine {
   Tag inherited_;  // Earlier leaders ran no tag from this one on.
   std::uint64_t activity_ = 0;
   std::uint64_t results_ = 0;
+  std::uint64_t close_calls_ = 0;
   // `reached_stop` looks again only when its answer may have changed, and first where it last found work.
   mutable std::size_t short_of_stop_ = 0;
   mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // One call of `work` ends at the first of these, so that sockets are read and heartbeats sent in time.
 constexpr Duration usual_slice = 1ms;
 constexpr Duration leased_slice = 500us;  // Its batches cost no sync, and each hop waits for three slices.
+constexpr Duration pressed_slice = 150us;
 constexpr int runs_per_slice = 4'096;
 
 /// While ticks are held back, no alarm says when they may go on.
@@ -114,11 +115,16 @@ void Leader::apply_quota() {
 }
 
 Leader::Slice Leader::slice_from(Time start) {
-  return {start + (parts_.tables.lease.in_force() ? leased_slice : usual_slice),
+  return {start + (parts_.tables.lease.in_force() ? leased_slice : usual_slice), start + pressed_slice,
           gate_.batch().size() + full_batch_bytes};
 }
 
-bool Leader::is_over(Slice slice, Time now) { return now >= slice.end || gate_.batch().size() >= slice.full; }
+bool Leader::is_over(Slice slice, Time now) {
+  if (std::exchange(close_calls_, engine_.close_calls()) != engine_.close_calls())
+    seat_.pressure.note_close_call(now);
+  return now >= (seat_.pressure.is_on(now) ? slice.pressed_end : slice.end) ||
+         gate_.batch().size() >= slice.full;
+}
 
 Time Leader::admit(Time start) {
   const Slice slice = slice_from(start);

@@ -27,6 +27,7 @@ struct Seat {
   const Trimmer& trimmer;
   replication::Consensus& consensus;
   HostClock& clock;
+  Pressure& pressure;
   Network& network;
   Observer& observer;
   Counters& counters;
@@ -83,6 +84,7 @@ class Leader {
   /// A moment of work ends at this time, or when the open batch has this size.
   struct Slice {
     Time end{};
+    Time pressed_end{};  // Instead, while the worker is under pressure.
     std::size_t full = 0;
   };
 
@@ -126,6 +128,7 @@ class Leader {
   bool has_work_ = true;
   Duration snapshot_at_ = forever;
   std::uint64_t sealed_activity_ = 0;
+  std::uint64_t close_calls_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;
   Throttle throttle_;

@@ -16,12 +16,13 @@ Duration election_timeout(const ShardSpec& spec) { return spec.realtime ? 45ms :
 
 Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
                  const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock,
-                 Network& network, Observer& observer)
+                 Pressure& pressure, Network& network, Observer& observer)
     : spec_(spec),
       self_(self),
       options_(options),
       log_(log),
       clock_(clock),
+      pressure_(pressure),
       network_(network),
       observer_(observer),
       consensus_(make_consensus()),
@@ -209,8 +210,8 @@ bool Replica::take_over() {
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
-  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,     housekeeper_.trimmer(),
-                  *consensus_, clock_,     network_, observer_,        counters_};
+  const Seat seat{spec_,       self_.node, options_,  clock_.started(), log_,      housekeeper_.trimmer(),
+                  *consensus_, clock_,     pressure_, network_,         observer_, counters_};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();

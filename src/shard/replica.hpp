@@ -16,8 +16,8 @@ namespace tw::shard {
 class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
-          const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock, Network& network,
-          Observer& observer);
+          const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock, Pressure& pressure,
+          Network& network, Observer& observer);
 
   /// Throws DecodeError.
   void on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
@@ -75,6 +75,7 @@ class Replica {
   ReplicaOptions options_;
   storage::Log& log_;
   HostClock& clock_;
+  Pressure& pressure_;
   Network& network_;
   Observer& observer_;
   Counters counters_;

@@ -29,6 +29,7 @@ class SealPacer {
   Duration sealed_at_ = Duration::min();
   Time sealed_time_ = Time::min();  // The same moment, in local time.
   std::uint64_t sealed_results_ = 0;
+  std::uint64_t sealed_close_calls_ = 0;
   std::uint64_t sealed_subscribed_ = 0;
 };
 

@@ -18,8 +18,8 @@ Worker::~Worker() = default;
 void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
   order::check_types(spec, catalog_);
   clock_.wound_watch().declare(spec.max_skew);
-  replicas_[spec.id] =
-      std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_, network_, observer_);
+  replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_,
+                                                 pressure_, network_, observer_);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -83,7 +83,8 @@ bool Worker::use_spare_time() {
 }
 
 Duration Worker::poll() {
-  clock_.local();
+  const Time now = clock_.local();
+  if (rested_) pressure_.note_rest(now);
   review_clocks();
   if (far_off_) {
     // Tags run on a wrong clock could never be taken back. To its peers it is as if paused.
@@ -103,6 +104,7 @@ Duration Worker::poll() {
   }
   // The owner reads its sockets after this, so the next poll has heard everything up to now.
   heard_ = clock_.will_sleep(sleep);
+  rested_ = sleep > Duration{};
   return sleep;
 }
 

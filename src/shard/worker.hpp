@@ -12,6 +12,7 @@
 #include "shard/beacon_network.hpp"
 #include "shard/environment.hpp"
 #include "shard/host_clock.hpp"
+#include "shard/pressure.hpp"
 #include "shard/spare_time.hpp"
 #include "storage/log.hpp"
 
@@ -97,8 +98,10 @@ class Worker {
   Shelf& shelf_;
   HostClock clock_;
   Time heard_ = Time::min();
+  Pressure pressure_;
   SpareTime spare_time_;
   LesserShare copies_share_;
+  bool rested_ = false;  // The last poll let the thread sleep.
   bool far_off_ = false;
   BeaconNetwork network_;
   Observer& observer_;

@@ -8,12 +8,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Work is free here, but a thread that never rests must still let time pass.
+/// Even where work is free, a thread that never rests must still let time pass.
 constexpr Duration turn = 2us;
 constexpr Duration full_disk_retry = 20ms;
 constexpr Duration longest_lie = 40ms;
 
 }  // namespace
+
+template <class Event>
+void Host::schedule(Time time, Event event) {
+  timeline_.at(time, [this, life = life_, event = std::move(event)] {
+    if (life != life_) return;
+    if (paused_) return held_.push_back(event);
+    event();
+  });
+}
 
 class Host::Thread final : public Clock, public shard::Network {
  public:
@@ -22,14 +31,31 @@ class Host::Thread final : public Clock, public shard::Network {
         self_{host.id_, number},
         worker(self_, host.catalog_, host.shelf, *this, *this, host.around_.observer(host.id_)) {}
 
-  Time local() override { return host_.timeline_.now() + host_.clock_offset; }
-  Duration monotonic() override { return host_.timeline_.now() + 1h; }
-  Duration busy() override { return {}; }
+  Time local() override {
+    if (in_turn) {
+      worked_in_all_ += host_.work_per_reading;
+      free_at = now() + host_.work_per_reading;
+    }
+    return now() + host_.clock_offset;
+  }
+  Duration monotonic() override { return now() + 1h; }
+  Duration busy() override { return worked_in_all_; }
+  [[nodiscard]] Time now() const { return std::max(free_at, host_.timeline_.now()); }
 
   void send(WorkerAddress to, ByteView head, const SharedBytes& body) override {
     Bytes frame = copy_of(head);
     if (body) append(frame, *body);
-    host_.around_.send(self_, to, std::move(frame));
+    if (now() > host_.timeline_.now()) {
+      unflushed_.emplace_back(to, std::move(frame));
+    } else {
+      host_.around_.send(self_, to, std::move(frame));
+    }
+  }
+  /// As on a node, frames leave when the turn's work is done.
+  void flush() {
+    for (auto& [to, frame] : std::exchange(unflushed_, {}))
+      host_.schedule(now(),
+                     [this, to = to, frame = std::move(frame)] { host_.around_.send(self_, to, frame); });
   }
   void send(shard::ClientId to, ByteView frame) override { host_.around_.send(to, copy_of(frame)); }
   [[nodiscard]] std::size_t unsent(shard::ClientId /*to*/) const override { return 0; }
@@ -37,8 +63,12 @@ class Host::Thread final : public Clock, public shard::Network {
  private:
   Host& host_;
   WorkerAddress self_;
+  Duration worked_in_all_{};
+  std::vector<std::pair<WorkerAddress, Bytes>> unflushed_;
 
  public:
+  bool in_turn = false;
+  Time free_at = Time::min();  // While it works, its clock runs ahead of the timeline to here.
   shard::Worker worker;
   std::vector<std::function<void(shard::Worker&)>> inbox;
   Time next_turn = forever;
@@ -103,15 +133,6 @@ Host::Host(NodeId id, const Plan& plan, const abi::Catalog& catalog, Timeline& t
 }
 
 Host::~Host() = default;
-
-template <class Event>
-void Host::schedule(Time time, Event event) {
-  timeline_.at(time, [this, life = life_, event = std::move(event)] {
-    if (life != life_) return;
-    if (paused_) return held_.push_back(event);
-    event();
-  });
-}
 
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
@@ -265,6 +286,7 @@ Time Host::all_awake_by() const {
 }
 
 void Host::wake(Thread& thread, Time time) {
+  time = std::max(time, thread.free_at);
   if (time >= thread.next_turn) return;
   thread.next_turn = time;
   schedule(time, [this, &thread, time] {
@@ -274,8 +296,13 @@ void Host::wake(Thread& thread, Time time) {
 
 void Host::take_turn(Thread& thread) {
   thread.next_turn = forever;
+  if (thread.free_at > timeline_.now()) return wake(thread, thread.free_at);
+  thread.in_turn = true;
   for (const auto& input : std::exchange(thread.inbox, {})) input(thread.worker);
-  wake(thread, later_by(timeline_.now(), std::max(turn, thread.worker.poll())));
+  const Duration rest = std::max(turn, thread.worker.poll());
+  thread.in_turn = false;
+  thread.flush();
+  wake(thread, later_by(thread.now(), rest));
   for (auto& [shard, copy] : process_->copies) {
     drive_disk(copy.jobs);
     drive_disk(copy.incidents->jobs);

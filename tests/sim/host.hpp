@@ -73,6 +73,8 @@ class Host {
   storage::SimShelf shelf;
   LogProbe* probe = nullptr;
   Duration clock_offset{};
+  /// Makes work take time. A worker reads its clock before each step that has a maxwait.
+  Duration work_per_reading{};
   Duration fastest_sync = std::chrono::microseconds{150};
   Duration slowest_sync = std::chrono::microseconds{500};
   storage::LogOptions log_options = storage::small_log_options();
