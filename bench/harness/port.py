@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from .trial import MS, Failure, Figures, Trial
@@ -11,8 +11,10 @@ ROOT = Path(__file__).resolve().parents[2]
 PORT_MACHINES = 3000
 
 
-def run_port(trial: Trial, arguments: list[str], under: Sequence[str] = ()) -> tuple[Figures, str]:
-    """Returns the report, and why the run failed if it did. `under` is a command that wraps the run."""
+def run_port(trial: Trial, arguments: list[str], under: Sequence[str] = (),
+             read_logs: Callable[[Path], Figures] = lambda _: {}) -> tuple[Figures, str]:
+    """Returns the report with what `read_logs` adds, and why the run failed if it did.
+    `under` is a command that wraps the run."""
     with trial.folders() as (logs, scratch):
         file = scratch / "report.json"
         done = subprocess.run([
@@ -20,5 +22,6 @@ def run_port(trial: Trial, arguments: list[str], under: Sequence[str] = ()) -> t
             f"--data={logs}", "--verify", f"--report={file}", *arguments], capture_output=True, text=True)
         if not file.exists() or not (text := file.read_text()):
             raise Failure(f"the port did not run: {done.stderr}")
+        report = json.loads(text) | read_logs(logs)
     causes = done.stderr.strip().splitlines() or [f"its driver exited with {done.returncode}"]
-    return json.loads(text), causes[-1] if done.returncode else ""
+    return report, causes[-1] if done.returncode else ""

@@ -1,7 +1,9 @@
 """Runs the port in calm and under each fault that it has to stand, with every message checked."""
 
 import dataclasses
+from pathlib import Path
 
+from .late_feeds import LateFeeds, late_records
 from .port import ROOT, run_port
 from .tables import Column, plain, share
 from .trial import Figures, Trial
@@ -10,6 +12,11 @@ DELAY = "--fault=at=0s,node=all,delay=1ms"
 SKEWS = [f"--fault=at=0s,node={node},{kind}" for node, kinds in enumerate([
     ("skew=-2500us", "drift=50ppm"), ("skew=2500us", "drift=-50ppm"), ("skew=1ms",), ("skew=-1ms",)])
     for kind in kinds]
+LATE = {
+    "late": LateFeeds("lidar", range(300), delay_ms=60, period_ms=40, phase_column="lidar_phase"),
+    "chain": LateFeeds("yard", range(0, 1200, 12), delay_ms=80, period_ms=100),
+    "chain-25": LateFeeds("yard", range(0, 300, 12), delay_ms=80, period_ms=100),
+}
 
 
 def on_one_of_eight(fault: str) -> list[str]:
@@ -22,7 +29,7 @@ SETTINGS: dict[str, tuple[int, list[str]]] = {
     "one-node": (0, ["--nodes=1"]),
     "unaligned": (0, ["--unaligned"]),
     "gateways": (0, ["--gateways=16"]),
-    "late": (2, ["--fault=at=3s,federates=lidar[0..299],delay=60ms,for=4s"]),
+    "late": (2, [LATE["late"].fault()]),
     "pause": (0, on_one_of_eight("pause=300ms")),
     "kill": (2, on_one_of_eight("kill=2s")),
     "wipe": (2, on_one_of_eight("wipe=2s")),
@@ -31,6 +38,8 @@ SETTINGS: dict[str, tuple[int, list[str]]] = {
     "blackout": (5, ["--fault=at=3s,node=all,kill=1s"]),
     "loss": (0, ["--scale=0.25", DELAY]),
     "skew": (0, [DELAY, *SKEWS, "--fault=at=5s,node=2,skew=-3ms"]),
+    "chain": (2, [DELAY, *SKEWS, LATE["chain"].fault()]),
+    "chain-25": (2, ["--scale=0.25", DELAY, *SKEWS, LATE["chain-25"].fault()]),
 }
 
 
@@ -41,10 +50,12 @@ def part(key: str, of: str) -> Column:
 COLUMNS: list[Column] = [
     ("setting", 9, plain("setting")), part("on_time", "owed"), part("informed", "owed"),
     part("bystanders", "bystander_owed"), part("then_on_time", "recovered_owed"),
-    part("then_informed", "recovered_owed"), part("yard", "yard_owed"), ("p50 ms", 4, plain("p50_ms", ".1f")),
+    part("then_informed", "recovered_owed"), part("unaffected", "unaffected_owed"),
+    part("yard", "yard_owed"), ("p50 ms", 4, plain("p50_ms", ".1f")),
     ("p99.9", 5, plain("p999_ms", ".1f")), ("gap", 4, plain("longest_gap_ms", ".0f")),
     ("cores", 4, plain("cores", ".2f")), ("MiB", 4, plain("peak_rss_mib", ".0f")),
     ("timeouts", 5, plain("timeouts")), part("direct", "incident_timeouts"),
+    ("unreported", 4, plain("unreported")), ("other tardy", 4, plain("other_tardy")),
     ("incidents", 2, plain("incidents")), ("held p99", 4, plain("held_p99_ms", ".1f")),
     ("overruns", 8, plain("overruns"))]
 
@@ -52,14 +63,21 @@ COLUMNS: list[Column] = [
 def run_setting(name: str, trial: Trial) -> Figures:
     lasts, arguments = SETTINGS[name]
     lossy = [str(ROOT / "tools/lossy"), "1%"] if name == "loss" else []
-    report, failure = run_port(dataclasses.replace(trial, seconds=trial.seconds + lasts), arguments, lossy)
+
+    def read_logs(logs: Path) -> Figures:
+        return {"late_feeds": LATE[name].account(logs, late_records(logs)) if name in LATE else {}}
+
+    longer = dataclasses.replace(trial, seconds=trial.seconds + lasts)
+    report, failure = run_port(longer, arguments, lossy, read_logs)
     avoid, yard, incidents = report["budgets"]["avoid"], report["budgets"]["yard"], report["incidents"]
     return {
         **report, **avoid, "setting": name, "bystanders": avoid.get("bystander_on_time"),
         "then_on_time": avoid.get("recovered_on_time"), "then_informed": avoid.get("recovered_informed"),
+        "unaffected": avoid.get("unaffected_informed"),
         "yard": yard["on_time"], "yard_owed": yard["owed"], "incidents": len(incidents),
         "direct": sum(each["direct_timeouts"] for each in incidents),
         "incident_timeouts": sum(each["timeouts"] for each in incidents),
+        **report["late_feeds"],
         "held_p99_ms": report["holds"].get("p99_ms"),
         "overruns": " ".join(f"{each['count']} {cause}"
                              for cause, each in report["holds"]["overruns"].items()),
