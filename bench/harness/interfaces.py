@@ -14,6 +14,7 @@ from harrowgate import files
 from harrowgate.layout import lay_out
 from harrowgate.processes import BUILD, TAGWARDEN, start
 
+from .graphs import PLANNED, tenants
 from .ours import TEMPLATES, write_federation
 from .port import PORT_MACHINES
 from .shapes import pipelines
@@ -67,6 +68,20 @@ def planning(machines: int, trial: Trial) -> Iterator[Figures]:
         require(json.loads((scratch / "out").read_text())["federates"] > 6 * machines, "plan is incomplete")
 
 
+def graphs(size: int, trial: Trial) -> Iterator[Figures]:
+    with trial.folders() as (logs, scratch):
+        federation, output = scratch / "federation.toml", scratch / "out"
+        for shape in PLANNED:
+            federation.write_text(shape(size))
+            yield timed(shape.__name__, size, output, "plan", federation, f"--nodes={1 + size // 100}",
+                        "--json")
+            require(json.loads(output.read_text())["federates"] > size, "plan is incomplete")
+        federation.write_text(tenants(size))
+        yield timed("up", size, output, "up", federation, f"--data={logs}", "--nodes=2", "--copies=1",
+                    "--for=100ms", "--no-realtime")
+        yield timed("change", size, output, "change", federation, f"--data={logs}", "--nodes=3", "--dry-run")
+
+
 def clients(lines: int, trial: Trial) -> Iterator[Figures]:
     chance = random.Random(trial.seed)
     values = [chance.getrandbits(64) for _ in range(lines)]
@@ -102,6 +117,7 @@ def stored(count: int, trial: Trial) -> Iterator[Figures]:
         yield timed("history", count, output, "history", logs, "--kind=message", "--federate=relay[0]")
 
 
-# Each with its large size: machines of the port, lines, and pipelines.
+# Each with its large size: machines of the port, relays, lines, and pipelines.
 GROUPS: dict[str, tuple[Callable[[int, Trial], Iterator[Figures]], int]] = {
-    "planning": (planning, 30_000), "clients": (clients, 1_000_000), "stored": (stored, 5000)}
+    "planning": (planning, 30_000), "graphs": (graphs, 30_000),
+    "clients": (clients, 1_000_000), "stored": (stored, 5000)}

@@ -15,5 +15,6 @@ class InterfacesTest(unittest.TestCase):
             self.assertEqual(main(["interfaces", "--scale=0.002", "--seconds=0.5", f"--data={data}",
                                    f"--json={figures}"]), 0)
             runs = json.loads(figures.read_text())["runs"]
-        self.assertEqual([run["interface"] for run in runs], ["check", "plan"] * 2 + ["publish", "tail"] * 2 +
+        self.assertEqual([run["interface"] for run in runs], ["check", "plan"] * 2 +
+                         ["chain", "hub", "groups", "up", "change"] * 2 + ["publish", "tail"] * 2 +
                          ["recovery", "verify", "replay", "history"] * 2)
