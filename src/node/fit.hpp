@@ -5,18 +5,12 @@
 
 #include <filesystem>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "model/plan.hpp"
 #include "tagwarden/abi.hpp"
 
 namespace tw::node {
-
-/// The first few ways in which they differ, in words. Addresses and hints for placement do not count.
-std::vector<std::string> differences(const Federation& federation, const Plan& plan);
-std::vector<std::string> differences(const Cluster& cluster, const Cluster& before);
-std::vector<std::string> differences(const abi::Catalog& catalog, std::span<const ShardSpec> shards);
 
 /// Throws Error if they differ.
 void require_fit(const Cluster& cluster, const Cluster& before);

@@ -6,6 +6,12 @@
 #include "order/snapshot.hpp"
 
 namespace tw::shard {
+namespace {
+
+template <class Record>
+concept Replayed = std::is_invocable_v<order::Replay&, const Record&>;
+
+}  // namespace
 
 Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round,
                    const order::Barred& barred)
@@ -70,13 +76,10 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
-      [&]<class Record>(const Record& record) requires std::is_invocable_v<order::Replay&, const Record&>{
-          replay_(record);
-}
-};  // namespace tw::shard
-history::scan_batch(*entry.payload, visit);
-replay_.end_batch();
-++next_;
+      [&](const Replayed auto& record) { replay_(record); }};
+  history::scan_batch(*entry.payload, visit);
+  replay_.end_batch();
+  ++next_;
 }
 
 }  // namespace tw::shard

@@ -1,4 +1,4 @@
-#include "node/fit.hpp"
+#include "node/differences.hpp"
 
 #include <gmock/gmock.h>
 
