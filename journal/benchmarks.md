@@ -79,3 +79,21 @@ lead the profile. A likely cause is that a stage which is behind goes on reading
 
 Measured again with no further change, `verify` took 9.3 and 10.5 times as long on two machines, and `replay` 10.1 and 11.6. `cycles` took 3.5 times the cores for 3,000 rings as for 300, so it is not steep: it fills its one thread a node.
 It was 100% on time on a quiet host, 97% on a second and 0% on a busy one. On the quiet one, `--threads 2` took its p99.9 from 37 to 22 ms.
+
+## What the port did not show
+
+Every command had been timed on the port or on pipelines. So 16 other shapes of file were planned at 3,000 and 30,000 federates or pairs, on 4 nodes, and on 30 and 300. Seven of them also went through `pack`, `init`, `up`, the readers and `change`.
+The figures are single runs in CPU seconds, on a busy box. `./dev bench interfaces graphs` keeps most of these shapes.
+
+| Command and shape | Before | After | Cause |
+|---|---|---|---|
+| `plan`, one chain | 0.09, 6.7 | 0.03, 0.23 | Each maxwait's explanation walked its whole path. Paths share their ends, and are now added up once. |
+| `plan`, one ring | 0.28, 15 | 0.15, 1.5 | The same, and round the ring again. |
+| `plan`, a hub on 300 nodes | 0.03, 1.6 | 0.03, 0.20 | Each move to an idle node dated every unit's price. After eight reviews of each, on average, the old order stands. The port never needs that many. |
+| `plan`, overlapping `together` groups with `apart` | 0.06, 3.9 | 0.03, 0.22 | Each merge sorted all the groups gathered so far. The smaller set now goes into the larger. |
+| `change`, many rings | 0.11, 4.5 | 0.08, 0.70 | Finding a channel's writer was a pass over the shard. |
+| `up`, a budget for each federate | 1.5 GB, and out of memory at 8 GB | 30 and 131 MiB | Each budget had a counter for every possible lag. |
+| `replay`, 500 and 5,000 pipelines | 0.13, 1.26 | 0.11, 0.83 | [A mapping for each large entry](verification.md). Half of the samples were the kernel's. Medians of seven, alternately. |
+| `verify`, the same | 0.22, 2.12 | 0.19, 1.48 | The same. |
+
+`pack` with 30,000 budgets on 300 nodes still takes 17 times as long as a tenth of both.

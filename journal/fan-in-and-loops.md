@@ -23,3 +23,15 @@ With a binary search and one pass to set them all up ("Make many loops cost in p
 3,000 still overload one thread a node. The profile is now flat: each ring still makes and sends whole reports of its own.
 
 Each ring was also a dozen pieces of heap, and its reports took 8 bytes a count. One piece and varints (d2b2dbf) took 3,000 rings from 263 to 192 MB/s, and their worst lag from 3.4 to 2.1 s. They still overload.
+
+Reports were then still about three fifths of a worker's samples. Each was two vectors that were copied four times, and hearing one made the shard work out its own again. A loop now keeps them in one table, and what it hears is only solved.
+Alternately on three seeds, with logs in memory on a busy box, 3,000 rings on four nodes were all on time:
+
+| | Cores | p50, ms | p99.9, ms |
+|---|---|---|---|
+| Before | 1.17, 1.17, 1.18 | 13.1, 13.2, 13.5 | 25, 31, 34 |
+| After | 1.10, 1.09, 1.03 | 11.7, 12.5, 11.5 | 26, 22, 22 |
+| 6,000 rings, one run each: before, after | 2.10, 1.86 | 26, 21 | 53, 41 |
+
+That is less than the profile promised, so its samples were probably waits for memory that other lines now have. A table in place of the search for a report's links changed nothing, and was dropped. The cost is linear: 300 rings take 0.35 cores.
+What is left is the number of reports. Only those of a token's last lap can move the bound, but no shard knows that a lap is the last, and holding a report back would delay the next tick's frontier. That was not built.
