@@ -42,7 +42,10 @@ class Inquiry {
     for (std::size_t place = 0; place < outages_.size(); ++place) {
       const Outage& outage = outages_[place];
       incidents_.push_back({names.at(static_cast<std::size_t>(outage.kind)), outage.node});
-      for (const Outage::Break& pause : outage.breaks) outages_at_.add(reach(outage, pause.time), place);
+      for (const Outage::Break& pause : outage.breaks) {
+        outages_at_.add(reach(outage, pause.time), place);
+        if (plan.shards[pause.shard].realtime) realtime_outages_at_.add(reach(outage, pause.time), place);
+      }
     }
   }
 
@@ -88,14 +91,24 @@ class Inquiry {
     for (const auto& [cell, lateness] : episode.cells) give(place, cell, *lateness);
   }
 
+  /// For an episode that begins within the outage's reach.
+  [[nodiscard]] bool coincides(std::size_t place, const Episode& episode) const {
+    const Outage& outage = outages_[place];
+    const Span tags = episode.total.tags;
+    // On a small host the bulk thread stalls all the time, which shards with deadlines do not feel.
+    if (!is_major(outage) && plan_.shards[episode.feed.shard].realtime &&
+        plan_.shards[episode.receiver].realtime)
+      return realtime_outages_at_.covers(place, tags.first) && realtime_outages_at_.covers(place, tags.last);
+    return tags.last <= reach(outage, outage.extent).last;
+  }
+
   /// Returns what no outage explains.
   Episode blame_outages(const Episode& episode) {
     Episode rest{episode.receiver, episode.feed};
     const std::optional<std::size_t> whole =
         outages_at_.last_at(episode.total.tags.first, [&](std::size_t place) {
           const Outage& outage = outages_[place];
-          const bool ends_with_it = episode.total.tags.last <= reach(outage, outage.extent).last;
-          return (ends_with_it || (is_major(outage) && !episode.feed.sources)) &&
+          return (coincides(place, episode) || (is_major(outage) && !episode.feed.sources)) &&
                  fallout_.reaches(outage.node, episode);
         });
     for (const auto& [cell, lateness] : episode.cells) {
@@ -181,6 +194,7 @@ class Inquiry {
   std::vector<Outage> outages_;
   Fallout fallout_;
   TimeIndex outages_at_;
+  TimeIndex realtime_outages_at_;
   std::map<NodeId, TimeIndex> bad_links_;  // The peers with which a node had network trouble.
   std::vector<Incident> incidents_;        // First one for each outage.
 };

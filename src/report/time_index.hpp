@@ -19,13 +19,18 @@ class TimeIndex {
       candidates_[second].insert(place);
   }
 
+  [[nodiscard]] bool covers(std::size_t place, Time time) const {
+    const auto found = spans_.find(place);
+    return found != spans_.end() && boost::icl::contains(found->second, time.count());
+  }
+
   /// The highest that covers the time and passes the test.
   template <class Test>
   [[nodiscard]] std::optional<std::size_t> last_at(Time time, const Test& test) const {
     const auto found = candidates_.find(second_of(time));
     if (found == candidates_.end()) return std::nullopt;
     for (const std::size_t place : found->second | std::views::reverse) {
-      if (boost::icl::contains(spans_.at(place), time.count()) && test(place)) return place;
+      if (covers(place, time) && test(place)) return place;
     }
     return std::nullopt;
   }
