@@ -38,9 +38,20 @@ void tell_how_it_ended(const std::optional<client::StopResult>& stop) {
   for (const std::string& obstacle : stop->obstacles) fmt::print(stderr, "  {}\n", obstacle);
 }
 
+std::vector<report::LateFederate> late_federates(const LocalCluster& cluster) {
+  std::vector<report::LateFederate> late;
+  for (const node::Fault& fault : cluster.faults()) {
+    for (const Placement place : fault.late)
+      late.push_back(
+          {cluster.plan().shards[place.shard].federates[place.federate].id, fault.from, fault.until});
+  }
+  return late;
+}
+
 report::RunRecord planned_run(const LocalCluster& cluster) {
   report::RunRecord run{.started = cluster.start(),
                         .stopped = cluster.stop().value_or(forever),
+                        .late = late_federates(cluster),
                         .releases = cluster.releases()};
   for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node) {
     for (const node::Fault& fault : cluster.faults()) {
@@ -71,7 +82,8 @@ int up(const Options& options) {
   report::Watcher watcher{options.data, options.verify, cluster.bookmarks()};
   watcher.keep_closing(planned_run(cluster),
                        [origin = cluster.origin()] { return os::wall_time() - origin; });
-  const Outcome outcome = supervise(cluster, options, launched);
+  Outcome outcome = supervise(cluster, options, launched);
+  outcome.record.late = late_federates(cluster);
   if (!outcome.got_ready && !outcome.failures.empty())
     throw Error("the cluster did not start: {}", outcome.failures.front());
   tell_how_it_ended(outcome.stop);

@@ -29,6 +29,28 @@ Time recovery_due(const std::vector<NodeFault>& faults) {
   return later_by(std::ranges::max(faults, {}, &NodeFault::until).until, std::chrono::seconds{1});
 }
 
+/// Says when some federates were made late, and none of them was on the path to a given one.
+class Unaffected {
+ public:
+  Unaffected(const audit::Graph& graph, const std::vector<LateFederate>& late) {
+    if (late.empty()) return;
+    std::vector<Spans> own(graph.size());
+    for (const auto& [federate, from, until] : late) {
+      own[federate].add({from.count(), until.count()});
+      any_late_.add({from.count(), until.count()});
+    }
+    affected_ = spread_timeouts(graph, std::move(own));
+  }
+
+  [[nodiscard]] Spans spans(FederateId federate) const {
+    return affected_.empty() ? Spans{} : any_late_ - *affected_[federate];
+  }
+
+ private:
+  Spans any_late_;
+  std::vector<SharedSpans> affected_;
+};
+
 }  // namespace
 
 class BudgetFigures::Figures {
@@ -41,9 +63,11 @@ class BudgetFigures::Figures {
     end_ = end;
   }
 
-  void add(std::size_t member, const OwedWork& work, const Spans& blind_spans, const Spans& bystander_spans) {
+  void add(std::size_t member, const OwedWork& work, const Spans& blind_spans, const Spans& bystander_spans,
+           const Spans& unaffected_spans) {
     SpanWalker blind{blind_spans};
     SpanWalker bystander{bystander_spans};
+    SpanWalker unaffected{unaffected_spans};
     Time& missing_since = missing_since_[member];
     if (work.timed_by_client) timed_by_clients_ += work.lags.size();
     for (std::size_t position = 0; position < work.lags.size(); ++position) {
@@ -67,6 +91,10 @@ class BudgetFigures::Figures {
         ++bystander_owed_;
         if (on_time) ++bystander_on_time_;
       }
+      if (unaffected.contains(tick)) {
+        ++unaffected_owed_;
+        if (informed) ++unaffected_informed_;
+      }
       if (on_time) {
         ++on_time_;
         close_gap(std::exchange(missing_since, forever), tick);
@@ -85,6 +113,10 @@ class BudgetFigures::Figures {
     json["longest_gap_ms"] = in_ms(longest_gap_);
     json["bystander_owed"] = bystander_owed_;
     json["bystander_on_time"] = bystander_on_time_;
+    if (unaffected_owed_ > 0) {
+      json["unaffected_owed"] = unaffected_owed_;
+      json["unaffected_informed"] = unaffected_informed_;
+    }
     if (recovered_ != forever) {
       json["recovered_owed"] = recovered_owed_;
       json["recovered_on_time"] = recovered_on_time_;
@@ -110,6 +142,8 @@ class BudgetFigures::Figures {
   std::uint64_t informed_ = 0;
   std::uint64_t bystander_owed_ = 0;
   std::uint64_t bystander_on_time_ = 0;
+  std::uint64_t unaffected_owed_ = 0;
+  std::uint64_t unaffected_informed_ = 0;
   std::uint64_t recovered_owed_ = 0;
   std::uint64_t recovered_on_time_ = 0;
   std::uint64_t recovered_informed_ = 0;
@@ -132,12 +166,13 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
   uncounted_from_ = tags.last + Duration{1};
   const std::vector<SharedSpans> blind = spread_timeouts(graph_, std::move(timed_out));
   const Bystanders bystanders{graph_, tallies, run.faults};
+  const Unaffected unaffected{graph_, run.late};
 
   for (std::size_t budget = 0; budget < figures_.size(); ++budget) {
     figures_[budget].set_period(recovery_due(run.faults), tags.last);
     std::size_t member = 0;
     for (const FederateId id : plan_.budgets[budget].federates)
-      figures_[budget].add(member++, lags.of(id), *blind[id], bystanders.spans(id));
+      figures_[budget].add(member++, lags.of(id), *blind[id], bystanders.spans(id), unaffected.spans(id));
   }
 }
 

@@ -10,6 +10,7 @@
 #include "history/releases.hpp"
 #include "report/blindness.hpp"
 #include "report/build.hpp"
+#include "report/incidents.hpp"
 
 namespace tw::report {
 namespace {
@@ -151,6 +152,38 @@ TEST_F(Report, CountsRecoveryFromASecondAfterTheLastFault) {
   EXPECT_EQ(avoid()["recovered_owed"], 3);
   EXPECT_EQ(avoid()["recovered_on_time"], 1);
   EXPECT_EQ(avoid()["recovered_informed"], 2);
+}
+
+TEST_F(Report, CountsApartTheDecisionsWithNoLateFederateOnTheirPath) {
+  // The drive now follows the sensor 20 ms later, and the fusion not at all.
+  plan.shards[1].federates[drive].inputs[0] = {.channel = scans, .delay = {20ms}};
+  for (const Time tag : {20ms, 40ms}) release(tag, 1ms);
+  run.stopped = 60ms;
+  run.late = {{plan.shards[1].federates[fusion].id, 20ms, 50ms}};
+  EXPECT_EQ(avoid()["unaffected_owed"], 3);
+  EXPECT_EQ(avoid()["unaffected_informed"], 2);
+  EXPECT_THAT(summary(report()), HasSubstr("of the 3 with none on their path: 66.666% informed"));
+  run.late = {{plan.shards[0].federates[sensor].id, 20ms, forever}};
+  EXPECT_EQ(avoid()["unaffected_owed"], 2);
+  EXPECT_EQ(avoid()["unaffected_informed"], 1);
+  run.late.clear();
+  EXPECT_FALSE(avoid().contains("unaffected_owed"));
+}
+
+TEST_F(Report, DoesNotBlameABulkThreadsHiccupsForALateFeedWithDeadlines) {
+  for (ShardSpec& shard : plan.shards) shard.realtime = true;
+  plan.shards.push_back({.id = 2, .copies = {{1, 1}}});
+  std::vector<Tally> tallies(plan.shards.size());
+  for (Time time = 1s; time < 2s; time += slice_width) {
+    tallies[1].slices[time].late_feeds[{0, true}] = {.timeouts = 1, .tags = {time, time}};
+    tallies[2].stalls.emplace_back(1, Span{time, time + 8ms});
+  }
+  const auto cause = [&] { return find_incidents(plan, tallies, {}).at(0).cause; };
+  EXPECT_EQ(cause(), "late sender");
+  tallies[1].stalls = {tallies[2].stalls.front()};
+  EXPECT_EQ(cause(), "late sender");
+  tallies[1].stalls = tallies[2].stalls;
+  EXPECT_EQ(cause(), "stalled");
 }
 
 TEST_F(Report, BlamesTheSenderUnlessTheReceiverStalled) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "model/federation.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::report {
@@ -16,6 +17,13 @@ struct NodeFault {
   NodeId node = 0;
   Time from{};
   Time until{};  // When it was resumed, restarted or reconnected.
+};
+
+/// A federate that was made to run behind its tags.
+struct LateFederate {
+  FederateId federate = 0;
+  Time from{};
+  Time until{};
 };
 
 struct RunRecord {
@@ -29,6 +37,7 @@ struct RunRecord {
   std::uint64_t progress_bytes = 0;
   std::uint64_t copy_bytes = 0;
   std::vector<NodeFault> faults;
+  std::vector<LateFederate> late;
   std::filesystem::path releases;  // A folder that holds this run's ReleaseWriter files and nothing else.
 };
 

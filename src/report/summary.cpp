@@ -33,6 +33,11 @@ std::string budget_line(const std::string& name, const Json& budget) {
   }
   if (count(budget, "bystander_owed") > 0)
     line += fmt::format("; bystanders {} on time", percent(budget, "bystander_on_time", "bystander_owed"));
+  if (budget.contains("unaffected_owed")) {
+    line += fmt::format("\n  while feeds were late, of the {} with none on their path: {} informed",
+                        count(budget, "unaffected_owed"),
+                        percent(budget, "unaffected_informed", "unaffected_owed"));
+  }
   if (budget.contains("recovered_owed") && count(budget, "recovered_owed") > 0) {
     line += fmt::format("\n  from 1 s after the last fault: {} on time, {} informed",
                         percent(budget, "recovered_on_time", "recovered_owed"),
