@@ -76,3 +76,5 @@ Shards that catch up write two or three times as fast as usual, on a disk that t
 
 Like the window, a bookmark gives way at three quarters of the quota, so a stuck checker cannot make a shard refuse messages. The run then fails as before.
 The test stops `up` for 500 ticks under a window of 1 ms.
+
+Some of those failures had no trimming in them. A run that was suspended while it caught up ended with ranges of overtaken messages open, and the sums of such a link cannot be compared. That still fails the run, but now says so.

@@ -22,6 +22,12 @@ std::string shortfall(const Coverage& shard) {
 
 }  // namespace
 
+std::string describe_gap(const Coverage& shard) {
+  return fmt::format(
+      "its history ends while overtaken messages are still to come, so {} arrivals could not be checked",
+      shard.messages_unchecked);
+}
+
 std::string to_text(const Violation& violation) {
   const std::string entry = violation.entry == 0 ? "" : fmt::format(", entry {}", violation.entry);
   return fmt::format("P{}: shard {}{}: {}", static_cast<int>(violation.promise), violation.shard, entry,
@@ -32,7 +38,9 @@ std::string to_text(const Findings& findings) {
   std::string text;
   for (ShardId id = 0; id < findings.shards.size(); ++id) {
     if (!findings.shards[id].whole())
-      text += fmt::format("shard {}: {}\n", id, shortfall(findings.shards[id]));
+      text += fmt::format("shard {}: {}\n", id,
+                          findings.with_gaps.contains(id) ? describe_gap(findings.shards[id])
+                                                          : shortfall(findings.shards[id]));
   }
   const bool whole = text.empty();
   for (const Violation& violation : findings.violations.first) text += to_text(violation) + '\n';

@@ -15,4 +15,7 @@ std::string to_text(const Findings& findings);
 
 nlohmann::ordered_json to_json(const Findings& findings);
 
+/// Of a shard in `Findings::with_gaps`.
+std::string describe_gap(const Coverage& shard);
+
 }  // namespace tw::audit

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -59,7 +60,8 @@ struct Coverage {
 struct Findings {
   Violations violations;
   std::vector<Coverage> shards;
-  std::uint64_t pending = 0;  // Saved and not yet processed when the history ends.
+  std::uint64_t pending = 0;    // Saved and not yet processed when the history ends.
+  std::set<ShardId> with_gaps;  // A link to each of these then still lacked some of its earlier messages.
 
   [[nodiscard]] std::uint64_t messages_checked() const {
     std::uint64_t total = 0;

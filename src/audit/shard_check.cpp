@@ -224,6 +224,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
     if (inbound_[link].loose() == 0) continue;
     if (inbound_[link].waits_for_more()) {
       leave_unchecked(inbound_[link].loose());
+      if (tables_known_) findings.with_gaps.insert(scene_.wiring.spec().id);
       continue;
     }
     scene_.flag(Promise::delivery,

@@ -59,6 +59,14 @@ TEST_F(Verify, SaysThatArrivalsFromUncommittedEntriesAreUncheckedUnlessAStopComp
   EXPECT_EQ(findings().shards[1].messages_unchecked, 1U);
 }
 
+TEST_F(Verify, DoesNotBlameTrimmingForAHistoryThatEndsWithMessagesOvertaken) {
+  receiver.insert_after<Arrive>(3, {history::Overtaken{0, {{3, 4}}}});
+  stopped = false;
+  EXPECT_THAT(
+      to_text(findings()),
+      HasSubstr("shard 1: its history ends while overtaken messages are still to come, so 1 arrivals"));
+}
+
 TEST_F(Verify, CatchesATagProcessedTwice) {
   receiver.insert_after<Effect>(1, {Step{fusion, {10ms}}});
   expect_caught("P1", "fusion processed 10ms after that tag");

@@ -50,11 +50,11 @@ void require_whole_run(audit::Findings& findings, const RunRecord& run) {
   for (ShardId shard = 0; shard < findings.shards.size(); ++shard) {
     const audit::Coverage& coverage = findings.shards[shard];
     if (coverage.last != 0 && coverage.checked_after < run.started) continue;
-    findings.violations.add({audit::Promise::delivery, shard, coverage.last,
-                             coverage.last == 0
-                                 ? "none of its history could be read"
-                                 : fmt::format("its history up to {} was trimmed before it could be checked",
-                                               to_text(coverage.checked_after))});
+    std::string why = fmt::format("its history up to {} was trimmed before it could be checked",
+                                  to_text(coverage.checked_after));
+    if (findings.with_gaps.contains(shard)) why = audit::describe_gap(coverage);
+    if (coverage.last == 0) why = "none of its history could be read";
+    findings.violations.add({audit::Promise::delivery, shard, coverage.last, std::move(why)});
   }
 }
 
