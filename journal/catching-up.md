@@ -27,7 +27,44 @@ The larger window was not kept, since on a slow path it would put 17 ms of catch
 Starting at the shard's oldest event (61fe675) kept the ticks of an outage in order. A review found its price: after a release from quarantine, or a failover with one slow federate,
 every other federate in the shard stood still until that one backlog had run. It now starts at the latest tag already run, if that is later.
 
+## Longer outages
+
+After an outage of 6 s at scale 1, the port had not caught up 13 s later, and took 3 GiB. The guess was a cost that grows with the backlog. A profile had none: with short queues a shard runs at 2.4 times the clock,
+which is just its worker's load in calm. A line from each leader every 250 ms, and a count of the bytes that each reader fetched from the log, showed rings in which being slow made more work.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| For 3 s the oldest tag stayed within the lease, and 28 MB were queued. On the disk it never left, and 400 MB were. | A bound zone waits for twelve hops of the yard, four times over. Meanwhile sources ran seconds ahead, and each hop queued behind their messages. | While a lease binds a shard, 2 MiB at federates that are held up stop new ticks. |
+| Nodes read 1.2-1.7 GB/s, and wrote half as much. Over half was for the incident logs. | Shards that are behind time each other out, so nearly every entry has an incident. Each copy's keeper had one turn in eight, fell out of the cache, and read the whole log back. | It gets every turn. |
+| The same, once the disk slowed down | It wrote one page of 128 KiB for each sync, and a storm fills 25 a second. And late commits were out of the cache before it could see them. | 16 pages may be on their way, and the cache grows to 80 MiB for entries that it has yet to see. |
+| 64 MiB uncommitted, sinks fed from the disk, and leaders deposed | "Always twice the clock" was more than the disk had. | That rule ends at 6 MiB. |
+| Each link read the outage's log again | A faster shard had closed those tags, so the slower one's messages were overtaken, though they were in memory and no live work was there to protect. | A receiver that is far behind lets nothing be overtaken. |
+
+Snapshots were 15% of the bytes, for a quick failover that is worth nothing so far behind. They now come an eighth as often there.
+
+Neither hold may be unbounded, so both give way to a least speed: ticks stand still for 2 s at most, and then go an eighth faster than the clock. No input is waited for any longer than before.
+
+`--nodes 4 --verify` on eight cores of a machine with a load average of about 30, whose disk others used. Each figure is one run, and each row includes those above it.
+
+| Outage of 6 s | On time again after the restart, in memory | On the disk |
+|---|---|---|
+| Before | 7.9 s; in another run, never | Never: the oldest tag had not moved after 16 s |
+| Ticks wait for buried readers | 4.1 s | |
+| Nothing is overtaken | | Not within 20 s, twice |
+| Keepers' turns, 6 MiB, fewer snapshots | | 5.6 s |
+
+After 60 s, in memory, it took 51 s and 1.6 GiB. After 25 s on the disk, which fell to 300 MB/s for part of the time, it was not on time 52 s later. With the keeper's pages and cache it was after 40 s, through a like dip.
+
+### Not kept
+
+- **Shards that are behind wait for each other.** Each parcel would carry its sender's horizon, and timeouts would go by the slowest. That would remove nearly all timeouts of a catch-up, and keep its decisions informed.
+  But a recovering shard promises one more maxwait and no more, and the simulator checks that. It was worked through and not built.
+- **Ticks wait for a link with 4 MiB on its way.** Built. After 12 s on the disk it took 10.6 and 11.8 s with it, and 10.2 and 12.6 s without. It would also let a slow bulk reader hold up the brakes.
+
 ## What is left
 
-- **On one disk it still does not recover within 6 s**, before or after. Catching up at three times the clock is 1.5 GB/s for that disk.
-- Sources run a second ahead while the links are still being set up, and those queues take most of the time. Holding them back would also hold back federates that wait for nobody, so it was not built.
+- Catching up is as quick as one thread for each shard allows, or the disk: at 2.4 times the clock the port writes 1.2 GB/s. A disk that has less than the port needs in calm never catches up.
+- Where the disk is the limit, shards drift seconds apart. The faster ones' links then fall back on the log, and those reads slow the rest.
+- Decisions of the catch-up are mostly uninformed, since the faster shards time out the slower.
+- With `--pinned` on one disk, bystanders are 99.999% on time during a cut of 10 s, and 95-96.5% with the 2 s after it. Senders then read 650 MB of log to find the drives' few commands, and the returned shard reads its own
+  110 MB once for each of three links. Shards with timeouts have no lease, so their commits wait behind those reads. Keeping an absent receiver's messages in memory would spare the first part.

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t scan_bytes_per_poll = 512 * std::size_t{1024};
 constexpr std::uint64_t largest_page_bytes = 128 * std::uint64_t{1024};
 constexpr Duration between_pages = 200ms;
+/// A storm fills pages faster than a busy disk syncs them one by one.
+constexpr Index most_unsynced_pages = 16;
 constexpr Index longest_stride = Index{1} << 20U;
 constexpr std::size_t most_missing_ranges = 32;
 
@@ -30,12 +32,15 @@ IncidentKeeper::IncidentKeeper(const ShardSpec& spec, WorkerAddress self, Incide
 }
 
 bool IncidentKeeper::poll(Index committed) {
+  // Commits that are slow would otherwise come from the disk, and be slower for it. This serves sinks too.
+  log_.keep_cached_from(store_ != nullptr ? place_.next : committed + 1);
   if (store_ == nullptr) return false;
   storage::Log& pages = store_->log();
   pages.poll();
   if (pages.failure()) return handle_failure(), false;
   if (!place_.loaded && !load()) return false;
-  if (pages.synced() == pages.last()) place_.unsynced_from.reset();
+  while (!place_.unsynced.empty() && place_.unsynced.front().page <= pages.synced())
+    place_.unsynced.pop_front();
 
   const bool more = scan(std::min(committed, log_.last()));
   if (!place_.unwritten.empty()) write_page();
@@ -128,13 +133,16 @@ bool IncidentKeeper::has_room() const {
 void IncidentKeeper::write_page() {
   storage::Log& pages = store_->log();
   const Duration now = clock_.source().monotonic();
-  const bool due = now >= place_.write_at || place_.unwritten_bytes >= page_bytes_;
-  if (!due || pages.synced() < pages.last() || !has_room()) return;
+  const Index unsynced = pages.last() - pages.synced();
+  const bool due = place_.unwritten_bytes >= page_bytes_ ? unsynced < most_unsynced_pages
+                                                         : now >= place_.write_at && unsynced == 0;
+  if (!due || !has_room()) return;
   const history::IncidentPage page{clock_.watch().local(), place_.next - 1, to_ranges(place_.missing),
                                    std::exchange(place_.unwritten, {})};
   pages.append({.index = pages.last() + 1, .payload = std::make_shared<const Bytes>(to_bytes(page))});
   place_.unwritten_bytes = 0;
-  place_.unsynced_from = std::exchange(place_.unwritten_from, std::nullopt);
+  if (const auto from = std::exchange(place_.unwritten_from, std::nullopt))
+    place_.unsynced.push_back({pages.last(), *from});
   place_.write_at = now + between_pages;
 }
 
@@ -165,7 +173,7 @@ void IncidentKeeper::on_peer_frame(WorkerAddress from, Envelope::Kind kind, Byte
 
 Index IncidentKeeper::needed_from() const {
   if (store_ == nullptr || !has_room()) return std::numeric_limits<Index>::max();
-  return place_.unsynced_from.value_or(place_.unwritten_from.value_or(place_.next));
+  return place_.unsynced.empty() ? place_.unwritten_from.value_or(place_.next) : place_.unsynced.front().from;
 }
 
 }  // namespace tw::shard

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "shard/envelope.hpp"
 #include "shard/environment.hpp"
 #include "shard/host_clock.hpp"
@@ -44,6 +46,11 @@ class IncidentKeeper {
   std::uint64_t page_bytes_;
   std::vector<Lender> lenders_;
 
+  struct Unsynced {
+    Index page = 0;
+    Index from = 0;
+  };
+
   struct Place {
     bool loaded = false;
     Index next = 1;  // The first entry that it has not looked at.
@@ -52,9 +59,9 @@ class IncidentKeeper {
     EntrySet missing;
     std::vector<history::Excerpt> unwritten;
     std::size_t unwritten_bytes = 0;
-    // The first excerpt from this copy's own log in the next page, and in the one that is being synced.
+    // The first excerpt from this copy's own log in the next page, and in those that are being synced.
     std::optional<Index> unwritten_from;
-    std::optional<Index> unsynced_from;
+    std::deque<Unsynced> unsynced;
     Duration write_at = Duration::min();
     IncidentPruner pruner;
   };

@@ -54,6 +54,8 @@ class Log {
   /// Recent and unsynced entries come from memory. For another, this returns nothing and fetches it and some
   /// that follow; ask again after a later poll. Several readers may be at different places.
   virtual std::optional<Entry> read(Index index) = 0;
+  /// A reader that follows the log has got this far. Later entries stay in memory for longer than others.
+  virtual void keep_cached_from(Index /*index*/) {}
 
   /// `entry.index` is last + 1.
   virtual void append(Entry entry) = 0;

@@ -181,6 +181,18 @@ TEST_F(SimulatedLog, SyncedEntriesLeaveMemoryButUnsyncedOnesDoNot) {
             options.cache_bytes / 100);
 }
 
+TEST_F(SimulatedLog, EntriesStayInMemoryForAReaderThatFollowsButNotWithoutLimit) {
+  const auto add = [&](int entries) {
+    for (; entries > 0; --entries) log->append(sample_entry(log->last() + 1, 1, options.cache_bytes / 2));
+    settle();
+  };
+  log->keep_cached_from(2);
+  add(7);
+  EXPECT_TRUE(log->read(2));
+  add(10);
+  EXPECT_FALSE(log->read(2));
+}
+
 TEST_F(SimulatedLog, ThinningKeepsEveryIndexAndTermFreesSpaceAndHappensOnce) {
   for (Index index = 1; index <= 400; ++index) {
     log->append(sample_entry(index, 1 + index / 100, 1000));

@@ -63,6 +63,8 @@ class DiskLog final : public Log {
     return read_ahead_.read(index, std::max(uncached, synced_));
   }
 
+  void keep_cached_from(Index index) override { cached_from_ = index; }
+
   void append(Entry entry) override {
     invariant(entry.index == last_ + 1, "entries are appended in order");
     invariant(entry.payload && entry.payload->size() <= max_entry_bytes, "an entry is within the size limit");
@@ -144,7 +146,8 @@ class DiskLog final : public Log {
       read_ahead_.forget_before(first_);
     }
     for (; !recent_.empty() && recent_.front().index <= synced_; recent_.pop_front()) {
-      if (recent_bytes_ <= options_.cache_bytes && recent_.front().index >= first_) break;
+      const std::uint64_t room = (recent_.front().index < cached_from_ ? 1 : 5) * options_.cache_bytes;
+      if (recent_bytes_ <= room && recent_.front().index >= first_) break;
       recent_bytes_ -= cached_bytes(recent_.front());
     }
   }
@@ -153,6 +156,7 @@ class DiskLog final : public Log {
   LogOptions options_;
   Background background_;
   bool gathering_ = false;
+  Index cached_from_ = std::numeric_limits<Index>::max();
   LogWriter writer_;
   ReadAhead read_ahead_;
 

@@ -16,7 +16,8 @@ struct LogOptions {
   /// Segments grow from the first size to the second as the log does.
   std::uint64_t min_segment_bytes = std::uint64_t{256} << 10U;
   std::uint64_t max_segment_bytes = std::uint64_t{32} << 20U;
-  /// The newest synced entries stay in memory up to this much. Unsynced ones always do.
+  /// The newest synced entries stay in memory up to this much. Unsynced ones always do, and those from
+  /// `Log::keep_cached_from` on up to five times as much.
   std::uint64_t cache_bytes = std::uint64_t{16} << 20U;
   /// How much one fetch brings for a reader of older entries, and how many fetches are kept. For a reader
   /// who keeps waiting for the disk, a fetch grows to half of all that is kept, and to four times that if the

@@ -120,6 +120,19 @@ TEST_P(KeptIncidents, AFailingIncidentLogDoesNotStopTheShardOrItsTrimming) {
 class CopiedIncidents : public KeptIncidents {};
 INSTANTIATE_TEST_SUITE_P(Simulated, CopiedIncidents, testing::Values(3U), name_by_copies);
 
+TEST_P(CopiedIncidents, TheKeeperKeepsUpWithAStormThatFillsSeveralPagesInOneSync) {
+  start("retention.incident_quota = '1MiB'", "2ms");
+  cluster_->kill(1);
+  cluster_->host(1).log_options.max_segment_bytes = 1U << 18U;  // Tiny segments would each take a sync.
+  cluster_->start(1);
+  cluster_->run_for(1s);
+  cluster_->set_lag("source", 50ms);
+  cluster_->host(1).fastest_sync = cluster_->host(1).slowest_sync = 200ms;
+  cluster_->run_for(20s);
+  // Of 10,000. The log cannot be trimmed past what the keeper has yet to write.
+  EXPECT_LT(listed("timeout").size(), 2'000U);
+}
+
 TEST_P(CopiedIncidents, AStormOutlastsEveryDiskThatSawIt) {
   start();
   const std::vector<Json> storm = this->storm();

@@ -22,6 +22,7 @@ class ProbedLog final : public storage::Log {
     probe_.appended(node_, shard_, entry, term_at(last()));
     log_->append(std::move(entry));
   }
+  void keep_cached_from(Index index) override { log_->keep_cached_from(index); }
   void gather_writes(bool gather) override { log_->gather_writes(gather); }
   void truncate_after(Index index) override {
     reported_ = std::min(reported_, index);
