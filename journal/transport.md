@@ -55,6 +55,21 @@ In one of the three datagram runs a node was recorded as frozen for 0.4 s, with 
 - A lane's window first grew by a quarter at a step, and overshot to a queue of 7.6 ms.
 - libFuzzer found one packet number whose acknowledgement was out of range. 220,000 more inputs found nothing.
 
+### The first loss on a sparse link
+Until a link had lost a packet, its acknowledgements could wait 55 ms. A busy link's next packet shows the gap sooner, but on one that speaks ten times a second the repair took longer than a 40 ms budget.
+I had expected any cure to cost many packets. But a sparse link's packets mostly get an acknowledgement of their own anyway, only later.
+
+The repair is on a simulated path with 1 ms of delay. Packets are the kernel's count under `tools/lossy 0%` for 8 s of the port, in three alternating runs on a loaded machine.
+
+| Option | Repair | Thousand packets: 16 nodes, scale 0.1 | 48 nodes, scale 0.25 | 100 nodes, scale 0.25 |
+|---|---|---|---|---|
+| As it was | 59 ms | 308-309 | 845 | 1,133-1,139 |
+| Wait 25 ms, not 55 | 29 ms | 310 | 849-851 | |
+| **Hurry the 5 ms after a silence of 20 ms** | Under 6 ms | 310-311 | 857-861 (a first version) | 1,162 |
+
+The shorter wait is cheaper, but leaves little of the budget. Making all of a node's links wary after one loss was not built: it would not help the first, and adds packets wherever loss is rare.
+With 1% loss and 1 ms of delay on 16 nodes, three runs had 0, 4 and 1 timeouts before, and none after.
+
 ## Getting out of TCP's backoff
 These figures are from when TCP carried the frames. A link still ends this way, once its unanswered packets have turned to TCP. After a cut of 3.5 s
 all were back within 0.17 s.

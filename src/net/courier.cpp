@@ -9,6 +9,10 @@ using namespace std::chrono_literals;
 constexpr Duration wary_for = 30s;
 /// What goes missing while the two ends are still opening their sockets says nothing about the path.
 constexpr Duration opening = 100ms;
+/// On a link that is silent for this long between bursts, no later packet would show a loss in time. So the
+/// acknowledgements of a burst are hurried.
+constexpr Duration long_silence = 20ms;
+constexpr Duration burst = 5ms;
 constexpr std::size_t most_unprompted_bytes = std::size_t{128} << 10U;
 /// No head is longer, so a packet of this size that has one still takes a chunk.
 constexpr std::size_t longest_head_bytes = 36 + 20 * max_ack_ranges;
@@ -111,7 +115,7 @@ void Courier::drop_settled() {
 }
 
 void Courier::be_wary(Duration now) {
-  if (now - opening > first_heard_at_) wary_until_ = now + wary_for;
+  if (now - opening > first_heard_at_) hurry_until_ = wary_until_ = now + wary_for;
 }
 
 void Courier::expire(Duration heard) {
@@ -126,7 +130,7 @@ Duration Courier::probe_at() const {
     return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.haste);
   };
   const Duration oldest = overdue_at(flights_.front());
-  if (flights_.front().sent_at >= wary_until_) return oldest;
+  if (flights_.front().sent_at >= hurry_until_) return oldest;
   const auto hurried = std::ranges::find_if(flights_, &Flight::is_hurried);
   return hurried == flights_.end() ? oldest : std::min(oldest, overdue_at(*hurried));
 }
@@ -200,8 +204,10 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   Flight& flight = flights_.emplace_back();
   flight.number = head.number;
   flight.sent_at = now;
-  flight.wary = now < wary_until_;
-  const bool twice = flight.wary && probes_ == 0 && !gauge_.is_congested();
+  if (now - std::exchange(loads_sent_at_, now) > long_silence)
+    hurry_until_ = std::max(hurry_until_, now + burst);
+  flight.wary = now < hurry_until_;
+  const bool twice = now < wary_until_ && probes_ == 0 && !gauge_.is_congested();
   flight.loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
   if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
   flight.bytes = out.size() - start;
@@ -218,7 +224,7 @@ Haste Courier::haste_for(std::size_t bytes, bool is_answer, Duration now) {
     unprompted_bytes_ = 0;
     return Haste::now;
   }
-  return now < wary_until_ && !is_answer ? Haste::soon : Haste::lazily;
+  return now < hurry_until_ && !is_answer ? Haste::soon : Haste::lazily;
 }
 
 }  // namespace tw::net

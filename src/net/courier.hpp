@@ -14,8 +14,9 @@ namespace tw::net {
 /// reordered, and delivers each once, in the order of its flow. It does no I/O and reads no clock.
 ///
 /// A packet is resent as soon as a later one is acknowledged, or when its own acknowledgement is overdue.
-/// Acknowledgements wait for a packet that goes back anyway, unless there has lately been loss. Even then a
-/// packet that answers a hurried one asks for no hurry: if it is lost, the peer's probe fetches it as soon.
+/// Acknowledgements wait for a packet that goes back anyway, unless there has lately been loss or the link
+/// speaks seldom. Even then a packet that answers a hurried one asks for no hurry: if it is lost, the peer's
+/// probe fetches it as soon.
 ///
 /// The owner passes in what has arrived, calls `expire`, then calls `write` until it gives nothing, and does
 /// so again by the time that is `due`.
@@ -58,7 +59,7 @@ class Courier {
     Duration lost_at = forever;  // Set once a later packet is acknowledged.
     std::size_t bytes = 0;       // Zero once it is acknowledged or given up.
     Haste haste = Haste::lazily;
-    bool wary = false;  // There had lately been loss.
+    bool wary = false;  // There had lately been loss, or silence.
     Loads loads;
 
     [[nodiscard]] bool is_hurried() const { return bytes > 0 && wary && haste != Haste::lazily; }
@@ -96,6 +97,8 @@ class Courier {
   bool probe_due_ = false;
   Duration first_heard_at_ = forever;
   Duration wary_until_ = Duration::min();
+  Duration hurry_until_ = Duration::min();
+  Duration loads_sent_at_{};
 
   Arrivals arrivals_;
   std::map<Lane, InboundLane> inbound_;

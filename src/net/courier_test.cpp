@@ -198,6 +198,22 @@ TEST(Courier, UnderLossAReplyIsNotAcknowledgedByItselfAndYetIsSoonRepaired) {
   }
 }
 
+TEST(Courier, TheFirstLossOnASparseLinkIsSoonRepaired) {
+  for (const int loser : {0, 1}) {
+    Pair pair{{}};
+    pair.reply_bytes = 20;
+    for (int frame = 0; frame < 20; ++frame) {
+      pair.send(0, 0, 100);
+      if (frame == 10) pair.path.largest_datagram.at(loser) = 0;
+      pair.run_for(1500us);
+      pair.path = {};
+      pair.run_for(100ms);
+    }
+    EXPECT_EQ(pair.ends[loser].dropped, 1);
+    EXPECT_LE(std::ranges::max(pair.ends[loser].lags[0]), 6ms);
+  }
+}
+
 TEST(Courier, ScatteredLossIsNotTakenForCongestion) {
   Pair pair{{.loss = 0.05}};
   pair.tick(300, 0, 200'000);
@@ -207,8 +223,9 @@ TEST(Courier, ScatteredLossIsNotTakenForCongestion) {
 TEST(Courier, InCalmFlowsSharePacketsAndAcknowledgementsRideOnThem) {
   Pair pair{{}};
   pair.run_for(1s);
-  for (Pair::End& end : pair.ends) end.packets = 0;
-  for (int tick = 0; tick < 100; ++tick) {
+  // Tick 0 ends a silence, so it is acknowledged at once.
+  for (int tick = 0; tick <= 100; ++tick) {
+    if (tick == 1) pair.ends[0].packets = pair.ends[1].packets = 0;
     for (const int side : {0, 1}) {
       for (Flow flow = 0; flow < 5; ++flow) pair.send(side, flow, 100);
       pair.run_for(5ms);
