@@ -64,6 +64,29 @@ A start of 1,000 was refused, so 500 ran once at scale 1 and once at scale 5, wi
   both possible. We did not find which.
 - `stop`, on a core shared with a working node, had not finished after 41 s in the one run whose output was kept, and completed in neither. See [below](#a-stop-that-never-completed).
 
+## 1,000 machines
+
+They could be had on the third request, for one set of four runs ([figures](../docs/performance.md#1000-machines)). For comparison, the old placement on 500 had been 98.6% on time and 80% informed at scale 1,
+and 92.5% and 51% at scale 5.
+
+What held: the median node at scale 10 cost what it does at scale 1 on 100 (3,200 packets a second against 3,000, and 78 MiB against 77), the planner's estimate of 3,100 and 5,500 packets was within 4%, and every stop completed.
+
+- **A few nodes cause nearly all timeouts.** In the first run 86% were blamed on three nodes of the 1,000. One had never started. Its neighbour then led two nodes' work and the ledger, and was 84% busy with 14% of its time withheld.
+  The third was 83% busy. At scale 1, 73% were blamed on one node that was 71% busy. Among 1,000 machines some are slow, and the plan does not know which.
+- **The ledger is a hub that no placement removes.** It hears 5,840 accounts, which follow their tallies, and each of its copies held 800 or more sockets. It shares its node with work that has deadlines. Giving such a hub
+  nodes of its own, or packing the accounts, are the next things to try. Neither was built, since the machines could not be had again to measure it.
+- **With delay the yard times out all the time,** as it does on four machines: its median was 87 ms of its 100.
+
+Three mistakes were ours, and the rehearsal on 100 showed none of them.
+
+| Mistake | Effect |
+|---|---|
+| The first run started 80 s after its command was sent, and one machine got the command later than that. `init` rightly refused to join. | There is no calm run at scale 10. |
+| The summaries were fetched 100 at a time, with an equal share of a size limit each. The planner puts the large zones on the first nodes, and eight of those were over it. | Their release times are lost. |
+| The last run kept the drifting clocks of the one before. | Loss was not measured by itself. |
+
+The delay was also still reaching machines for up to 9 s of the third run, and the loss for 3 s of the fourth.
+
 ## A stop that never completed
 
 Runs on 500 machines, on 100 with loss and on 16 overloaded ones all ended without a completed stop. Reading the coordinator showed four causes. Which of them struck in which run is not known.

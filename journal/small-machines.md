@@ -65,6 +65,6 @@ At 764d34f, 100 machines were healthy for five minutes, and through kills and pa
 - **Loss still fills the busiest machine.** It went from 5,300 packets a second to 8,700, and was throttled for most of the run. Timeouts add to that, since each ends the lease.
 - **A link's first loss took 60 ms to repair** on links that speak ten times a second, the likely cause of the 11 timeouts on 16 machines. It has [since been cured](transport.md#the-first-loss-on-a-sparse-link) on one box.
 - **A hop with 1 ms of delay takes 5 ms of the 5.5 that the yard gives it**, so a late first stage causes some timeouts further down. On four machines, each with a quarter of the whole port, the yard took 83 ms at the median and timed out in calm.
-- **500 and 1,000 machines were asked for once more, and neither could be started.** The new placement and the new stop have not run on more than 100.
+- **On 1,000 machines a few slow ones decide the result.** [Scale](scale.md#1000-machines) tells of those runs.
 - **Four machines with 1% loss and 1 ms of delay keep the deadline, but not the informed share.** Each tick's burst is dozens of packets, so most hops have a repair, and the yard takes 83-86 ms. On one box, where a crossing costs nothing beyond the 1 ms, the same setting is healthy.
 - **Scale 1 on 16 machines no longer collapses** (99.9% on time, from 22% on a busier day), but is not healthy. Its largest incidents were put down to the network, and were not traced.
