@@ -40,5 +40,31 @@ With one copy nothing takes over, so the whole pause is felt.
 
 The failover was 30 ms slower in the third row than in the fourth, so compare their shares and not their totals. The plain storm is mild because placement keeps most paths on one node.
 
-At scale 0.5 two runs of three had 12 and 14 knock-on timeouts. All were on inputs from one node, which held a copy of the paused shard and was slow to send during the failover; why was not traced.
+At scale 0.5 two runs of three had 12 and 14 knock-on timeouts. All were on inputs from one node, which held a copy of the paused shard and was slow to send during the failover; see [below](#who-times-out-after-a-pause-besides-the-neighbours).
 At scale 1 the node that took over had two shards' work for one thread, and on the loaded machine it did not catch up.
+
+## Who times out after a pause, besides the neighbours
+
+At scale 1 on 8 nodes, 88-99.4% of timeouts were direct. In the runs that were listed, with logs in memory, all the others were on inputs from one shard. It is a direct neighbour, and its node had also taken over the failed shard.
+Its fusions timed out as planned. But its thread was making up for the outage, in rounds of 2-4 ms, and a commit takes three rounds. When the other follower took over, every timeout was direct.
+
+[Short slices](sealing.md#after-a-close-call) cure most of that. These are pairs of runs with the same seed, on eight cores of a shared machine whose speed changed as they ran.
+
+| Fault | Cores that a run took | Runs with 99% direct: before, after | The worst: before, after |
+|---|---|---|---|
+| A pause of 300 ms | 3.2-4.0 | 2 of 6, 6 of 6 | 95.0%, 99.9% |
+| The same | 4.5-6.3 | 6 of 16, 7 of 16 | 66%, 67% |
+| A kill | 3.1-4.7 | 4 of 8, 7 of 8 | 96.9%, 96.4% |
+
+So it does not help a thread that can barely run two shards. Choosing the successor that has no inputs from the failed shard was not tried.
+
+## Counting late lidars
+
+300 lidars that are late for 4 s hold up 30,000 scans. A fusion ticks four times for each, but times out only once, since a lidar is known to have nothing between its own ticks.
+When the fault ends, what is held goes at once. So the last 75 scans are 10 ms late and in time, and the 75 before them are 20 ms late, against maxwaits of 17-25 ms. The right number is 29,850 to 29,925, and 29,852 was right.
+
+The run that had 31,277 on the disk was not kept. Six new runs on the disk had 0 to 23 timeouts more than late scans, all at zones and guards behind a fusion whose timeout was slow to commit.
+A longer stall of that disk would give more of the same, but that was not shown. The benchmark now checks each record against the late scans, and the report counts apart the decisions that no late feed reaches.
+
+On two cores, those late lidars were once put down to a `stalled` node. Its bulk thread stalled for 5-20 ms several times a second, and the stalls ran together into an outage that began and ended with the fault.
+Such stalls no longer explain lateness between shards with deadlines.

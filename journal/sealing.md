@@ -36,3 +36,30 @@ Each tag had a batch of its own. Now a batch stays open for up to 1 ms if anothe
 | The port, `--unaligned` | 4.07, 4.05 | | 1.5, 2.2 |
 
 The port gains nothing. The first version also counted deadlines as ticks, and a run with 1 ms of delay fell to 96.8% on time with it.
+
+## After a close call
+
+A federate that times out has a hop and a margin, 5.5 ms in the yard, before its reader times out too. With 1 ms of delay, 3 ms of that is on the wire. A throw-away trace of the [late yard chains](skew.md#the-port-at-full-scale)
+showed where the rest went. A timeout ends the lease, so slices are 1 ms again, and the message waits for one up to six times: to be sealed, at the follower twice, back at the leader, to be flushed, and at the reader.
+The spacing above adds up to 1 ms, since four batches are always on their way. Packets under a rehearsed delay also wait for their sender's slice, by 0.1 ms on average and 0.9 ms at p99.
+
+A step is now a *close call* if it waited for over a hop, and had less than a hop of its maxwait left. Its batch follows the last by 0.25 ms. For the next 250 ms all the worker's shards work in slices of 0.15 ms,
+and a busy one still seals only every 0.5 ms ("Hurry the output of a step that nearly ran out of time", 2719438). Calm runs have no close calls, and their lag, cores and packets did not change.
+
+Scale 1, logs in memory, one run each, on eight cores of a shared machine. The second stages time out 4,000 times.
+
+| Slices | For | From a step to its reader, p50, p90, p99 in ms | Knock-on timeouts |
+|---|---|---|---|
+| As they were, two runs | | 4.5, 5.8, 6.6 and 4.6, 5.9, 6.8 | 645, 545 |
+| 0.15 ms | 20 ms | 4.3, 5.1, 6.4 | 356 |
+| 0.3 ms | 100 ms | 4.6, 5.7, 6.7 | 521 |
+| 0.15 ms | 100 ms | 4.1, 4.6, 5.2 | 0 |
+| 0.08 ms | 100 ms | 4.0, 4.6, 5.6 | 0 |
+
+It must outlast a tick of the late feed, because the followers and the reader are on other nodes and know only of their own close calls. So the first late tick can still take them by surprise.
+While feeds are late it costs 3-14% more packets, and about a tenth more CPU with delay. Short slices at all times were not tried, as one-core machines are short of both.
+
+**The first version had no limit.** The simulator can now charge for work, and there a thread that took over a second shard was slow to catch up: 14,700 timeouts against 1,925. So slices go back to their usual length once
+the thread has not slept for a while. After a pause in the port, with 14 runs each, there were knock-on timeouts in 8 runs without short slices, in 5 with a limit of 10 ms, in 2 with 20 ms and in 1 with none. It is 50 ms.
+
+Wider margins were turned down on paper. Another 0.5 ms a hop would cut the wait of most fusions from 25 ms to 19, which is inside their lag under packet loss.

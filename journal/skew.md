@@ -41,3 +41,22 @@ Only the chosen ways were built. The others were turned down on paper.
 - A new leader's first shift counted as lowering the maxwait, which hid its overruns. The sequential model found that in three seeds.
 - In the port, 13 of 122 tardy messages got `clock` though the shifts had absorbed the skew: a sender that is behind waits less, and looked prompt. Skew within the leeway is no longer blamed.
 - A paused receiver rarely has anything tardy, since it reads its sockets first. The test of that verdict needs dropped frames and a slow link as well.
+
+## The port at full scale
+
+With delay, skew and every first yard stage 80 ms late for 4 s, one run on the disk had 38,867 timeouts, where the second stages account for 4,000. In the runs that were listed, all the others were later yard stages
+that had waited for the stage before. The shifts were right, and so was the count. Each hop is a race against 5.5 ms, and a stage that loses it passes on no slack, so the next is likely to lose too.
+
+| Logs | A hop at the median, ms | Knock-on timeouts before | With [short slices](sealing.md#after-a-close-call) |
+|---|---|---|---|
+| In memory, six pairs of runs | 4.5, then 4.1 | 85, 180, 45, 186, 1,471, 1,268 | 54, 0, 0, 49, 35, 42 |
+| The same while other work slowed the machine by half, five pairs | | 26,964; the others fell behind for good | 6,813-7,724; two fell behind for good |
+| On the one disk, two and four runs | 5.7-5.9 with short slices | 19,177, 22,904 | 14,007-29,330 |
+| Scale 0.25 in memory, three pairs | | 0 | 0 |
+| Scale 0.25 on the disk, one run | 4.0 | | 0 |
+
+**On the one disk it is not cured.** A timeout is a decision, so it leaves only once it is on two disks, and it ends the lease for the hops after it too. Twelve logs then sync every batch, and a sync takes
+about 1.8 ms at the median. So the median hop is longer than the 5.5 ms that the budget leaves. Keeping the lease would spare the later hops, but a new leader could then be bound to a sender that is already missing.
+
+**`avoid` at 94% informed is no knock-on.** No fusion, zone or guard timed out. A chain's plan reaches its zones 200 ms later, and `informed` follows a timeout along delayed connections. One tick in ten has a plan, so 4 s of
+late chains mark 120,000 decisions. That stays, since those decisions do rest on a plan that was made blind.
