@@ -60,6 +60,8 @@ After 60 s, in memory, it took 51 s and 1.6 GiB. After 25 s on the disk, which f
 - **Shards that are behind wait for each other.** Each parcel would carry its sender's horizon, and timeouts would go by the slowest. That would remove nearly all timeouts of a catch-up, and keep its decisions informed.
   But a recovering shard promises one more maxwait and no more, and the simulator checks that. It was worked through and not built.
 - **Ticks wait for a link with 4 MiB on its way.** Built. After 12 s on the disk it took 10.6 and 11.8 s with it, and 10.2 and 12.6 s without. It would also let a slow bulk reader hold up the brakes.
+- **Keep an absent receiver's messages in memory**, up to 16 MiB, to spare the reads in the last point below. Built. At scale 0.5 on four nodes bystanders were 97.9, 93.2 and 94.5% on time with it,
+  and 89.4, 91.7 and 92.2% without. But the build before all this work had 90.7-98.6% in five runs, so the machine's noise was as large as the gain, and the target is 99.99%.
 
 ## What is left
 
@@ -67,4 +69,4 @@ After 60 s, in memory, it took 51 s and 1.6 GiB. After 25 s on the disk, which f
 - Where the disk is the limit, shards drift seconds apart. The faster ones' links then fall back on the log, and those reads slow the rest.
 - Decisions of the catch-up are mostly uninformed, since the faster shards time out the slower.
 - With `--pinned` on one disk, bystanders are 99.999% on time during a cut of 10 s, and 95-96.5% with the 2 s after it. Senders then read 650 MB of log to find the drives' few commands, and the returned shard reads its own
-  110 MB once for each of three links. Shards with timeouts have no lease, so their commits wait behind those reads. Keeping an absent receiver's messages in memory would spare the first part.
+  110 MB once for each of three links. Shards with timeouts have no lease, so their commits wait behind those reads.
