@@ -54,6 +54,7 @@ Neither hold may be unbounded, so both give way to a least speed: ticks stand st
 | Keepers' turns, 6 MiB, fewer snapshots | | 5.6 s |
 
 After 60 s, in memory, it took 51 s and 1.6 GiB. After 25 s on the disk, which fell to 300 MB/s for part of the time, it was not on time 52 s later. With the keeper's pages and cache it was after 40 s, through a like dip.
+At a load average of 55, where the calm port takes more of each core, four more runs of the 6 s outage took 7.2 and 7.9 s on the disk, and 10.3 and 15.5 s in memory, with 1.1-1.3 GiB.
 
 ### Not kept
 
