@@ -1,7 +1,7 @@
 """Judges a record. It runs no part of Tagwarden and reads none of its files."""
 
-from .check_edges import (check_cursor_subscriber, check_from_start, check_ingress, check_refusals,
-                          durable_stream)
+from .check_edges import (check_cursor_subscriber, check_forgeries, check_from_start, check_ingress,
+                          check_refusals, durable_stream)
 from .check_federates import check_connection, check_steps, check_ticks
 from .check_outages import check_outage, check_stops
 from .check_sinks import check_sink
@@ -15,7 +15,7 @@ def check_progress(record: Record, verdict: Verdict) -> None:
     for event in record.events("node failed"):
         verdict.fail("progress", f"{event['node']} exited with {event['code']}")
     for event in record.events("exit"):
-        if not event["output"].endswith((".cursor", ".backdated")):
+        if not event["output"].endswith((".cursor", ".backdated", ".forged")):
             verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")
     if not record.events("settled"):
         verdict.fail("progress", "the recording did not come to its end")
@@ -50,6 +50,7 @@ def check(record: Record, skew: int) -> Verdict:
         check_cursor_subscriber(record, name, streams, skew, verdict)
     check_from_start(record, streams, skew, verdict)
     check_refusals(record, verdict)
+    check_forgeries(record, verdict)
     for name in wiring.sinks:
         check_sink(record, name, streams, horizon, skew, verdict)
     for outage in record.events("outage"):

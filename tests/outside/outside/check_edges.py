@@ -108,6 +108,20 @@ def check_refusals(record: Record, verdict: Verdict) -> None:
             verdict.checked["backdated messages refused"] += 1
 
 
+def check_forgeries(record: Record, verdict: Verdict) -> None:
+    """Only a port's first line can be confirmed by itself. A run may be killed, or not reach the port."""
+    exits = {event["output"]: event for event in record.events("exit")}
+    for event in record.events("forged"):
+        output, changed = event["output"], event["line"]
+        for receipt in map(json.loads, whole_lines(record.folder / output)):
+            if receipt["line"] > 1 or changed == 1:
+                verdict.fail("replay", f"{output} has {receipt}, though line {changed} was changed")
+        if (ended := exits.get(output)) and ended["code"] != 2:
+            if ended["code"] != 1 or not any(why in ended["said"] for why in ("differ", "have come again")):
+                verdict.fail("replay", f"{output} ended with {ended['code']}: {ended['said']}")
+            verdict.checked["changed replays refused"] += 1
+
+
 def check_ingress(record: Record, port: str, stream: list[Message], settled: bool, skew: int,
                   verdict: Verdict) -> None:
     lines = record.sent[port]

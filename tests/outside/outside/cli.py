@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .check import check
 from .clients import Target
-from .faults import Faults, network_faults
+from .faults import MODULE, Faults, network_faults
 from .nodes import Nodes
 from .record import Record, note
 from .recorder import Load, Recorder, Stuck
@@ -22,16 +22,21 @@ FEDERATION = HERE / "federation.toml"
 SECONDS_A_ROUND = 45  # Roughly. It only spreads the network's faults.
 
 
-def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, load: Load) -> Path:
+def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, more_faults: bool,
+              load: Load) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
-    nodes = Nodes(program, FEDERATION, work / "data", folder, count, copies)
+    federation = FEDERATION
+    if more_faults:  # One of them writes over the module, so the nodes need their own.
+        federation = Path(shutil.copy(FEDERATION, work))
+        shutil.copy(program.parent.parent / "lib" / MODULE, work)
+    nodes = Nodes(program, federation, work / "data", folder, count, copies)
     nodes.network_faults = network_faults(load.seed, count, max(load.seconds, rounds * SECONDS_A_ROUND))
     note(folder, "network", faults=nodes.network_faults)
 
     def deal() -> None:
         try:
-            Faults(nodes, load.seed, load.patience_s).run(rounds)
+            Faults(nodes, load.seed, load.patience_s, more_faults).run(rounds)
         except (Stuck, subprocess.TimeoutExpired) as stuck:
             note(folder, "stuck", what=str(stuck), status=nodes.target.ask("status"))
 
@@ -66,7 +71,7 @@ def local(options: argparse.Namespace) -> int:
     work = Path(tempfile.mkdtemp(prefix=f"outside-{options.seed}-", dir=options.work)).resolve()
     print(f"Seed {options.seed}, in {work}, which is kept if the check fails.", flush=True)
     folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
-                       load_of(options))
+                       options.more_faults, load_of(options))
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -90,7 +95,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--client-life", type=float, default=8, help="mean seconds until a client is killed")
     load.add_argument("--patience", type=float, default=120, help="seconds after which a wait is a failure")
     load.add_argument("--more-clients", action="store_true",
-                      help="add cursors on shards with leases, and a publisher of tags that are too old")
+                      help="add cursors on shards with leases, and publishers of old tags and changed replays")
     clocks = argparse.ArgumentParser(add_help=False)
     clocks.add_argument("--skew-ms", type=int, default=5, help="the most that two clocks differ by")
 
@@ -100,6 +105,7 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("--nodes", type=int, default=5, choices=range(3, 17), metavar="3..16")
     step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
+    step.add_argument("--more-faults", action="store_true", help="also write over the module's file")
     step.add_argument("--work", type=Path, help="where to make the run's folder")
     step.add_argument("--keep", action="store_true", help="keep that folder even if the check passes")
     step.set_defaults(step=local)

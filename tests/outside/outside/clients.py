@@ -168,6 +168,58 @@ class Publisher(Client):
             self.add([{"end": True}])
 
 
+class Forger(Client):
+    """Each run replays a publisher's session with one saved value changed, and may end among the saved."""
+
+    def __init__(self, publisher: Publisher) -> None:
+        super().__init__(publisher.setting, publisher.name, "forged")
+        self.publisher = publisher
+
+    def arguments(self) -> list[str]:
+        return self.publisher.arguments()
+
+    def saved_messages(self) -> list[int]:
+        """Their places among the lines."""
+        saved = (self.publisher.last() or {}).get("line", 0)
+        return [place for place, line in enumerate(self.publisher.lines[:saved]) if b'"value"' in line]
+
+    def started(self, stdin: IO[bytes]) -> None:
+        places = self.saved_messages()
+        place = self.dice.choice([places[0], self.dice.choice(places), places[-1]])
+        lines = self.publisher.lines[:self.dice.choice([place + 1, None])]
+        forged = json.loads(lines[place])
+        forged["value"]["hash"] ^= 1
+        lines[place] = json.dumps(forged).encode() + b"\n"
+        note(self.setting.folder, "forged", output=self.outputs[-1].name, line=place + 1)
+
+        def feed() -> None:
+            with stdin, contextlib.suppress(BrokenPipeError):
+                for line in lines:
+                    stdin.write(line)
+
+        threading.Thread(target=feed, daemon=True).start()
+
+
+class ForgedPublisher(Publisher):
+    """A session has one client at a time, so its forger runs only between its own runs."""
+
+    def __init__(self, setting: Setting, port: str, client_tags: bool, rate: float) -> None:
+        super().__init__(setting, port, client_tags, rate)
+        self.forger = Forger(self)
+
+    def start(self) -> None:
+        if self.forger.process:
+            self.forger.tend(faults=True)
+        elif self.forger.dice.random() < 0.5 and self.forger.saved_messages():
+            self.forger.start()
+        if not self.forger.process:
+            super().start()
+
+    def kill(self) -> None:
+        self.forger.kill()
+        super().kill()
+
+
 class Backdater(Client):
     """Each run offers one message, tagged just behind what the port's own publisher has a receipt for."""
 

@@ -270,6 +270,12 @@ class DoctoredRecords(unittest.TestCase):
         note(self.record.folder, "exit", output="meter.00000.backdated", code=0, said="")
         self.assert_caught("refused", "meter")
 
+    def test_a_changed_replay_confirmed(self) -> None:
+        self.write("gate", [{"line": line, "saved": True, "earlier": True} for line in (1, 2)], "forged")
+        note(self.record.folder, "forged", output="gate.00000.forged", line=2)
+        note(self.record.folder, "exit", output="gate.00000.forged", code=0, said="")
+        self.assert_caught("replay", "line 2 was changed", "ended with 0")
+
     def test_answers_from_a_lone_node(self) -> None:
         self.doctor("ledger", lambda _: None)
         self.write("gate", [{"line": 1, "saved": True, "earlier": True}], "receipts", run="99999")

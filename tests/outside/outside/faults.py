@@ -10,7 +10,9 @@ from .nodes import Nodes
 from .record import note
 from .recorder import Stuck, stop, wait_for
 
-BEAT_PIN = 3  # As in federation.toml.
+# As in federation.toml.
+MODULE = "witness.so"
+BEAT_PIN = 3
 
 
 def network_faults(seed: int, count: int, seconds: float) -> list[str]:
@@ -29,7 +31,7 @@ def network_faults(seed: int, count: int, seconds: float) -> list[str]:
 class Faults:
     """Deals from a shuffled deck, so that every kind comes once before any comes twice."""
 
-    def __init__(self, nodes: Nodes, seed: int, patience_s: float) -> None:
+    def __init__(self, nodes: Nodes, seed: int, patience_s: float, more: bool) -> None:
         self.nodes, self.patience_s = nodes, patience_s
         self.dice = random.Random(f"{seed} faults")
         self.deck: list[Callable[[str], None]] = [
@@ -37,6 +39,8 @@ class Faults:
             self.pause_all, self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
             self.stop_and_start, self.kill_all_under_lease, self.kill_two_under_lease,
             self.kill_all_and_keep_a_sender_away]
+        if more:
+            self.deck.append(self.overwrite_module)
         if nodes.copies < 3:
             lose_disks = (self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk)
             self.deck = [fault for fault in self.deck if fault not in lose_disks]
@@ -148,6 +152,15 @@ class Faults:
     def kill_all_and_old_disk(self, victim: str) -> None:
         self.age_backup(victim)
         self.lose_disk(self.nodes.names, lambda: self.nodes.restore(victim))
+
+    def overwrite_module(self, _: str) -> None:
+        """In place, as `cp` does: the file is empty for a while."""
+        self.await_health()  # Every node has loaded it.
+        module = self.nodes.federation.with_name(MODULE)
+        code = module.read_bytes()
+        with module.open("wb") as file:
+            time.sleep(0.3)
+            file.write(code)
 
     def stop_and_start(self, _: str) -> None:
         self.await_health()

@@ -6,6 +6,7 @@ PORT.RUN.receipts    what each run of `publish` printed
 NAME.RUN.durable     what each run of the durable subscriber NAME printed
 NAME.RUN.cursor      the same for a subscriber that resumes from its cursor
 PORT.RUN.backdated   what `publish` printed for a line that it should refuse
+PORT.RUN.forged      the same for a replay of the session in which one saved line was changed
 events.jsonl         the recorder's and the operator's diary: clients' starts and exits, faults, stops
 HOST/SINK.*.sink     what each process's instance of a sink was given
 """

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from .clients import (Backdater, Client, CursorSubscriber, DurableSubscriber, Publisher, Setting, Target,
-                      readers_away_for)
+from .clients import (Backdater, Client, CursorSubscriber, DurableSubscriber, ForgedPublisher, Publisher,
+                      Setting, Target, readers_away_for)
 from .record import Json, note
 from .wiring import SECOND, read_wiring
 
@@ -70,7 +70,8 @@ class Recorder:
         self.setting = Setting(target, folder, find_origin(target, load.patience_s), load.seed,
                                load.client_life_s)
         note(folder, "origin", origin_ns=self.setting.origin_ns)
-        self.publishers = [Publisher(self.setting, port, client_tags, load.rate)
+        publisher_type = ForgedPublisher if load.more_clients else Publisher
+        self.publishers = [publisher_type(self.setting, port, client_tags, load.rate)
                            for port, client_tags in self.wiring.client_tags.items()]
         self.durable = {name: DurableSubscriber(self.setting, name) for name in self.wiring.streams}
         readers = CURSOR_SUBSCRIBERS | (LEASE_SUBSCRIBERS if load.more_clients else {})
