@@ -95,7 +95,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--client-life", type=float, default=8, help="mean seconds until a client is killed")
     load.add_argument("--patience", type=float, default=120, help="seconds after which a wait is a failure")
     load.add_argument("--more-clients", action="store_true",
-                      help="add cursors on shards with leases, and publishers of old tags and changed replays")
+                      help="add cursors on shards with leases, and publishers of old tags and altered lines")
     clocks = argparse.ArgumentParser(add_help=False)
     clocks.add_argument("--skew-ms", type=int, default=5, help="the most that two clocks differ by")
 
