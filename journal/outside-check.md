@@ -240,9 +240,55 @@ faults and then a minute of overlapping ones. The rehearsal came before the new 
 - On one machine, 24 runs with the new checks passed on the commits between those two, with 3 to 8 nodes and 1 to 3 copies, at load averages of up to 300.
 - Under the thread sanitizer at `b1f67ee`, with a load average over 100, both runs of the short test stalled in endless elections after an old disk. One at `f24da4e` passed in 81 s, on a quiet machine.
 
+## Replays, overwritten modules and long blackouts
+
+The promises were listed again after four changes. A client can observe two of them here, and each got a check. The last build before the changes served as the planted bug.
+
+| Promise | Check | That older build | Now |
+|---|---|---|---|
+| A replay that differs gets no receipt | `replay`: between a publisher's runs, its session is replayed with one saved value changed | 31,445 wrong receipts (seed 611) | None |
+| The module's file may be written over | A fault that empties and rewrites it | Federates crashed at once, and `progress` failed (seed 612) | Survived (seeds 601 to 603) |
+
+Both are behind options, so the short test keeps its clients, faults and seed. It passed 21 runs of 21 under the thread sanitizer, in 63 to 221 s on a busy machine.
+The quota across shards needs a federation of its own, and the pace of catching up is a promise about time. That catching up loses nothing is what the second run below shows.
+
+Five nodes ran `98119fd` on 2-core virtual machines (AMD EPYC) and the clients on a sixth, with TLS and with `O_DIRECT` refused. The first run had 190 s of random faults and then 70 s of
+overlapping ones. The second had long outages, so its publishers were given `--timeout 120s`. **No promise was broken**, and no run was repeated or left out.
+
+| | Seed 62 | Seed 63 |
+|---|---|---|
+| Load; messages a second on each port | 317 s; 200 | 177 s; 400 |
+| Ingress messages saved | 190,194 | 212,079 |
+| Deliveries to federates, on time | 1,614,937 | 1,396,665 |
+| Tardy, and of those overtaken | 234,644; 1,371 | 350,463; 3,440 |
+| Deliveries to sinks, and repeats with the same id | 759,792; 465 | 638,779; 97 |
+| Read by durable subscribers; by cursor | 2,018,425; 1,248,437 | 1,844,966; 1,398,073 |
+| Backdated messages refused; changed replays refused | 955; 59 | 411; 28 |
+| Clients killed | 218 | 122 |
+
+| Fault | Seed 62 | Seed 63 |
+|---|---|---|
+| Power loss on one node | 6 | 3 |
+| Power loss on all five | 7 | 3: for 25 s, for 15 s, and again at once with a sender kept away for 10 s |
+| Disks read after a power loss; each had logs that ended under a lease | 26 | 12 |
+| All five killed | 1 | |
+| Partition, both ways; one way | 7; 6 | 1, for 15 s; 0 |
+| Pause of 3 or 7 s | 6 | |
+| Slow disk (30 operations a second), once on all five just before a power loss | 6 | |
+| Full disk, once on all five with a pause and a power loss | 4 | |
+| Old disk, once after a power loss on all | 4 | |
+| Empty disk, once between two power losses on all | 5 | |
+| Host destroyed and replaced, while a second lost power | | 1 |
+| Loss, reordering and duplicates on all links, with a power loss | 1 | |
+| Module written over on all five | 1 | |
+
+- With `fdatasync` doing nothing, one power loss gave 1,644 failures of `saved is kept` and 54,280 of `same content`, among others, and the run never settled. So unsynced writes were dropped.
+- On full disks all five nodes lowered their quotas, but only two ran out of room. All went on by themselves.
+- `status` was healthy 1.5 s after the destroyed host's replacement started. No clock was stepped.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
 - `majority` is judged only on one machine, where the check knows when each node was down.
 - No run had direct writes that a power loss could drop, or a torn 4 KiB block. Only the simulated disk tears writes.
-- The runs on separate machines are minutes long and lightly loaded, at 4,000 to 5,500 deliveries a second.
+- The runs on separate machines are minutes long and lightly loaded, at 4,000 to 10,000 deliveries a second.
