@@ -62,4 +62,16 @@ While feeds are late it costs 3-14% more packets, and about a tenth more CPU wit
 **The first version had no limit.** The simulator can now charge for work, and there a thread that took over a second shard was slow to catch up: 14,700 timeouts against 1,925. So slices go back to their usual length once
 the thread has not slept for a while. After a pause in the port, with 14 runs each, there were knock-on timeouts in 8 runs without short slices, in 5 with a limit of 10 ms, in 2 with 20 ms and in 1 with none. It is 50 ms.
 
+**It also hurt a thread with a backlog.** When a pinned node came back after 10 s, three runs on a slow quiet box had 25,000, 40,000 and 11,000 `busy` overruns against 2,200, 2,300 and none before,
+and bystanders were 99.7% on time in the two runs that did not collapse, against 99.99% and 100%. Such a thread does sleep between portions of its backlog, so the limit above never applied.
+Switches in a throw-away build pointed at the slices, and not at the changes to the incident log that were suspected too. They now stay long for 50 ms after any work on a backlog.
+
+| `busy` overruns after a cut of 6 s, in memory | Seed 821 | 823 | 824 | 825 |
+|---|---|---|---|---|
+| Short slices throughout | 2,942, 734 | 15,247, 1,671 | 0 | 21 |
+| None with a backlog | 132 | 774, 0 | 38 | 0 |
+| None at all | 704 | 13, 4 | 3 | 0 |
+
+After a pause, three runs had 98.1-100% of their timeouts at direct neighbours, against 98.8-100% without this limit.
+
 Wider margins were turned down on paper. Another 0.5 ms a hop would cut the wait of most fusions from 25 ms to 19, which is inside their lag under packet loss.

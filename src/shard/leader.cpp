@@ -153,7 +153,9 @@ bool Leader::may_catch_up() {
 bool Leader::catch_up(Time heard) {
   const bool runs = may_catch_up();
   if (runs) run_federates(heard, read_clock());
-  return (serving() && !failure_ && links_.catch_up(monotonic())) || runs;
+  const bool worked = (serving() && !failure_ && links_.catch_up(monotonic())) || runs;
+  if (worked) seat_.pressure.note_backlog(engine_.now());
+  return worked;
 }
 
 void Leader::work(Time heard) {

@@ -11,8 +11,12 @@ class Pressure {
  public:
   void note_close_call(Time now) { until_ = now + lasts; }
   void note_rest(Time now) { rested_at_ = now; }
-  /// Short slices cost a little time, which a thread that never rests does not have.
-  [[nodiscard]] bool is_on(Time now) const { return now < until_ && now - longest_stint < rested_at_; }
+  void note_backlog(Time now) { backlog_at_ = now; }
+  /// Short slices cost a little time, which a thread that never rests or has a backlog does not have.
+  [[nodiscard]] bool is_on(Time now) const {
+    const Time lately = now - longest_stint;
+    return now < until_ && lately < rested_at_ && backlog_at_ <= lately;
+  }
 
  private:
   /// Long enough that the next tick of a late feed finds it on.
@@ -22,6 +26,7 @@ class Pressure {
 
   Time until_ = Time::min();
   Time rested_at_ = Time::min();
+  Time backlog_at_ = Time::min();
 };
 
 }  // namespace tw::shard

@@ -28,5 +28,15 @@ TEST(Pressure, IsOffWhileTheThreadGetsNoRest) {
   EXPECT_TRUE(pressure.is_on(101ms));
 }
 
+TEST(Pressure, IsOffWhileTheThreadWorksOffABacklog) {
+  Pressure pressure;
+  pressure.note_close_call(0ms);
+  pressure.note_backlog(0ms);
+  pressure.note_rest(10ms);
+  EXPECT_FALSE(pressure.is_on(10ms));
+  pressure.note_rest(100ms);
+  EXPECT_TRUE(pressure.is_on(100ms));
+}
+
 }  // namespace
 }  // namespace tw::shard
