@@ -61,7 +61,8 @@ class PrometheusTest(Rig):
             # A failover may count a few twice. Then the two must grow alike over a whole later fault.
             surplus = tuple(count - log for count, log in zip(counted, logged))
             earlier = first_logged_with.setdefault(surplus, logged)
-            return (self.value("max(tagwarden_shard_term)") > 1 and min(surplus) >= 0
+            failovers = self.value("max(tagwarden_shard_term)") - 1
+            return (all(0 <= extra <= failovers * PER_FAULT for extra in surplus) and failovers > 0
                     and all(now - then >= PER_FAULT for now, then in zip(logged, earlier)))
         eventually("the counts in the logs", agrees_with_the_logs)
         for kind in ("timeouts", "tardy"):

@@ -150,9 +150,12 @@ class UpWithFaults : public Up, public testing::WithParamInterface<Rehearsal> {}
 TEST_P(UpWithFaults, GivesEverySumAndBreaksNoPromise) {
   Arguments options = GetParam().options;
   options.insert(options.end(), {"--nodes=3", "--for=2s", "--verify"});
-  ASSERT_EQ(up(options).exit_code(), 0);
+  Program& run = up(options);
+  ASSERT_EQ(run.exit_code(), 0);
   EXPECT_EQ(sums_printed(), 201);
   EXPECT_EQ(report()["verify"]["violations"], 0);
+  if (GetParam().name == "wipe" && run.err().find("loses its disk") == std::string::npos)
+    GTEST_SKIP() << "the nodes were ready so late that the run ended before the wipe";
 }
 
 INSTANTIATE_TEST_SUITE_P(
