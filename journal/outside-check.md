@@ -286,6 +286,16 @@ overlapping ones. The second had long outages, so its publishers were given `--t
 - On full disks all five nodes lowered their quotas, but only two ran out of room. All went on by themselves.
 - `status` was healthy 1.5 s after the destroyed host's replacement started. No clock was stepped.
 
+### Again after the last change to slices
+
+[Slices now stay long with a backlog](sealing.md), so `3f15a71` ran once on the same kind of machines: seed 884, 194 s, 200 messages a second on each port. **No promise was broken.**
+
+- The record had 116,190 saved messages, 1,136,653 deliveries to federates (137,199 tardy) and 464,017 to sinks (268 repeats). Durable subscribers read 1,236,802 messages, and cursors 798,384.
+  531 backdated messages and 33 changed replays were refused.
+- The faults came in a random order: power loss on one node 3 times and on all five 5 times, 3 partitions (one of them one way), 2 pauses, 2 kills, a slow disk, a disk that ran out of room,
+  2 old disks and 2 empty ones. One old and one empty disk followed a power loss on all. Clients were killed 140 times.
+- The control without `fdatasync` was not repeated.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
