@@ -19,3 +19,13 @@ There were 8 failures in about 60 runs, besides the one that CI had found.
 | Some gateway's drives never got a command in a run of 2.5 s | Not traced. The gateways start once the nodes are ready, which on that machine may have been too late. | None. It came once, at the highest load. |
 
 The second was a bug that users could meet. A network namespace for each test would have hidden it, and needs rights that a user's machine may not give.
+
+## The second pass
+After those cures, 21 more runs of the tests that use real processes, at one and a half to two and a half times CI's load, had none of them again. They found two more, both in the tests.
+
+| Failure | Cause | Cure |
+|---|---|---|
+| The added crane never moved | The ledger was exact. But a machine moves on one tick in 200, and the runs cover about 500, which depend on how long each start takes. | The port runs on until it has. |
+| A node's entry in `/proc` was gone | It exited between the listing and the reading. | It is passed over. |
+
+So rare failures are fewer, and surely not all found.

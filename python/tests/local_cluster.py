@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -69,8 +69,9 @@ class Cluster:
         """Their process ids, by name."""
         assert self.up
         found = {}
-        for task in Path(f"/proc/{self.up.pid}/task").iterdir():
-            for pid in (task / "children").read_text().split():
+        # The main thread starts them all.
+        for pid in Path(f"/proc/{self.up.pid}/task/{self.up.pid}/children").read_text().split():
+            with suppress(FileNotFoundError, ProcessLookupError):  # It has just exited.
                 words = Path(f"/proc/{pid}/cmdline").read_text().replace("=", "\0").split("\0")
                 if "--name" in words:
                     found[words[words.index("--name") + 1]] = int(pid)

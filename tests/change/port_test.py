@@ -90,6 +90,9 @@ class PortTest(unittest.TestCase):
 
         self.assertIn(("node added", "node3"), self.change("--nodes", "4"))
         self.run_port("--for", "1s", "--fault", "at=200ms,node=3,wipe=100ms")
+        # Moves are rare, and which ticks a run covers depends on how long its start took.
+        while not self.crane_has_moved(small, large, self.spans[-1].stopped_ns):
+            self.run_port("--for", "1s")
 
         self.file.write_text(self.file.read_text().replace("port.so", "port_v2.so"))
         self.assertIn(("state migrated", "Ledger"), self.change())
@@ -115,9 +118,13 @@ class PortTest(unittest.TestCase):
             value = statement["value"]
             self.assertEqual((value["number"], value["moves"]), (number, first.moves + later.moves))
             self.assertEqual(value["balances"], [a + b for a, b in zip(first.balances, later.balances)])
-        without_crane = Books(small, self.spans[1:])
-        without_crane.advance(statements[-1]["tag"]["time_ns"], 0)
-        self.assertGreater(later.moves, without_crane.moves)
+        self.assertTrue(self.crane_has_moved(small, large, statements[-1]["tag"]["time_ns"]))
+
+    def crane_has_moved(self, small, large, time_ns):
+        without, with_it = Books(small, self.spans[1:]), Books(large, self.spans[1:])
+        for books in (without, with_it):
+            books.advance(time_ns, 0)
+        return with_it.moves > without.moves
 
 
 if __name__ == "__main__":
