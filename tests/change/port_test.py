@@ -91,7 +91,7 @@ class PortTest(unittest.TestCase):
         self.assertIn(("node added", "node3"), self.change("--nodes", "4"))
         self.run_port("--for", "1s", "--fault", "at=200ms,node=3,wipe=100ms")
         # Moves are rare, and which ticks a run covers depends on how long its start took.
-        while not self.crane_has_moved(small, large, self.spans[-1].stopped_ns):
+        while len(self.spans) < 30 and not self.crane_has_moved(small, large, self.spans[-1].stopped_ns):
             self.run_port("--for", "1s")
 
         self.file.write_text(self.file.read_text().replace("port.so", "port_v2.so"))
