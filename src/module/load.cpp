@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/installation.hpp"
 #include "module/detach.hpp"
+#include "module/whole.hpp"
 
 namespace tw::module {
 namespace {
@@ -32,6 +33,7 @@ Fill open_library(const std::filesystem::path& path) {
   const std::string name = path.string();
   std::error_code missing;
   const auto written = std::filesystem::last_write_time(path, missing);
+  require_whole(path);
   int error = 0;
   detach_error = &error;
   // An absolute path keeps dlopen from searching the system's folders for a bare name.

@@ -46,6 +46,17 @@ TEST(Load, WritingOverTheFileDoesNotChangeTheLoadedCode) {
   EXPECT_EQ(object.dli_fname, file);
 }
 
+TEST(Load, AFileThatIsCutShortIsNamed) {
+  const ScratchDirectory folder;
+  const std::filesystem::path file = folder.path() / "echo.so";
+  std::filesystem::copy_file(fixture("good_module.so"), file);
+  for (std::uintmax_t size = file_size(file) - 1; size > 0; size = size * 2 / 3) {
+    std::filesystem::resize_file(file, size);
+    EXPECT_THAT([&] { load(file); }, testing::ThrowsMessage<Error>(testing::ContainsRegex("echo.so.* short")))
+        << size << " bytes";
+  }
+}
+
 TEST(Load, NamesWhatIsWrong) {
   for (const auto& [file, cause] :
        {std::pair{"missing.so", "No such file"},
