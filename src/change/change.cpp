@@ -192,7 +192,7 @@ Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const
     const Export& each = exports.emplace_back(folder::load<Export>(file, export_seed));
     if (!options.dry_run && each.folder.token == 0) throw Error("{} comes from a dry run", file.string());
     if (!before && !each.plan.empty())
-      before = from_bytes<Plan>(folder::unpack_bytes(each.plan, each.identity.plan_fingerprint, file));
+      before = folder::unpack<Plan>(each.plan, each.identity.plan_fingerprint, file);
   }
   if (!before) throw Error("the exports of some nodes are missing: none of these has a copy of shard 0");
   options.progress("planning " + options.federation.string());

@@ -8,7 +8,10 @@ void add_init(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("init", "Create a federation's data folders, and print its ticket");
   allow_in_place_of(
       command, add_federation_options(command, options->federation, options->data),
-      command.add_option("--pack", options->pack, "In place of the file: a folder that pack wrote")
+      command
+          .add_option(
+              "--pack", options->pack,
+              "In place of the file: a folder that pack wrote; with --replace, also another node's folder")
           ->type_name("DIR"));
   command.add_option("--cluster", options->cluster, "The cluster file")->required()->type_name("FILE");
   command.add_option("--name", options->names, "A node to make the folder of; may be repeated [all]")

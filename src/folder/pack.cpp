@@ -32,9 +32,9 @@ std::uint64_t fingerprint(const Plan& plan) {
   return sum;
 }
 
-Packer::Packer(const Plan& plan)
+Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint)
     : plan_(plan),
-      fingerprint_(fingerprint(plan)),
+      fingerprint_(stored_fingerprint),
       whole_(std::make_shared<const Bytes>(pack_bytes(to_bytes(plan), fingerprint_))),
       legend_(make_legend(plan)),
       shards_of_(plan.cluster.nodes.size()) {

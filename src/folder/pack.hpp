@@ -32,7 +32,9 @@ std::uint64_t fingerprint(const Plan& plan);
 class Packer {
  public:
   /// `plan` outlives this.
-  explicit Packer(const Plan& plan);
+  explicit Packer(const Plan& plan) : Packer(plan, fingerprint(plan)) {}
+  /// A stored plan keeps the fingerprint that it was given, which a later format would not arrive at.
+  Packer(const Plan& plan, std::uint64_t stored_fingerprint);
 
   [[nodiscard]] Kit kit_for(NodeId node) const;
   /// Writes the whole plan, and a part for each node, into a folder that is created if need be.

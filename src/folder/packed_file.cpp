@@ -27,12 +27,13 @@ Bytes pack_bytes(ByteView body, std::uint64_t seed) {
   return storage::seal(ByteView{packed}.first(size), seed);
 }
 
-Bytes unpack_bytes(ByteView file, std::uint64_t seed, const fs::path& path) {
-  if (const std::optional<ByteView> packed = storage::unseal_body(file, seed, path.string())) {
-    const std::uint64_t size = ZSTD_getFrameContentSize(packed->data(), packed->size());
+Unpacked unpack_bytes(ByteView file, std::uint64_t seed, const fs::path& path) {
+  if (const auto unsealed = storage::unseal_body(file, seed, path.string())) {
+    const ByteView packed = unsealed->body;
+    const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
     Bytes body(size <= largest_body ? size : 0);
-    const std::size_t got = ZSTD_decompress(body.data(), body.size(), packed->data(), packed->size());
-    if (ZSTD_isError(got) == 0 && got == size) return body;
+    const std::size_t got = ZSTD_decompress(body.data(), body.size(), packed.data(), packed.size());
+    if (ZSTD_isError(got) == 0 && got == size) return {std::move(body), unsealed->format};
   }
   throw Error("{} is damaged, or comes from another folder", path.string());
 }

@@ -4,8 +4,7 @@
 
 #include <filesystem>
 
-#include "base/error.hpp"
-#include "tagwarden/codec.hpp"
+#include "base/stored_fields.hpp"
 
 namespace tw::folder {
 
@@ -13,8 +12,14 @@ namespace tw::folder {
 
 /// The file's bytes. `seed` ties them to their owner.
 Bytes pack_bytes(ByteView body, std::uint64_t seed);
+
+struct Unpacked {
+  Bytes body;
+  std::uint32_t format = 0;
+};
+
 /// `path` names them in a complaint.
-Bytes unpack_bytes(ByteView file, std::uint64_t seed, const std::filesystem::path& path);
+Unpacked unpack_bytes(ByteView file, std::uint64_t seed, const std::filesystem::path& path);
 
 Bytes read_file(const std::filesystem::path& path);
 void write_file(const std::filesystem::path& path, ByteView content);
@@ -25,12 +30,14 @@ void store(const std::filesystem::path& path, const T& value, std::uint64_t seed
 }
 
 template <class T>
+T unpack(ByteView file, std::uint64_t seed, const std::filesystem::path& path) {
+  const Unpacked unpacked = unpack_bytes(file, seed, path);
+  return from_stored<T>(unpacked.body, unpacked.format, path.string());
+}
+
+template <class T>
 T load(const std::filesystem::path& path, std::uint64_t seed) {
-  try {
-    return from_bytes<T>(unpack_bytes(read_file(path), seed, path));
-  } catch (const DecodeError& error) {
-    throw Error("{} was written by a different build of Tagwarden: {}", path.string(), error.what());
-  }
+  return unpack<T>(read_file(path), seed, path);
 }
 
 }  // namespace tw::folder

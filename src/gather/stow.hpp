@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
+#include "base/stored_fields.hpp"
 #include "report/spans.hpp"
-#include "tagwarden/codec.hpp"
 
 namespace tw::gather {
 
@@ -38,31 +38,31 @@ void stow(Bytes& out, const T& value) {
 
 /// `value` is as constructed. Throws DecodeError.
 template <class T>
-void unstow(ByteView& in, T& value) {
+void unstow(ByteView& in, T& value, std::uint32_t format) {
   if constexpr (LeftToCodec<T>) {
-    decode(in, value);
+    decode_stored(in, value, format);
   } else if constexpr (std::is_same_v<T, report::Spans>) {
     std::vector<std::array<Time::rep, 2>> ends;
     decode(in, ends);
     for (const auto& [from, until] : ends) value.add({from, until});
   } else if constexpr (detail::is_a<T, std::pair>) {
-    unstow(in, value.first);
-    unstow(in, value.second);
+    unstow(in, value.first, format);
+    unstow(in, value.second, format);
   } else if constexpr (detail::is_a<T, std::map>) {
     std::vector<std::pair<typename T::key_type, typename T::mapped_type>> items;
-    unstow(in, items);
+    unstow(in, items, format);
     value = {std::move_iterator{items.begin()}, std::move_iterator{items.end()}};
   } else if constexpr (Collection<T>) {
     std::uint32_t count = 0;
     for (decode(in, count); count > 0; --count) {
       typename T::value_type item{};
-      unstow(in, item);
+      unstow(in, item, format);
       value.insert(value.end(), std::move(item));
     }
   } else if constexpr (detail::is_array<T>) {
-    for (auto& item : value) unstow(in, item);
+    for (auto& item : value) unstow(in, item, format);
   } else {
-    boost::pfr::for_each_field(value, [&](auto& field) { unstow(in, field); });
+    for_each_stored_field(value, format, [&](auto& field) { unstow(in, field, format); });
   }
 }
 

@@ -58,11 +58,11 @@ void save(const Summary& summary, const std::filesystem::path& file) {
 }
 
 Summary load_summary(const std::filesystem::path& file) {
-  const Bytes bytes = folder::unpack_bytes(folder::read_file(file), summary_seed, file);
-  ByteView rest = bytes;
+  const folder::Unpacked unpacked = folder::unpack_bytes(folder::read_file(file), summary_seed, file);
+  ByteView rest = unpacked.body;
   Summary summary;
   try {
-    unstow(rest, summary);
+    unstow(rest, summary, unpacked.format);
     if (!rest.empty()) throw DecodeError("bytes are left over");
   } catch (const DecodeError& error) {
     throw Error("{} was written by a different build of Tagwarden: {}", file.string(), error.what());

@@ -22,8 +22,13 @@ enum class Kind : std::uint8_t {
   emit,     // id: channel. Then a varint size and the payload. It belongs to the last step.
   arrive,   // The same for a message accepted from another shard, at the sender's tag.
   effect,   // id: the input, doubled, plus 1 if tardy. Then a varint federate, size and payload: for a sink.
-  note,     // id: position in Note. Then a varint size and the packed note.
+  note,     // id: see `note_ids_per_format`. Then a varint size and the packed note.
 };
+
+/// A note's id is its position in Note, plus this for each format after the first up to its own. So one log
+/// can hold the notes of every release that has written to it.
+inline constexpr std::size_t note_ids_per_format = 64;
+static_assert(std::variant_size_v<Note> <= note_ids_per_format);
 
 inline constexpr Duration clock_grain = std::chrono::microseconds{100};
 
@@ -81,7 +86,7 @@ class Writer {
     static_assert(position < std::variant_size_v<Note>);
     if constexpr (is_noteworthy<Alternative>) noteworthy_ = true;
     weigh(weight_of<Alternative>());
-    out_.number(head(Kind::note, position));
+    out_.number(head(Kind::note, position + note_ids_per_format * (format_of<Alternative>() - 1)));
     out_.sized([&] { put_packed(out_, note); });
   }
 
@@ -222,13 +227,16 @@ class Reader {
   }
 
   template <class Visitor>
-  void note(std::size_t position, Visitor& visit) {
-    if (position >= std::variant_size_v<Note>)
-      throw DecodeError("unknown record " + std::to_string(position));
+  void note(std::uint32_t id, Visitor& visit) {
+    const std::size_t position = id % note_ids_per_format;
+    const auto format = static_cast<std::uint32_t>(id / note_ids_per_format + 1);
+    if (position >= std::variant_size_v<Note> || format > format_version)
+      throw DecodeError("unknown record " + std::to_string(id));
     const ByteView body = payload();
     boost::mp11::mp_with_index<std::variant_size_v<Note>>(position, [&](auto held) {
       using Alternative = std::variant_alternative_t<held, Note>;
-      if constexpr (std::is_invocable_v<Visitor&, const Alternative&>) visit(from_packed<Alternative>(body));
+      if constexpr (std::is_invocable_v<Visitor&, const Alternative&>)
+        visit(from_packed<Alternative>(body, format));
     });
   }
 

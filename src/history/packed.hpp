@@ -5,6 +5,7 @@
 
 #include <limits>
 
+#include "base/stored_fields.hpp"
 #include "history/scribe.hpp"
 #include "tagwarden/time.hpp"
 
@@ -35,7 +36,7 @@ void put_packed(Scribe& out, const T& value) {
 
 /// Reads `value` from the front of `in`, and moves `in` past it. Throws DecodeError.
 template <class T>
-void take_packed(ByteView& in, T& value) {
+void take_packed(ByteView& in, T& value, std::uint32_t format = format_version) {
   if constexpr (std::is_same_v<T, Duration>) {
     value = Duration{unzigzag(take_varint(in) - duration_bias)};
   } else if constexpr (std::is_enum_v<T>) {
@@ -53,22 +54,23 @@ void take_packed(ByteView& in, T& value) {
   } else if constexpr (detail::is_a<T, std::vector>) {
     // Growing item by item keeps a false count from claiming memory.
     value.clear();
-    for (std::uint64_t left = take_varint(in); left > 0; --left) take_packed(in, value.emplace_back());
+    for (std::uint64_t left = take_varint(in); left > 0; --left)
+      take_packed(in, value.emplace_back(), format);
   } else if constexpr (detail::is_a<T, std::optional>) {
     bool present = false;
     take_packed(in, present);
     value.reset();
-    if (present) take_packed(in, value.emplace());
+    if (present) take_packed(in, value.emplace(), format);
   } else {
-    boost::pfr::for_each_field(value, [&](auto& field) { take_packed(in, field); });
+    for_each_stored_field(value, format, [&](auto& field) { take_packed(in, field, format); });
   }
 }
 
 /// Reads a value that must fill `bytes` exactly. Throws DecodeError.
 template <class T>
-T from_packed(ByteView bytes) {
+T from_packed(ByteView bytes, std::uint32_t format = format_version) {
   T value{};
-  take_packed(bytes, value);
+  take_packed(bytes, value, format);
   if (!bytes.empty()) throw DecodeError("bytes are left over after the value");
   return value;
 }

@@ -189,7 +189,8 @@ void LocalCluster::remember_suspension(std::optional<Time> tag) const {
 
 void LocalCluster::wipe(NodeId node) const {
   fs::remove_all(folder_of(node));
-  folder::DataFolder::create_replacement(folder_of(node), folder::Packer{plan_}.kit_for(node), identity_);
+  const folder::Packer packer{plan_, identity_.plan_fingerprint};
+  folder::DataFolder::create_replacement(folder_of(node), packer.kit_for(node), identity_);
 }
 
 }  // namespace tw::launch

@@ -23,7 +23,8 @@ folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_
   if (identity.plan_fingerprint != plan_fingerprint) {
     throw Error(
         "these files give another plan than the ticket's. Use the same federation file, cluster file, "
-        "module and version of tagwarden as when the federation was created");
+        "module and version of tagwarden as when the federation was created. Or, with --replace, give --pack "
+        "a folder that holds the file `plan` from any other node's folder");
   }
   // A folder that claims to be new would vote at once, and could outvote the copy that has the history.
   if (!options.join.empty() && os::wall_time().count() > identity.origin_ns) {
@@ -34,20 +35,32 @@ folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_
   return identity;
 }
 
+std::vector<folder::Kit> kits_from(const folder::Packer& packer, const std::set<NodeId>& nodes) {
+  std::vector<folder::Kit> kits;
+  kits.reserve(nodes.size());
+  for (const NodeId node : nodes) kits.push_back(packer.kit_for(node));
+  return kits;
+}
+
 std::vector<folder::Kit> gather_kits(const InitOptions& options, const Cluster& cluster,
                                      const std::set<NodeId>& nodes) {
-  std::vector<folder::Kit> kits;
-  if (options.federation.empty()) {
-    for (const NodeId node : nodes) {
-      kits.push_back(folder::read_kit(options.pack, cluster.nodes[node].name));
-      require_fit(cluster, kits.back().part.cluster);
-      kits.back().whole = kits.front().whole;
-    }
-    return kits;
+  if (!options.federation.empty()) {
+    const Plan plan = config::prepare(options.federation, cluster).plan;
+    return kits_from(folder::Packer{plan}, nodes);
   }
-  const Plan plan = config::prepare(options.federation, cluster).plan;
-  const folder::Packer packer{plan};
-  for (const NodeId node : nodes) kits.push_back(packer.kit_for(node));
+  // Every node's folder has the whole plan, so a replacement needs no pack that somebody has kept.
+  if (!options.replace.empty()) {
+    const std::uint64_t fingerprint = parse_ticket(options.replace).plan_fingerprint;
+    const Plan plan = folder::read_plan(options.pack, fingerprint);
+    require_fit(cluster, plan.cluster);
+    return kits_from(folder::Packer{plan, fingerprint}, nodes);
+  }
+  std::vector<folder::Kit> kits;
+  for (const NodeId node : nodes) {
+    kits.push_back(folder::read_kit(options.pack, cluster.nodes[node].name));
+    require_fit(cluster, kits.back().part.cluster);
+    kits.back().whole = kits.front().whole;
+  }
   return kits;
 }
 

@@ -42,14 +42,15 @@ std::optional<std::uint64_t> sealed_size(ByteView front) {
   return seal_front_bytes + fields.body_bytes + checksum_bytes;
 }
 
-std::optional<ByteView> unseal_body(ByteView bytes, std::uint64_t seed, const std::string& what) {
+std::optional<Unsealed> unseal_body(ByteView bytes, std::uint64_t seed, const std::string& what) {
   const auto size = sealed_size(bytes);
   if (!size || *size > bytes.size()) return std::nullopt;
   ByteView covered = take(bytes, *size - checksum_bytes);
   if (checksum(covered, seed) != from_bytes<std::uint64_t>(bytes.first(checksum_bytes))) return std::nullopt;
 
-  require_format(from_bytes<Front>(take(covered, seal_front_bytes)).version, what);
-  return covered;
+  const std::uint32_t format = from_bytes<Front>(take(covered, seal_front_bytes)).version;
+  require_format(format, what);
+  return Unsealed{covered, format};
 }
 
 }  // namespace tw::storage

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "base/format_version.hpp"
+#include "base/stored_fields.hpp"
 #include "storage/disk.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -21,19 +21,20 @@ Bytes seal(ByteView body, std::uint64_t seed = 0, std::uint32_t version = format
 /// The size of the envelope that starts with `front`, or nothing if none does.
 std::optional<std::uint64_t> sealed_size(ByteView front);
 
-/// The body of the envelope at the front of `bytes`, or nothing if there is no whole one with this seed.
-/// Throws Error, naming `what`, if it is of another version.
-std::optional<ByteView> unseal_body(ByteView bytes, std::uint64_t seed, const std::string& what);
+struct Unsealed {
+  ByteView body;
+  std::uint32_t format = 0;
+};
+
+/// What the envelope at the front of `bytes` holds, or nothing if there is no whole one with this seed.
+/// Throws Error, naming `what`, if it is of a later format.
+std::optional<Unsealed> unseal_body(ByteView bytes, std::uint64_t seed, const std::string& what);
 
 template <class T>
 std::optional<T> unseal(ByteView bytes, std::uint64_t seed, const std::string& what) {
-  const auto body = unseal_body(bytes, seed, what);
-  if (!body) return std::nullopt;
-  try {
-    return from_bytes<T>(*body);
-  } catch (const DecodeError& error) {
-    throw Error("{} was written by a different build of Tagwarden: {}", what, error.what());
-  }
+  const auto unsealed = unseal_body(bytes, seed, what);
+  if (!unsealed) return std::nullopt;
+  return from_stored<T>(unsealed->body, unsealed->format, what);
 }
 
 }  // namespace tw::storage

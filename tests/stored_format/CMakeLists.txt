@@ -12,5 +12,4 @@ target_link_libraries(write-stored-folders PRIVATE depot_fixture)
 
 tagwarden_tests(stored_format depot_fixture)
 target_compile_definitions(stored_format_test PRIVATE ARCHIVE="${CMAKE_CURRENT_SOURCE_DIR}/format-1/folders.tar.xz"
-                           LAYOUTS="${CMAKE_CURRENT_SOURCE_DIR}/format-1/layouts.txt"
-                           CURRENT_LAYOUTS="${CMAKE_CURRENT_BINARY_DIR}/layouts.txt")
+                           FORMATS="${CMAKE_CURRENT_SOURCE_DIR}" OUTPUT="${CMAKE_CURRENT_BINARY_DIR}")

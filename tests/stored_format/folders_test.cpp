@@ -130,14 +130,14 @@ class Versions : public Unpacked {
 
   static bool holds_releases(const fs::path& file) { return file.parent_path().filename() == "releases"; }
 
-  /// The file as a later format would start it. Nothing if it does not start with this format's version.
+  /// The file as a later format would start it. Nothing if it does not start with a version.
   static std::optional<Bytes> in_next_format(const fs::path& file) {
     Bytes content = folder::read_file(file);
     if (holds_releases(file))
-      return content.at(0)++ == format_version ? std::optional{content} : std::nullopt;
-    const auto body = storage::unseal_body(content, seed_of(file), file);
-    if (!body) return std::nullopt;
-    std::ranges::copy(storage::seal(*body, seed_of(file), format_version + 1), content.begin());
+      return std::exchange(content.at(0), format_version + 1) == 1 ? std::optional{content} : std::nullopt;
+    const auto unsealed = storage::unseal_body(content, seed_of(file), file);
+    if (!unsealed) return std::nullopt;
+    std::ranges::copy(storage::seal(unsealed->body, seed_of(file), format_version + 1), content.begin());
     return content;
   }
 
@@ -167,7 +167,7 @@ class Versions : public Unpacked {
     EXPECT_EQ(program.exit_code(), 1) << pattern;
     EXPECT_THAT(program.out() + program.err(),
                 HasSubstr(file.lexically_relative(folder_).string() +
-                          " is in format 2, newer than the format 1 that this Tagwarden reads"));
+                          " is in format 3, and this Tagwarden reads formats 1 to 2"));
     ASSERT_TRUE(folder::read_file(file) == later) << pattern << " was changed";
     folder::write_file(file, original);
   }

@@ -17,6 +17,8 @@
 namespace tw {
 namespace {
 
+constexpr std::size_t notes_in_format_1 = 27;
+
 class Layouts {
  public:
   /// Takes note of the structs in `T`, and returns its name.
@@ -38,12 +40,15 @@ class Layouts {
       return add<typename T::value_type>() + "?";
     } else if constexpr (detail::is_a<T, std::variant>) {
       std::vector<std::string> kinds;
-      boost::mp11::mp_for_each<T>([&]<class Kind>(const Kind&) { kinds.push_back(add<Kind>()); });
+      boost::mp11::mp_for_each<T>([&]<class Kind>(const Kind&) {
+        if (format_ > 1 || kinds.size() < notes_in_format_1) kinds.push_back(add<Kind>());
+      });
       lines_.insert(fmt::format("one of: {}\n", fmt::join(kinds, ", ")));
       return "variant";
     } else {
       std::vector<std::string> fields;
       boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<T>>>([&](auto place) {
+        if (place >= stored_fields<T>(format_)) return;
         fields.push_back(detail::field_name<T, place>() + " " + add<boost::pfr::tuple_element_t<place, T>>());
       });
       lines_.insert(fmt::format("{}: {}\n", detail::type_name<T>(), fmt::join(fields, ", ")));
@@ -52,26 +57,33 @@ class Layouts {
   }
 
   template <class... Types>
-  static std::string of() {
+  static std::string of(std::uint32_t format) {
     Layouts layouts;
+    layouts.format_ = format;
     (layouts.add<Types>(), ...);
     return fmt::to_string(fmt::join(layouts.lines_, ""));
   }
 
  private:
+  std::uint32_t format_ = 0;
   std::set<std::string> lines_;
 };
 
-TEST(Layouts, AreThoseOfFormatOne) {
+class Formats : public testing::TestWithParam<std::uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Layouts, Formats, testing::Values(1U));
+
+TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
   const std::string now =
       Layouts::of<folder::Label, Plan, folder::NodePlan, storage::State, storage::SegmentHeader,
                   history::BatchHeader, history::Note, history::IncidentPage, gather::Reading, change::Export,
-                  change::Manifest, change::Seed>();
+                  change::Manifest, change::Seed>(GetParam());
   std::ostringstream frozen;
-  frozen << std::ifstream{LAYOUTS}.rdbuf();
-  std::ofstream{CURRENT_LAYOUTS} << now;
+  frozen << std::ifstream{fmt::format("{}/format-{}/layouts.txt", FORMATS, GetParam())}.rdbuf();
+  const std::string written = fmt::format("{}/layouts-{}.txt", OUTPUT, GetParam());
+  std::ofstream{written} << now;
   EXPECT_EQ(now, frozen.str()) << "See \"Changing the format\" in docs/formats.md. The layouts are now as in "
-                               << CURRENT_LAYOUTS;
+                               << written;
 }
 
 }  // namespace
