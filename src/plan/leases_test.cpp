@@ -35,12 +35,10 @@ TEST(Leases, AreForShardsWithDeadlines) {
   EXPECT_FALSE(chain.leases(chain.guard));
 }
 
-TEST(Leases, AreForASoleCopyOnlyIfItHasNothingToTimeOut) {
+TEST(Leases, AreNotForAnOnlyCopy) {
   Chain chain;
   chain.set_maxwait(chain.middle, 10ms);
-  EXPECT_TRUE(chain.leases(chain.middle, 1));
-  EXPECT_FALSE(chain.leases(chain.guard, 1));
-  chain.connect(chain.add("second", chain.ticker), chain.middle);
+  EXPECT_TRUE(chain.leases(chain.middle));
   EXPECT_FALSE(chain.leases(chain.middle, 1));
 }
 

@@ -77,7 +77,7 @@ class Consensus {
   /// Never decreases, and is never past `Log::last`.
   [[nodiscard]] virtual Index committed() const = 0;
   /// For a leader: two copies have the log through here, on disk or in memory. Only if both then lose their
-  /// memory can a later leader lack those entries. A sole copy needs no second.
+  /// memory can a later leader lack those entries.
   [[nodiscard]] virtual Index held() const { return committed(); }
   /// For a new leader: its log may lack entries that an earlier one saw held.
   [[nodiscard]] virtual bool may_lack_held() const { return false; }

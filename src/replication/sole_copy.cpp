@@ -9,7 +9,7 @@
 
 namespace tw::replication {
 
-SoleCopy::SoleCopy(const Settings& settings, storage::Log& log) : log_(log), gatherer_(log) {
+SoleCopy::SoleCopy(const Settings& settings, storage::Log& log) : log_(log) {
   if (disk_state_at_start(settings.origin, log) == DiskState::blank) {
     status_ = {Role::halted, 0, "the disk is empty, and the shard has no other copy to recover from"};
   } else if (!holds_all_needed(log)) {
@@ -24,7 +24,7 @@ void SoleCopy::receive(CopyId /*from*/, ByteView /*message*/, Duration /*now*/) 
   throw DecodeError("a replication message came for a shard that has one copy");
 }
 
-Duration SoleCopy::poll(Duration now) {
+Duration SoleCopy::poll(Duration /*now*/) {
   if (status_.role == Role::halted) return forever;
   if (log_.failure()) {
     status_ = {Role::halted, 0, *log_.failure()};
@@ -32,19 +32,15 @@ Duration SoleCopy::poll(Duration now) {
   }
   if (status_.role == Role::candidate && log_.settled()) status_ = {Role::leader, 1, {}};
   committed_ = std::max(committed_, log_.synced());
-  polled_at_ = now;
-  if (now >= gatherer_.write_at()) gatherer_.write();
-  return gatherer_.write_at();
+  return forever;
 }
 
 std::optional<CopyId> SoleCopy::leader() const { return leading() ? std::optional<CopyId>{0} : std::nullopt; }
 
-Index SoleCopy::propose(SharedBytes payload, Index needed_from, Awaited awaited) {
+Index SoleCopy::propose(SharedBytes payload, Index needed_from, Awaited /*awaited*/) {
   invariant(accepts_proposals(), "only a leader proposes");
   const Index index = log_.last() + 1;
-  gatherer_.append(
-      {.index = index, .term = term(), .needed_from = needed_from, .payload = std::move(payload)},
-      !awaited.committed, polled_at_);
+  log_.append({.index = index, .term = term(), .needed_from = needed_from, .payload = std::move(payload)});
   return index;
 }
 

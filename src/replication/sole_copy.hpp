@@ -1,11 +1,10 @@
 #pragma once
 
 #include "replication/consensus.hpp"
-#include "replication/gatherer.hpp"
 
 namespace tw::replication {
 
-/// Consensus for `copies = 1`: whatever is on this disk is committed, and whatever is proposed is held.
+/// Consensus for `copies = 1`: whatever is on this disk is committed.
 class SoleCopy final : public Consensus {
  public:
   SoleCopy(const Settings& settings, storage::Log& log);
@@ -18,7 +17,7 @@ class SoleCopy final : public Consensus {
   [[nodiscard]] Term term() const override { return log_.ballot().term; }
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return committed_; }
-  [[nodiscard]] Index held() const override { return log_.last(); }
+  /// A log of format 1 may end under a lease.
   [[nodiscard]] bool may_lack_held() const override { return true; }
   [[nodiscard]] Status status() const override { return status_; }
 
@@ -31,8 +30,6 @@ class SoleCopy final : public Consensus {
 
  private:
   storage::Log& log_;
-  Gatherer gatherer_;
-  Duration polled_at_{};
   Status status_{Role::candidate, 0, "saving a new term"};
   Index committed_ = 0;
 };

@@ -29,7 +29,8 @@ void LeaseKeeper::update(Time limit, bool far_behind) {
   // Stale work gains nothing by leaving early, and only a committed entry can be overtaken.
   if ((far_behind && !batch.empty()) || parts_.engine.furthest().time < now - link::long_outage)
     batch.weigh(history::Weight::decision);
-  const Duration length = parts_.spec.lease;
+  // A plan of format 1 may give an only copy a lease.
+  const Duration length = parts_.spec.copies.size() > 1 ? parts_.spec.lease : Duration{};
   if (length == Duration{} || batch.empty() || now < next_try_ || now >= limit) return;
   // A lease over a sender that is already missing would hold the next leader until that one is back.
   const bool calm =

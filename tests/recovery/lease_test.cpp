@@ -130,18 +130,20 @@ TEST(Lease, WhatAPowerLossTakesIsMadeAgainTheSame) {
   EXPECT_GT(relay.bound_of("adder"), 700ms);
 }
 
-TEST(Lease, ASoleCopyGoesOnWhileItsDiskStallsAndMakesAgainWhatItLoses) {
-  for (NodeId lost = 0; lost < 3; ++lost) {
-    Relay relay{1};
-    relay.run_until(505ms);
-    relay.host(lost).fastest_sync = relay.host(lost).slowest_sync = 400ms;
-    relay.run_for(100ms);
-    ASSERT_EQ(Leased::last_sum(), 600ms);
-    relay.lose_power(lost);
-    relay.host(lost).fastest_sync = relay.host(lost).slowest_sync = 300us;
-    relay.run_for(300ms);
-    relay.start(lost);
-    relay.expect_exact(2s, 201);
+TEST(Lease, AnOnlyCopyLetsNothingOutBeforeItsSyncEvenIfItsPlanHasALease) {
+  const abi::Catalog catalog = catalog_of<Counter, Adder, Recorder>();
+  Plan plan = sim::Cluster{relay_file(), catalog, 3, 1}.plan();
+  for (ShardSpec& shard : plan.shards) shard.lease = 200ms;
+  for (const ShardSpec& shard : plan.shards) {
+    const NodeId stalled = shard.copies[0].node;
+    outside = {};
+    sim::Cluster cluster{plan, catalog};
+    cluster.start_all();
+    cluster.run_until(505ms);
+    cluster.host(stalled).fastest_sync = cluster.host(stalled).slowest_sync = 400ms;
+    cluster.run_for(100ms);
+    EXPECT_EQ(Leased::last_sum(), 500ms);
+    EXPECT_TRUE(cluster.records<history::Lease>(shard.id).empty());
   }
 }
 

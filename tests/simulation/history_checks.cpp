@@ -119,12 +119,6 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
         world.count("reached: stragglers", round.stragglers.size());
       }};
   for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
-  // Every crash binds a sole copy, and its waits would then be excused.
-  if (shard.copies.size() == 1 && shard.lease > Duration{}) {
-    world.count("reached: sole copies with a lease");
-    if (timeouts > 0)
-      world.outcome.fail("lease", "shard {} has one copy and a lease, yet timed out", shard.id);
-  }
   world.count("reached: timeouts", timeouts);
   world.count("reached: tardy messages", tardies);
   world.count("overtaking: messages overtaken", overtaken);
