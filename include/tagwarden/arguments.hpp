@@ -2,8 +2,10 @@
 
 // What a handler may ask for, besides its State, its Params and the Tag. None of these outlasts the handler.
 
+#include <algorithm>
 #include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tagwarden/abi.hpp"
@@ -189,13 +191,28 @@ class WideReading {
     if (slot >= size()) throw ReactionError("a handler read past the last slot of a wide input");
     if (slot < last_slot_) cursor_ = 0;
     last_slot_ = slot;
-    const auto events = frame_.turn.inputs;
+    const std::span<const abi::InputEvent> events = by_slot();
     while (cursor_ < events.size() && (events[cursor_].port != port_ || events[cursor_].slot < slot))
       ++cursor_;
     return Reading<T>{cursor_ < events.size() && events[cursor_].slot == slot ? &events[cursor_] : nullptr};
   }
 
  private:
+  /// Events come in source order. After a change that may be another than that of their slots.
+  [[nodiscard]] std::span<const abi::InputEvent> by_slot() const {
+    if (!std::exchange(order_checked_, true)) {
+      std::uint32_t last = 0;
+      const auto falls = [&](const abi::InputEvent& event) {
+        return event.port == port_ && event.slot < std::exchange(last, event.slot);
+      };
+      if (std::ranges::any_of(frame_.turn.inputs, falls)) {
+        sorted_.assign(frame_.turn.inputs.begin(), frame_.turn.inputs.end());
+        std::ranges::sort(sorted_, {}, &abi::InputEvent::slot);
+      }
+    }
+    return sorted_.empty() ? frame_.turn.inputs : sorted_;
+  }
+
   [[nodiscard]] std::uint32_t count(bool timed_out) const {
     std::uint32_t total = 0;
     for (const abi::InputEvent& event : frame_.turn.inputs) {
@@ -208,6 +225,8 @@ class WideReading {
   std::uint16_t port_;
   mutable std::uint32_t last_slot_ = 0;
   mutable std::size_t cursor_ = 0;
+  mutable bool order_checked_ = false;
+  mutable std::vector<abi::InputEvent> sorted_;
 };
 
 /// The federate's own controls.
@@ -215,7 +234,7 @@ class Context {
  public:
   explicit Context(detail::Frame& frame) : frame_(frame) {}
 
-  /// Its place in its bank.
+  /// Its number in its bank. A member with a key keeps it for life.
   [[nodiscard]] std::uint32_t index() const { return frame_.index; }
   /// The maxwait under which this tag was processed.
   [[nodiscard]] Duration maxwait() const { return frame_.turn.maxwait; }

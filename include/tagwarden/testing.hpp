@@ -144,8 +144,8 @@ class Rig {
   void stage(Staged input) {
     if (input.slot >= casting_.input_widths[input.port]) throw std::invalid_argument("no such slot");
     for (const Staged& earlier : staged_) {
-      if (earlier.port == input.port && earlier.slot >= input.slot) {
-        throw std::invalid_argument("stage each slot of an input once, in rising order");
+      if (earlier.port == input.port && earlier.slot == input.slot) {
+        throw std::invalid_argument("stage each slot of an input once");
       }
     }
     staged_.push_back(std::move(input));

@@ -24,7 +24,10 @@ std::uint64_t fingerprint(const Plan& plan) {
   cover(plan.name);
   cover(cluster);
   for (ShardSpec shard : plan.shards) {
-    for (FederateSpec& federate : shard.federates) federate.time_limit = {};
+    for (FederateSpec& federate : shard.federates) {
+      federate.time_limit = {};
+      federate.row = {};
+    }
     cover(shard);
   }
   cover(plan.placements);

@@ -26,7 +26,8 @@ struct Kit {
   SharedBytes whole;  // The file of the whole plan, which a node reads only when a client asks for a name.
 };
 
-/// Covers all of the plan but what may change: hosts, ports, time limits and the places in its files.
+/// Covers all of the plan but what may change: hosts, ports, time limits, the marks of rows and the places in
+/// its files.
 std::uint64_t fingerprint(const Plan& plan);
 
 class Packer {

@@ -27,10 +27,16 @@ struct Problem {
   bool warning = false;
 };
 
+/// Hashes by which a row of a data table is found again after the table was edited. Zero: there is none.
+struct RowMarks {
+  std::uint64_t label = 0;  // Of the cell that reads like its name.
+  std::uint64_t whole = 0;
+};
+
 struct FederateDecl {
-  std::string name;         // "ledger" or "guard[7]".
+  std::string name;         // "ledger", "guard[7]" or "guard[AGV-101]".
   std::uint32_t bank = 0;   // Shared by the federates of one declaration.
-  std::uint32_t index = 0;  // In the bank.
+  std::uint32_t index = 0;  // In the bank. A member with a key keeps it, wherever its row moves.
   std::uint32_t type = 0;   // In Federation::types. Each ingress declaration adds a type of its own.
   Bytes params;
   Maxwait maxwait;
@@ -47,7 +53,13 @@ struct FederateDecl {
   NodeId pin = none;
   std::uint32_t copies = 0;  // Zero: the cluster's default.
   Location location;
+  // These three are as in FederateSpec.
+  std::uint32_t indices_used = 0;
+  RowMarks row;
+  std::vector<std::uint32_t> input_widths;
+  abi::Mask slots_from_file = 0;  // The wide outputs whose width, or any of whose slots, the file gives.
 
+  [[nodiscard]] bool keyed() const { return indices_used > 0; }
   [[nodiscard]] Duration time_limit_or_default() const {
     constexpr int costs = 100;
     if (time_limit != Duration{}) return time_limit;
@@ -64,6 +76,7 @@ struct Connection {
   Delay delay;
   Duration absent_after = forever;
   Location location;
+  std::uint32_t input_slot = none;  // `none`: its place among the input's connections.
 };
 
 /// Each of these federates is to have its work for a tag committed and released within `within` of the tag.

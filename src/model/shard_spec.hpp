@@ -61,6 +61,19 @@ struct FederateSpec {
   Duration time_limit = forever;  // For one call of its code.
   std::uint32_t budget = none;    // The tightest one that names it, in Plan::budgets.
   bool complete = false;
+  // Of a member with a key: how many indices its bank has given out, to members that have left too.
+  std::uint32_t indices_used = 0;
+  RowMarks row;
+  // One for each of the type's inputs, if a change has left a slot vacant. Otherwise empty.
+  std::vector<std::uint32_t> input_widths;
+
+  static constexpr std::size_t format_1_fields = 17;
+
+  [[nodiscard]] bool keyed() const { return indices_used > 0; }
+  /// The slots of one of the type's inputs.
+  [[nodiscard]] std::uint32_t input_width(std::size_t port) const {
+    return input_widths.empty() ? std::ranges::count(inputs, port, &InputSpec::port) : input_widths[port];
+  }
 };
 
 struct OutboundLinkSpec {

@@ -6,7 +6,7 @@ std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t
                                            const abi::Type& type) {
   const FederateSpec& spec = shard.federates[federate];
   std::vector<std::uint32_t> input_widths(type.info().inputs.size());
-  for (const InputSpec& input : spec.inputs) ++input_widths[input.port];
+  for (std::size_t port = 0; port < input_widths.size(); ++port) input_widths[port] = spec.input_width(port);
   std::vector<std::uint32_t> output_widths;
   output_widths.reserve(spec.outputs.size());
   for (const OutputSpec& output : spec.outputs) output_widths.push_back(output.width);

@@ -66,6 +66,21 @@ void check_cascade(const Precedence& precedence, ConnectionId id, Findings& find
   });
 }
 
+/// Lingua Franca adds the two, so those who come from it write a maxwait of zero and expect a wait.
+void check_absent_after(const Topology& topology, const Connection& wire, Duration longest_wait,
+                        Findings& findings) {
+  if (wire.absent_after == forever || wire.absent_after <= longest_wait) return;
+  findings.warning("absent_after", wire.location, [&] {
+    const auto& receiver = topology.federate(wire.to);
+    return fmt::format(
+        "the absent_after of {0} has no effect: {1} waits for no input longer than its {2}maxwait of {3}. "
+        "The two are not added; give {1} a maxwait of {0} or more, and its other inputs an absent_after of "
+        "{3}",
+        to_text(wire.absent_after), receiver.name, receiver.auto_maxwait ? "derived " : "",
+        to_text(longest_wait));
+  });
+}
+
 /// For each phase, the earliest that margins may make its latest start.
 std::vector<Duration> least_starts(const Precedence& precedence) {
   const Topology& topology = precedence.topology;
@@ -142,6 +157,8 @@ std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
                          federate.name);
     });
   }
+  for (const Connection& wire : topology.federation.connections)
+    check_absent_after(topology, wire, maxwaits[wire.to].most, findings);
   return maxwaits;
 }
 

@@ -37,6 +37,27 @@ TEST(Maxwaits, SlackIsSharedAndHopsBetweenShardsCostMost) {
   EXPECT_THAT(maxwaits(sketch.plan(1)), ElementsAre(85ms, 87ms, 89ms, 91ms));
 }
 
+TEST(Maxwaits, OneThatCancelsAnAbsentAfterIsPointedOut) {
+  Sketch sketch;
+  const FederateId sender = sketch.add("sender", Sketch::ticker);
+  const FederateId receiver = sketch.add("receiver", Sketch::ticker);
+  sketch.connect(sender, receiver).absent_after = 30ms;
+  EXPECT_THAT(sketch.problems(1), IsEmpty());
+  sketch.set_maxwait(receiver, 30ms);
+  EXPECT_THAT(sketch.problems(1), IsEmpty());
+  for (const Duration wait : {0ms, 29ms}) {
+    sketch.set_maxwait(receiver, wait);
+    EXPECT_THAT(sketch.problems(1),
+                ElementsAre(HasSubstr("warning: the absent_after of 30ms has no effect")));
+  }
+  sketch.federates[receiver].maxwait.most = 40ms;
+  EXPECT_THAT(sketch.problems(1), IsEmpty());
+  sketch.federates[receiver].maxwait = {};
+  sketch.federates[receiver].auto_maxwait = true;
+  sketch.add_budget("soon", 20ms, {receiver});
+  EXPECT_THAT(sketch.problems(1), ElementsAre(HasSubstr("its derived maxwait of 11ms")));
+}
+
 TEST(Maxwaits, EachStageOfALongChainIsExplainedWithBothEndsOfItsPath) {
   const Sketch sketch = chain(40, 1s);
   const std::vector<Summary::Wait> waits = summarize(sketch, sketch.plan(2)).maxwaits;

@@ -24,7 +24,28 @@ void check_nodes(const Federation& federation, const Cluster& cluster, Findings&
   }
 }
 
-std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluster, Findings& findings) {
+std::vector<WorkerAddress> place_afresh(const Federation& federation, const Units& units,
+                                        const Cluster& cluster, Findings& findings) {
+  const std::vector<WorkerAddress> addresses = place(federation, units, cluster, findings);
+  std::vector<WorkerAddress> homes;
+  homes.reserve(units.of.size());
+  for (const UnitId unit : units.of) homes.push_back(addresses[unit]);
+  return homes;
+}
+
+std::vector<WorkerAddress> stay_at(std::span<const WorkerAddress> given, const Federation& federation) {
+  std::vector<WorkerAddress> homes{given.begin(), given.end()};
+  for (const Grouping& group : federation.together) {
+    for (const FederateId id : group.federates) homes[id].node = homes[group.federates.front()].node;
+  }
+  for (FederateId id = 0; id < homes.size(); ++id) {
+    if (federation.federates[id].pin != none) homes[id].node = federation.federates[id].pin;
+  }
+  return homes;
+}
+
+std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluster,
+                             std::span<const WorkerAddress> homes, Findings& findings) {
   const Topology topology{federation};
   check_nodes(federation, cluster, findings);
   const std::vector<std::uint32_t> ranks = rank_phases(topology, findings);
@@ -39,7 +60,9 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
 
   Plan plan{.name = federation.name, .cluster = cluster, .budgets = federation.budgets};
-  form_shards(topology, traffic, lanes, units, place(federation, units, cluster, findings), ranks, plan);
+  form_shards(topology, traffic, lanes,
+              homes.empty() ? place_afresh(federation, units, cluster, findings) : stay_at(homes, federation),
+              ranks, plan);
   const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);
@@ -54,9 +77,10 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
 
 }  // namespace
 
-Outcome make_plan(const Federation& federation, const Cluster& cluster) {
+Outcome make_plan(const Federation& federation, const Cluster& cluster,
+                  std::span<const WorkerAddress> homes) {
   Findings findings{federation};
-  std::optional<Plan> plan = try_plan(federation, cluster, findings);
+  std::optional<Plan> plan = try_plan(federation, cluster, homes, findings);
   return {std::move(plan), findings.problems()};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "model/plan.hpp"
@@ -14,6 +15,9 @@ struct Outcome {
 
 /// Checks the graph, cuts it into shards, places their copies and derives the `auto` maxwaits.
 /// The same arguments always give the same plan.
-Outcome make_plan(const Federation& federation, const Cluster& cluster);
+/// If `homes` are given, by FederateId, each federate stays at its own, unless a pin or `together` forbids
+/// it.
+Outcome make_plan(const Federation& federation, const Cluster& cluster,
+                  std::span<const WorkerAddress> homes = {});
 
 }  // namespace tw::plan

@@ -58,14 +58,13 @@ void space_bulk_commits(Plan& plan, const Traffic& traffic) {
 }  // namespace
 
 void form_shards(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes,
-                 const Units& units, std::span<const WorkerAddress> addresses,
-                 std::span<const std::uint32_t> ranks, Plan& plan) {
+                 std::span<const WorkerAddress> homes, std::span<const std::uint32_t> ranks, Plan& plan) {
   const Cluster& cluster = plan.cluster;
   const std::uint32_t room = std::min(most_copies, static_cast<std::uint32_t>(cluster.nodes.size()));
   std::map<ShardKey, std::vector<FederateId>> members;
   for (FederateId id = 0; id < topology.size(); ++id) {
     const auto& federate = topology.federate(id);
-    const WorkerAddress address = addresses[units.of[id]];
+    const WorkerAddress address = homes[id];
     members[{.node = address.node,
              .lane = lanes[id],
              .worker = lanes[id] == Lane::realtime ? address.worker : 0,

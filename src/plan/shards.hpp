@@ -1,15 +1,15 @@
 #pragma once
 
 #include "model/plan.hpp"
-#include "plan/units.hpp"
+#include "plan/lanes.hpp"
+#include "plan/traffic.hpp"
 
 namespace tw::plan {
 
 /// Groups placed federates into shards and chooses where each shard's copies go. Fills in `plan.placements`,
 /// and of each shard all but its types, federates, links, loops and subscribers.
 void form_shards(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes,
-                 const Units& units, std::span<const WorkerAddress> addresses,
-                 std::span<const std::uint32_t> ranks, Plan& plan);
+                 std::span<const WorkerAddress> homes, std::span<const std::uint32_t> ranks, Plan& plan);
 
 /// Spaces out the parcels to, and the commits of, each wired shard that has no deadline and many links, so
 /// that its node's packets do not grow with their number.

@@ -50,7 +50,10 @@ class Wiring {
                      .deadline = federate.deadline,
                      .command_period = federate.command_period,
                      .time_limit = federate.time_limit_or_default(),
-                     .complete = federate.complete};
+                     .complete = federate.complete,
+                     .indices_used = federate.indices_used,
+                     .row = federate.row,
+                     .input_widths = federate.input_widths};
     }
     for (std::uint32_t budget = 0; budget < plan_.budgets.size(); ++budget) {
       for (const FederateId id : plan_.budgets[budget].federates) {
@@ -82,7 +85,7 @@ class Wiring {
         const Connection& wire = topology_.connection(incoming);
         spec_of(id).inputs.push_back({.channel = channel_of_[incoming],
                                       .port = wire.input,
-                                      .slot = slots[wire.input]++,
+                                      .slot = wire.input_slot == none ? slots[wire.input]++ : wire.input_slot,
                                       .delay = wire.delay,
                                       .absent_after = wire.absent_after,
                                       .rhythm = rhythm_of(wire)});
