@@ -102,7 +102,8 @@ class Publisher {
     return send(port, {.payload = encoded, .tag = tag, .progress = std::nullopt});
   }
 
-  /// Promises that the port has nothing more before `tag`.
+  /// Promises that the port has nothing more before `tag`. A port that the node stamps takes only `Tag{}`,
+  /// which promises nothing.
   std::uint64_t advance(const RawPort& port, Tag tag) {
     return send(port, {std::nullopt, std::nullopt, tag});
   }
@@ -115,8 +116,8 @@ class Publisher {
   /// Waits until all that was sent is saved.
   virtual void flush() = 0;
 
-  /// How many numbers earlier publishers of this session saved on the port: a restarted program goes on from
-  /// there.
+  /// How many messages earlier publishers of this session saved on the port, or skipped as refused: a
+  /// restarted program goes on from there. `advance` and `end_stream` send no message.
   virtual std::uint64_t saved_earlier(const RawPort& port) = 0;
 
   /// For each port, the first tag that it can still take, or Tag::never() if its stream has ended. A program
@@ -131,6 +132,13 @@ class Publisher {
   /// full only once it has had as many messages as before, so after the last flush false means a shorter
   /// sequence.
   [[nodiscard]] virtual bool replay_confirmed() const = 0;
+
+  /// Whether earlier publishers of this session saved anything on the port, if only progress.
+  virtual bool used_earlier(const RawPort& port) = 0;
+
+  /// For each port, the latest time that a tag or progress may have just now: the node's clock plus the
+  /// port's `max_ahead`.
+  virtual std::vector<Time> latest(std::span<const RawPort> ports) = 0;
 };
 
 }  // namespace tw

@@ -47,7 +47,7 @@ class Feed {
     patiently([](Publisher& publisher) { publisher.flush(); });
   }
 
-  /// How many calls to `publish`, `advance` and `end_stream` were saved from this port's earlier drivers.
+  /// How many calls to `publish` were saved from this port's earlier drivers.
   std::uint64_t saved_earlier() {
     return patiently([&](Publisher& publisher) { return publisher.saved_earlier(port_); });
   }

@@ -12,15 +12,16 @@ void carry_sessions(const Crossing& crossing) {
   std::set<std::string_view> kept;
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
-      for (const auto& [federate, items, digest] : session.ports) {
+      for (history::PortCount port : session.ports) {
         const FederateId is =
-            crossing.successor(crossing.before.plan().shards[shard.id].federates.at(federate).id);
+            crossing.successor(crossing.before.plan().shards[shard.id].federates.at(port.federate).id);
         if (is == none) continue;
         const Placement place = crossing.after.plan().placements[is];
         history::Session& heir = by_shard[place.shard][session.name];
         heir.name = session.name;
-        heir.saved += items;
-        heir.ports.push_back({place.federate, items, digest});
+        heir.saved += port.items;
+        port.federate = place.federate;
+        heir.ports.push_back(port);
         kept.insert(session.name);
       }
     }

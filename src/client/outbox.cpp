@@ -24,13 +24,16 @@ struct PublishHead {
 
 }  // namespace
 
-void Outbox::add(std::uint64_t number, const protocol::ItemView& item) {
+void Outbox::add(std::uint64_t number, protocol::ItemView item) {
   if (differing_port_) return;
   if (replays_) {
-    const auto port = earlier_.find(item.federate);
-    if (port != earlier_.end() && port->second.passed.items < port->second.saved.items)
-      return pass_over(number, item, port->second);
+    Earlier& port = earlier_[item.federate];
+    const std::uint64_t position = port.added++;
+    const bool sorted = position >= port.saved.unsorted();
+    item.mark = {protocol::hash_of(item, sorted ? std::optional{position} : std::nullopt), number};
+    if (position < port.saved.items) return pass_over(number, item, port);
   }
+  has_news_ = ever_opened_;
   const std::size_t before = bytes_.size();
   protocol::put_item(bytes_, item);
   entries_.push_back({number, static_cast<std::uint32_t>(bytes_.size() - before)});
@@ -38,27 +41,51 @@ void Outbox::add(std::uint64_t number, const protocol::ItemView& item) {
 
 void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier) {
   if (earlier.passed.items == 0) ++ports_in_doubt_;
-  earlier.passed.add({item.federate, 1, protocol::digest_of(item)});
+  earlier.passed.add(protocol::count_of(item));
   const std::optional<history::ItemsDigest>& saved = earlier.saved.digest;
   if (!saved && skips_) return;
   const bool is_last = earlier.passed.items == earlier.saved.items;
   const history::ItemsDigest passed = earlier.passed.digest.value();
-  if (!saved || passed.first != saved->first || (is_last && passed.sum != saved->sum)) {
+  // Saved tags rose. For unsorted items, nothing else tells their order.
+  const bool falls = item.tag && *item.tag < earlier.progress;
+  earlier.progress =
+      std::max({earlier.progress, item.tag ? item.tag->next() : Tag{}, item.progress.value_or(Tag{})});
+  if (!saved || falls || passed.first != saved->first || (is_last && passed.sum != saved->sum)) {
     differing_port_ = item.federate;
     differing_number_ = number;
     return;
   }
+  const bool numbered = earlier.saved.unsorted() == 0;
   // Only the first item has a hash of its own. The others are known to be equal once their sum is.
-  if (earlier.passed.items == 1 || is_last) {
+  if (earlier.passed.items == 1 && (!numbered || number == saved->first_number)) {
     passed_.push(number);
   } else {
     if (earlier.held.empty()) doubts_[number] = item.federate;
     earlier.held.push_back(number);
   }
   if (!is_last) return;
+  if (!numbered || passed.numbers == saved->numbers) return confirm(earlier);
+  if (!moved_) moved_ = {number, item.federate, earlier.passed.items};
+  moved_and_held_.push_back(item.federate);
+}
+
+void Outbox::confirm(Earlier& earlier) {
   --ports_in_doubt_;
   if (!earlier.held.empty()) doubts_.erase(earlier.held.front());
   for (const std::uint64_t held : std::exchange(earlier.held, {})) passed_.push(held);
+}
+
+bool Outbox::accept_moved() {
+  for (const std::uint32_t federate : moved_and_held_) confirm(earlier_.at(federate));
+  return !std::exchange(moved_and_held_, {}).empty();
+}
+
+void Outbox::refuse_moved() {
+  const Doubt moved = std::exchange(moved_, {}).value();
+  differing_port_ = moved.federate;
+  differing_number_ = moved.number;
+  moved_and_held_.clear();
+  truncate(ever_sent_ + 1);
 }
 
 void Outbox::add_again() {
@@ -85,16 +112,20 @@ bool Outbox::can_compare(std::uint32_t federate) const {
   return earlier_.at(federate).saved.digest.has_value();
 }
 
-std::uint64_t Outbox::saved_earlier(std::uint32_t federate) const {
+history::PortCount Outbox::saved_earlier(std::uint32_t federate) const {
   const auto port = earlier_.find(federate);
-  return port == earlier_.end() ? 0 : port->second.saved.items;
+  return port == earlier_.end() ? history::PortCount{} : port->second.saved;
 }
 
 void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& ports) {
   if (!std::exchange(ever_opened_, true)) {
     ever_sent_ = saved;
     first_ = saved + 1;
-    for (const history::PortCount& port : ports) earlier_[port.federate] = {port};
+    earlier_.clear();
+    for (const history::PortCount& port : ports) {
+      earlier_[port.federate] = {port};
+      all_earlier_.add(port);
+    }
     if (replays_) add_again();
   }
   if (saved < saved_) {
@@ -147,7 +178,9 @@ bool Outbox::take_frame(Bytes& out) {
     ByteView item = ByteView{bytes_}.subspan(head_ + sent_bytes_, entry.size);
     sent_bytes_ += entry.size;
     if (entry.skipped) {
-      protocol::put_item(out, {.federate = protocol::take_item(item).federate});
+      const protocol::ItemView refused = protocol::take_item(item);
+      protocol::put_item(
+          out, {.federate = refused.federate, .tag = refused.payload ? std::optional{Tag{}} : std::nullopt});
     } else {
       append(out, item);
     }

@@ -27,7 +27,7 @@ class Outbox {
     std::uint64_t passed = 0;
   };
 
-  void add(std::uint64_t number, const protocol::ItemView& item);
+  void add(std::uint64_t number, protocol::ItemView item);
 
   /// The session was opened, perhaps again, so all that is not saved will be sent. Throws ClientError if the
   /// shard's count cannot be squared with this publisher's.
@@ -55,7 +55,7 @@ class Outbox {
   [[nodiscard]] std::size_t bytes() const { return bytes_.size() - head_ + entries_.size() * sizeof(Entry); }
   [[nodiscard]] bool ever_opened() const { return ever_opened_; }
   /// What the session had saved on a port when this publisher first opened it.
-  [[nodiscard]] std::uint64_t saved_earlier(std::uint32_t federate) const;
+  [[nodiscard]] history::PortCount saved_earlier(std::uint32_t federate) const;
 
   [[nodiscard]] bool can_compare(std::uint32_t federate) const;
   /// A port whose replay differs from what is saved, or cannot be compared. The outbox then takes nothing
@@ -63,6 +63,19 @@ class Outbox {
   [[nodiscard]] std::optional<std::uint32_t> differing_port() const { return differing_port_; }
   /// Each port that was passed over at all has been compared in full, and none differs.
   [[nodiscard]] bool replay_confirmed() const { return ports_in_doubt_ == 0; }
+
+  // A port's replay has *moved* if its items are the saved ones, but under other numbers. Either the ports
+  // take other turns, or items that were never saved have been left out. Only the whole session can tell.
+
+  /// The sum of all that `saved_earlier` gives.
+  [[nodiscard]] const history::PortCount& all_saved_earlier() const { return all_earlier_; }
+  [[nodiscard]] bool has_moved() const { return moved_.has_value(); }
+  /// It has been given an item that is no replay.
+  [[nodiscard]] bool has_news() const { return has_news_; }
+  /// Gives the receipts that moved ports hold back. Returns whether there were any.
+  bool accept_moved();
+  /// Makes a moved port a differing one.
+  void refuse_moved();
 
  private:
   struct Entry {
@@ -74,17 +87,24 @@ class Outbox {
   struct Earlier {
     history::PortCount saved;
     history::PortCount passed;
+    std::uint64_t added = 0;          // Passed over or not.
+    Tag progress;                     // Of those that were passed over.
     std::vector<std::uint64_t> held;  // Numbers that get receipts if the whole replay proves equal.
   };
 
   void pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier);
+  void confirm(Earlier& earlier);
   void add_again();
 
   bool replays_;
   bool skips_;
   // A replay is passed over port by port, since a change may have brought ports together from several shards.
   std::map<std::uint32_t, Earlier> earlier_;
+  history::PortCount all_earlier_;
   std::size_t ports_in_doubt_ = 0;
+  std::optional<Doubt> moved_;                 // The first port that did.
+  std::vector<std::uint32_t> moved_and_held_;  // Ports.
+  bool has_news_ = false;
   std::optional<std::uint32_t> differing_port_;
   std::uint64_t differing_number_ = 0;
   std::map<std::uint64_t, std::uint32_t> doubts_;  // The ports that hold numbers, by their first.

@@ -47,9 +47,14 @@ std::vector<std::uint64_t> settle(Outbox& outbox, bool earlier = false) {
   return numbers;
 }
 
+/// Each value was also its item's number.
 history::PortCount saved_items(std::initializer_list<std::uint64_t> values) {
   history::PortCount count{.federate = 3};
-  for (const std::uint64_t value : values) count.add({3, 1, protocol::digest_of(item(value))});
+  for (const std::uint64_t value : values) {
+    protocol::ItemView saved = item(value);
+    saved.mark = {protocol::hash_of(saved, count.items), value};
+    count.add(protocol::count_of(saved));
+  }
   return count;
 }
 
@@ -57,9 +62,9 @@ history::PortCount saved_items(std::initializer_list<std::uint64_t> values) {
 TEST(Outbox, AReplayIsPassedOverPortByPort) {
   Outbox outbox{true};
   outbox.add(1, {.federate = 7, .progress = Tag{}});
-  outbox.add(2, item(20));
-  outbox.opened(2, {saved_items({20, 30})});
-  outbox.add(3, item(30));
+  outbox.add(2, item(2));
+  outbox.opened(2, {saved_items({2, 3})});
+  outbox.add(3, item(3));
   outbox.add(4, item(40));
   EXPECT_EQ(outbox.oldest(), 1U);
   EXPECT_THAT(settle(outbox, true), ElementsAre(2, 3));
@@ -111,6 +116,35 @@ TEST(Outbox, AReplaysReceiptsWaitForItsComparison) {
     EXPECT_NE(outbox.differing_port().has_value(), equal);
     EXPECT_NE(outbox.oldest_doubt().has_value(), equal);
   }
+}
+
+TEST(Outbox, ItemsOfFormatOneAreComparedAsFarAsTheyCanBeAndLaterOnesInFull) {
+  const auto tagged = [](std::uint64_t value) {
+    protocol::ItemView view = item(value);
+    if (value <= 3) view.tag = Tag{Time{value}};
+    return view;
+  };
+  history::PortCount saved{.federate = 3};
+  for (const std::uint64_t value : {1, 2, 3}) {
+    const std::uint64_t hash = protocol::hash_of(tagged(value), std::nullopt);
+    saved.add({3, 1, history::ItemsDigest{hash, hash}});
+  }
+  const auto replay = [&](const std::vector<std::uint64_t>& values) {
+    Outbox outbox{true};
+    outbox.opened(saved.items, {saved});
+    for (std::size_t place = 0; place < values.size(); ++place) outbox.add(place + 1, tagged(values[place]));
+    return outbox;
+  };
+  EXPECT_TRUE(replay({1, 3, 2}).differing_port());
+  Outbox longer = replay({1, 2, 3, 4, 5});
+  EXPECT_THAT(settle(longer, true), ElementsAre(1, 2, 3));
+  const Frame news = next_frame(longer).value();
+  for (const protocol::PublishItem& each : news.items)
+    saved.add(protocol::count_of({3, each.payload, each.tag, each.progress, each.mark}));
+
+  EXPECT_TRUE(replay({1, 2, 3, 5, 4}).differing_port());
+  Outbox same = replay({1, 2, 3, 4, 5});
+  EXPECT_THAT(settle(same, true), ElementsAre(1, 2, 3, 4, 5));
 }
 
 TEST(Outbox, ASkippedItemKeepsItsPlaceAndGetsNoReceipt) {

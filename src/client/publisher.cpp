@@ -32,7 +32,8 @@ void check(const RawPort& port, const Outgoing& message) {
   if (message.tag && !message.payload) refuse("a tag needs a value");
   if (port.client_tags && message.payload && !message.tag)
     refuse("the client tags this port, so a value needs a tag");
-  if (!port.client_tags && (message.tag || message.progress.value_or(Tag::never()) != Tag::never())) {
+  const Tag progress = message.progress.value_or(Tag{});
+  if (!port.client_tags && (message.tag || (progress != Tag{} && progress != Tag::never()))) {
     refuse("the node stamps this port, so it takes no tag or progress");
   }
   if (message.tag && (message.tag->time < Time{} || message.tag->time == forever)) {
@@ -40,9 +41,16 @@ void check(const RawPort& port, const Outgoing& message) {
   }
 }
 
+/// The tags that a port takes.
+struct Range {
+  Tag first;
+  Time latest{};
+};
+
 /// The session on one shard.
 struct Lane {
-  explicit Lane(const PublisherOptions& options) : outbox(options.replays, options.on_refused != nullptr) {}
+  explicit Lane(const PublisherOptions& options)
+      : outbox(options.replays && !options.session.empty(), options.on_refused != nullptr) {}
 
   /// The lowest number that the user has not yet been told is saved, but for those in doubt.
   [[nodiscard]] std::uint64_t unsaved() const {
@@ -72,8 +80,8 @@ struct Lane {
   std::string temporary_refusal;
   std::optional<protocol::GetProgress> question;  // Asked again on each connection, until it is answered.
   bool asked = false;
-  std::map<std::uint32_t, Tag> answer;  // By federate.
-  bool gathered = false;                // It has items that `together` holds back.
+  std::map<std::uint32_t, Range> answer;  // By federate.
+  bool gathered = false;                  // It has items that `together` holds back.
 };
 
 class SessionPublisher final : public Publisher {
@@ -143,26 +151,37 @@ class SessionPublisher final : public Publisher {
   void wait_saved(std::uint64_t number) override {
     std::unique_lock lock(mutex_);
     number = std::min(number, numbered_);
-    wait_for_lanes(lock, [&](const Lane& lane) { return lane.unsaved() <= number; });
+    do {
+      wait_for_lanes(lock, [&](const Lane& lane) { return lane.unsaved() <= number; });
+    } while (accept_moved());
     const Lane* const doubted = find_lane([&](const Lane& lane) { return lane.in_doubt() <= number; });
     if (doubted == nullptr) return;
     if (failure_) std::rethrow_exception(failure_);
     const Outbox::Doubt doubt = doubted->outbox.oldest_doubt().value();
-    throw ClientError(fmt::format(
-        "session \"{}\" has saved {} messages for {}, and only {} have come again. They can be compared only "
-        "all together: send the rest before waiting for them. New input needs a session of another name",
-        session_, doubted->outbox.saved_earlier(doubt.federate), name_of(*doubted, doubt.federate),
-        doubt.passed));
+    throw ClientError(
+        fmt::format("session \"{}\" has saved {} messages and declarations of progress for {}, and only {} "
+                    "have come again. They can be compared only all together: send the rest before waiting "
+                    "for them. New input needs a session of another name",
+                    session_, doubted->outbox.saved_earlier(doubt.federate).items,
+                    name_of(*doubted, doubt.federate), doubt.passed));
   }
 
   void flush() override { wait_saved(no_number); }
 
   std::uint64_t saved_earlier(const RawPort& port) override {
-    std::unique_lock lock(mutex_);
-    Lane* const lane = route_of(port).lane;
-    wait(lock, [&] { return lane->outbox.ever_opened() ? nullptr : lane; });
-    return lane->outbox.saved_earlier(route_of(port).federate);
+    const history::PortCount count = count_earlier(port);
+    if (port.client_tags && count.unsorted() > 0) {
+      post([this, name = port.name] {
+        hub_->report(
+            fmt::format("what session \"{}\" saved on {} under version 0.1 counts as messages, with any "
+                        "`advance` among it",
+                        session_, name));
+      });
+    }
+    return count.items - count.declarations;
   }
+
+  bool used_earlier(const RawPort& port) override { return count_earlier(port).items > 0; }
 
   [[nodiscard]] bool replay_confirmed() const override {
     const std::scoped_lock lock(mutex_);
@@ -171,20 +190,11 @@ class SessionPublisher final : public Publisher {
   }
 
   std::vector<Tag> progress(std::span<const RawPort> ports) override {
-    const std::scoped_lock one_at_a_time(asking_);
-    std::unique_lock lock(mutex_);
-    // A question that timed out is still under way, and its answer must not be taken for this one's.
-    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
-    std::map<Lane*, std::set<std::uint32_t>> wanted;
-    for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
-    for (const auto& [lane, federates] : wanted) {
-      lane->question = {{federates.begin(), federates.end()}};
-      post_pump(*lane);
-    }
-    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
-    std::vector<Tag> tags;
-    for (const RawPort& port : ports) tags.push_back(route_of(port).lane->answer.at(route_of(port).federate));
-    return tags;
+    return ask_about(ports, &Range::first);
+  }
+
+  std::vector<Time> latest(std::span<const RawPort> ports) override {
+    return ask_about(ports, &Range::latest);
   }
 
   void together(const std::function<void()>& sends) override {
@@ -214,6 +224,32 @@ class SessionPublisher final : public Publisher {
     std::string name;
   };
 
+  history::PortCount count_earlier(const RawPort& port) {
+    std::unique_lock lock(mutex_);
+    Lane* const lane = route_of(port).lane;
+    wait(lock, [&] { return lane->outbox.ever_opened() ? nullptr : lane; });
+    return lane->outbox.saved_earlier(route_of(port).federate);
+  }
+
+  template <class End>
+  std::vector<End> ask_about(std::span<const RawPort> ports, End Range::*end) {
+    const std::scoped_lock one_at_a_time(asking_);
+    std::unique_lock lock(mutex_);
+    // A question that timed out is still under way, and its answer must not be taken for this one's.
+    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+    std::map<Lane*, std::set<std::uint32_t>> wanted;
+    for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
+    for (const auto& [lane, federates] : wanted) {
+      lane->question = {{federates.begin(), federates.end()}};
+      post_pump(*lane);
+    }
+    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+    std::vector<End> ends;
+    for (const RawPort& port : ports)
+      ends.push_back(route_of(port).lane->answer.at(route_of(port).federate).*end);
+    return ends;
+  }
+
   // These run on the user's threads, with the lock held.
 
   [[nodiscard]] const Route& route_of(const RawPort& port) const {
@@ -231,6 +267,7 @@ class SessionPublisher final : public Publisher {
     if (full(*route.lane)) return std::nullopt;
     route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress});
     check_replay(*route.lane);
+    if (any_moved_) check_turns();
     if (gathering_ == 0) {
       post_pump(*route.lane);
     } else if (!std::exchange(route.lane->gathered, true)) {
@@ -245,16 +282,53 @@ class SessionPublisher final : public Publisher {
   }
 
   void check_replay(Lane& lane) {
+    any_moved_ = any_moved_ || lane.outbox.has_moved();
     const std::optional<std::uint32_t> federate = lane.outbox.differing_port();
-    if (!federate) return;
+    if (!federate || lane.broken) return;
     const bool compared = lane.outbox.can_compare(*federate);
     break_session(
         lane,
         fmt::format("the messages for {} {} the {} that it has saved{}, so they do not count as saved. "
                     "New input needs a session of another name",
                     name_of(lane, *federate), compared ? "differ from" : "cannot be compared with",
-                    lane.outbox.saved_earlier(*federate),
+                    lane.outbox.saved_earlier(*federate).items,
                     compared ? "" : " (their publisher did not set `replays`, or skipped a refused one)"));
+  }
+
+  /// If the saved items had the numbers from 1 on without a gap, none can have been left out between them. So
+  /// a replay that has moved is in another order.
+  void check_turns() {
+    history::PortCount all;
+    for (const auto& [shard, lane] : lanes_) {
+      if (lane.outbox.all_saved_earlier().items > 0) all.add(lane.outbox.all_saved_earlier());
+    }
+    if (!all.digest || all.digest->numbers != protocol::numbers_through(all.items)) {
+      const bool all_known =
+          find_lane([](const Lane& lane) { return !lane.outbox.ever_opened(); }) == nullptr;
+      if (all_known && find_lane([](const Lane& lane) { return lane.outbox.has_news(); }) != nullptr)
+        accept_moved();
+      return;
+    }
+    for (auto& [shard, lane] : lanes_) {
+      if (!lane.outbox.has_moved()) continue;
+      lane.outbox.refuse_moved();
+      break_session(lane,
+                    fmt::format("the messages for {} come in another order than the saved ones, among "
+                                "those for other ports, so they do not count as saved. New input needs a "
+                                "session of another name",
+                                name_of(lane, lane.outbox.differing_port().value())));
+    }
+  }
+
+  bool accept_moved() {
+    bool any = false;
+    for (auto& [shard, lane] : lanes_) {
+      if (!lane.outbox.accept_moved()) continue;
+      post_pump(lane);
+      any = true;
+    }
+    any_moved_ = false;
+    return any;
   }
 
   void post_pump(Lane& lane) {
@@ -331,8 +405,7 @@ class SessionPublisher final : public Publisher {
         shard, {.connected =
                     [this, &lane](const protocol::ShardStatus&) {
                       if (!lane.broken && !lane.closed)
-                        lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened(),
-                                                              options_.replays && !options_.session.empty()});
+                        lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened()});
                     },
                 .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
                 .lost = [&lane] { lane.open = lane.asked = false; }});
@@ -346,17 +419,19 @@ class SessionPublisher final : public Publisher {
       const std::scoped_lock lock(mutex_);
       std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened); },
                             [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
-                            [&](const protocol::PortProgress& told) { on_progress(lane, told.tags); },
+                            [&](const protocol::PortProgress& told) { on_progress(lane, told); },
                             [&](const protocol::SessionClosed&) { lane.closed = true; }, [](const auto&) {}},
                  reply);
     }
     pump(lane);
   }
 
-  static void on_progress(Lane& lane, const std::vector<Tag>& tags) {
-    if (!std::exchange(lane.asked, false) || tags.size() != lane.question->federates.size())
+  static void on_progress(Lane& lane, const protocol::PortProgress& told) {
+    if (!std::exchange(lane.asked, false) || told.tags.size() != lane.question->federates.size() ||
+        told.latest.size() != told.tags.size())
       throw DecodeError("progress came that was not asked for");
-    for (std::size_t i = 0; i < tags.size(); ++i) lane.answer[lane.question->federates[i]] = tags[i];
+    for (std::size_t i = 0; i < told.tags.size(); ++i)
+      lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i]};
     lane.question.reset();
   }
 
@@ -366,6 +441,7 @@ class SessionPublisher final : public Publisher {
       lane.outbox.opened(opened.saved, opened.ports);
       lane.open = true;
       check_replay(lane);
+      check_turns();
     } catch (const ClientError& error) {
       break_session(lane, error.what());
     }
@@ -453,6 +529,7 @@ class SessionPublisher final : public Publisher {
   std::vector<Lane*> gathered_;
   std::exception_ptr failure_;
   bool closing_ = false;
+  bool any_moved_ = false;  // Some lane's replay has, and is not yet accepted.
 };
 
 }  // namespace

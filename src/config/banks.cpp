@@ -54,8 +54,8 @@ bool read_size(Draft& draft, Bank& bank) {
 }
 
 void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
-  static const std::vector<std::string> ingress_keys{"count",          "rows",   "pin",    "copies", "tags",
-                                                     "progress_every", "driver", "params", "rate"};
+  static const std::vector<std::string> ingress_keys{
+      "count", "rows", "pin", "copies", "tags", "progress_every", "max_ahead", "driver", "params", "rate"};
   static const std::vector<std::string> federate_keys{
       "type",     "count", "rows", "params", "timers",   "maxwait", "maxwait_range",  "complete",
       "deadline", "cost",  "pin",  "copies", "optional", "widths",  "command_period", "time_limit"};

@@ -92,6 +92,8 @@ class Expander {
     });
     const auto every = [](FederateDecl& federate) -> Duration& { return federate.ingress.progress_every; };
     set("progress_every", every, as_period);
+    const auto ahead = [](FederateDecl& federate) -> Duration& { return federate.ingress.max_ahead; };
+    set("max_ahead", ahead, as_period);
     set("rate", &FederateDecl::rate, [](const Value& rate) { return as_whole(rate, 1, 10'000'000); });
     const auto floats = [](const FederateDecl& federate) { return federate.pin == none; };
     if (section_.has("driver") && std::ranges::any_of(members(), floats)) {

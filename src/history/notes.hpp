@@ -161,24 +161,40 @@ struct Overtaken {
   bool arriving = false;  // The arrivals up to that LinkPosition are some that it lacked.
 };
 
-/// What a replay of some items is compared against: the hash of the first, and the sum of all their hashes.
+/// What a replay of some items is compared against. protocol::digest_of says how it is made.
 struct ItemsDigest {
-  std::uint64_t first = 0;
-  std::uint64_t sum = 0;
+  static constexpr std::size_t format_1_fields = 2;
+
+  std::uint64_t first = 0;  // The hash of the first.
+  std::uint64_t sum = 0;    // Of all their hashes.
+  // Where they stand among the session's items on other ports.
+  std::uint64_t first_number = 0;
+  std::uint64_t numbers = 0;
 };
 
+/// An item is a message, or a declaration of progress alone.
 struct PortCount {
+  static constexpr std::size_t format_1_fields = 3;
+
   std::uint32_t federate = 0;
   std::uint64_t items = 0;
   std::optional<ItemsDigest> digest;  // None if any of them went unhashed.
+  std::uint64_t messages = 0;
+  std::uint64_t declarations = 0;
+
+  /// The first items, if format 1 counted them: it kept neither their kinds nor their order.
+  [[nodiscard]] std::uint64_t unsorted() const { return items - messages - declarations; }
 
   void add(const PortCount& more) {
     if (items == 0 || !more.digest) {
       digest = more.digest;
     } else if (digest) {
       digest->sum += more.digest->sum;
+      digest->numbers += more.digest->numbers;
     }
     items += more.items;
+    messages += more.messages;
+    declarations += more.declarations;
   }
 };
 

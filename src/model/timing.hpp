@@ -55,8 +55,12 @@ struct Rhythm {
 };
 
 struct IngressSpec {
+  static constexpr std::size_t format_1_fields = 2;
+
   bool client_tags = false;                                // Otherwise the node stamps each message.
   Duration progress_every = std::chrono::milliseconds{1};  // How often a stamped port announces its silence.
+  /// How far ahead of the node's clock a client's tags and progress may be. Time zones differ by more.
+  Duration max_ahead = std::chrono::minutes{10};
 };
 
 }  // namespace tw

@@ -4,12 +4,20 @@
 
 namespace tw::protocol {
 
-history::ItemsDigest digest_of(const ItemView& item) {
+std::uint64_t hash_of(const ItemView& item, std::optional<std::uint64_t> position) {
   Bytes tags = to_bytes(item.tag);
   encode(tags, item.progress);
+  if (position) encode(tags, *position);
   std::uint64_t hash = XXH3_64bits(tags.data(), tags.size());
   if (item.payload) hash = XXH3_64bits_withSeed(item.payload->data(), item.payload->size(), hash);
-  return {hash, hash};
+  return hash;
+}
+
+std::uint64_t numbers_through(std::uint64_t last) { return last == 0 ? 0 : XXH3_64bits(&last, sizeof last); }
+
+history::ItemsDigest digest_of(Mark mark) {
+  // In a run of numbers without a gap, all terms but the last cancel.
+  return {mark.hash, mark.hash, mark.number, numbers_through(mark.number) - numbers_through(mark.number - 1)};
 }
 
 }  // namespace tw::protocol

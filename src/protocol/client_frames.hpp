@@ -26,6 +26,7 @@ struct ItemView {
   std::optional<ByteView> payload;
   std::optional<Tag> tag;
   std::optional<Tag> progress;
+  std::optional<Mark> mark;
 };
 
 inline void put_item(Bytes& out, const ItemView& item) {
@@ -34,6 +35,7 @@ inline void put_item(Bytes& out, const ItemView& item) {
   if (item.payload) append(out, *item.payload);
   encode(out, item.tag);
   encode(out, item.progress);
+  encode(out, item.mark);
 }
 
 /// Throws DecodeError.
@@ -45,11 +47,27 @@ inline ItemView take_item(ByteView& in) {
   if (has_payload) item.payload = take_sized(in);
   decode(in, item.tag);
   decode(in, item.progress);
+  decode(in, item.mark);
   return item;
 }
 
-/// It leaves out the port's number, which a change may alter.
-history::ItemsDigest digest_of(const ItemView& item);
+/// `position` counts the port's items. An unsorted item has none. The port's own number is left out, since a
+/// change may alter it.
+std::uint64_t hash_of(const ItemView& item, std::optional<std::uint64_t> position);
+
+history::ItemsDigest digest_of(Mark mark);
+
+/// What the digests' `numbers` add up to, if they are those from 1 to `last`.
+std::uint64_t numbers_through(std::uint64_t last);
+
+inline history::PortCount count_of(const ItemView& item) {
+  const bool is_message = item.payload || item.tag;
+  return {.federate = item.federate,
+          .items = 1,
+          .digest = item.mark ? std::optional{digest_of(*item.mark)} : std::nullopt,
+          .messages = is_message ? 1U : 0U,
+          .declarations = is_message ? 0U : 1U};
+}
 
 inline constexpr std::uint8_t messages_kind = boost::mp11::mp_find<Reply, Messages>::value;
 

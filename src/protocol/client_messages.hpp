@@ -21,17 +21,25 @@ struct OpenSession {
   std::string name;
   std::uint64_t holder = 0;  // Random for each publisher.
   bool resuming = false;     // It has held the session before. It is refused if another has held it since.
-  bool replays = false;      // A later publisher may send the same items again, so their digest is kept.
 };
 
 /// Such a name is made up by a publisher, and nobody opens the session once that is gone.
 inline bool is_nameless(std::string_view session) { return session.size() == 33 && session.front() == '~'; }
 
+/// What an item adds to its port's digest, if a later publisher may send it again.
+struct Mark {
+  std::uint64_t hash = 0;
+  std::uint64_t number = 0;  // The publisher's, which counts across shards.
+};
+
+/// One with no payload and no progress keeps the place of a refused item, and has a tag if that was a
+/// message.
 struct PublishItem {
   std::uint32_t federate = 0;  // An ingress port.
   std::optional<Bytes> payload;
   std::optional<Tag> tag;       // The payload's, if the client tags.
   std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
+  std::optional<Mark> mark;
 };
 
 /// Items are numbered from 1 within the session. One that is already saved is passed over.
@@ -219,7 +227,8 @@ struct Explanation {
 };
 
 struct PortProgress {
-  std::vector<Tag> tags;  // For each port that was asked about, the first that it can still take.
+  std::vector<Tag> tags;     // For each port that was asked about, the first that it can still take.
+  std::vector<Time> latest;  // And the latest time that it takes just now.
 };
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,

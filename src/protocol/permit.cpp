@@ -75,7 +75,9 @@ ShardStatus Permit::censor(ShardStatus status) const {
   return {.role = std::move(status.role),
           .leader = status.leader,
           .term = status.term,
-          .serving = status.serving};
+          .clock = {.bearing = status.clock.bearing},
+          .serving = status.serving,
+          .now = status.now};
 }
 
 Request decode_request(ByteView frame) {

@@ -24,8 +24,22 @@ IngressDesk::IngressDesk(const LeaderParts& parts) : parts_(parts) {
     port.schema = &type.outputs[0].schema;
     port.plain_size = static_cast<std::uint32_t>(module::plain_size(*port.schema));
   }
-  for (const FederateSpec& federate : parts.spec.federates)
-    ports_.emplace_back(of_type[federate.type]).client_tags = federate.ingress.client_tags;
+  for (const FederateSpec& federate : parts.spec.federates) {
+    Port& port = ports_.emplace_back(of_type[federate.type]);
+    port.client_tags = federate.ingress.client_tags;
+    port.max_ahead = federate.ingress.max_ahead;
+  }
+}
+
+Time IngressDesk::latest_on(std::uint32_t federate) const {
+  // The origin may itself be ahead, and clients get ready for it.
+  return std::min(later_by(std::max(parts_.engine.now(), Time{}), ports_[federate].max_ahead), latest_time);
+}
+
+std::string IngressDesk::too_far_ahead(std::uint32_t federate, Tag tag) const {
+  return fmt::format("{} is too far ahead of the node's clock, which reads {}: the max_ahead of {} is {}",
+                     to_text(tag), to_text(parts_.engine.now()), parts_.spec.federates[federate].name,
+                     to_text(ports_[federate].max_ahead));
 }
 
 void IngressDesk::record(const history::Session& session) {
@@ -50,7 +64,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
         fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
   }
   forget(client);
-  connections_[client] = {request.name, request.replays};
+  connections_[client] = {request.name};
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
   record({request.name, saved, request.holder});
@@ -88,14 +102,14 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   if (!item.payload && !item.progress) return std::nullopt;
   if (auto fault = fault_in_port(item.federate, permit)) return fault;
   const FederateSpec& port = parts_.spec.federates[item.federate];
-  const auto [schema, plain_size, client_tags] = ports_[item.federate];
-  const bool promises = item.progress && *item.progress != Tag::never();
+  const auto [schema, plain_size, client_tags, max_ahead] = ports_[item.federate];
+  const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
   if (!client_tags && (item.tag || promises)) {
     return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
   }
-  if ((item.tag && item.tag->time > latest_time) || (promises && item.progress->time > latest_time)) {
-    return fmt::format("tags go no further than {}", to_text(latest_time));
-  }
+  const Tag furthest = std::max(item.tag.value_or(Tag{}), promises ? *item.progress : Tag{});
+  if (furthest.time > latest_on(item.federate))
+    return too_far_ahead(item.federate, furthest) + ". Tags count from the federation's origin";
   if (!item.payload) return std::nullopt;
   if (item.payload->size() > max_payload_bytes) {
     return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(),
@@ -108,8 +122,13 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   if (!client_tags) return std::nullopt;
   if (!item.tag) return fmt::format("a message for {} needs a tag", port.name);
   if (*item.tag >= earliest) return std::nullopt;
-  return fmt::format("tag {} is behind the progress of {}, which is {}", to_text(*item.tag), port.name,
-                     to_text(earliest));
+  const std::string behind =
+      fmt::format("tag {} is behind the progress of {}", to_text(*item.tag), port.name);
+  if (earliest.time <= latest_on(item.federate))
+    return fmt::format("{}, which is {}", behind, to_text(earliest));
+  return fmt::format(
+      "{}, and its progress {}. If that was a mistake, rename the port with `tagwarden change`", behind,
+      too_far_ahead(item.federate, earliest));
 }
 
 void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
@@ -142,9 +161,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       saved.through = number;
       if (!counts_ports || item.federate >= ports_.size()) continue;
       if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
-      // An empty item stands in for one that was refused, whose content is not known here.
-      const bool hashed = connection->replays && (item.payload || item.progress);
-      ports.back().add({item.federate, 1, hashed ? std::optional{protocol::digest_of(item)} : std::nullopt});
+      ports.back().add(protocol::count_of(item));
     }
   }
   if (saved.through != before.saved)
@@ -167,6 +184,7 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     if (auto fault = fault_in_port(federate, permit))
       return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
     answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
+    answer.latest.push_back(latest_on(federate));
   }
   // Only a commit shows that this leader has not been deposed.
   const history::Session& session = parts_.tables.sessions.at(connection->session);

@@ -33,11 +33,11 @@ class IngressDesk {
     const Schema* schema = nullptr;  // Null for a federate that is no ingress port.
     std::uint32_t plain_size = 0;    // If it is not zero, any bytes of this size are a value.
     bool client_tags = false;
+    Duration max_ahead{};
   };
 
   struct Connection {
     std::string session;
-    bool replays = false;
     bool refused = false;
   };
 
@@ -48,6 +48,9 @@ class IngressDesk {
                                                          const protocol::Permit& permit) const;
   [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item,
                                                     const protocol::Permit& permit) const;
+  /// The latest time that the port takes just now.
+  [[nodiscard]] Time latest_on(std::uint32_t federate) const;
+  [[nodiscard]] std::string too_far_ahead(std::uint32_t federate, Tag tag) const;
   void record(const history::Session& session);
 
   LeaderParts parts_;

@@ -48,8 +48,8 @@ TEST_F(Library, EachPortOfASessionHasItsOwnCountAndComparison) {
   launch(1);
   Client client = connect();
   const auto first = client.publisher({.session = "till", .replays = true});
-  first->publish(first->port<Charge>("meter"), {1}, Tag{1ms});
   charge(*first, 1, 5);
+  first->wait_saved(first->publish(first->port<Charge>("meter"), {1}, Tag{1ms}));
 
   const auto second = client.publisher({.session = "till", .replays = true});
   const auto meter = second->port<Charge>("meter");
@@ -96,7 +96,7 @@ TEST_F(Library, ARestartedPublisherLearnsHowFarItsPortsHaveGot) {
   first->together([&] {
     // The window holds one message, so each of these has to let the one before it go.
     for (std::int64_t amount = 1; amount <= 3; ++amount) first->publish(meter, {amount}, Tag{amount * 1ms});
-    first->advance(meter, Tag{5h});
+    first->advance(meter, Tag{5min});
   });
   first->flush();
   kill_node(0);
@@ -104,7 +104,7 @@ TEST_F(Library, ARestartedPublisherLearnsHowFarItsPortsHaveGot) {
 
   const auto second = client.publisher({.session = "meter"});
   const std::vector<RawPort> ports = second->raw_ports("meter");
-  EXPECT_THAT(second->progress(ports), ElementsAre(Tag{5h}));
+  EXPECT_THAT(second->progress(ports), ElementsAre(Tag{5min}));
   second->wait_saved(second->end_stream(ports[0]));
   EXPECT_THAT(second->progress(ports), ElementsAre(Tag::never()));
 }

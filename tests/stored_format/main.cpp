@@ -15,7 +15,7 @@ constexpr std::string_view federation = R"(module = "depot.so"
 retention = { replay_window = "2s", incidents = "forever" }
 
 ingress.gate = {}
-ingress.booking = { tags = "client" }
+ingress.booking = { tags = "client", max_ahead = "240h" }
 ingress.stray = { tags = "client" }
 
 federate.counter = { type = "Counter" }

@@ -73,6 +73,18 @@ struct Till : tw::Driver<Charge> {
   }
 };
 
+/// Its second reading has the time of another zone, until it has been started again.
+struct SlippedMeter : tw::Driver<Charge> {
+  static void run(tw::Feed<Charge>& feed) {
+    if (feed.saved_earlier() == 0) {
+      feed.publish({1}, tw::Tag{1ms});
+      feed.publish({99}, tw::Tag{feed.now() + 1h});
+      feed.flush();
+    }
+    feed.publish({2}, tw::Tag{2ms});
+  }
+};
+
 struct Valve : tw::Sink {
   tw::Input<std::int64_t> command{this, "command"};
 
@@ -83,4 +95,4 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Clerk, Till, Valve)
+TAGWARDEN_MODULE(Ledger, Clerk, Till, SlippedMeter, Valve)
