@@ -1,6 +1,7 @@
 #include "folder/pack.hpp"
 
 #include "folder/files.hpp"
+#include "model/edges.hpp"
 
 namespace tw::folder {
 namespace {
@@ -73,7 +74,9 @@ Kit read_kit(const fs::path& pack, const std::string& node_name) {
 }
 
 Plan read_plan(const fs::path& pack, std::uint64_t plan_fingerprint) {
-  return load<Plan>(pack / plan_file, plan_fingerprint);
+  auto plan = load<Plan>(pack / plan_file, plan_fingerprint);
+  if (!plan.shards.empty() && !plan.shards.front().edges) mark_edges(plan);
+  return plan;
 }
 
 }  // namespace tw::folder

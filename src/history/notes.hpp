@@ -19,6 +19,9 @@ namespace tw::history {
 /// How long past t+W a tag may be held before that is an overrun.
 inline constexpr Duration hold_tolerance = std::chrono::milliseconds{5};
 
+/// A leader looks this often for tags that are being held, and records those that are this far past t+W.
+inline constexpr Duration lasting_hold = std::chrono::milliseconds{100};
+
 /// A leader took over. Its first batch starts with this.
 struct Resume {
   NodeId node = 0;
@@ -66,6 +69,17 @@ struct Overrun {
   OverrunCause cause = OverrunCause::busy;
 };
 
+/// An overrun whose step has not run yet.
+struct Hold {
+  Overrun overrun;             // So far.
+  std::uint32_t input = none;  // Of those that it waits for, the furthest behind.
+};
+
+/// All the overruns that have lasted and are still going on, by federate. It replaces the last such record.
+struct Holding {
+  std::vector<Hold> holds;
+};
+
 /// The step before this changed the federate's maxwait.
 struct MaxwaitChange {
   std::uint32_t federate = 0;
@@ -95,6 +109,10 @@ struct Lease {
   Time until = Time::min();
   /// Steps before this time may have been let out and lost, so no input is timed out for them.
   Time bound = Time::min();
+  /// The same for federates at the edge, if it is earlier. Only leases of format 1 covered their steps.
+  Time edge_bound = forever;
+
+  static constexpr std::size_t format_1_fields = 2;
 
   [[nodiscard]] bool in_force() const { return until != Time::min(); }
 };
@@ -262,6 +280,9 @@ struct Snapshot {
   std::vector<InputSnapshot> inputs;
   std::uint32_t state_version = 0;
   Bytes state;
+  std::uint32_t spun = 0;  // Of its allowance for microsteps at the time of `floor`.
+
+  static constexpr std::size_t format_1_fields = 10;
 };
 
 /// How far an outbound link's receiver has got.
@@ -303,10 +324,10 @@ struct SinksDone {
   Index index = 0;
 };
 
-using Note =
-    std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
-                 StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
-                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease>;
+using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
+                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
+                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
+                          Stall, Overtaken, Lease, Holding>;
 
 /// What a record means for letting out the work that follows it.
 enum class Weight : std::uint8_t {
@@ -319,7 +340,7 @@ template <class Record>
 constexpr Weight weight_of() {
   using boost::mp11::mp_contains, boost::mp11::mp_list;
   using Routine = mp_list<Overrun, MaxwaitChange, LinkPosition, SubscriberPosition, Snapshot, Checkpoint,
-                          RoundDone, SinksDone, Bearing, Passage, Stall, Lease>;
+                          RoundDone, SinksDone, Bearing, Passage, Stall, Lease, Holding>;
   if (mp_contains<mp_list<Timeout, Tardy, Quarantine, StopAt>, Record>::value) return Weight::upset;
   return mp_contains<Routine, Record>::value ? Weight::routine : Weight::decision;
 }

@@ -7,6 +7,7 @@
 // - channels, each one slot of one output: first its own, by federate, port and slot, then those of each
 //   inbound link in turn.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -120,6 +121,10 @@ struct ShardSpec {
   Duration lease{};      // How far ahead it takes leases. Zero: all its work waits for the commit.
   Duration hop{};        // These two are the cluster's.
   Duration max_skew{};
+  /// The federates whose steps no lease covers; see edges.hpp. Format 1 lacks it, so loading works it out.
+  std::optional<std::vector<std::uint32_t>> edges;
+
+  static constexpr std::size_t format_1_fields = 15;
 
   [[nodiscard]] bool runs_python() const { return std::ranges::any_of(types, &abi::TypeInfo::python); }
   /// Between a leader's messages to a follower that has nothing to save.

@@ -1,4 +1,7 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+
+#include <set>
 
 #include "plan/fixtures/sketch.hpp"
 
@@ -72,6 +75,45 @@ TEST(Leases, AreForAShardBehindAFederateThatTimesTheClientOutAtEachTick) {
   EXPECT_TRUE(chain.leases(last));
   chain.federates[chain.guard].timers[0].offset = 1h;
   EXPECT_FALSE(chain.leases(last));
+}
+
+/// The names of the federates whose steps no lease covers.
+std::string edges_of(const Sketch& sketch) {
+  std::set<std::string> names;
+  const Plan plan = sketch.plan(3);
+  for (const ShardSpec& shard : plan.shards) {
+    for (const std::uint32_t edge : shard.edges.value()) names.insert(shard.federates[edge].name);
+  }
+  return fmt::to_string(fmt::join(names, " "));
+}
+
+TEST(Edges, AreWhereTheSilenceOfOneMachineIsTimedOut) {
+  Chain chain;
+  const FederateId last = chain.add("last", chain.ticker);
+  chain.connect_apart(chain.guard, last);
+  chain.set_maxwait(last, 60ms);
+  EXPECT_EQ(edges_of(chain), "");
+  chain.federates[chain.source].pin = 0;
+  EXPECT_EQ(edges_of(chain), "guard");
+  EXPECT_TRUE(chain.leases(chain.guard));
+  chain.federates[chain.source].pin = none;
+  chain.federates[chain.source].copies = 2;
+  EXPECT_EQ(edges_of(chain), "guard");
+  // With one input and no tick, it has nothing to time out.
+  chain.set_maxwait(chain.middle, 10ms);
+  EXPECT_EQ(edges_of(chain), "guard");
+  chain.federates[chain.guard].maxwait.most = forever;
+  EXPECT_EQ(edges_of(chain), "guard last");
+}
+
+TEST(Edges, AreNotWhereTheSenderCanOnlyBeAwayWithItsReader) {
+  Sketch sketch;
+  const FederateId source = sketch.add("source", sketch.ticker);
+  const FederateId guard = sketch.add("guard", sketch.ticker);
+  sketch.connect(source, guard);
+  sketch.set_maxwait(guard, 30ms);
+  sketch.federates[source].pin = sketch.federates[guard].pin = 0;
+  EXPECT_EQ(edges_of(sketch), "");
 }
 
 TEST(Leases, AreNotForAShardThatSkipsTicks) {
