@@ -1,5 +1,6 @@
 # Alert rules for Prometheus. docs/monitoring.md says what to do about each.
 groups:
+  # One of these is raised whenever `tagwarden status` is not healthy for long. The nodes judge; no limit is set here.
   - name: tagwarden
     rules:
       - alert: TagwardenNodeDown
@@ -9,27 +10,109 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer its scraper."
 
+      - alert: TagwardenReadingsMissing
+        expr: >-
+          absent(up{job="tagwarden"})
+          or (up{job="tagwarden"} == 1 unless on (instance) tagwarden_healthy)
+          or time() - timestamp(up{job="tagwarden"}) > 120
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "There is no fresh verdict from {{ or $labels.instance \"any node\" }}."
+
       - alert: TagwardenWorkerStuck
-        expr: tagwarden_worker_silence_seconds > 3
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="silent_worker"})
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "A worker of {{ $labels.node }} has stopped reporting."
+          summary: "A worker with a copy of shard {{ $labels.shard }} has stopped reporting."
 
       - alert: TagwardenBudgetMissed
-        expr: >-
-          sum by (federation, budget) (rate(tagwarden_on_time_total[1m]))
-          / sum by (federation, budget) (rate(tagwarden_lag_seconds_count[1m])) < 0.999
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="budget_missed"})
         labels: {severity: critical}
         annotations:
-          summary: "Only {{ $value | humanizePercentage }} of budget {{ $labels.budget }} was on time in the last minute."
+          summary: "Shard {{ $labels.shard }} keeps missing a budget."
+
+      - alert: TagwardenShardBehind
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="overdue"})
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has overdue work. `tagwarden status` says what holds it."
+
+      - alert: TagwardenShardLeaderless
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="no_leader"})
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "A copy of shard {{ $labels.shard }} knows of no leader."
+
+      - alert: TagwardenCopyBehind
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="copy_behind"})
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "A copy of shard {{ $labels.shard }} is not current."
+
+      - alert: TagwardenCopyHalted
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="halted"})
+        labels: {severity: critical}
+        annotations:
+          summary: "A copy of shard {{ $labels.shard }} has halted."
+
+      - alert: TagwardenOutOfRoom
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="no_room"})
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} is at its quota, or a disk of its is full."
+
+      - alert: TagwardenQuarantine
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="quarantine"})
+        labels: {severity: critical}
+        annotations:
+          summary: "A federate of shard {{ $labels.shard }} is in quarantine."
+
+      - alert: TagwardenClockSkew
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="clock"})
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "A clock under shard {{ $labels.shard }} is past max_skew."
+
+      # Every other kind.
+      - alert: TagwardenNotHealthy
+        expr: >-
+          max by (federation, shard, kind) (tagwarden_trouble{kind!~"silent_worker|budget_missed|overdue|no_leader|copy_behind|halted|no_room|quarantine|clock"})
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has trouble of the kind {{ $labels.kind }}. `tagwarden status` says what to do."
+
+  # Trends, in a federation that may still be healthy.
+  - name: tagwarden-warnings
+    rules:
+      # A shard with no leader counts nothing itself, so what its timers call for is added.
+      - record: tagwarden:on_time:ratio1m
+        expr: >-
+          sum by (federation, budget) (rate(tagwarden_on_time_total[1m]))
+          / sum by (federation, budget) (
+            rate(tagwarden_owed_total[1m])
+            or max by (federation, budget, shard) (tagwarden_shard_scheduled_per_second)
+              unless on (federation, shard) tagwarden_shard_leader == 1)
+
+      - alert: TagwardenBudgetSlipping
+        expr: tagwarden:on_time:ratio1m < 0.999
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the work owed to budget {{ $labels.budget }} was on time in the last minute."
 
       - alert: TagwardenBudgetSilent
         expr: >-
           sum by (federation, budget) (rate(tagwarden_lag_seconds_count[30s])) == 0
           and sum by (federation, budget) (rate(tagwarden_lag_seconds_count[10m])) > 1
         for: 10s
-        labels: {severity: critical}
+        labels: {severity: warning}
         annotations:
           summary: "Nothing of budget {{ $labels.budget }} is being released any more."
 
@@ -54,38 +137,11 @@ groups:
         annotations:
           summary: "{{ $labels.node }} keeps holding tags past their maxwait: {{ $labels.cause }}."
 
-      - alert: TagwardenShardLeaderless
-        expr: sum by (federation, shard) (tagwarden_shard_leader) == 0
-        for: 5s
-        labels: {severity: critical}
-        annotations:
-          summary: "Shard {{ $labels.shard }} has no leader."
-
-      - alert: TagwardenCopyBehind
-        expr: tagwarden_shard_current_copies < tagwarden_shard_copies
-        for: 30s
-        labels: {severity: warning}
-        annotations:
-          summary: "Shard {{ $labels.shard }} has only {{ $value }} current copies."
-
-      - alert: TagwardenCopyHalted
-        expr: tagwarden_shard_halted == 1
-        labels: {severity: critical}
-        annotations:
-          summary: "The copy of shard {{ $labels.shard }} on {{ $labels.node }} has halted."
-
       - alert: TagwardenElectionsRecur
         expr: max by (federation, shard) (changes(tagwarden_shard_term[10m])) > 5
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing its leader."
-
-      - alert: TagwardenShardBehind
-        expr: tagwarden_shard_lag_seconds > 30
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "An event of shard {{ $labels.shard }} has been due for {{ $value | humanizeDuration }}."
 
       - alert: TagwardenBacklogGrowing
         expr: tagwarden_shard_backlog_entries > 10000 and deriv(tagwarden_shard_backlog_entries[5m]) > 0
@@ -100,26 +156,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} on {{ $labels.node }} has used {{ $value | humanizePercentage }} of its quota."
-
-      - alert: TagwardenOutOfRoom
-        expr: tagwarden_shard_disk_full == 1 or tagwarden_shard_held_by_quota == 1
-        for: 10s
-        labels: {severity: critical}
-        annotations:
-          summary: "Shard {{ $labels.shard }} on {{ $labels.node }} is held up by its disk or its quota."
-
-      - alert: TagwardenQuarantine
-        expr: sum by (federation, class) (tagwarden_quarantined_federates) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} of {{ $labels.class }} in quarantine."
-
-      - alert: TagwardenClockSkew
-        expr: tagwarden_clock_alarms > 0 or tagwarden_clock_far_off == 1
-        for: 15s
-        labels: {severity: warning}
-        annotations:
-          summary: "The clock of {{ $labels.node }} is past max_skew from a peer."
 
       - alert: TagwardenCertificateExpiring
         expr: tagwarden_certificate_left_seconds < 14 * 86400

@@ -18,7 +18,7 @@ set_target_properties(python_core PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DI
                                              CXX_VISIBILITY_PRESET hidden)
 target_include_directories(python_core PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} SYSTEM PRIVATE ${PYBIND11_INCLUDE})
 target_compile_definitions(python_core PRIVATE TAGWARDEN_VERSION="${PROJECT_VERSION}")
-target_link_libraries(python_core PRIVATE tw_client tw_config)
+target_link_libraries(python_core PRIVATE tw_client tw_config tw_health)
 target_link_options(python_core PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
 install(TARGETS python_core DESTINATION ${destination} COMPONENT python)
 

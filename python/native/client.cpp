@@ -1,9 +1,10 @@
 #include "native/client.hpp"
 
 #include "base/json.hpp"
-#include "client/status_json.hpp"
+#include "client/operator.hpp"
 #include "client/stop.hpp"
 #include "config/load.hpp"
+#include "health/status_json.hpp"
 #include "trust/keys_folder.hpp"
 
 namespace tw::python {
@@ -32,7 +33,9 @@ std::pair<Addresses, std::string> read_cluster(const Path& file) {
 std::string status(const Addresses& addresses, const Path& identity, Duration timeout) {
   return interruptibly([=] {
     client::Operator federation{addresses, {.timeout = timeout, .identity = identity}};
-    return json_line(client::status_json(federation, federation.survey()));
+    const client::Survey survey = federation.survey();
+    const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
+    return json_line(health::status_json(survey, health::judge(survey, names), names));
   });
 }
 

@@ -5,6 +5,7 @@ tagwarden_library(cli USES
   tw_change
   tw_client
   tw_doctor
+  tw_health
   tw_launch
   tw_config
   tw_module

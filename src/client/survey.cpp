@@ -5,14 +5,6 @@
 #include <algorithm>
 
 namespace tw::client {
-namespace {
-
-bool has_alarm(const CopyState& copy) {
-  return copy.status &&
-         (copy.status->clock.far_off || !copy.status->clock.alarms.empty() || lacks_room(*copy.status));
-}
-
-}  // namespace
 
 const CopyState* ShardState::copy_on(NodeId node) const {
   const auto found = std::ranges::find(copies, node, &CopyState::node);
@@ -28,15 +20,14 @@ const CopyState* ShardState::leader() const {
   return best;
 }
 
-bool ShardState::healthy() const {
+bool ShardState::copies_current() const {
   const CopyState* leading = leader();
   return leading != nullptr && leading->status->current_copies == copies.size() &&
-         leading->status->quarantined.empty() && std::ranges::all_of(copies, &CopyState::sound) &&
-         std::ranges::none_of(copies, has_alarm);
+         std::ranges::all_of(copies, &CopyState::sound);
 }
 
-bool Survey::healthy() const {
-  return std::ranges::all_of(shards, &ShardState::healthy) &&
+bool Survey::copies_current() const {
+  return std::ranges::all_of(shards, &ShardState::copies_current) &&
          std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure.has_value(); });
 }
 

@@ -12,15 +12,17 @@
 
 namespace tw::client {
 
+/// The copy votes and counts toward commits.
+inline bool is_sound(const protocol::ShardStatus& status) {
+  return status.role == "leader" || status.role == "follower" || status.role == "candidate";
+}
+
 struct CopyState {
   NodeId node = 0;
   std::optional<protocol::ShardStatus> status;
   std::string failure;  // If there is no status.
 
-  /// It votes and counts toward commits.
-  [[nodiscard]] bool sound() const {
-    return status && (status->role == "leader" || status->role == "follower" || status->role == "candidate");
-  }
+  [[nodiscard]] bool sound() const { return status && is_sound(*status); }
 };
 
 struct ShardState {
@@ -33,8 +35,8 @@ struct ShardState {
   [[nodiscard]] const CopyState* copy_on(NodeId node) const;
   /// The copy that serves in the latest term, or null.
   [[nodiscard]] const CopyState* leader() const;
-  /// It has a leader, all its copies are current, it has room, nothing in quarantine, and no clock alarm.
-  [[nodiscard]] bool healthy() const;
+  /// It has a leader, and all its copies keep up.
+  [[nodiscard]] bool copies_current() const;
 };
 
 struct NodeState {
@@ -53,7 +55,8 @@ struct Survey {
   std::vector<NodeState> nodes;
   std::vector<ShardState> shards;
 
-  [[nodiscard]] bool healthy() const;
+  /// Every node is up, and that holds for every shard. It says nothing of the work that they owe.
+  [[nodiscard]] bool copies_current() const;
 };
 
 /// A node's status, or why it gave none.

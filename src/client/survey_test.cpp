@@ -22,7 +22,7 @@ Survey one_shard(std::uint32_t copies) {
 }
 
 TEST(Survey, AnyOfThreeCurrentCopiesMayRestart) {
-  EXPECT_TRUE(one_shard(3).healthy());
+  EXPECT_TRUE(one_shard(3).copies_current());
   EXPECT_THAT(restart_risks(one_shard(3)), Each(safe));
 }
 
@@ -31,7 +31,7 @@ TEST(Survey, WithOneCopyOutOnlyThatOneMayRestart) {
   survey.shards[0].copies[2].status->role = "recovering";
   survey.shards[0].copies[0].status->current_copies = 2;
   const std::string risk = "the copy of shard 0 on n2 is recovering";
-  EXPECT_FALSE(survey.healthy());
+  EXPECT_FALSE(survey.copies_current());
   EXPECT_THAT(restart_risks(survey), ElementsAre(risk, risk, safe));
 }
 

@@ -1,1 +1,1 @@
-tagwarden_library(metrics USES tw_report tw_shard ${PROMETHEUS_LIBRARY})
+tagwarden_library(metrics USES tw_health tw_report tw_shard ${PROMETHEUS_LIBRARY})

@@ -11,6 +11,7 @@ void combine(Counts& left, const Counts& right, Operation operation) {
   for (const BudgetCounts& from : right.budgets) {
     BudgetCounts& into = row(left.budgets, from.id);
     each(into.lags, from.lags);
+    into.owed = operation(into.owed, from.owed);
     into.on_time = operation(into.on_time, from.on_time);
     into.lag_seconds = operation(into.lag_seconds, from.lag_seconds);
   }

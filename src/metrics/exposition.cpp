@@ -6,6 +6,8 @@
 
 #include "audit/listing.hpp"
 #include "base/units.hpp"
+#include "health/schedule.hpp"
+#include "health/verdict.hpp"
 #include "report/spans.hpp"
 #include "skew/text.hpp"
 
@@ -47,6 +49,7 @@ class Exposition {
 void expose(Exposition& out, const Legend::NamedBudget& budget, const BudgetCounts& counts) {
   const Labels labels{{"budget", budget.name}};
   out.gauge("budget_seconds", "The budget's limit.", labels, in_seconds(budget.within));
+  out.counter("owed_total", "Work that was released, or is past its budget and is not.", labels, counts.owed);
   out.counter("on_time_total", "Releases within their budget.", labels, counts.on_time);
   auto& histogram =
       out.series("lag_seconds", "From a tag to the release of its work.", MetricType::Histogram, labels)
@@ -96,7 +99,8 @@ void expose_leader(Exposition& out, const Labels& shard, const protocol::ShardSt
   }
 }
 
-void expose(Exposition& out, const NodeFacts& node, const ShardSpec& spec, const Figures& figures) {
+void expose(Exposition& out, const NodeFacts& node, const Legend& legend, const ShardSpec& spec,
+            const Figures& figures) {
   const Labels shard{{"shard", std::to_string(spec.id)}};
   const auto found = figures.copies.find(spec.id);
   const protocol::ShardStatus* status = found == figures.copies.end() ? nullptr : &found->second;
@@ -106,6 +110,10 @@ void expose(Exposition& out, const NodeFacts& node, const ShardSpec& spec, const
   out.gauge("shard_leader", "1 on the node that serves as leader.", shard, status && status->serving);
   out.gauge("shard_halted", "1 if this copy has stopped for good.", shard,
             status && status->role == "halted");
+  for (const auto& [budget, rate] : health::scheduled_per_second(spec)) {
+    out.gauge("shard_scheduled_per_second", "Releases that timers call for.",
+              {shard.front(), {"budget", legend.budgets.at(budget).name}}, rate);
+  }
   if (status == nullptr) return;
   out.gauge("shard_term", "It rises with each election.", shard, status->term);
   out.gauge("shard_stored_bytes", "The size of this copy's log.", shard, status->stored_bytes);
@@ -139,6 +147,18 @@ void expose_clock(Exposition& out, const Figures& figures) {
   out.gauge("clock_skew_bound_seconds", "The most by which that may be wrong.", {}, in_seconds(offset.bound));
 }
 
+void expose(Exposition& out, const health::Verdict& verdict) {
+  out.gauge("healthy", "1 if this node finds no trouble with its copies.", {}, verdict.healthy());
+  std::set<std::pair<health::Kind, ShardId>> troubles;
+  for (const health::Trouble& trouble : verdict.troubles) {
+    for (const ShardId shard : trouble.shards) troubles.emplace(trouble.kind, shard);
+  }
+  for (const auto& [kind, shard] : troubles) {
+    out.gauge("trouble", "1 while the shard has this kind of trouble.",
+              {{"shard", std::to_string(shard)}, {"kind", std::string{health::to_text(kind)}}}, 1);
+  }
+}
+
 void expose(Exposition& out, const shard::Counters& traffic) {
   for (const auto& [kind, bytes] : {std::pair{"data", traffic.data_bytes},
                                     {"progress", traffic.progress_bytes},
@@ -156,7 +176,8 @@ std::string exposition(const NodeFacts& node, const Legend& legend, const std::v
   Exposition out{node};
   for (const BudgetCounts& counts : figures.counts.budgets) expose(out, legend.budgets.at(counts.id), counts);
   for (const ClassCounts& counts : figures.counts.classes) expose(out, legend.classes.at(counts.id), counts);
-  for (const ShardSpec& spec : shards) expose(out, node, spec, figures);
+  for (const ShardSpec& spec : shards) expose(out, node, legend, spec, figures);
+  expose(out, health::judge_own(node.id, shards, figures.copies));
   expose_quarantines(out, legend, shards, figures);
   expose_clock(out, figures);
   expose(out, figures.traffic);

@@ -3,7 +3,7 @@
 namespace tw::metrics {
 
 void Recorder::add(const ShardSpec& shard) {
-  std::vector<Row>& rows = rows_[shard.id];
+  std::vector<Row>& rows = shards_.emplace(shard.id, Shard{{legend_, shard}}).first->second.rows;
   for (const FederateSpec& federate : shard.federates) {
     rows.push_back({federate.budget, legend_.class_of(shard, federate)});
     // A series that exists from the start shows its first rise.
@@ -15,16 +15,28 @@ void Recorder::add(const ShardSpec& shard) {
     budget_rows_[counts_.budgets[place].id] = place;
 }
 
+void Recorder::reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind) {
+  shards_.at(shard.id).tally.review(now, behind, [this](std::uint32_t budget, std::uint64_t missed) {
+    counts_.budgets[budget_rows_[budget]].owed += missed;
+  });
+}
+
+protocol::ShardStatus Recorder::complete(ShardId shard, protocol::ShardStatus status, Time now) {
+  shards_.at(shard).tally.describe(status, node_, now);
+  return status;
+}
+
 void Recorder::publish(Duration now, const shard::Counters& traffic,
                        const std::function<protocol::ShardStatus(ShardId)>& status_of) {
   const std::unique_lock lock{mutex_, std::try_to_lock};
   if (!lock) return;
+  if (now >= next_census_) {
+    next_census_ = now + std::chrono::seconds{1};
+    for (const auto& [shard, kept] : shards_) published_.copies[shard] = status_of(shard);
+  }
   published_.counts = counts_;
   published_.traffic = traffic;
   published_at_ = now;
-  if (now < next_census_) return;
-  next_census_ = now + std::chrono::seconds{1};
-  for (const auto& [shard, rows] : rows_) published_.copies[shard] = status_of(shard);
 }
 
 void Recorder::add_to(Figures& figures, Duration now) const {

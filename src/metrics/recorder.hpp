@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/units.hpp"
+#include "health/tally.hpp"
 #include "metrics/counts.hpp"
 #include "model/legend.hpp"
 #include "protocol/client_messages.hpp"
@@ -27,21 +28,30 @@ class Recorder {
   /// A worker that has published nothing for this long is stuck. An idle one still wakes once a second.
   static constexpr Duration patience = std::chrono::seconds{3};
 
-  /// `legend` outlives this. All times are monotonic.
-  Recorder(const Legend& legend, Duration now) : legend_(legend), published_at_(now) {}
+  /// `legend` outlives this. A `Duration now` is monotonic, and a `Time now` is the shards' own.
+  Recorder(const Legend& legend, NodeId node, Duration now)
+      : legend_(legend), node_(node), published_at_(now) {}
 
-  /// Before anything is counted.
+  /// Before anything is counted. `shard` outlives this.
   void add(const ShardSpec& shard);
 
-  void released(const ShardSpec& shard, std::uint32_t federate, Duration lag) {
-    const Row row = row_of(shard, federate);
-    BudgetCounts& counts = counts_.budgets[budget_rows_[row.budget]];
+  void began_to_serve(const ShardSpec& shard, Time now) { shards_.at(shard.id).tally.begin(now); }
+  void released(const ShardSpec& shard, std::uint32_t federate, Time tag, Duration lag) {
+    Shard& kept = shards_.find(shard.id)->second;
+    const std::uint32_t budget = kept.rows[federate].budget;
+    BudgetCounts& counts = counts_.budgets[budget_rows_[budget]];
     ++counts.lags.at(std::ranges::lower_bound(protocol::lag_bounds, lag) - protocol::lag_bounds.begin());
-    counts.on_time += lag <= legend_.budgets[row.budget].within ? 1 : 0;
     counts.lag_seconds += in_seconds(std::max(lag, Duration{}));
+    if (!kept.tally.released(federate, tag, lag)) return;
+    ++counts.owed;
+    counts.on_time += lag <= legend_.budgets[budget].within ? 1 : 0;
   }
+  /// Counts the work that is past its budget, and not released, as missed.
+  void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind);
+  /// Adds the copy's standing.
+  protocol::ShardStatus complete(ShardId shard, protocol::ShardStatus status, Time now);
   ClassCounts& of_class(const ShardSpec& shard, std::uint32_t federate) {
-    return row(counts_.classes, row_of(shard, federate).federate_class);
+    return row(counts_.classes, shards_.find(shard.id)->second.rows[federate].federate_class);
   }
 
   /// It asks for statuses only once a second, since each costs a pass over the shard's federates.
@@ -57,12 +67,14 @@ class Recorder {
     std::uint32_t federate_class = 0;
   };
 
-  [[nodiscard]] Row row_of(const ShardSpec& shard, std::uint32_t federate) const {
-    return rows_.find(shard.id)->second[federate];
-  }
+  struct Shard {
+    health::Tally tally;
+    std::vector<Row> rows;  // By federate.
+  };
 
   const Legend& legend_;
-  std::map<ShardId, std::vector<Row>> rows_;
+  NodeId node_;
+  std::map<ShardId, Shard> shards_;
   std::vector<std::uint32_t> budget_rows_;  // Each budget's position in `counts_`.
   Counts counts_;
   Duration next_census_ = Duration::min();

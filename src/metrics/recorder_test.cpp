@@ -36,14 +36,14 @@ class RecorderTest : public testing::Test {
   Plan plan_ = plan_of({"zone", "guard[0]", "guard[1]"});
   const ShardSpec& shard_ = plan_.shards[0];
   Legend legend_ = make_legend(plan_);
-  Recorder recorder_{legend_, {}};
+  Recorder recorder_{legend_, 0, {}};
   protocol::ShardStatus status_{.serving = true, .quarantined = {{.federate = 2}}};
   int censuses_ = 0;
 };
 
 TEST_F(RecorderTest, ALagAtTheLimitIsOnTime) {
   for (const Duration lag : std::to_array<Duration>({40ms, 40ms + 1ns, 1h}))
-    recorder_.released(shard_, 1, lag);
+    recorder_.released(shard_, 1, 0s, lag);
   const std::string metrics = text(read(0s, 0s));
   EXPECT_THAT(metrics, HasSubstr("on_time_total{federation=\"f\",node=\"n\",budget=\"avoid\"} 1\n"));
   EXPECT_THAT(metrics, HasSubstr("le=\"0.04\"} 1\n"));
@@ -70,8 +70,8 @@ TEST_F(RecorderTest, AStuckWorkerIsNotTakenForALeader) {
 
 TEST_F(RecorderTest, QuantilesAreInterpolated) {
   EXPECT_EQ(quantile(read(0s, 0s).counts.budgets.at(0), 0.5), std::nullopt);
-  for (int i = 0; i < 4; ++i) recorder_.released(shard_, 0, 25ms);
-  recorder_.released(shard_, 0, 1h);
+  for (int i = 0; i < 4; ++i) recorder_.released(shard_, 0, 0s, 25ms);
+  recorder_.released(shard_, 0, 0s, 1h);
   const BudgetCounts counts = read(1s, 1s).counts.budgets.at(0);
   EXPECT_EQ(quantile(counts, 0.4), 25ms);
   EXPECT_EQ(quantile(counts, 0.999), 10s);

@@ -20,6 +20,14 @@ struct Legend {
   std::vector<NamedBudget> budgets;  // As in Plan::budgets.
   std::vector<std::string> classes;  // Sorted.
   bool by_type = false;
+  static constexpr std::size_t format_1_fields = 3;
+  std::vector<Duration> planned_waits;  // By class.
+
+  /// The longest that the federation file lets any ancestor of the class keep it waiting: by a finite
+  /// maxwait, or as a stamped port that seldom announces its silence.
+  [[nodiscard]] Duration planned_wait(std::uint32_t federate_class) const {
+    return planned_waits.empty() ? Duration{} : planned_waits[federate_class];
+  }
 
   /// The federate's position in `classes`.
   [[nodiscard]] std::uint32_t class_of(const ShardSpec& shard, const FederateSpec& federate) const;

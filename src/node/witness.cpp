@@ -12,7 +12,7 @@ void Witness::start() {
 
 void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag) {
   const Time now = clock_.unskewed();
-  recorder_.released(shard, federate, now - tag.time);
+  recorder_.released(shard, federate, tag.time, now - tag.time);
   if (!releases_) return;
   try {
     releases_->record({shard.id, federate, tag.time, now});
@@ -36,6 +36,7 @@ void Witness::overran(const ShardSpec& shard, const history::Overrun& overrun) {
 
 void Witness::serving(const ShardSpec& shard, bool serving) {
   spdlog::info("{} shard {}", serving ? "leads" : "no longer leads", shard.id);
+  if (serving) recorder_.began_to_serve(shard, clock_.local());
   around_.overseer.shard_serving(shard.id, serving);
 }
 

@@ -25,6 +25,9 @@ class Witness final : public shard::Observer {
   void timed_out(const ShardSpec& shard, const history::Timeout& timeout) override;
   void tardy(const ShardSpec& shard, const history::Tardy& tardy) override;
   void overran(const ShardSpec& shard, const history::Overrun& overrun) override;
+  void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind) override {
+    recorder_.reviewed(shard, now, behind);
+  }
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
   void quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) override;
@@ -39,7 +42,7 @@ class Witness final : public shard::Observer {
   os::SystemClock& clock_;
   OnHalted on_halted_;
   std::optional<report::ReleaseScribe> releases_;
-  metrics::Recorder recorder_{around_.legend, net::monotonic()};
+  metrics::Recorder recorder_{around_.legend, around_.station.node, net::monotonic()};
 };
 
 }  // namespace tw::node

@@ -64,7 +64,7 @@ std::future<std::map<ShardId, protocol::ShardStatus>> WorkerThread::ask_status(b
   auto future = answer->get_future();
   loop_.post([this, brief, answer] {
     std::map<ShardId, protocol::ShardStatus> all;
-    for (const auto& [id, copy] : copies_.all()) all[id] = worker_->status(id, brief);
+    for (const auto& [id, copy] : copies_.all()) all[id] = status(id, brief);
     answer->set_value(std::move(all));
   });
   return future;
@@ -201,10 +201,14 @@ void WorkerThread::loop() {
   }
 }
 
+protocol::ShardStatus WorkerThread::status(ShardId shard, bool brief) {
+  return witness_.recorder().complete(shard, worker_->status(shard, brief), clock_.local());
+}
+
 void WorkerThread::publish_counters() {
   if (const std::unique_lock lock{counters_mutex_, std::try_to_lock}) counters_ = worker_->counters();
   witness_.recorder().publish(net::monotonic(), worker_->counters(),
-                              [this](ShardId id) { return worker_->status(id, false); });
+                              [this](ShardId id) { return status(id, false); });
 }
 
 void WorkerThread::on_peer_frame(WorkerAddress from, ByteView frame) {

@@ -47,6 +47,7 @@ class WorkerThread final : net::Receiver {
   void loop();
   void restart_damaged_copies();
   void heed_verdicts();
+  protocol::ShardStatus status(ShardId shard, bool brief);
   void publish_counters();
   void on_halted(const ShardSpec& shard, const std::string& reason);
 

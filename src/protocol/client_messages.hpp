@@ -10,6 +10,7 @@
 
 #include "history/notes.hpp"
 #include "protocol/explanation.hpp"
+#include "protocol/standing.hpp"
 #include "skew/clock_watch.hpp"
 
 namespace tw::protocol {
@@ -195,6 +196,8 @@ struct ShardStatus {
   std::uint64_t quota_bytes = 0;
   bool disk_full = false;
   std::vector<NodeId> behind;  // As a leader sees it: the copies that are not current.
+  std::string damage;          // What is wrong with its log, until that is repaired.
+  Standing standing;
   // The rest is filled in by a leader that has finished recovering.
   bool serving = false;
   Time now{};
@@ -215,6 +218,10 @@ struct ShardStatus {
   Time bound = Time::min();       // After a power cut, no earlier tag is timed out.
   std::vector<Backlog> backlogs;  // The longest few.
   std::vector<ShardId> unheard;   // Senders' shards that are out of touch.
+  Duration log_ahead{};           // How far past the clock it has already run.
+  std::optional<WindowCut> window_cut;
+  std::optional<PortAhead> port_ahead;
+  Duration unreleased_for{};  // How long its oldest work has waited for a commit.
   // Since this leader took over.
   std::uint64_t timeouts = 0;
   std::uint64_t tardy = 0;

@@ -21,6 +21,7 @@ inline constexpr std::size_t overrun_cause_count = 4;
 struct BudgetCounts {
   std::uint32_t id = 0;  // In Legend::budgets.
   std::array<std::uint64_t, lag_bounds.size() + 1> lags{};
+  std::uint64_t owed = 0;  // Each piece of work once: when it is released, or found overdue.
   std::uint64_t on_time = 0;
   double lag_seconds = 0;  // Their sum.
 };

@@ -24,6 +24,14 @@ std::size_t CommitGate::seal(order::News news, Time now, Time furthest, bool sub
   return size;
 }
 
+Time CommitGate::waiting_since() const {
+  const auto oldest =
+      std::ranges::find_if(waiting_, [](const Cleared& each) { return each.batch != nullptr; });
+  if (oldest == waiting_.end()) return forever;
+  ByteView batch = *oldest->batch;
+  return history::take_header(batch).sealed;
+}
+
 std::optional<CommitGate::Cleared> CommitGate::take_cleared() {
   if (waiting_.empty() || waiting_.front().index > consensus_.held() ||
       waiting_.front().needs > consensus_.committed())

@@ -40,6 +40,8 @@ class CommitGate {
   [[nodiscard]] std::size_t uncommitted_bytes() const { return uncommitted_bytes_ + batch_.size(); }
   [[nodiscard]] bool has_unsealed() const { return !batch_.empty() || !actions_.empty(); }
   [[nodiscard]] bool has_actions() const { return !actions_.empty(); }
+  /// When the oldest batch that may not leave yet was sealed; `forever` if there is none.
+  [[nodiscard]] Time waiting_since() const;
 
   /// Runs `action` once everything logged so far is committed. If this leader is deposed first, never.
   void after_commit(std::function<void()> action) { actions_.push_back(std::move(action)); }

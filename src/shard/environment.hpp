@@ -4,11 +4,13 @@
 
 #include <boost/pfr/core.hpp>
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "base/ids.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
+#include "protocol/standing.hpp"
 #include "skew/clock_watch.hpp"
 
 namespace tw::shard {
@@ -58,6 +60,9 @@ class Observer {
   virtual void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/) {}
   virtual void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/) {}
   virtual void overran(const ShardSpec& /*shard*/, const history::Overrun& /*overrun*/) {}
+  /// A leader was asked for its full status. These are all its federates that are behind.
+  virtual void reviewed(const ShardSpec& /*shard*/, Time /*now*/,
+                        std::span<const protocol::Owing> /*behind*/) {}
   /// This copy began to serve as leader, or ceased to.
   virtual void serving(const ShardSpec& /*shard*/, bool /*serving*/) {}
   /// A federate's request to stop the federation was committed.

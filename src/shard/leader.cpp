@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
 #include "shard/explain.hpp"
+#include "shard/owed_work.hpp"
 
 namespace tw::shard {
 namespace {
@@ -316,6 +317,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.hold = hold();
   status.bound = parts_.tables.lease.bound;
   status.backlogs = backlogs();
+  status.window_cut = seat_.trimmer.window_cut();
   for (const InboundLinkSpec& link : seat_.spec.inbound) {
     if (!links_.hears(link.from)) status.unheard.push_back(link.from);
   }
@@ -327,6 +329,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
                    parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
                    subscriptions_.sent(last_active_);
   take_census(parts_, status);
+  review_owed_work(parts_, sinks_, status);
 }
 
 std::optional<protocol::FederateStatus> Leader::explain(const protocol::Explain& asked) {

@@ -45,7 +45,7 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
-  if (spec.budget != none && !effect.tardy)
+  if (spec.budget != none && !effect.tardy && !stuck_at(effect.federate))
     parts_.observer.released(parts_.spec, effect.federate, effect.tag);
   const auto failure = order::attempt(spec.id, sink, [&] {
     if (!sink)
@@ -73,7 +73,7 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
     history::scan_batch(*entry.payload, [&](const history::Effect& other) {
       if (other.federate == effect.federate && other.payload.data() < effect.payload.data()) ++cursor.taken;
     });
-    retries_[effect.federate] = {cursor, now + retry_delay};
+    retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
   };
   Observer& observer = parts_.observer;
   history::scan_batch(
@@ -108,8 +108,10 @@ Duration SinkFeed::feed_one(std::uint32_t sink, Retry& retry, Duration now) {
       if (effect.federate != sink || seen++ != retry.cursor.taken) return;
       if (deliver(effect)) {
         ++retry.cursor.taken;
+        retry.failed_tag.reset();
       } else {
         retry.at = now + retry_delay;
+        retry.failed_tag = effect.tag.time;
       }
     });
     if (now >= retry.at) retry.cursor = {entry->index + 1};
@@ -133,6 +135,11 @@ Duration SinkFeed::poll(Duration now) {
   std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
   record_progress();
   return wake;
+}
+
+std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
+  const auto found = retries_.find(sink);
+  return found == retries_.end() ? std::nullopt : found->second.failed_tag;
 }
 
 void SinkFeed::record_progress() {

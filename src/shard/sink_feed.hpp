@@ -21,11 +21,14 @@ class SinkFeed {
 
   /// Returns when to call it again.
   Duration poll(Duration now);
+  /// The tag time of the message that the sink has failed on, until it succeeds.
+  [[nodiscard]] std::optional<Time> stuck_at(std::uint32_t sink) const;
 
  private:
   struct Retry {
     history::Cursor cursor;  // Counting that sink's messages only.
     Duration at{};
+    std::optional<Time> failed_tag;
   };
 
   void feed_all(const storage::Entry& entry, Duration now);

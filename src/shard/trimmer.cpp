@@ -16,6 +16,8 @@ constexpr std::uint64_t most_per_free_byte = 8;
 constexpr std::uint64_t work_in_flight = std::uint64_t{128} << 20U;
 /// About five seconds, which a disk that is only slow does not take over a page of incidents.
 constexpr std::uint64_t most_trims_held_up = 20;
+/// At most, in a shard that has work.
+constexpr Duration between_rounds = std::chrono::seconds{2};
 
 }  // namespace
 
@@ -49,6 +51,20 @@ std::string Trimmer::describe_quota() const {
       quota() < spec_.retention.quota_bytes ? ", lowered because the disk is nearly full" : "");
 }
 
+void Trimmer::watch_window(bool pressed, Index unwanted_before, Time now) {
+  const Duration wanted = spec_.retention.replay_window;
+  if (!whole_since_) whole_since_ = now;
+  const Duration held = std::max(now - *whole_since_, Duration{});
+  if (unwanted_before > std::max({aged_ + 1, cut_before_, log_.first()})) {
+    cut_before_ = unwanted_before;
+    whole_since_ = now;
+    window_cut_ = {wanted, std::min(held, wanted)};
+  } else if (window_cut_ && (held >= wanted || (!pressed && held > 2 * window_cut_->held + between_rounds))) {
+    // The next cut is long in coming, so the log has found room.
+    window_cut_.reset();
+  }
+}
+
 void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
   if (round.done.checkpoint != checkpoint_)
     has_backlog_ = round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint);
@@ -63,6 +79,7 @@ void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
   const bool stuck = trims_held_up_ >= most_trims_held_up && at_quota();
   const Index unwanted_before =
       std::min({round.done.checkpoint, pressed ? log_.last() : aged, stuck ? log_.last() : unkept_from});
+  watch_window(pressed, unwanted_before, now);
   log_.trim_before(std::min(round.needed_from(), unwanted_before));
   // What still pins old entries keeps its own records, not the whole stream.
   if (unwanted_before <= std::max(round.needed_from(), thinned_before_)) return;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "history/bookmarks.hpp"
+#include "protocol/standing.hpp"
 #include "shard/round.hpp"
 
 namespace tw::shard {
@@ -22,6 +23,8 @@ class Trimmer {
   [[nodiscard]] std::string describe_quota() const;
   /// If not, the log may lack entries that the replay window still covers.
   [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
+  /// Set for as long as the lack of room keeps cutting into the replay window.
+  [[nodiscard]] const std::optional<protocol::WindowCut>& window_cut() const { return window_cut_; }
 
  private:
   struct Mark {
@@ -32,6 +35,7 @@ class Trimmer {
   /// The first entry that the replay window still covers.
   Index window_start(Time now);
   [[nodiscard]] std::uint64_t room(std::uint64_t reserved) const;
+  void watch_window(bool pressed, Index unwanted_before, Time now);
 
   const ShardSpec& spec_;
   storage::Log& log_;
@@ -42,6 +46,9 @@ class Trimmer {
   Index unkept_from_ = 0;
   std::uint64_t trims_held_up_ = 0;
   Index checkpoint_ = 0;
+  Index cut_before_ = 0;
+  std::optional<Time> whole_since_;  // The last cut, or else the first trim.
+  std::optional<protocol::WindowCut> window_cut_;
   bool has_backlog_ = false;  // Something still needs entries from before the previous round.
 };
 

@@ -1,7 +1,5 @@
 #include "web/live.hpp"
 
-#include <fmt/core.h>
-
 #include "base/units.hpp"
 #include "report/lags.hpp"
 #include "report/spans.hpp"
@@ -22,7 +20,9 @@ Json lag_json(const metrics::BudgetCounts& counts, double share) {
   return lag ? Json(rounded(in_ms(*lag))) : Json();
 }
 
-std::uint64_t misses(const metrics::BudgetCounts& counts) { return total(counts.lags) - counts.on_time; }
+std::uint64_t misses(const metrics::BudgetCounts& counts) {
+  return counts.owed - std::min(counts.owed, counts.on_time);
+}
 
 double per_second(std::uint64_t count, const Trend::Round& round) {
   if (round.until <= round.from) return 0;
@@ -36,35 +36,27 @@ struct NodeSummary {
   Duration lag{};
   Index backlog = 0;
   double quota_used = 0;
-  std::vector<std::string> troubles;
+  const health::Trouble* trouble = nullptr;
 
   void add(const client::Survey& survey, ShardId id, const client::CopyState& copy) {
     const client::ShardState& shard = survey.shards[id];
     ++copies;
-    if (survey.nodes[copy.node].failure) return;
-    if (auto trouble = client::trouble_of(survey, id, copy)) troubles.push_back(std::move(*trouble));
     if (!copy.status) return;
     const protocol::ShardStatus& status = *copy.status;
     quota_used =
         std::max(quota_used, static_cast<double>(status.stored_bytes) /
                                  static_cast<double>(std::max<std::uint64_t>(status.quota_bytes, 1)));
-    if (client::lacks_room(status)) troubles.push_back(fmt::format("shard {} is out of room", id));
-    if (shard.leader() == nullptr) troubles.push_back(fmt::format("shard {} has no leader", id));
     if (shard.leader() != &copy) return;
     ++leads;
     federates += shard.federates;
     lag = std::max(lag, status.lag);
     for (const protocol::Backlog& reader : status.backlogs) backlog = std::max(backlog, reader.entries);
-    if (!status.quarantined.empty()) {
-      troubles.push_back(fmt::format("{} of shard {} in quarantine: {}", status.quarantined.size(), id,
-                                     status.quarantined.front().reason));
-    }
   }
 };
 
 }  // namespace
 
-Json budgets_json(const Trend& trend) {
+Json budgets_json(const Trend& trend, const health::Verdict& verdict) {
   const Trend::Round recent = trend.recent(recent_span);
   std::vector<metrics::BudgetCounts> shown = recent.counts.budgets;
   for (const metrics::BudgetCounts& counts : trend.totals().budgets) metrics::row(shown, counts.id);
@@ -82,7 +74,12 @@ Json budgets_json(const Trend& trend) {
       rounds.push_back(
           {rounded(in_seconds(round.until)), lag_json(then, 0.5), lag_json(then, 0.999), misses(then)});
     }
+    const auto standing = std::ranges::find(verdict.budgets, counts.id, &protocol::BudgetStanding::id);
+    const bool known = standing != verdict.budgets.end();
     all.push_back({{"id", counts.id},
+                   {"owed", counts.owed},
+                   {"overdue", known ? standing->overdue : 0},
+                   {"missed", known && !standing->keeps_missing.empty()},
                    {"released", total(counts.lags)},
                    {"on_time", counts.on_time},
                    {"per_second", per_second(total(counts.lags), recent)},
@@ -104,11 +101,16 @@ Json classes_json(const Trend& trend) {
   return all;
 }
 
-Json nodes_json(const client::Survey& survey, const Trend& trend) {
+Json nodes_json(const client::Survey& survey, const Trend& trend, const health::Verdict& verdict) {
   std::vector<NodeSummary> summaries(survey.nodes.size());
   for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
     for (const client::CopyState& copy : survey.shards[shard].copies)
       summaries[copy.node].add(survey, shard, copy);
+  }
+  for (const health::Trouble& trouble : verdict.troubles) {
+    for (const NodeId node : trouble.nodes) {
+      if (summaries[node].trouble == nullptr) summaries[node].trouble = &trouble;
+    }
   }
   const auto clocks = client::clocks(survey);
   const auto risks = client::restart_risks(survey);
@@ -120,14 +122,12 @@ Json nodes_json(const client::Survey& survey, const Trend& trend) {
       all.push_back({{"state", "down"}, {"note", *node.failure}});
       continue;
     }
-    NodeSummary& summary = summaries[id];
+    const NodeSummary& summary = summaries[id];
     const protocol::ClockStatus clock = clocks[id].value_or(protocol::ClockStatus{});
-    if (clock.far_off) summary.troubles.emplace_back("its clock is far off, so it does no work");
-    if (!clock.alarms.empty()) summary.troubles.emplace_back("its clock is past max_skew from a peer's");
     const history::Offset offset = clock.bearing.offset;
     const char* state = node.drained ? "drained" : "up";
-    all.push_back({{"state", summary.troubles.empty() ? state : "troubled"},
-                   {"note", summary.troubles.empty() ? "" : summary.troubles.front()},
+    all.push_back({{"state", summary.trouble == nullptr ? state : "troubled"},
+                   {"note", summary.trouble == nullptr ? "" : summary.trouble->text},
                    {"restart_risk", risks[id].value_or("")},
                    {"leads", summary.leads},
                    {"copies", summary.copies},

@@ -1,5 +1,7 @@
 #include "web/trend.hpp"
 
+#include <cmath>
+
 #include "base/units.hpp"
 #include "report/spans.hpp"
 
@@ -19,6 +21,11 @@ void Trend::add(NodeId node, const protocol::Reading& reading, Time now) {
   last.sent_per_second = static_cast<double>(sent) / in_seconds(now - last.sent_at);
   last.sent_bytes = reading.sent_bytes;
   last.sent_at = now;
+}
+
+void Trend::add_missed(std::uint32_t budget, double per_second, Time now) {
+  const double seconds = in_seconds(std::max(now - open_.from, Duration{}));
+  metrics::row(open_.counts.budgets, budget).owed += std::llround(per_second * seconds);
 }
 
 void Trend::end_round(Time now) {

@@ -21,6 +21,8 @@ class Trend {
   Trend(std::size_t nodes, Time now) : nodes_(nodes), open_{.from = now} {}
 
   void add(NodeId node, const protocol::Reading& reading, Time now);
+  /// Work that no node counts, since its shard has had no leader in the open round.
+  void add_missed(std::uint32_t budget, double per_second, Time now);
   void end_round(Time now);
 
   [[nodiscard]] const std::deque<Round>& rounds() const { return rounds_; }

@@ -2,6 +2,7 @@
 
 #include "base/json.hpp"
 #include "base/units.hpp"
+#include "health/schedule.hpp"
 #include "operate/why.hpp"
 #include "web/live.hpp"
 #include "web/outline.hpp"
@@ -10,6 +11,8 @@ namespace tw::web {
 namespace {
 
 constexpr const char* json_type = "application/json";
+/// Besides the round. A node that does not answer is given up on well within this.
+constexpr Duration oldest_reading = std::chrono::seconds{4};
 
 Response reply(const Json& json) { return {.body = json_line(json), .type = json_type}; }
 
@@ -62,18 +65,30 @@ bool Watch::on_reading(NodeId node, protocol::Reading reading) {
     more = more || news.more;
   }
   answers_[node] = std::move(reading.status);
-  heard_of_.insert(node);
+  heard_of_[node] = client::steady_now();
   return more;
 }
 
 void Watch::on_failure(NodeId node, const std::string& cause) {
   answers_[node] = cause;
-  heard_of_.insert(node);
+  heard_of_[node] = client::steady_now();
 }
 
 void Watch::on_round() {
-  trend_.end_round(site_.now());
   update_survey();
+  const Time now = site_.now();
+  for (const ShardSpec& shard : plan_.shards) {
+    if (heard_of_.size() < survey_.nodes.size() || survey_.shards[shard.id].leader() != nullptr) continue;
+    for (const auto& [budget, rate] : health::scheduled_per_second(shard))
+      trend_.add_missed(budget, rate, now);
+  }
+  trend_.end_round(now);
+}
+
+/// If this thread or its host has stood still, what it last heard says nothing of the present.
+std::size_t Watch::nodes_lately_heard_of() const {
+  const client::Instant oldest = client::steady_now() - poller_.round() - oldest_reading;
+  return std::ranges::count_if(heard_of_, [oldest](const auto& node) { return node.second >= oldest; });
 }
 
 void Watch::update_survey() { client::take_answers(survey_, std::exchange(answers_, {})); }
@@ -87,18 +102,23 @@ void Watch::regroup() {
 }
 
 Json Watch::live() {
-  if (heard_of_.size() < survey_.nodes.size()) return {{"ready", false}, {"nodes_asked", heard_of_.size()}};
+  if (const std::size_t asked = nodes_lately_heard_of(); asked < survey_.nodes.size())
+    return {{"ready", false}, {"nodes_asked", asked}};
   update_survey();
   regroup();
+  const health::Verdict verdict = health::judge(survey_, [this](ShardId shard, std::uint32_t federate) {
+    return plan_.shards.at(shard).federates.at(federate).name;
+  });
   return {{"ready", true},
           {"now_s", in_seconds(site_.now())},
           {"round_s", in_seconds(poller_.round())},
           {"recent_s", in_seconds(recent_span)},
           {"measured", !trend_.rounds().empty()},
-          {"healthy", survey_.healthy()},
-          {"budgets", budgets_json(trend_)},
+          {"healthy", verdict.healthy()},
+          {"troubles", health::troubles_json(verdict, survey_)},
+          {"budgets", budgets_json(trend_, verdict)},
           {"classes", classes_json(trend_)},
-          {"nodes", nodes_json(survey_, trend_)},
+          {"nodes", nodes_json(survey_, trend_, verdict)},
           {"incidents", archive_.incidents()},
           {"incident_count", archive_.incident_count()},
           {"has_older", skipped_records_ || archive_.has_dropped()}};

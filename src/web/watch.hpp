@@ -33,6 +33,7 @@ class Watch final : Poller::Listener {
   void on_round() override;
 
   [[nodiscard]] client::Topology topology() const;
+  [[nodiscard]] std::size_t nodes_lately_heard_of() const;
   void update_survey();
   void regroup();
   Json live();
@@ -43,8 +44,8 @@ class Watch final : Poller::Listener {
   Legend legend_ = make_legend(plan_);
   client::Operator federation_;
   client::Survey survey_ = federation_.outline();
-  std::map<NodeId, client::NodeAnswer> answers_;  // Not in the survey yet.
-  std::set<NodeId> heard_of_;
+  std::map<NodeId, client::NodeAnswer> answers_;      // Not in the survey yet.
+  std::map<NodeId, client::Instant> heard_of_;        // When each last answered, or failed to.
   std::vector<std::map<ShardId, Index>> next_pages_;  // For each node's copies.
   Trend trend_;
   Archive archive_{plan_, graph_, legend_};

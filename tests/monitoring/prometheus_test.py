@@ -37,6 +37,10 @@ class PrometheusTest(Rig):
     def value(self, expression):
         return sum(value for _, value in self.query(expression))
 
+    def states_of_rules(self):
+        groups = json.loads(get(self.prometheus, "/api/v1/rules").text)["data"]["groups"]
+        return {rule["health"] for group in groups for rule in group["rules"]}
+
     def await_alert(self, name):
         return eventually(name, lambda: self.query(f'ALERTS{{alertname="Tagwarden{name}"}}'))[0][0]
 
@@ -74,16 +78,24 @@ class PrometheusTest(Rig):
             "count(count by (shard) (tagwarden_shard_copies))"))
 
         rules = (SHIPPED / "alerts.yml").read_text()
-        for name in sorted(set(re.findall(r"tagwarden_\w+", rules))):
+        for name in sorted(set(re.findall(r"tagwarden_\w+", rules)) - {"tagwarden_trouble"}):
             eventually(name, lambda: self.query(name))
-        groups = json.loads(get(self.prometheus, "/api/v1/rules").text)["data"]["groups"]
-        self.assertEqual({rule["health"] for rule in groups[0]["rules"]}, {"ok"})
+        eventually("every rule to run", lambda: self.states_of_rules() == {"ok"})
 
         nodes = Path(f"/proc/{up.pid}/task/{up.pid}/children").read_text().split()
         subprocess.run(["kill", "-STOP", nodes[0]], check=True)
         self.addCleanup(subprocess.run, ["kill", "-CONT", nodes[0]])
         self.await_alert("NodeDown")
         self.assertEqual(self.await_alert("CopyBehind")["federation"], "trial")
+
+    def test_a_stalled_sink_raises_the_verdicts_alerts(self):
+        self.keys.mkdir(parents=True)
+        (self.keys / "web-node0.pem").symlink_to("node-node0.pem")
+        self.up("--fault=at=1s,federates=drain,delay=1h")
+        self.start_prometheus()
+        self.assertEqual(self.await_alert("ShardBehind")["kind"], "overdue")
+        self.assertEqual(self.await_alert("BudgetMissed")["federation"], "trial")
+        self.assertEqual(self.await_alert("BudgetSlipping")["budget"], "beat")
 
     def test_promtool_accepts_the_metrics_whatever_the_name(self):
         self.up(name='a "b"\\\n')

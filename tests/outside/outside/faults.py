@@ -59,7 +59,7 @@ class Faults:
         time.sleep(self.dice.choice([0, 0.02, 0.1, 0.3, 1, 3]))
 
     def await_health(self) -> None:
-        wait_for("every copy to be current", self.patience_s, self.nodes.healthy)
+        wait_for("every copy to be current", self.patience_s, self.nodes.copies_current)
 
     def bounce(self, names: list[str], meanwhile: Callable[[], None] = lambda: None,
                how: signal.Signals | None = signal.SIGKILL) -> None:

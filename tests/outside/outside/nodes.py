@@ -103,8 +103,8 @@ class Nodes:
             process.kill()
             process.wait()
 
-    def healthy(self) -> bool:
-        return bool(self.target.ask("status").get("healthy"))
+    def copies_current(self) -> bool:
+        return bool(self.target.ask("status").get("copies_current"))
 
     def keep_logs(self, names: list[str]) -> None:
         """For `note_leases`, which takes too long to run while the nodes are down."""

@@ -1,4 +1,4 @@
-#include "operate/status_text.hpp"
+#include "health/status_text.hpp"
 
 #include <fmt/format.h>
 
@@ -7,12 +7,14 @@
 #include "base/text.hpp"
 #include "client/stop_tally.hpp"
 #include "operate/text.hpp"
-#include "skew/text.hpp"
 
-namespace tw::operate {
+namespace tw::health {
 namespace {
 
 using namespace std::chrono_literals;
+using operate::count_of;
+using operate::rough;
+using operate::rough_size;
 using Cells = std::vector<std::string>;
 
 /// Shorter waits are ordinary work.
@@ -65,11 +67,38 @@ std::string backlog_text(const protocol::ShardStatus& status) {
       longest.subscriber.empty() ? fmt::format("shard {}", longest.receiver) : longest.subscriber);
 }
 
+/// Troubles in a row that call for the same thing share its line.
+std::string troubles_text(const Verdict& verdict, std::size_t most) {
+  const std::vector<Trouble>& troubles = verdict.troubles;
+  std::string text = troubles.empty() ? "" : "\nTROUBLE\n";
+  const std::size_t shown = std::min(most, troubles.size());
+  for (std::size_t i = 0; i < shown; ++i) {
+    text += troubles[i].text + '\n';
+    if (i + 1 == shown || troubles[i + 1].advice != troubles[i].advice)
+      text += fmt::format("  To do: {}\n", troubles[i].advice);
+  }
+  if (shown < troubles.size())
+    text += fmt::format("and {} more; --all lists them\n", troubles.size() - shown);
+  return text;
+}
+
+std::string budgets_text(const Verdict& verdict, std::size_t most) {
+  Table table{{"BUDGET", "WITHIN", "OWED IN 10s", "ON TIME", "OVERDUE NOW"}};
+  for (const protocol::BudgetStanding& budget : verdict.budgets) {
+    // Rounded down, so that 100% means no miss.
+    const std::uint64_t hundredths = budget.owed == 0 ? 0 : budget.on_time * 10'000 / budget.owed;
+    table.add({budget.name, tw::to_text(budget.within), std::to_string(budget.owed),
+               budget.owed == 0 ? "-" : fmt::format("{}%", static_cast<double>(hundredths) / 100),
+               std::to_string(budget.overdue)},
+              Duration{budget.owed - budget.on_time + budget.overdue});
+  }
+  return table.text(most);
+}
+
 class Report {
  public:
-  Report(const client::Survey& survey,
-         const std::function<std::string(ShardId, std::uint32_t)>& federate_name)
-      : survey_(survey), federate_name_(federate_name), led_(survey.nodes.size()) {}
+  Report(const client::Survey& survey, const Verdict& verdict)
+      : survey_(survey), verdict_(verdict), led_(survey.nodes.size()) {}
 
   std::string text(std::size_t most) {
     for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) add_shard(shard);
@@ -78,10 +107,11 @@ class Report {
     for (NodeId node = 0; node < survey_.nodes.size(); ++node) add_node(node, risks[node], clocks[node]);
     const auto up = std::ranges::count_if(survey_.nodes, [](const auto& node) { return !node.failure; });
     return fmt::format("{}: {}\n{} of {} up, {} of {} led, {}\n", survey_.name,
-                       survey_.healthy() ? "healthy" : "NOT HEALTHY", up,
+                       verdict_.healthy() ? "healthy" : "NOT HEALTHY", up,
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
-           troubles_.text(most) + nodes_.text(most) + shards_.text(most) + waits_.text(most / 2);
+           troubles_text(verdict_, most) + budgets_text(verdict_, most) + nodes_.text(most) +
+           shards_.text(most) + waits_.text(most / 2);
   }
 
  private:
@@ -97,8 +127,6 @@ class Report {
           fmt::format("{} +/- {}", rough(-clock->bearing.offset.value), rough(clock->bearing.offset.bound));
       weight = std::chrono::abs(clock->bearing.offset.value);
     }
-    if (clock) add_alarms(id, *clock);
-    if (node.failure) troubles_.add({fmt::format("{} is UNREACHABLE: {}", name_of(id), *node.failure)}, 3s);
     weight += (risk ? 1h : 0h) + (node.drained ? 2h : 0h) + (node.failure ? 4h : 0h);
     const std::string up = node.drained ? "drained" : "up";
     nodes_.add(
@@ -107,36 +135,18 @@ class Report {
         weight);
   }
 
-  void add_alarms(NodeId node, const protocol::ClockStatus& clock) {
-    if (clock.far_off)
-      troubles_.add(
-          {fmt::format("CLOCK FAR OFF: {} does no work until its clock is set right", name_of(node))}, 2s);
-    for (const skew::PeerOffset& peer : clock.alarms) {
-      troubles_.add({fmt::format("CLOCK ALARM: {} is {} {}, past max_skew", name_of(peer.node),
-                                 skew::to_text(peer.offset), name_of(node))});
-    }
-  }
-
   void add_shard(ShardId id) {
     const client::ShardState& shard = survey_.shards[id];
     federates_ += shard.federates;
     std::vector<std::string> holders;
-    for (const client::CopyState& copy : shard.copies) {
-      const auto trouble = client::trouble_of(survey_, id, copy);
-      holders.push_back(name_of(copy.node) + (trouble ? "!" : ""));
-      if (trouble && !survey_.nodes[copy.node].failure) troubles_.add({*trouble}, 1s);
-      if (copy.status && client::lacks_room(*copy.status)) {
-        troubles_.add({fmt::format("the copy of shard {} on {} {}", id, name_of(copy.node),
-                                   copy.status->disk_full ? "has a FULL DISK" : "is AT ITS QUOTA")},
-                      2s);
-      }
-    }
+    holders.reserve(shard.copies.size());
+    for (const client::CopyState& copy : shard.copies)
+      holders.push_back(name_of(copy.node) + (client::trouble_of(survey_, id, copy) ? "!" : ""));
     Cells cells{std::to_string(id),
                 fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ",pinned" : ""),
                 std::to_string(shard.federates), fmt::format("{}", fmt::join(holders, ","))};
     const client::CopyState* leader = shard.leader();
     if (leader == nullptr) {
-      troubles_.add({fmt::format("shard {} has NO LEADER", id)}, 2s);
       cells.insert(cells.end(), {"NONE", "-", "-", "-", "-", "-"});
       return shards_.add(cells, forever);
     }
@@ -146,30 +156,25 @@ class Report {
     cells.insert(cells.end(),
                  {name_of(leader->node), rough(status.lag), std::to_string(status.timeouts),
                   std::to_string(status.tardy), rough_size(status.stored_bytes), backlog_text(status)});
-    shards_.add(cells, status.lag + (shard.healthy() ? 0h : 24h));
+    shards_.add(cells, status.lag + (troubled_.contains(id) ? 24h : 0h));
     add_holds(id, status);
   }
 
   void add_holds(ShardId id, const protocol::ShardStatus& status) {
-    if (status.stop) waits_.add({fmt::format("shard {} stops at {}", id, to_text(*status.stop))});
+    if (status.stop) waits_.add({fmt::format("shard {} stops at {}", id, tw::to_text(*status.stop))});
     for (const protocol::Wait& wait : status.waits) {
       const Duration waited = status.now - wait.tag.time;
       if (waited >= notable_wait)
         waits_.add({fmt::format("{}, for {}", client::describe(wait), rough(waited))}, waited);
     }
-    for (const history::Quarantine& quarantine : status.quarantined) {
-      troubles_.add({fmt::format("QUARANTINED: {} at {}: {}", federate_name_(id, quarantine.federate),
-                                 to_text(quarantine.tag), quarantine.reason)},
-                    2s);
-    }
   }
 
   const client::Survey& survey_;
-  const std::function<std::string(ShardId, std::uint32_t)>& federate_name_;
+  const Verdict& verdict_;
+  std::set<ShardId> troubled_ = verdict_.troubled_shards();
   std::vector<std::size_t> led_;  // By node.
   std::size_t leaders_ = 0;
   std::size_t federates_ = 0;
-  Table troubles_{{"TROUBLE"}};
   Table nodes_{{"NODE", "ADDRESS", "STATE", "UP FOR", "LEADS", "CLOCK", "SAFE TO RESTART"}};
   Table shards_{
       {"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "BACKLOG"}};
@@ -178,9 +183,8 @@ class Report {
 
 }  // namespace
 
-std::string status_text(const client::Survey& survey, std::size_t most,
-                        const std::function<std::string(ShardId, std::uint32_t)>& federate_name) {
-  return Report{survey, federate_name}.text(most);
+std::string status_text(const client::Survey& survey, const Verdict& verdict, std::size_t most) {
+  return Report{survey, verdict}.text(most);
 }
 
-}  // namespace tw::operate
+}  // namespace tw::health

@@ -1,25 +1,42 @@
-#include "client/status_json.hpp"
+#include "health/status_json.hpp"
 
 #include <fmt/core.h>
 
 #include "base/json.hpp"
 
-namespace tw::client {
+namespace tw::health {
 namespace {
 
+using client::CopyState;
+using client::ShardState;
+using client::Survey;
 using Json = nlohmann::ordered_json;
 
 class StatusJson {
  public:
-  StatusJson(Operator& federation, const Survey& survey)
-      : federation_(federation), survey_(survey), risks_(restart_risks(survey)), clocks_(clocks(survey)) {}
+  StatusJson(const Survey& survey, const Verdict& verdict, const FederateName& federate_name)
+      : survey_(survey),
+        verdict_(verdict),
+        federate_name_(federate_name),
+        risks_(restart_risks(survey)),
+        clocks_(clocks(survey)) {}
 
   Json json() {
     Json report{{"federation", survey_.name},
                 {"id", fmt::format("{:016x}", survey_.federation)},
-                {"healthy", survey_.healthy()},
+                {"healthy", verdict_.healthy()},
+                {"copies_current", survey_.copies_current()},
+                {"troubles", troubles_json(verdict_, survey_)},
+                {"budgets", Json::array()},
                 {"nodes", Json::array()},
                 {"shards", Json::array()}};
+    for (const protocol::BudgetStanding& budget : verdict_.budgets) {
+      report["budgets"].push_back({{"name", budget.name},
+                                   {"within_ns", budget.within.count()},
+                                   {"owed", budget.owed},
+                                   {"on_time", budget.on_time},
+                                   {"overdue", budget.overdue}});
+    }
     for (NodeId node = 0; node < survey_.nodes.size(); ++node) report["nodes"].push_back(node_json(node));
     for (ShardId shard = 0; shard < survey_.shards.size(); ++shard)
       report["shards"].push_back(shard_json(shard));
@@ -95,7 +112,8 @@ class StatusJson {
   Json shard_json(ShardId id) {
     const ShardState& shard = survey_.shards[id];
     Json report{{"id", id},
-                {"healthy", shard.healthy()},
+                {"healthy", !troubled_.contains(id)},
+                {"copies_current", shard.copies_current()},
                 {"pinned", shard.pinned},
                 {"realtime", shard.realtime},
                 {"federates", shard.federates},
@@ -119,21 +137,25 @@ class StatusJson {
                                  {"ever_heard", wait.ever_heard}});
     }
     for (const history::Quarantine& quarantine : status.quarantined) {
-      report["quarantined"].push_back({{"federate", federation_.federate_name(id, quarantine.federate)},
+      report["quarantined"].push_back({{"federate", federate_name_(id, quarantine.federate)},
                                        {"tag", tag_json(quarantine.tag)},
                                        {"reason", quarantine.reason}});
     }
     return report;
   }
 
-  Operator& federation_;
   const Survey& survey_;
+  const Verdict& verdict_;
+  const FederateName& federate_name_;
+  std::set<ShardId> troubled_ = verdict_.troubled_shards();
   std::vector<std::optional<std::string>> risks_;
   std::vector<std::optional<protocol::ClockStatus>> clocks_;
 };
 
 }  // namespace
 
-Json status_json(Operator& federation, const Survey& survey) { return StatusJson{federation, survey}.json(); }
+Json status_json(const Survey& survey, const Verdict& verdict, const FederateName& federate_name) {
+  return StatusJson{survey, verdict, federate_name}.json();
+}
 
-}  // namespace tw::client
+}  // namespace tw::health

@@ -1,0 +1,1 @@
+tagwarden_library(health USES tw_model tw_operate)

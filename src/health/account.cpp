@@ -1,0 +1,44 @@
+#include "health/account.hpp"
+
+#include "model/timing.hpp"
+
+namespace tw::health {
+namespace {
+
+/// So many equal gaps between tags come from a timer further upstream than a shard's spec shows.
+constexpr std::uint64_t gaps_that_show_a_beat = 8;
+
+}  // namespace
+
+Duration Account::beat() const {
+  if (period_ > Duration{}) return period_;
+  return even_gaps_ >= gaps_that_show_a_beat ? gap_ : Duration{};
+}
+
+Time Account::first_owed(const protocol::Owing& owing) const {
+  if (owing.certain) return owing.since;
+  if (even_gaps_ < gaps_that_show_a_beat) return forever;
+  return Rhythm{Tag{last_tag_ + gap_}, gap_}.next_from(Tag{owing.since}).time;
+}
+
+std::uint64_t Account::write_off(Time first, Time now) {
+  if (later_by(first, within_) >= now) return 0;
+  Duration pace = beat();
+  // How much waits behind an event that no timer drives is not known, so it is taken to be the usual.
+  if (pace == Duration{} && releases_ > 0)
+    pace = (std::max(first, last_tag_) - first_tag_) / static_cast<std::int64_t>(releases_);
+  if (pace == Duration{}) pace = forever;
+  const auto ticks_through = [&](Time time) { return time < first ? 0 : (time - first) / pace + 1; };
+  const Time through = now - within_;
+  const std::int64_t fresh = ticks_through(through) - ticks_through(written_off_);
+  miss(now);
+  if (fresh <= 0) return 0;
+  written_off_ = first + (ticks_through(through) - 1) * pace;
+  return static_cast<std::uint64_t>(fresh);
+}
+
+bool Account::keeps_missing(Time now) const {
+  return later_by(missing_since_, lasting) <= missed_at_ && now < later_by(missed_at_ + grace, beat());
+}
+
+}  // namespace tw::health

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "health/limits.hpp"
+#include "protocol/standing.hpp"
+
+namespace tw::health {
+
+/// What one federate with a budget has released, and what it has failed to.
+class Account {
+ public:
+  Account() = default;
+  /// `period` is from the plan, and zero if that has none.
+  Account(Duration within, Duration period) : within_(within), period_(period) {}
+
+  /// Returns false if that work was already written off.
+  bool release(Time tag, Duration lag) {
+    if (tag > last_tag_) {
+      const Duration gap = releases_ == 0 ? Duration{} : tag - last_tag_;
+      even_gaps_ = gap == gap_ ? even_gaps_ + 1 : 0;
+      gap_ = gap;
+      last_tag_ = tag;
+      if (releases_++ == 0) first_tag_ = tag;
+    }
+    if (lag <= within_) [[likely]] {
+      missing_since_ = forever;
+    } else {
+      miss(tag + lag);
+    }
+    return tag > written_off_;
+  }
+
+  /// The first tag at which it owes work; `forever` if, for all that is known, it is only idle.
+  [[nodiscard]] Time first_owed(const protocol::Owing& owing) const;
+  /// Gives up on the work from `first` on that is past the budget. Returns how much of that is news.
+  std::uint64_t write_off(Time first, Time now);
+
+  [[nodiscard]] Duration within() const { return within_; }
+  /// Nothing of its work has been on time since then. `forever` if its last was.
+  [[nodiscard]] Time missing_since() const { return missing_since_; }
+  [[nodiscard]] Time missed_at() const { return missed_at_; }
+  /// Its run of misses has lasted, and goes on.
+  [[nodiscard]] bool keeps_missing(Time now) const;
+
+ private:
+  void miss(Time now) {
+    missing_since_ = std::min(missing_since_, now);
+    missed_at_ = now;
+  }
+  /// The plan's period, or else the one that its tags have shown. Zero if there is neither.
+  [[nodiscard]] Duration beat() const;
+
+  Duration within_{};
+  Duration period_{};
+  Time first_tag_{};
+  Time last_tag_ = Time::min();
+  Duration gap_{};
+  std::uint64_t even_gaps_ = 0;
+  std::uint64_t releases_ = 0;
+  Time written_off_ = Time::min();
+  Time missing_since_ = forever;
+  Time missed_at_ = Time::min();
+};
+
+}  // namespace tw::health

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "health/verdict.hpp"
+
+namespace tw::health {
+
+/// As `tagwarden status` prints it. Each list is cut to its worst `most` lines.
+std::string status_text(const client::Survey& survey, const Verdict& verdict, std::size_t most);
+
+}  // namespace tw::health

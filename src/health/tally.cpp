@@ -1,0 +1,161 @@
+#include "health/tally.hpp"
+
+#include "base/units.hpp"
+#include "health/schedule.hpp"
+#include "health/verdict.hpp"
+
+namespace tw::health {
+
+using protocol::Obstacle;
+using protocol::Owing;
+
+Tally::Tally(const Legend& legend, const ShardSpec& shard)
+    : legend_(legend), shard_(shard), debtor_of_(shard.federates.size(), none) {
+  begin({});
+}
+
+void Tally::begin(Time now) {
+  began_ = now;
+  overdue_.clear();
+  unheard_since_.clear();
+  books_.clear();
+  for (const auto& [budget, rate] : scheduled_per_second(shard_))
+    books_.push_back({.budget = budget, .scheduled_per_second = rate, .open = {now}});
+  debtors_.clear();
+  for (std::uint32_t federate = 0; federate < shard_.federates.size(); ++federate) {
+    const FederateSpec& spec = shard_.federates[federate];
+    if (spec.budget == none) continue;
+    const auto book = std::ranges::lower_bound(books_, spec.budget, {}, &Book::budget) - books_.begin();
+    debtor_of_[federate] = debtors_.size();
+    debtors_.push_back(
+        {{legend_.budgets[spec.budget].within, period_of(spec)}, federate, static_cast<std::uint32_t>(book)});
+  }
+}
+
+void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_missed) {
+  overdue_.clear();
+  for (Book& book : books_) book.overdue = 0;
+  for (const Owing& owing : behind) {
+    // Nothing is owed past a stop that comes off.
+    if (owing.obstacle == Obstacle::stop && now - owing.since <= grace) continue;
+    const std::optional<Duration> past_budget = charge(owing, now, on_missed);
+    // These are troubles in their own right.
+    if (owing.obstacle == Obstacle::commit || owing.obstacle == Obstacle::stop ||
+        owing.obstacle == Obstacle::quarantine)
+      continue;
+    if (past_budget || holds_too_long(owing, now))
+      note_overdue(owing, past_budget.value_or(now - owing.since));
+  }
+  for (Book& book : books_) turn_page(book, now);
+  find_lasting_misses(now);
+}
+
+std::optional<Duration> Tally::charge(const Owing& owing, Time now, const OnMissed& on_missed) {
+  if (debtor_of_[owing.federate] == none) return std::nullopt;
+  Debtor& debtor = debtors_[debtor_of_[owing.federate]];
+  Time first = debtor.account.first_owed(owing);
+  // Frontiers are not logged, so a new leader may only not have heard yet how far a sender had got.
+  if (owing.held_since == forever) first = std::max(first, began_);
+  const Time deadline = later_by(first, debtor.account.within());
+  if (deadline >= now) return std::nullopt;
+  Book& book = books_[debtor.book];
+  const std::uint64_t missed = debtor.account.write_off(first, now);
+  ++book.overdue;
+  book.open.owed += missed;
+  on_missed(book.budget, missed);
+  return deadline + grace < now ? std::optional{now - first} : std::nullopt;
+}
+
+bool Tally::holds_too_long(const Owing& owing, Time now) const {
+  const FederateSpec& spec = shard_.federates[owing.federate];
+  Duration allowed = later_by(owing.maxwait, grace);
+  if (owing.maxwait == forever && spec.budget == none)
+    allowed = later_by(legend_.planned_wait(legend_.class_of(shard_, spec)), open_ended_patience);
+  return later_by(owing.held_since, allowed) < now;
+}
+
+void Tally::note_overdue(const Owing& owing, Duration behind) {
+  const FederateSpec& spec = shard_.federates[owing.federate];
+  const std::uint32_t federate_class = legend_.class_of(shard_, spec);
+  protocol::Overdue& kept = overdue_[{federate_class, owing.obstacle}];
+  if (++kept.count > 1 && behind <= kept.behind) return;
+  kept = {legend_.classes[federate_class],
+          owing.obstacle,
+          kept.count,
+          spec.name,
+          behind,
+          owing.awaited == none ? "" : shard_.channel_name(owing.awaited)};
+}
+
+void Tally::turn_page(Book& book, Time now) {
+  // A little under a second, since that is how often it is called. The clock may also have been set back.
+  if (std::chrono::abs(now - book.open.began) < std::chrono::milliseconds{900}) return;
+  const Second& second = book.past.emplace_back(std::exchange(book.open, {now}));
+  const bool tolerable =
+      static_cast<double>(second.on_time) >= tolerable_share * static_cast<double>(second.owed);
+  book.missing_since = tolerable ? forever : std::min(book.missing_since, second.began);
+  std::erase_if(book.past,
+                [&](const Second& old) { return std::chrono::abs(now - old.began) > recent_span; });
+}
+
+void Tally::find_lasting_misses(Time now) {
+  std::vector<const Debtor*> worst(books_.size());
+  const auto rank = [now](const Debtor& debtor) {
+    const Account& account = debtor.account;
+    return std::tuple{account.keeps_missing(now), -account.missing_since(), account.missed_at()};
+  };
+  for (const Debtor& debtor : debtors_) {
+    const Debtor*& kept = worst[debtor.book];
+    if (kept == nullptr || rank(debtor) > rank(*kept)) kept = &debtor;
+  }
+  for (std::size_t place = 0; place < books_.size(); ++place) {
+    Book& book = books_[place];
+    const bool lasts =
+        later_by(book.missing_since, lasting) <= book.open.began || worst[place]->account.keeps_missing(now);
+    book.keeps_missing = lasts ? worst[place]->federate : none;
+  }
+}
+
+protocol::BudgetStanding Tally::standing_of(const Book& book) const {
+  const Legend::NamedBudget& budget = legend_.budgets[book.budget];
+  protocol::BudgetStanding standing{book.budget,    budget.name,       budget.within,
+                                    book.open.owed, book.open.on_time, book.overdue};
+  for (const Second& second : book.past) {
+    standing.owed += second.owed;
+    standing.on_time += second.on_time;
+  }
+  if (book.keeps_missing != none) standing.keeps_missing = shard_.federates[book.keeps_missing].name;
+  return standing;
+}
+
+std::vector<ShardId> Tally::long_unheard(const std::vector<ShardId>& unheard, Time now) {
+  const std::map<ShardId, Time> before = std::exchange(unheard_since_, {});
+  std::vector<ShardId> cut_off;
+  for (const ShardId sender : unheard) {
+    const auto found = before.find(sender);
+    const Time since = unheard_since_[sender] = found == before.end() ? now : found->second;
+    if (now - since > patience_with_shard(shard_.realtime)) cut_off.push_back(sender);
+  }
+  return cut_off;
+}
+
+void Tally::describe(protocol::ShardStatus& status, NodeId node, Time now) {
+  protocol::Standing& standing = status.standing;
+  if (lacks_leader(status, node)) {
+    if (!leaderless_since_) leaderless_since_ = now;
+    const double seconds = in_seconds(std::clamp(now - *leaderless_since_, Duration{}, recent_span));
+    for (const Book& book : books_) {
+      const Legend::NamedBudget& budget = legend_.budgets[book.budget];
+      standing.budgets.push_back({book.budget, budget.name, budget.within,
+                                  static_cast<std::uint64_t>(book.scheduled_per_second * seconds)});
+    }
+    return;
+  }
+  leaderless_since_.reset();
+  if (!status.serving) return;
+  for (const auto& [subject, overdue] : overdue_) standing.overdue.push_back(overdue);
+  for (const Book& book : books_) standing.budgets.push_back(standing_of(book));
+  standing.cut_off = long_unheard(status.unheard, now);
+}
+
+}  // namespace tw::health

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <span>
+
+#include "health/account.hpp"
+#include "model/legend.hpp"
+#include "protocol/client_messages.hpp"
+
+namespace tw::health {
+
+/// Compares the work that one copy of a shard owes with what it releases. All times are the shard's own.
+class Tally {
+ public:
+  using OnMissed = std::function<void(std::uint32_t budget, std::uint64_t count)>;
+
+  /// Both outlive this.
+  Tally(const Legend& legend, const ShardSpec& shard);
+
+  /// The copy begins to serve as leader. What it knew as an earlier leader no longer holds.
+  void begin(Time now);
+
+  /// The federate has a budget. Returns false if that work was already counted as missed.
+  bool released(std::uint32_t federate, Time tag, Duration lag) {
+    Debtor& debtor = debtors_[debtor_of_[federate]];
+    const bool fresh = debtor.account.release(tag, lag);
+    Second& second = books_[debtor.book].open;
+    second.owed += fresh ? 1 : 0;
+    second.on_time += fresh && lag <= debtor.account.within() ? 1 : 0;
+    return fresh;
+  }
+
+  /// Takes a leader's list of who is behind, about once a second.
+  void review(Time now, std::span<const protocol::Owing> behind, const OnMissed& on_missed);
+
+  /// Fills in the standing of the copy on `node`. Call it about once a second too.
+  void describe(protocol::ShardStatus& status, NodeId node, Time now);
+
+ private:
+  struct Second {
+    Time began{};
+    std::uint64_t owed = 0;
+    std::uint64_t on_time = 0;
+  };
+
+  /// One budget's.
+  struct Book {
+    std::uint32_t budget = 0;
+    double scheduled_per_second = 0;
+    std::deque<Second> past;
+    Second open;
+    Time missing_since = forever;  // No second since then has been tolerable.
+    std::uint32_t overdue = 0;
+    std::uint32_t keeps_missing = none;  // A federate.
+  };
+
+  struct Debtor {
+    Account account;
+    std::uint32_t federate = 0;
+    std::uint32_t book = 0;
+  };
+
+  /// Returns how far it is behind, if that is more than its budget allows.
+  std::optional<Duration> charge(const protocol::Owing& owing, Time now, const OnMissed& on_missed);
+  [[nodiscard]] bool holds_too_long(const protocol::Owing& owing, Time now) const;
+  void note_overdue(const protocol::Owing& owing, Duration behind);
+  static void turn_page(Book& book, Time now);
+  void find_lasting_misses(Time now);
+  [[nodiscard]] protocol::BudgetStanding standing_of(const Book& book) const;
+  std::vector<ShardId> long_unheard(const std::vector<ShardId>& unheard, Time now);
+
+  const Legend& legend_;
+  const ShardSpec& shard_;
+  std::vector<Book> books_;
+  std::vector<Debtor> debtors_;
+  std::vector<std::uint32_t> debtor_of_;  // By federate; `none` without a budget.
+  Time began_{};
+  std::map<std::pair<std::uint32_t, protocol::Obstacle>, protocol::Overdue> overdue_;  // By class.
+  std::map<ShardId, Time> unheard_since_;
+  std::optional<Time> leaderless_since_;
+};
+
+}  // namespace tw::health

@@ -1,0 +1,13 @@
+#pragma once
+
+// What the troubles with owed work say, and what they advise.
+
+#include "health/verdict.hpp"
+
+namespace tw::health {
+
+Trouble describe(const protocol::Overdue& overdue);
+/// Of a budget that keeps being missed.
+Trouble describe(const protocol::BudgetStanding& budget);
+
+}  // namespace tw::health
