@@ -70,24 +70,39 @@ void import_signal() {
   ::sigaction(SIGINT, &earlier, nullptr);
 }
 
-void add_types(const char* file, abi::Catalog& catalog) {
+void add_types(const char* file, const char* home, abi::Catalog& catalog) {
   static Interpreter* const interpreter = [] {
     import_signal();
     import_package();
     return new Interpreter;
   }();
   catalog.interpreter = interpreter;
-  const py::object refusal =
-      py::module_::import("tagwarden._hosting").attr("load")(py::bytes{file}, py::capsule{&catalog});
+  const py::object refusal = py::module_::import("tagwarden._hosting")
+                                 .attr("load")(py::bytes{file}, py::bytes{home}, py::capsule{&catalog});
   if (!refusal.is_none()) throw std::runtime_error(refusal.cast<std::string>());
 }
 
 }  // namespace
 }  // namespace tw::python
 
-extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const char* file,
+/// `home` is empty, or for a kept version the folder of the present one.
+extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const char* file, const char* home,
                                                                         tw::abi::Catalog& catalog) {
   if (Py_IsInitialized() == 0) tw::python::start_python();
   const pybind11::gil_scoped_acquire gil;
-  tw::python::add_types(file, catalog);
+  tw::python::add_types(file, home, catalog);
+}
+
+/// The files that a loaded one imports from its folder, relative to that.
+extern "C" [[gnu::visibility("default")]] void tagwarden_python_companions(const char* file,
+                                                                           std::vector<std::string>& names) {
+  namespace py = pybind11;
+  const py::gil_scoped_acquire gil;
+  try {
+    for (const py::handle name :
+         py::module_::import("tagwarden._hosting").attr("companions")(py::bytes{file}))
+      names.push_back(name.cast<std::string>());
+  } catch (const py::error_already_set& error) {
+    throw std::runtime_error(error.what());
+  }
 }

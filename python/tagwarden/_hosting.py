@@ -14,6 +14,7 @@ from typing import Any
 
 from ._core import Cause, Declaration, Role
 from ._shapes import codec_of, hints_of
+from ._versions import KeptVersion, companions_of
 from .errors import DeclarationError
 from .federate import Federate
 from .ports import Member, Timer, TypedMember
@@ -36,10 +37,17 @@ def describe(error: BaseException, trace: TracebackType | None) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
-def load(file: bytes, catalog: object) -> str | None:
-    """Adds the file's public classes to the catalog, or says why not."""
+def companions(file: bytes) -> list[bytes]:
+    """Of a file that has been loaded, relative to its folder."""
+    path = Path(os.fsdecode(file))
+    return [os.fsencode(each.relative_to(path.parent)) for each in companions_of(path)]
+
+
+def load(file: bytes, home: bytes, catalog: object) -> str | None:
+    """Adds the file's public classes to the catalog, or says why not. Only a kept version has a `home`."""
+    path = Path(os.fsdecode(file))
     try:
-        module = run_file(Path(os.fsdecode(file)))
+        module = KeptVersion(path, Path(os.fsdecode(home))).run() if home else run_file(path)
     except BaseException as error:
         trace = error.__traceback__
         while trace and os.fsencode(trace.tb_frame.f_code.co_filename) != file:

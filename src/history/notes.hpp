@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/code_id.hpp"
 #include "base/ids.hpp"
 #include "history/clocks.hpp"
 #include "tagwarden/bytes.hpp"
@@ -280,7 +281,8 @@ struct Snapshot {
   std::vector<InputSnapshot> inputs;
   std::uint32_t state_version = 0;
   Bytes state;
-  std::uint32_t spun = 0;  // Of its allowance for microsteps at the time of `floor`.
+  std::uint32_t spun = 0;      // Of its allowance for microsteps at the time of `floor`.
+  CodeId code = unknown_code;  // It makes the steps that follow.
 
   static constexpr std::size_t format_1_fields = 10;
 };
@@ -289,6 +291,11 @@ struct Snapshot {
 struct Receipt {
   Index position = 0;  // The last entry with messages for it that it has committed.
   Index clear = 0;     // It needs nothing up to here.
+};
+
+/// Steps before `until` may have been let out and lost, so a federate keeps its code until it is past them.
+struct Remake {
+  Time until = Time::min();  // This, once all are.
 };
 
 /// The shard's own tables. It opens a round of snapshots.
@@ -306,6 +313,9 @@ struct Checkpoint {
   std::vector<Quarantine> quarantined;
   std::vector<std::uint64_t> loop_messages;  // So far on each channel in a loop, in channel order.
   std::vector<Overtaken> overtaken;          // For the links that lack anything.
+  Remake remake;
+
+  static constexpr std::size_t format_1_fields = 13;
 };
 
 /// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).
@@ -324,10 +334,17 @@ struct SinksDone {
   Index index = 0;
 };
 
+/// This code makes the federate's steps from here on. It loads the state that the code before it saves.
+struct NewCode {
+  std::uint32_t federate = 0;
+  CodeId code = unknown_code;
+  bool afresh = false;  // There is no state yet, so it starts with its own initial one.
+};
+
 using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
                           Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
-                          Stall, Overtaken, Lease, Holding>;
+                          Stall, Overtaken, Lease, Holding, NewCode, Remake>;
 
 /// What a record means for letting out the work that follows it.
 enum class Weight : std::uint8_t {

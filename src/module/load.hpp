@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "module/source.hpp"
 #include "tagwarden/abi.hpp"
 
 namespace tw::module {
@@ -14,5 +15,12 @@ abi::Catalog load(const std::filesystem::path& path);
 
 /// The types of them all, whose names must differ.
 abi::Catalog load_all(std::span<const std::filesystem::path> paths);
+
+/// What `load` made that type from. Null for any other type.
+const Source* source_of(const abi::Type& type);
+
+/// The types of an earlier version of the modules that are `loaded`, with which it shares nothing that
+/// differs. Throws Error.
+abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
 
 }  // namespace tw::module

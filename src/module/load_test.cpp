@@ -57,6 +57,30 @@ TEST(Load, AFileThatIsCutShortIsNamed) {
   }
 }
 
+TEST(Load, TheFingerprintIsOfTheContentAlone) {
+  const ScratchDirectory folder;
+  std::filesystem::copy_file(fixture("good_module.so"), folder.path() / "renamed.so");
+  const auto id_of = [](const std::filesystem::path& path) { return source_of(*load(path).types.at(0))->id; };
+  EXPECT_EQ(id_of(folder.path() / "renamed.so"), id_of(fixture("good_module.so")));
+  EXPECT_NE(id_of(fixture("other_module.so")), id_of(fixture("good_module.so")));
+}
+
+TEST(Load, AKeptVersionRunsBesideALaterOneWithItsOwnLibrariesAndVariables) {
+  const abi::Catalog present = load(fixture("version-2/priced_2.so"));
+  const Source* loaded = source_of(*present.types.at(0));
+  EXPECT_THAT(loaded->files,
+              testing::ElementsAre(testing::Key("module.so"), testing::Key("with/libtariff.so")));
+  const auto answer_of_kept = [&](const char* module, const char* library) {
+    const Source kept{{{"module.so", fixture(module)}, {"with/libtariff.so", fixture(library)}}};
+    EXPECT_NE(kept.id, loaded->id);
+    return answer(*load_kept(kept, {&loaded, 1}).find("Echo")->create({}), 1);
+  };
+  EXPECT_EQ(answer_of_kept("version-1/priced_1.so", "version-1/libtariff.so"), 111);
+  EXPECT_EQ(answer_of_kept("version-1/priced_1.so", "version-2/libtariff.so"), 121);
+  EXPECT_EQ(answer_of_kept("version-2/priced_2.so", "version-1/libtariff.so"), 211);
+  EXPECT_EQ(answer(*present.find("Echo")->create({}), 1), 221);
+}
+
 TEST(Load, NamesWhatIsWrong) {
   for (const auto& [file, cause] :
        {std::pair{"missing.so", "No such file"},

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/code_store.hpp"
+#include "folder/data_folder.hpp"
+#include "module/source.hpp"
+
+namespace tw::folder {
+
+/// Copies the modules of the catalog's federates into the folder, durably, and deletes the copies that have
+/// gone unused for longest. Call it before any of that code runs. Throws Error.
+void keep_code(const DataFolder& folder, const abi::Catalog& catalog);
+
+/// The code of a process, and what `keep_code` has put in some nodes' folders.
+class KeptCode final : public CodeStore {
+ public:
+  struct Options {
+    std::vector<std::filesystem::path> folders;
+    std::vector<CodeId> stood_in_for;
+    bool stands_in_for_missing = false;
+    bool notes_use = false;  // Which keeps it from being deleted.
+    std::function<void(const std::string&)> warn = [](const std::string&) {};
+  };
+
+  KeptCode(abi::Catalog own, Options options);
+
+  [[nodiscard]] CodeId own(std::string_view type) const override;
+  [[nodiscard]] std::vector<CodeId> stood_in_for() const override { return options_.stood_in_for; }
+  const abi::Catalog* find(CodeId code) override;
+
+ private:
+  const abi::Catalog* load(CodeId code, const std::filesystem::path& kept);
+
+  abi::Catalog own_;
+  Options options_;
+  std::map<std::string, CodeId, std::less<>> ids_;  // By type.
+  std::vector<const module::Source*> sources_;
+  std::mutex mutex_;
+  std::map<CodeId, abi::Catalog> loaded_;
+  std::set<CodeId> refused_;  // The files were right, so another try would fail too.
+  std::set<CodeId> warned_;
+};
+
+}  // namespace tw::folder

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "tagwarden/bytes.hpp"
+
+namespace tw::module {
+
+/// The bytes of a shared object. Calls throw Error if they are not one.
+class ElfImage {
+ public:
+  explicit ElfImage(Bytes bytes) : bytes_(std::move(bytes)) {}
+
+  /// The names of the libraries that it asks for.
+  [[nodiscard]] std::vector<std::string> needed() const;
+  /// Keeps the loader from mixing it up with another version of itself. It then asks for libraries, and goes
+  /// itself, by the new `names`, which are as long as the old, and it has its own copy of each inline
+  /// variable.
+  void set_apart(const std::map<std::string, std::string>& names);
+  [[nodiscard]] const Bytes& bytes() const { return bytes_; }
+
+ private:
+  Bytes bytes_;
+};
+
+}  // namespace tw::module

@@ -1,0 +1,85 @@
+#include "module/source.hpp"
+
+#include <dlfcn.h>
+#include <link.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+#include "base/error.hpp"
+#include "module/elf_image.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::module {
+namespace {
+
+namespace fs = std::filesystem;
+
+Bytes content_of(const fs::path& path) {
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(path, error);
+  if (error) throw Error("cannot read {}: {}", path.string(), error.message());
+  Bytes bytes(size);
+  if (!std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes)))
+    throw Error("cannot read {}", path.string());
+  return bytes;
+}
+
+std::uint64_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+bool is_installed(const std::string& name, const std::string& path) {
+  const auto is_under = [&](std::string_view folder) { return path.starts_with(folder); };
+  return name.starts_with("libtagwarden") ||
+         std::ranges::any_of(std::array{"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"}, is_under);
+}
+
+const char* path_of(void* handle) {
+  const link_map* map = nullptr;
+  ::dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&map));
+  return map->l_name;
+}
+
+}  // namespace
+
+Source::Source(Files all) : files(std::move(all)) {
+  Bytes summary;
+  for (const auto& [name, path] : files) {
+    encode(summary, name);
+    encode(summary, hashes[name] = hash_of(content_of(path)));
+  }
+  id = std::max<CodeId>(hash_of(summary), unknown_code + 1);
+}
+
+Bytes Source::read(const std::string& name) const {
+  Bytes bytes = content_of(files.at(name));
+  if (hash_of(bytes) != hashes.at(name))
+    throw Error("{} changed while it was being loaded: try again", files.at(name).string());
+  return bytes;
+}
+
+Source read_kept(const fs::path& folder) {
+  Files files;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator{folder}) {
+    if (entry.is_regular_file()) files[entry.path().lexically_relative(folder)] = entry.path();
+  }
+  return Source{std::move(files)};
+}
+
+Files libraries_of(const fs::path& module) {
+  Files found;
+  for (std::vector<fs::path> unread{module}; !unread.empty();) {
+    const std::vector<std::string> needed = ElfImage{content_of(unread.back())}.needed();
+    unread.pop_back();
+    for (const std::string& name : needed) {
+      void* const library = ::dlopen(name.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+      if (library == nullptr || is_installed(name, path_of(library))) continue;
+      const std::string kept_as = std::string{companions} + fs::path{name}.filename().string();
+      if (found.emplace(kept_as, path_of(library)).second) unread.emplace_back(path_of(library));
+    }
+  }
+  return found;
+}
+
+}  // namespace tw::module
