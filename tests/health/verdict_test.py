@@ -43,7 +43,7 @@ from = "vehicle"
 to = "billing"
 """
 
-# Neither a reader of a port that seldom announces its silence, nor one that nothing is sent to, is in trouble.
+# A reader of a port that seldom announces its silence, and one that nothing is sent to.
 BYSTANDERS = """
 [ingress.gate]
 progress_every = "1h"
@@ -138,8 +138,10 @@ class VerdictTest(Rig):
 
     def test_half_the_guards_stall(self):
         self.launch(BRAKES, "--nodes=2", "--fault=at=1s,federates=guard[0..1],delay=1h")
-        self.await_trouble("overdue", r"guard\[[01]\] is .* behind, held back by --fault \(and 1 more of guard\)")
-        starved = self.await_trouble("overdue", r"drive\[([01])\] .* waiting for guard\[\1\].brake \(and 1 more")
+        self.await_trouble("overdue",
+                           r"guard\[[01]\] is .* behind, held back by --fault \(and 1 more of guard\)")
+        starved = self.await_trouble("overdue",
+                                     r"drive\[([01])\] .* waiting for guard\[\1\].brake \(and 1 more")
         self.await_share_under(0.6)
         self.await_trouble("budget_missed", "avoid of 400ms")
         self.assertEqual(starved["nodes"], ["node1"])
@@ -191,11 +193,13 @@ class VerdictTest(Rig):
         self.await_share_under(0.01)
 
     def test_the_quota_cuts_the_replay_window(self):
-        self.launch('retention = { replay_window = "24h", quota = "8MiB" }\n[federate.chatter]\ntype = "Chatter"')
+        self.launch('retention = { replay_window = "24h", quota = "8MiB" }\n'
+                    '[federate.chatter]\ntype = "Chatter"')
         self.await_trouble("window_cut", r"from (24h|86400s) to [\d.]+m?s$")
 
     def test_a_shard_has_no_leader(self):
-        self.launch(BRAKES.replace("pin = 1\ncopies = 1", "pin = 1"), "--nodes=3", "--fault=at=1s,node=1,cut=1h")
+        self.launch(BRAKES.replace("pin = 1\ncopies = 1", "pin = 1"),
+                    "--nodes=3", "--fault=at=1s,node=1,cut=1h")
         self.await_trouble("no_leader", "NO LEADER")
         for look in (self.status, self.page):
             eventually("the share", lambda: any(
