@@ -127,7 +127,11 @@ struct Skip {
 
 /// No federate runs past `tag`, until a Gap.
 struct StopAt {
+  static constexpr std::size_t format_1_fields = 1;
+
   Tag tag;
+  Time made = forever;     // A process that starts after this, or after the tag, ends the stop.
+  bool requested = false;  // By a federate of this shard.
 };
 
 /// The shard went on after a stop. Timers have no ticks after `stopped` and before `resumed`.
@@ -300,13 +304,18 @@ struct Remake {
 
 /// The shard's own tables. It opens a round of snapshots.
 struct Checkpoint {
+  static constexpr std::size_t format_1_fields = 13;
+
   std::vector<LinkPosition> inbound;
   std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
   std::vector<Receipt> outbound;
   std::vector<Session> sessions;
   std::vector<Cursor> subscribers;
   Index sinks_done = 0;  // Sinks have been given everything through this entry.
-  Time ceiling{};
+  Time ceiling {
+    Time stop_made = forever;  // These two are as in StopAt.
+    bool stop_requested = false;
+  };
   Lease lease;
   std::optional<Tag> stop;
   std::vector<Gap> gaps;
