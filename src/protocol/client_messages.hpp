@@ -74,6 +74,8 @@ struct Acknowledge {
 /// Any copy answers with a ShardStatus.
 struct GetStatus {
   bool brief = false;  // Leaves out what costs a pass over the federates.
+  /// The asker is seeing a stop through. A leader that does not hear so for a few seconds gives the stop up.
+  bool stopping = false;
 };
 
 /// Asks the shard to run no further than `tag`. The answer is a ShardStatus, once that is committed; its
@@ -81,6 +83,7 @@ struct GetStatus {
 /// later tag replaces an earlier one.
 struct StopAt {
   Tag tag;
+  bool or_later = false;  // If the shard has passed it, it stops where it is.
 };
 
 /// The answer is a ShardStatus, after a commit that began later than this request. So unlike that of
