@@ -304,18 +304,13 @@ struct Remake {
 
 /// The shard's own tables. It opens a round of snapshots.
 struct Checkpoint {
-  static constexpr std::size_t format_1_fields = 13;
-
   std::vector<LinkPosition> inbound;
   std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
   std::vector<Receipt> outbound;
   std::vector<Session> sessions;
   std::vector<Cursor> subscribers;
   Index sinks_done = 0;  // Sinks have been given everything through this entry.
-  Time ceiling {
-    Time stop_made = forever;  // These two are as in StopAt.
-    bool stop_requested = false;
-  };
+  Time ceiling{};
   Lease lease;
   std::optional<Tag> stop;
   std::vector<Gap> gaps;
@@ -323,6 +318,8 @@ struct Checkpoint {
   std::vector<std::uint64_t> loop_messages;  // So far on each channel in a loop, in channel order.
   std::vector<Overtaken> overtaken;          // For the links that lack anything.
   Remake remake;
+  Time stop_made = forever;  // These two are as in StopAt.
+  bool stop_requested = false;
 
   static constexpr std::size_t format_1_fields = 13;
 };
