@@ -187,6 +187,14 @@ struct Backlog {
   bool absent = false;  // A receiver that does not answer.
 };
 
+struct CodeStatus {
+  std::vector<CodeId> own;  // What the copy's process was started with. Empty if the copy can never lead.
+  std::optional<CodeId> lacking;  // It cannot lead without this.
+  // From a leader:
+  std::vector<CodeId> running;  // In the federates that are not in quarantine.
+  std::string refusal;          // Why its own code could not take one of them over.
+};
+
 struct ShardStatus {
   std::string role;  // recovering, follower, candidate, leader or halted
   std::string detail;
@@ -201,6 +209,7 @@ struct ShardStatus {
   std::vector<NodeId> behind;  // As a leader sees it: the copies that are not current.
   std::string damage;          // What is wrong with its log, until that is repaired.
   Standing standing;
+  CodeStatus code;
   // The rest is filled in by a leader that has finished recovering.
   bool serving = false;
   Time now{};
