@@ -18,8 +18,12 @@ Graph::Graph(const Plan& plan) : plan_(plan), sources_(plan.placements.size()) {
   for (const ShardSpec& shard : plan.shards) {
     for (const FederateSpec& federate : shard.federates) {
       std::uint16_t port = 0;
-      for (const OutputSpec& output : federate.outputs)
-        writers[shard.id].insert(writers[shard.id].end(), output.width, Source{federate.id, port++});
+      for (const OutputSpec& output : federate.outputs) {
+        for (std::uint32_t slot = 0; slot < output.width; ++slot)
+          writers[shard.id].push_back(
+              {.sender = federate.id, .output = port, .channel = output.first_channel + slot});
+        ++port;
+      }
     }
   }
   for (const ShardSpec& shard : plan.shards) {
@@ -31,7 +35,8 @@ Graph::Graph(const Plan& plan) : plan_(plan), sources_(plan.placements.size()) {
     for (const FederateSpec& federate : shard.federates) {
       for (const InputSpec& input : federate.inputs) {
         const Source& writer = channels[input.channel];
-        sources_[federate.id].push_back({writer.sender, writer.output, input.port, input.delay});
+        sources_[federate.id].push_back(
+            {writer.sender, writer.output, input.port, input.delay, writer.channel});
       }
     }
   }

@@ -12,6 +12,7 @@ struct Source {
   std::uint16_t output = 0;
   std::uint16_t port = 0;  // The receiver's.
   Delay delay;
+  Channel channel = 0;  // In the sender's shard.
 };
 
 /// The whole federation's connections, put together again from its shards.

@@ -38,7 +38,10 @@ report::RunRecord record_run(const std::vector<Summary>& summaries, const MergeO
                         .stopped = std::max(options.from, std::min(end, options.until.value_or(end))),
                         .stop_completed = last.stop_completed,
                         .faults = options.faults};
+  std::vector<report::LogEnd> ends;
   for (const Summary& summary : summaries) {
+    for (const CopySummary& copy : summary.copies)
+      ends.push_back({copy.shard, summary.node, copy.tally.last_sealed});
     const Usage usage = usage_within(summary.readings, {run.started, run.stopped});
     run.ready_after = std::max(run.ready_after, usage.ready_after);
     run.cores += usage.cores();
@@ -47,6 +50,7 @@ report::RunRecord record_run(const std::vector<Summary>& summaries, const MergeO
     run.progress_bytes += usage.used.progress_bytes;
     run.copy_bytes += usage.used.copy_bytes;
   }
+  run.absences = report::find_absences(ends);
   return run;
 }
 

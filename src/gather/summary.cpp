@@ -29,10 +29,11 @@ Summary sum_up(const std::filesystem::path& node_folder) {
   audit::StoredHistory history{{node_folder}, false};
   const Plan& plan = history.plan();
   const audit::Graph graph{plan};
+  const report::Paths paths{plan, graph};
   audit::Verifier verifier{plan};
   std::map<ShardId, CopyReader> readers;
   for (const ShardId id : folder.shard_ids())
-    readers.emplace(id, CopyReader{{graph, plan.shards[id]}, DigestReader{plan.shards[id]}});
+    readers.emplace(id, CopyReader{{graph, plan.shards[id], &paths}, DigestReader{plan.shards[id]}});
   summary.damage = history.finish([&](ShardId shard, const storage::Entry& entry) {
     verifier.feed(shard, entry);
     CopyReader& reader = readers.at(shard);

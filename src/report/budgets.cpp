@@ -4,6 +4,7 @@
 #include "report/blindness.hpp"
 #include "report/bystanders.hpp"
 #include "report/lags.hpp"
+#include "report/owed.hpp"
 
 namespace tw::report {
 namespace {
@@ -156,13 +157,14 @@ BudgetFigures::BudgetFigures(const Plan& plan, const audit::Graph& graph)
 BudgetFigures::~BudgetFigures() = default;
 
 void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& run, Span tags) {
-  std::map<FederateId, Time> ended;
   std::vector<Spans> timed_out(graph_.size());
   for (const Tally& tally : tallies) {
-    ended.insert(tally.ended.begin(), tally.ended.end());
     for (const auto& [id, spans] : tally.timed_out) timed_out[id] = spans;
   }
-  const Lags lags{plan_, graph_, ended, run.releases, {std::max(tags.first, uncounted_from_), tags.last}};
+  const Span uncounted{std::max(tags.first, uncounted_from_), tags.last};
+  Owed owed{graph_, tallies, uncounted};
+  const Lags lags{plan_, owed, run.releases, uncounted};
+  longest_delay_ = owed.longest_delay();
   uncounted_from_ = tags.last + Duration{1};
   const std::vector<SharedSpans> blind = spread_timeouts(graph_, std::move(timed_out));
   const Bystanders bystanders{graph_, tallies, run.faults};

@@ -17,6 +17,10 @@ class BudgetFigures {
   /// Counts those of the tags that are later than any counted before.
   void count(const std::vector<Tally>& tallies, const RunRecord& run, Span tags);
   [[nodiscard]] nlohmann::ordered_json to_json() const;
+  /// No footprint before this matters any more.
+  [[nodiscard]] Time done_with() const {
+    return longest_delay_ < uncounted_from_ ? uncounted_from_ - longest_delay_ : Time::min();
+  }
 
  private:
   class Figures;
@@ -25,6 +29,7 @@ class BudgetFigures {
   const audit::Graph& graph_;
   std::vector<Figures> figures_;
   Time uncounted_from_ = Time::min();
+  Duration longest_delay_{};
 };
 
 }  // namespace tw::report

@@ -75,7 +75,7 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
   counted.lateness.add(past.lateness);
   past.budgets.count(tallies, run, measured);
   std::vector<Incident> incidents = past.incidents;
-  std::ranges::move(find_incidents(plan, tallies, first_slice), std::back_inserter(incidents));
+  std::ranges::move(find_incidents(plan, tallies, first_slice, run.absences), std::back_inserter(incidents));
   put_largest_first(incidents);
   const Totals left_out = totals(tallies, slice_of(run.started), first_slice);
   std::size_t federates = 0;

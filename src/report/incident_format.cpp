@@ -15,6 +15,8 @@ Json to_json(const Plan& plan, const Incident& incident) {
     const auto verdict = static_cast<history::Verdict>(place);
     if (lateness.count(verdict) > 0) verdicts[std::string{skew::to_text(verdict)}] = lateness.count(verdict);
   }
+  Json other_nodes = Json::array();
+  for (const NodeId node : incident.other_nodes) other_nodes.push_back(plan.cluster.nodes.at(node).name);
   return {{"cause", incident.cause},
           {"node", incident.node},
           {"node_name", plan.cluster.nodes.at(incident.node).name},
@@ -23,14 +25,17 @@ Json to_json(const Plan& plan, const Incident& incident) {
           {"from_s", in_seconds(lateness.tags.first)},
           {"until_s", in_seconds(lateness.tags.last)},
           {"direct_timeouts", incident.direct_timeouts},
-          {"verdicts", verdicts}};
+          {"verdicts", verdicts},
+          {"other_nodes", other_nodes}};
 }
 
 std::string describe_incident(const Json& incident) {
+  auto nodes = incident.at("node_name").get<std::string>();
+  for (const Json& name : incident.at("other_nodes")) nodes += " and " + name.get<std::string>();
   return fmt::format("{:.2f} s to {:.2f} s, {}: {} ({} timeouts, {} tardy)",
-                     incident.at("from_s").get<double>(), incident.at("until_s").get<double>(),
-                     incident.at("node_name").get<std::string>(), incident.at("cause").get<std::string>(),
-                     incident.at("timeouts").get<std::uint64_t>(), incident.at("tardy").get<std::uint64_t>());
+                     incident.at("from_s").get<double>(), incident.at("until_s").get<double>(), nodes,
+                     incident.at("cause").get<std::string>(), incident.at("timeouts").get<std::uint64_t>(),
+                     incident.at("tardy").get<std::uint64_t>());
 }
 
 }  // namespace tw::report

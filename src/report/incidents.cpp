@@ -32,8 +32,8 @@ Verdict commonest_verdict(const Lateness& lateness) {
 /// Gives each episode to an outage if one explains it. The others are blamed by their verdicts.
 class Inquiry {
  public:
-  Inquiry(const Plan& plan, const std::vector<Tally>& tallies)
-      : plan_(plan), tallies_(tallies), outages_(find_outages(plan, tallies)), fallout_(plan) {
+  Inquiry(const Plan& plan, const std::vector<Tally>& tallies, std::vector<Outage> outages)
+      : plan_(plan), tallies_(tallies), outages_(std::move(outages)), fallout_(plan) {
     constexpr std::array names{"stalled", "unreachable", "down"};
     // In rising order of how much they explain.
     std::ranges::stable_sort(outages_, {}, [](const Outage& one) {
@@ -42,6 +42,7 @@ class Inquiry {
     for (std::size_t place = 0; place < outages_.size(); ++place) {
       const Outage& outage = outages_[place];
       incidents_.push_back({names.at(static_cast<std::size_t>(outage.kind)), outage.node});
+      incidents_.back().other_nodes = outage.other_nodes;
       for (const Outage::Break& pause : outage.breaks) {
         outages_at_.add(reach(outage, pause.time), place);
         if (plan.shards[pause.shard].realtime) realtime_outages_at_.add(reach(outage, pause.time), place);
@@ -171,6 +172,8 @@ class Inquiry {
       return std::tuple{may_be_victim(episode), slice_of(episode.total.tags.first), episode.total.first_rank};
     });
     TimeIndex open;
+    // Only a message that has come shows why it was late. Those that victims passed on show nothing.
+    std::map<std::size_t, Feed> silent;
     for (const Episode& episode : episodes) {
       const NodeId node = suspect(episode);
       const Time start = episode.total.tags.first;
@@ -183,10 +186,15 @@ class Inquiry {
       if (!place) {
         place = incidents_.size();
         incidents_.push_back({.node = node});
+        silent[*place] = episode.feed;
       }
+      if (const auto root = silent.find(*place); root != silent.end() && episode.total.tardy > 0 &&
+                                                 (root->second == episode.feed || !may_be_victim(episode)))
+        silent.erase(root);
       give(*place, episode);
       if (incidents_[*place].node == node) open.add(around(episode.total.tags), *place);
     }
+    for (const auto& [place, feed] : silent) incidents_[place].cause = "silent sender";
   }
 
   const Plan& plan_;
@@ -207,8 +215,11 @@ void put_largest_first(std::vector<Incident>& incidents) {
   });
 }
 
-std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice) {
-  std::vector<Incident> incidents = Inquiry{plan, tallies}.run(find_episodes(tallies, first_slice));
+std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice,
+                                     const Absences& absences) {
+  const std::vector<Episode> episodes = find_episodes(tallies, first_slice);
+  std::vector<Incident> incidents =
+      Inquiry{plan, tallies, find_outages(plan, tallies, episodes, absences)}.run(episodes);
   put_largest_first(incidents);
   return incidents;
 }

@@ -5,21 +5,25 @@
 #include <string>
 #include <vector>
 
+#include "report/absences.hpp"
 #include "report/episodes.hpp"
 
 namespace tw::report {
 
 /// The timeouts and tardy messages that have one root cause.
 struct Incident {
-  std::string cause;  // "down", "stalled" or "unreachable" for an outage; otherwise the commonest verdict.
+  /// "down", "stalled" or "unreachable" for an outage. Otherwise the commonest verdict, or "silent sender".
+  std::string cause;
   NodeId node = 0;
   Lateness lateness;
   std::uint64_t direct_timeouts = 0;  // Those at the node itself, or on inputs from it.
   std::set<Cell> cells;
+  std::set<NodeId> other_nodes;  // They were away too, so that some shard had no majority.
 };
 
 /// Groups the lateness in the slices from `first_slice` on. The largest incident comes first.
-std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice);
+std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>& tallies, Time first_slice,
+                                     const Absences& absences = {});
 void put_largest_first(std::vector<Incident>& incidents);
 
 nlohmann::ordered_json to_json(const Plan& plan, const Incident& incident);

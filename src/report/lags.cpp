@@ -5,6 +5,7 @@
 
 #include "base/units.hpp"
 #include "history/releases.hpp"
+#include "report/owed.hpp"
 
 namespace tw::report {
 namespace {
@@ -47,21 +48,17 @@ nlohmann::ordered_json quantiles(const LagCounts& counts) {
           {"max_ms", quantile(1)}};
 }
 
-Lags::Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateId, Time>& ended,
-           const std::filesystem::path& releases, Span measured)
-    : work_(graph.size()) {
+Lags::Lags(const Plan& plan, Owed& owed, const std::filesystem::path& releases, Span measured)
+    : work_(plan.placements.size()) {
   for (const Budget& budget : plan.budgets) {
     for (const FederateId id : budget.federates) {
-      const Schedule schedule = schedule_of(graph, id, ended);
-      const auto [ticks, fresh] = ticks_.try_emplace(schedule);
-      if (fresh) ticks->second = ticks_within(schedule, measured);
-      work_[id].ticks = schedule.empty() ? &unscheduled_ticks_[id] : &ticks->second;
+      work_[id].ticks = &*ticks_.insert(owed.by(id)).first;
       work_[id].lags.assign(work_[id].ticks->size(), never_released);
     }
   }
 
-  std::map<std::pair<FederateId, Time>, LagCode> unscheduled;
-  std::vector<std::size_t> next_tick(graph.size());
+  std::map<FederateId, Releases> unlogged;
+  std::vector<std::size_t> next_tick(work_.size());
   const auto count = [&](bool by_client, const ReleaseSample& release) {
     const FederateId id = plan.shards.at(release.shard).federates.at(release.federate).id;
     OwedWork& work = work_[id];
@@ -69,25 +66,32 @@ Lags::Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateI
     work.timed_by_client = by_client;
     if (work.ticks == nullptr || !measured.contains(release.tag)) return;
     const LagCode code = to_code(release.released - release.tag);
-    if (unscheduled_ticks_.contains(id)) {
-      LagCode& first = unscheduled.try_emplace({id, release.tag}, code).first->second;
-      first = std::min(first, code);
-      return;
-    }
     const std::vector<Time>& ticks = *work.ticks;
     std::size_t tick = next_tick[id];
     if (tick >= ticks.size() || ticks[tick] != release.tag)
       tick = static_cast<std::size_t>(std::ranges::lower_bound(ticks, release.tag) - ticks.begin());
-    if (tick == ticks.size() || ticks[tick] != release.tag) return;
+    if (tick == ticks.size() || ticks[tick] != release.tag)
+      return unlogged[id].push_back({release.tag, code});
     work.lags[tick] = std::min(work.lags[tick], code);
     next_tick[id] = tick + 1;
   };
   history::read_releases(releases / "clients", [&](const ReleaseSample& release) { count(true, release); });
   history::read_releases(releases, [&](const ReleaseSample& release) { count(false, release); });
-  for (const auto& [key, code] : unscheduled) {
-    unscheduled_ticks_[key.first].push_back(key.second);
-    work_[key.first].lags.push_back(code);
+  for (auto& [id, more] : unlogged) add_unlogged(work_[id], std::move(more));
+}
+
+void Lags::add_unlogged(OwedWork& work, Releases releases) {
+  for (std::size_t place = 0; place < work.lags.size(); ++place)
+    releases.emplace_back((*work.ticks)[place], work.lags[place]);
+  std::ranges::sort(releases);
+  std::vector<Time> ticks;
+  work.lags.clear();
+  for (const auto& [tag, lag] : releases) {
+    if (!ticks.empty() && ticks.back() == tag) continue;
+    ticks.push_back(tag);
+    work.lags.push_back(lag);
   }
+  work.ticks = &*ticks_.insert(std::move(ticks)).first;
 }
 
 }  // namespace tw::report

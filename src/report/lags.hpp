@@ -7,12 +7,12 @@
 #include <cstdint>
 #include <filesystem>
 #include <limits>
-#include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <vector>
 
 #include "model/plan.hpp"
-#include "report/schedule.hpp"
+#include "report/spans.hpp"
 
 namespace tw::report {
 
@@ -34,17 +34,21 @@ struct OwedWork {
   bool timed_by_client = false;              // A subscriber's samples stand in place of the node's.
 };
 
+class Owed;
+
 class Lags {
  public:
-  /// A federate that no timer drives owes just the tags that it released.
-  Lags(const Plan& plan, const audit::Graph& graph, const std::map<FederateId, Time>& ended,
-       const std::filesystem::path& releases, Span measured);
+  /// What was released is owed too, even if the history that was read lacks it.
+  Lags(const Plan& plan, Owed& owed, const std::filesystem::path& releases, Span measured);
 
   [[nodiscard]] const OwedWork& of(FederateId federate) const { return work_[federate]; }
 
  private:
-  std::map<Schedule, std::vector<Time>> ticks_;
-  std::map<FederateId, std::vector<Time>> unscheduled_ticks_;
+  using Releases = std::vector<std::pair<Time, LagCode>>;
+
+  void add_unlogged(OwedWork& work, Releases releases);
+
+  std::set<std::vector<Time>> ticks_;  // The members of a bank mostly share theirs.
   std::vector<OwedWork> work_;
 };
 

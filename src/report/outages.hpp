@@ -2,9 +2,11 @@
 
 // What the logs show to have happened to the nodes, whether or not it made anything late.
 
+#include <set>
 #include <vector>
 
-#include "report/tally.hpp"
+#include "report/absences.hpp"
+#include "report/episodes.hpp"
 
 namespace tw::report {
 
@@ -27,8 +29,12 @@ struct Outage {
   Span extent{forever, Time::min()};
   Duration longest{};  // Of the breaks.
   std::vector<Break> breaks;
+  std::set<NodeId> other_nodes;  // They were away too, so that some shard had no majority.
 };
 
-std::vector<Outage> find_outages(const Plan& plan, const std::vector<Tally>& tallies);
+/// An outage that has not ended is known from `absences`, and lasts for as long as the episodes that it
+/// causes.
+std::vector<Outage> find_outages(const Plan& plan, const std::vector<Tally>& tallies,
+                                 const std::vector<Episode>& episodes, const Absences& absences);
 
 }  // namespace tw::report

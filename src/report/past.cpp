@@ -34,6 +34,7 @@ void Past::condense(Tally& tally, const RunRecord& run, Time until) const {
     for (auto& [federate, spans] : tally.timed_out) spans -= used;
     std::erase_if(tally.timed_out, [](const auto& entry) { return entry.second.empty(); });
   }
+  tally.footprints.forget_before(budgets.done_with());
   // Only the sums of these are reported, so the first slice stands for all.
   const auto first = tally.slices.try_emplace(first_measured(run)).first;
   for (auto next = std::next(first); next != tally.slices.end() && next->first < until;) {

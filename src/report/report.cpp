@@ -20,12 +20,14 @@ constexpr Duration closing_period = std::chrono::seconds{15};
 
 struct Watcher::State {
   State(const std::filesystem::path& data, bool verify)
-      : history({data}, verify),
+      : folder(data),
+        history({data}, verify),
         graph(history.plan()),
+        paths(history.plan(), graph),
         locks(history.plan().shards.size()),
         past(history.plan(), graph) {
     readers.reserve(history.plan().shards.size());
-    for (const ShardSpec& shard : history.plan().shards) readers.emplace_back(graph, shard);
+    for (const ShardSpec& shard : history.plan().shards) readers.emplace_back(graph, shard, &paths);
     if (verify) verifier.emplace(history.plan());
   }
 
@@ -51,8 +53,10 @@ struct Watcher::State {
     if (troubled) past.close_incidents(trouble);
   }
 
+  std::filesystem::path folder;
   audit::StoredHistory history;
   audit::Graph graph;
+  Paths paths;
   std::vector<TallyReader> readers;
   std::vector<std::mutex> locks;  // For the readers.
   Past past;
@@ -93,7 +97,7 @@ void Watcher::keep_closing(RunRecord planned, std::function<Time()> now) {
       }};
 }
 
-nlohmann::ordered_json Watcher::finish(const RunRecord& run) {
+nlohmann::ordered_json Watcher::finish(RunRecord run) {
   state_->closer = {};
   if (state_->closing_failure) std::rethrow_exception(state_->closing_failure);
   const audit::Violations of_copies = state_->history.finish(state_->consume);
@@ -105,6 +109,7 @@ nlohmann::ordered_json Watcher::finish(const RunRecord& run) {
   std::vector<Tally> tallies;
   tallies.reserve(state_->readers.size());
   for (TallyReader& reader : state_->readers) tallies.push_back(reader.take());
+  run.absences = read_absences({state_->folder});
   return build(state_->history.plan(), state_->graph, tallies, run, std::move(findings), state_->past);
 }
 

@@ -25,7 +25,7 @@ class Watcher {
 
   /// Call once, when every node has exited. Reads the rest of the logs and returns the report. With `verify`,
   /// `verify.violations` is zero only if all of the run was checked and no promise was broken.
-  nlohmann::ordered_json finish(const RunRecord& run);
+  nlohmann::ordered_json finish(RunRecord run);
 
  private:
   struct State;

@@ -20,6 +20,7 @@ using history::release_grain;
 using history::ReleaseWriter;
 
 using namespace audit::example;
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 class Report : public testing::Test {
@@ -31,8 +32,9 @@ class Report : public testing::Test {
   nlohmann::ordered_json report(std::optional<audit::Findings> findings = std::nullopt) {
     const audit::Graph graph{plan};
     std::vector<Tally> tallies;
+    const Paths paths{plan, graph};
     for (const ShardSpec& shard : plan.shards) {
-      TallyReader reader{graph, shard};
+      TallyReader reader{graph, shard, &paths};
       for (const storage::Entry& entry : logs[shard.id].entries()) reader.feed(entry);
       tallies.push_back(reader.take());
     }
@@ -60,6 +62,81 @@ TEST_F(Report, CountsLateAndMissingDecisionsAsMisses) {
   EXPECT_THAT(summary(report()), HasSubstr("4 owed, 50.000% on time, 50.000% informed"));
 }
 
+/// The fusion ticks every 10 ms, but writes only when a scan comes, and scans come at odd times.
+class JitteredReport : public Report {
+ protected:
+  JitteredReport() {
+    run.stopped = 100ms;
+    plan.shards[0].federates[sensor].timers = {};
+    for (ShardSpec& shard : plan.shards) {
+      shard.types[0].timers = {};
+      shard.types[0].actions = {{"read"}};
+      shard.types[0].reactions = {{.triggers = {.actions = 1}, .outputs = 1, .actions = 1}};
+      shard.types[1].reactions = {{.triggers = {.inputs = 1, .timers = 1}, .outputs = 1}};
+    }
+    logs = {};
+  }
+
+  void remove_timer() {
+    plan.shards[1].federates[fusion].timers = {};
+    for (ShardSpec& shard : plan.shards) shard.types[1].reactions[0].triggers.timers = 0;
+  }
+
+  enum class Fate : std::uint8_t { released, filtered, tardy, unreleased, stuck_at_drive, stuck_at_fusion };
+
+  void scan(Time time, Fate fate) {
+    const Tag tag{time};
+    logs[0].add({Step{sensor, tag}, Emit{0, tag, byte(0)}, Seal{}});
+    if (fate == Fate::stuck_at_fusion) return;
+    logs[1].add({Arrive{scans, tag, byte(0)}, Step{fusion, tag}});
+    if (fate == Fate::tardy) logs[1].add({Tardy{fusion, 0, tag, tag}});
+    if (fate != Fate::filtered && fate != Fate::tardy) logs[1].add({Emit{fused, tag, byte(0)}});
+    if (fate == Fate::released || fate == Fate::unreleased) logs[1].add({Step{drive, tag}});
+    if (fate == Fate::released) release(time, 1ms);
+    logs[1].add({Seal{}});
+  }
+
+  void tick_through(Time last) {
+    for (Time time{}; time <= last; time += 10ms) logs[1].add({Step{fusion, {time}}, Seal{}});
+  }
+
+  std::array<int, 3> owed_on_time_missing() {
+    const nlohmann::ordered_json figures = avoid();
+    return {figures["owed"], figures["on_time"], figures["missing"]};
+  }
+};
+
+TEST_F(JitteredReport, OwesWhatWasWrittenAndNotTheTicksThatWroteNothing) {
+  tick_through(100ms);
+  for (const Time time : {3'100us, 17'450us, 18'000us, 61'999us}) scan(time, Fate::released);
+  scan(77ms, Fate::filtered);
+  EXPECT_THAT(owed_on_time_missing(), ElementsAre(4, 4, 0));
+}
+
+TEST_F(JitteredReport, OwesTheTicksThatWereNeverRun) {
+  tick_through(70ms);
+  scan(3'100us, Fate::released);
+  EXPECT_THAT(owed_on_time_missing(), ElementsAre(4, 1, 3));
+}
+
+TEST_F(JitteredReport, OwesWhatIsLostOrStuckAnywhereOnAPathWithNoTimer) {
+  remove_timer();
+  scan(3'100us, Fate::released);
+  scan(9ms, Fate::filtered);
+  int missing = 0;
+  for (const Fate fate : {Fate::tardy, Fate::unreleased, Fate::stuck_at_drive, Fate::stuck_at_fusion}) {
+    scan(++missing * 13'700us, fate);
+    EXPECT_THAT(owed_on_time_missing(), ElementsAre(1 + missing, 1, missing));
+  }
+}
+
+TEST_F(JitteredReport, OwesAWatchedSinkACommandInEveryPeriod) {
+  plan.shards[1].federates[drive].command_period = 20ms;
+  tick_through(100ms);
+  for (const Time time : {3ms, 24ms, 85ms}) scan(time, Fate::released);
+  EXPECT_THAT(owed_on_time_missing(), ElementsAre(4, 3, 1));
+}
+
 TEST_F(Report, IsTheSameIfThePastWasSummedUpOnTheWay) {
   const audit::Graph graph{plan};
   run.stopped = 3'000s;
@@ -70,6 +147,8 @@ TEST_F(Report, IsTheSameIfThePastWasSummedUpOnTheWay) {
     // The silence spans two sums.
     if (tag < 990s || tag > 1'020s) writer.record({1, drive, tag, tag + tag % 23ms});
     Slice& slice = tallies[1].slices[slice_of(tag)];
+    if (tag % 7s > 0s) tallies[1].footprints.steps[plan.shards[1].federates[fusion].id].add(tag);
+    if (tag % 13s > 0s) tallies[1].footprints.messages[fused].add(tag);
     ++slice.messages;
     ++slice.holds.past_maxwait[to_code(tag % 7ms)];
     if (tag % 77s > 0s) continue;
@@ -94,6 +173,7 @@ TEST_F(Report, IsTheSameIfThePastWasSummedUpOnTheWay) {
   EXPECT_EQ(build(plan, graph, tallies, run, {}, past), whole);
   EXPECT_EQ(whole["timeouts"], 38);
   EXPECT_EQ(tallies[1].slices.size(), 1'021U);  // The warm-up, the sum, and the last 100 s.
+  EXPECT_LT(tallies[1].footprints.messages[fused].runs.size(), 10U);
   EXPECT_LT(files(), files_before / 10);
 }
 
@@ -126,6 +206,7 @@ TEST_F(Report, LeavesOutTheFirstTwoSecondsOfALongRun) {
 
 TEST_F(Report, OwesNothingAfterAnEndOfStream) {
   logs[1].insert_after<Emit>(1, {EndOfStream{fusion}});
+  logs[1].records.erase(logs[1].place<Seal>(1) + 1, logs[1].records.end());
   EXPECT_EQ(avoid()["owed"], 2);
 }
 
@@ -157,6 +238,7 @@ TEST_F(Report, CountsRecoveryFromASecondAfterTheLastFault) {
 TEST_F(Report, CountsApartTheDecisionsWithNoLateFederateOnTheirPath) {
   // The drive now follows the sensor 20 ms later, and the fusion not at all.
   plan.shards[1].federates[drive].inputs[0] = {.channel = scans, .delay = {20ms}};
+  logs[1] = {};
   for (const Time tag : {20ms, 40ms}) release(tag, 1ms);
   run.stopped = 60ms;
   run.late = {{plan.shards[1].federates[fusion].id, 20ms, 50ms}};
@@ -179,9 +261,9 @@ TEST_F(Report, DoesNotBlameABulkThreadsHiccupsForALateFeedWithDeadlines) {
     tallies[2].stalls.emplace_back(1, Span{time, time + 8ms});
   }
   const auto cause = [&] { return find_incidents(plan, tallies, {}).at(0).cause; };
-  EXPECT_EQ(cause(), "late sender");
+  EXPECT_EQ(cause(), "silent sender");
   tallies[1].stalls = {tallies[2].stalls.front()};
-  EXPECT_EQ(cause(), "late sender");
+  EXPECT_EQ(cause(), "silent sender");
   tallies[1].stalls = tallies[2].stalls;
   EXPECT_EQ(cause(), "stalled");
 }

@@ -8,6 +8,7 @@
 
 #include "base/ids.hpp"
 #include "model/federation.hpp"
+#include "report/absences.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::report {
@@ -39,6 +40,7 @@ struct RunRecord {
   std::vector<NodeFault> faults;
   std::vector<LateFederate> late;
   std::filesystem::path releases;  // A folder that holds this run's ReleaseWriter files and nothing else.
+  Absences absences;
 };
 
 }  // namespace tw::report

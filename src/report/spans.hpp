@@ -15,6 +15,7 @@ struct Span {
   [[nodiscard]] bool overlaps(Span other) const { return first <= other.last && other.first <= last; }
   void include(Span more) { *this = {std::min(first, more.first), std::max(last, more.last)}; }
   [[nodiscard]] bool contains(Time time) const { return first <= time && time <= last; }
+  friend bool operator==(Span, Span) = default;
 };
 
 /// A set of instants, in nanoseconds.

@@ -4,6 +4,28 @@
 
 namespace tw::report {
 
+void Footprints::forget_before(Time time) {
+  for (auto& [federate, trail] : steps) trail.forget_before(time);
+  for (auto& [channel, trail] : messages) trail.forget_before(time);
+  for (auto& [input, trail] : tardy) trail.forget_before(time);
+}
+
+TallyReader::TallyReader(const audit::Graph& graph, const ShardSpec& shard, const Paths* paths)
+    : graph_(graph),
+      wiring_(shard),
+      holds_(shard),
+      steps_(wiring_.federates()),
+      messages_(wiring_.channels()) {
+  if (paths == nullptr) return;
+  for (std::size_t place = 0; place < steps_.size(); ++place) {
+    const FederateId id = shard.federates[place].id;
+    if (paths->federates[id]) steps_[place] = &tally_.footprints.steps[id];
+  }
+  for (Channel channel = 0; channel < paths->channels[shard.id].size(); ++channel) {
+    if (paths->channels[shard.id][channel]) messages_[channel] = &tally_.footprints.messages[channel];
+  }
+}
+
 void TallyReader::feed(const storage::Entry& entry) {
   ByteView records = *entry.payload;
   const Time sealed = history::take_header(records).sealed;
@@ -13,7 +35,7 @@ void TallyReader::feed(const storage::Entry& entry) {
     tally_.unbroken_since = Time::min();
   }
   const bool follows = entry.index == std::exchange(last_, entry.index) + 1;
-  const Time sealed_before = std::exchange(last_sealed_, sealed);
+  const Time sealed_before = std::exchange(tally_.last_sealed, sealed);
 
   const auto count = [&](const auto& message) {
     slice(message.tag.time).messages += wiring_.route(message.channel).receivers.size();
@@ -25,9 +47,14 @@ void TallyReader::feed(const storage::Entry& entry) {
           [&](const history::Step& step) {
             last_step_ = step.tag.time;
             holds_.count(step, slice(last_step_).holds);
+            if (Trail* trail = steps_[audit::Wiring::known(step.federate, steps_.size())])
+              trail->add(last_step_);
           },
           [&](const history::MaxwaitChange& change) { holds_.set_maxwait(change.federate, change.maxwait); },
-          [&](const history::Emit& emit) { count(emit); },
+          [&](const history::Emit& emit) {
+            count(emit);
+            if (Trail* trail = messages_[emit.channel]) trail->add(emit.tag.time);
+          },
           [&](const history::Arrive& arrive) { count(arrive); },
           [&](const history::Timeout& timeout) { count_timeout(timeout); },
           [&](const history::Tardy& tardy) { count_tardy(tardy); },
@@ -82,6 +109,8 @@ void TallyReader::count_tardy(const history::Tardy& tardy) {
       std::chrono::abs(own) > std::chrono::abs(own - passage_.offset.value))
     lateness.receivers_clock = 1;
   count_late(tardy.federate, tardy.input, lateness);
+  if (steps_[tardy.federate] != nullptr)
+    tally_.footprints.tardy[{wiring_.federate(tardy.federate).id, tardy.input}].add(tardy.intended.time);
 }
 
 void TallyReader::count_timeout(const history::Timeout& timeout) {

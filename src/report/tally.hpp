@@ -9,7 +9,8 @@
 #include "audit/wiring.hpp"
 #include "history/batch.hpp"
 #include "report/holds.hpp"
-#include "report/spans.hpp"
+#include "report/paths.hpp"
+#include "report/trail.hpp"
 #include "storage/log.hpp"
 
 namespace tw::report {
@@ -68,6 +69,15 @@ struct Takeover {
   bool first = false;
 };
 
+/// The tags of what happened on the paths to budgets.
+struct Footprints {
+  std::map<FederateId, Trail> steps;
+  std::map<Channel, Trail> messages;
+  std::map<std::pair<FederateId, std::uint32_t>, Trail> tardy;  // By receiver and input.
+
+  void forget_before(Time time);
+};
+
 struct Tally {
   std::map<Time, Slice> slices;
   std::map<FederateId, Spans> timed_out;
@@ -76,15 +86,19 @@ struct Tally {
   std::vector<std::pair<NodeId, Span>> stalls;
   /// The local time since which no entry has been missed; `forever` if none has been read.
   Time unbroken_since = forever;
+  Time last_sealed{};
+  Footprints footprints;
 };
 
 class TallyReader {
  public:
-  TallyReader(const audit::Graph& graph, const ShardSpec& shard)
-      : graph_(graph), wiring_(shard), holds_(shard) {}
+  /// All outlive this. Only with `paths` does it keep footprints, which a budget's figures need.
+  TallyReader(const audit::Graph& graph, const ShardSpec& shard, const Paths* paths = nullptr);
+  TallyReader(TallyReader&&) = default;
+  TallyReader(const TallyReader&) = delete;
 
   void feed(const storage::Entry& entry);
-  /// For changes between two entries.
+  /// For changes between two entries. They must remove no trail.
   Tally& tally() {
     current_ = nullptr;
     return tally_;
@@ -101,8 +115,9 @@ class TallyReader {
   audit::Wiring wiring_;
   HoldMeter holds_;
   Tally tally_;
+  std::vector<Trail*> steps_;     // By federate of the shard. Null off the paths.
+  std::vector<Trail*> messages_;  // By own channel.
   Index last_ = 0;
-  Time last_sealed_{};
   history::Bearing bearing_;
   history::Passage passage_;
   Time last_step_{};

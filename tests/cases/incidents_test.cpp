@@ -3,7 +3,12 @@
 namespace tw::cases {
 namespace {
 
+using testing::AllOf;
+using testing::Each;
 using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::MatchesRegex;
+using testing::Not;
 using testing::UnorderedElementsAre;
 
 /// Five nodes all feed each other, through two layers with the same maxwait, so that timeouts cascade.
@@ -120,6 +125,44 @@ TEST_P(Incidents, AFaultInTheAftermathOfAGreaterOneKeepsItsOwnTimeouts) {
   }
   EXPECT_GT(next_door, 0U);
   EXPECT_GE(paused->direct_timeouts, next_door);
+}
+
+TEST_P(Incidents, ASenderThatHasSentNothingYetIsNotCalledLate) {
+  settle().set_lag("source3", 1h);
+  cluster_->run_for(2s);
+  EXPECT_THAT(incidents_so_far(), ElementsAre("node3: silent sender"));
+}
+
+class IncidentsOfCopies : public Incidents {};
+INSTANTIATE_TEST_SUITE_P(Simulated, IncidentsOfCopies, testing::Values(3U), name_by_copies);
+
+TEST_P(IncidentsOfCopies, APinnedNodeThatIsStillDeadIsUnreachable) {
+  settle().kill(2);
+  cluster_->run_for(2s);
+  EXPECT_THAT(incidents_so_far(), ElementsAre("node2: unreachable"));
+}
+
+TEST_P(IncidentsOfCopies, TwoDeadNodesAreNamedAndTheLeadersThatTheyStoppedAreNot) {
+  for (const bool floats : {false, true}) {
+    for (NodeId one = 0; one < 5; ++one) {
+      for (NodeId other = one + 1; other < 5; ++other) {
+        SCOPED_TRACE(fmt::format("nodes {} and {}, floating: {}", one, other, floats));
+        const auto blames_only_them = [&](const char* cause) {
+          return AllOf(
+              Not(IsEmpty()),
+              Each(MatchesRegex(fmt::format("node[{0}{1}]( and node[{0}{1}])?: {2}", one, other, cause))));
+        };
+        floating = floats;
+        settle().lose_power(one);
+        cluster_->lose_power(other);
+        cluster_->run_for(1500ms);
+        EXPECT_THAT(incidents_so_far(), blames_only_them("unreachable"));
+        cluster_->start(one);
+        cluster_->start(other);
+        EXPECT_THAT(outcome(), blames_only_them("down"));
+      }
+    }
+  }
 }
 
 }  // namespace

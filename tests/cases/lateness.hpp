@@ -44,7 +44,36 @@ class Lateness : public Simulation {
     return found;
   }
 
-  /// Such as "node1: stalled". Between them they must hold every timeout and tardy message.
+  /// Such as "node1: stalled".
+  static std::string title_of(const report::Incident& incident) {
+    std::string nodes = fmt::format("node{}", incident.node);
+    for (const NodeId node : incident.other_nodes) nodes += fmt::format(" and node{}", node);
+    return nodes + ": " + incident.cause;
+  }
+
+  /// The titles of the incidents on all nodes' disks, even if some shards have no leader.
+  Lines incidents_so_far() {
+    const audit::Graph graph{cluster_->plan()};
+    std::vector<report::Tally> tallies;
+    std::vector<report::LogEnd> ends;
+    for (const ShardSpec& shard : cluster_->plan().shards) {
+      report::TallyReader reader{graph, shard};
+      for (const storage::Entry& entry : cluster_->kept_incidents(shard.id, shard.copies)) reader.feed(entry);
+      tallies.push_back(reader.take());
+      for (const WorkerAddress& copy : shard.copies) {
+        const storage::Entry entry = cluster_->kept_incidents(shard.id, {&copy, 1}).back();
+        ByteView last = *entry.payload;
+        ends.push_back({shard.id, copy.node, history::take_header(last).sealed});
+      }
+    }
+    Lines all;
+    std::ranges::transform(
+        report::find_incidents(cluster_->plan(), tallies, Time::min(), report::find_absences(ends)),
+        std::back_inserter(all), title_of);
+    return all;
+  }
+
+  /// The incidents' titles. Between them they must hold every timeout and tardy message.
   Lines incidents() {
     const audit::Graph graph{cluster_->plan()};
     std::vector<report::Tally> tallies;
@@ -57,7 +86,7 @@ class Lateness : public Simulation {
     report::Lateness total;
     found_ = report::find_incidents(cluster_->plan(), tallies, Time::min());
     for (const report::Incident& incident : found_) {
-      all.push_back(fmt::format("node{}: {}", incident.node, incident.cause));
+      all.push_back(title_of(incident));
       total.add(incident.lateness);
     }
     EXPECT_EQ(total.timeouts, listed("timeout").size());

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import socket
 import subprocess
 import tempfile
 import time
@@ -109,6 +110,48 @@ class Rig(unittest.TestCase):
         nodes = tomllib.loads((self.data / "cluster.toml").read_text())["node"]
         self.ports = [node["web_port"] for node in nodes]
         return up
+
+    def plan_nodes(self, count):
+        """Makes the folders and keys of nodes that a test runs by itself."""
+        ports = []
+        for _ in range(2 * count):
+            held = self.enterContext(socket.socket())
+            held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            held.bind(("127.0.0.1", 0))
+            ports.append(held.getsockname()[1])
+        self.ports, self.nodes = ports[count:], {}
+        self.data.mkdir()
+        self.cluster = self.data / "cluster.toml"
+        self.cluster.write_text("".join(
+            f'[[node]]\nname = "node{node}"\nhost = "127.0.0.1"\nport = {ports[node]}\nweb_port = {port}\n'
+            for node, port in enumerate(self.ports)))
+        self.tagwarden("certify", "--cluster", self.cluster)
+        self.tagwarden("init", self.write_federation(), "--cluster", self.cluster, "--data", self.data,
+                       "--start-in=1s")
+
+    def run_node(self, node):
+        self.nodes[node] = self.start(TAGWARDEN, "node", "federation.toml", f"--name=node{node}",
+                                      "--data", self.data, "--no-realtime")
+
+    def kill(self, node):
+        self.nodes[node].kill()
+        self.nodes[node].wait()
+
+    def copies_of(self, federate):
+        """The nodes with a copy of its shard, the planned leader first."""
+        plan = json.loads(self.tagwarden("plan", self.folder / "federation.toml", "--cluster", self.cluster,
+                                         "--json"))
+        why = subprocess.run([TAGWARDEN, "why", federate, "--cluster", self.cluster, "--json"],
+                             stdout=subprocess.PIPE, check=False)
+        shard = plan["shards"][json.loads(why.stdout)["chain"][0]["shard"]]
+        return [int(name.removeprefix("node")) for name in shard["copies"]]
+
+    def send(self, port, path):
+        """Returns the connection, without waiting for the answer."""
+        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+        self.addCleanup(connection.close)
+        connection.request("GET", path, headers=self.bearer())
+        return connection
 
     def token(self):
         return (self.keys / "web-token").read_text().strip()

@@ -1,5 +1,6 @@
 // A receiver with two senders, so that one can make it time the other out.
 
+#include <cstdio>
 #include <tagwarden/module.hpp>
 
 using namespace std::chrono_literals;
@@ -36,4 +37,33 @@ struct Drain : tw::Sink {
   }
 };
 
-TAGWARDEN_MODULE(Counter, Merger, Drain)
+/// It writes some time after each tick.
+struct Jitterer : tw::Federate {
+  struct State {};
+
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Action<> read{this, "read"};
+  tw::Output<bool> beat{this, "beat"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on_any(tick, read)
+        .writes(beat, read)
+        .run([](tw::Tag now, tw::Writer<bool> out, tw::Scheduler<tw::Nothing> later) {
+          if (now.time % 10ms != 0ms) return out.set(true);
+          later.after(1us + now.time / 10ms * 7'919us % 9ms, {});
+        });
+  }
+};
+
+struct Printer : tw::Sink {
+  tw::Input<bool> beat{this, "beat"};
+
+  void declare(tw::Deliveries& deliver) const {
+    deliver.on(beat, [](const tw::Delivery<bool>& got) {
+      std::puts(("got " + std::to_string(got.tag.time.count())).c_str());
+      std::fflush(stdout);
+    });
+  }
+};
+
+TAGWARDEN_MODULE(Counter, Merger, Drain, Jitterer, Printer)
