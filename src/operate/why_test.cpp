@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "operate/status_text.hpp"
-
 namespace tw::operate {
 namespace {
 
@@ -114,18 +112,6 @@ TEST(Why, TimeoutsFromASenderThatIsOnTimeGetTheirVerdict) {
               AllOf(HasSubstr("f0 is timing out"), HasSubstr("the network from n1 to n0")));
   scene.told[0].federate.timed_out[0].timed_out_at = now - 11s;
   EXPECT_EQ(scene.ask().state, "running");
-}
-
-TEST(StatusText, AThousandNodesFitAScreenOrTwoWithTheTroubleAmongThem) {
-  Scene scene{1000};
-  scene.survey.nodes[777].failure = "no answer";
-  scene.survey.shards[777].copies[0].status.reset();
-  scene.survey.shards[555].copies[0].status->lag = 3s;
-  const std::string text = status_text(scene.survey, 20, {});
-  EXPECT_LT(std::ranges::count(text, '\n'), 60);
-  EXPECT_THAT(text,
-              AllOf(HasSubstr("999 of 1000 nodes up"), HasSubstr("n777 is UNREACHABLE: no answer"),
-                    HasSubstr("shard 777 has NO LEADER"), HasSubstr("\n555 "), HasSubstr("and 980 more")));
 }
 
 }  // namespace

@@ -1,0 +1,34 @@
+#include "health/status_text.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tw::health {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+
+TEST(StatusText, AThousandNodesFitAScreenOrTwoWithTheTroubleAmongThem) {
+  client::Survey survey;
+  for (NodeId node = 0; node < 1000; ++node) {
+    const protocol::ShardStatus status{.role = "leader",
+                                       .current_copies = 1,
+                                       .quota_bytes = 1024,
+                                       .serving = true,
+                                       .now = 100s,
+                                       .lag = node == 555 ? 3s : 0s};
+    survey.nodes.push_back({.entry = {.name = "n" + std::to_string(node)}});
+    survey.shards.push_back({.copies = {{node, status}}});
+  }
+  survey.nodes[777].failure = "no answer";
+  survey.shards[777].copies[0].status.reset();
+  const std::string text = status_text(survey, judge(survey, {}), 20);
+  EXPECT_LT(std::ranges::count(text, '\n'), 60);
+  EXPECT_THAT(text,
+              AllOf(HasSubstr("999 of 1000 nodes up"), HasSubstr("n777 is UNREACHABLE: no answer"),
+                    HasSubstr("shard 777 has NO LEADER"), HasSubstr("\n555 "), HasSubstr("and 980 more")));
+}
+
+}  // namespace
+}  // namespace tw::health
