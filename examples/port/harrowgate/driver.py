@@ -63,7 +63,8 @@ def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str,
                  suspended: bool) -> list[str]:
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
                                functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
-                               works_while_stopped="gateways" in report)
+                               works_while_stopped="gateways" in report,
+                               logged=clients.statements_left_behind())
     if verdict.problems and home.was_suspended.exists():
         print("port: an earlier run was suspended. A shard that missed its stop has since caught up through "
               "a gap that the others left out, so the seed no longer fixes the totals.", file=sys.stderr)
@@ -73,7 +74,7 @@ def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str,
         print(f"ledger: {verdict.checked:,} statements equal the totals worked out from the seed "
               f"({verdict.moves:,} moves, {verdict.gate_events:,} gate events, {verdict.cents:,} cents)")
         if verdict.awaited:
-            print(f"ledger: {verdict.awaited} more are left for the next run to read and check")
+            print(f"ledger: the subscriber has {verdict.awaited} left to read in the next run")
     return [f"ledger: {problem}" for problem in verdict.problems]
 
 
@@ -85,6 +86,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
                                   min(settings.copies, settings.nodes), settings.gateways > 0)
     gateways = Gateways(home, layout, settings.gateways, options.fault)
+    gateways.certify()
     watchers = Watchers(home, layout)
 
     def on_ready() -> None:

@@ -48,6 +48,10 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(code, 0, errors)
         self.assertEqual(report["budgets"]["avoid"]["timed_by_clients"], report["budgets"]["avoid"]["owed"])
         self.assertGreater(report["tardy"], 0)
+        # `up` writes the cluster file before the run begins. Certificates made later would take from the run.
+        made = [file.stat().st_mtime_ns for file in self.data.glob("keys/client-gateway*.pem")]
+        self.assertEqual(len(made), 2)
+        self.assertLessEqual(max(made), (self.data / "cluster.toml").stat().st_mtime_ns)
 
         code, errors, report = self.run_port("--for", "2s")
         self.assertEqual(code, 0, errors)

@@ -7,6 +7,7 @@ import subprocess
 import tomllib
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 
 from .files import machine_rows
 from .home import Home, Refusal
@@ -54,16 +55,24 @@ class Gateways:
                         for number in range(count)]
         self._processes: list[subprocess.Popen[str]] = []
 
-    def _certify(self, name: str, share: list[dict[str, object]]) -> str:
-        """A node rations its time by certificate, so gateways that shared one would share one ration."""
-        identity = self._home.data / "keys" / f"client-{name}.pem"
-        own = f"[{share[0]['number']}..{share[-1]['number']}]"
-        if not identity.exists():
-            subprocess.run([TAGWARDEN, "certify", "--cluster", self._home.data / "cluster.toml",
-                            "--client", name,
+    def _identity(self, number: int) -> Path:
+        return self._home.data / "keys" / f"client-gateway{number}.pem"
+
+    def certify(self) -> None:
+        """Call it before the run, whose clock does not wait. A node rations its time by certificate, so
+        gateways that shared one would share one ration."""
+        # `up` has yet to write the real cluster file, and certifies the other nodes when it does.
+        cluster = self._home.folder / "first-node.toml"
+        for number, share in enumerate(self._shares):
+            if self._identity(number).exists():
+                continue
+            cluster.write_text('[[node]]\nname = "node0"\nhost = "127.0.0.1"\nport = 7400\n')
+            own = f"[{share[0]['number']}..{share[-1]['number']}]"
+            subprocess.run([TAGWARDEN, "certify", "--cluster", cluster, "--keys", self._home.data / "keys",
+                            f"--client=gateway{number}", f"--session=gateway{number}",
                             *(f"--publish={bank}{own}" for bank in ("lidar", "radar", "pose", "move")),
-                            f"--subscribe=guard{own}", f"--session={name}"], check=True, capture_output=True)
-        return str(identity)
+                            f"--subscribe=guard{own}"], check=True, capture_output=True)
+        cluster.unlink(missing_ok=True)
 
     def start(self) -> None:
         data = self._home.data
@@ -73,7 +82,7 @@ class Gateways:
             orders.write_text(json.dumps({
                 "session": f"gateway{number}",
                 "addresses": [f"{node['host']}:{node['port']}" for node in nodes],
-                "identity": self._certify(f"gateway{number}", share), "data": str(data), "seed": self._seed,
+                "identity": str(self._identity(number)), "data": str(data), "seed": self._seed,
                 "machines": share, "late": list(late_feeds(self._faults))}))
             with orders.open() as file:
                 self._processes.append(subprocess.Popen(

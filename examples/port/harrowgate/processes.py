@@ -38,6 +38,7 @@ class Clients:
         self._launched_ns = launched_ns
         self._saved_after_ns: list[int] = []  # By gate event: when its receipt came, from the launch.
         self._marks = home.gate_marks
+        self._data = home.data
         self._log = home.folder / "clients.log"
         connect = ["--cluster", home.data / "cluster.toml", "--timeout", "1d"]
         with home.statements.open("a") as statements, self._log.open("w") as log:
@@ -75,12 +76,19 @@ class Clients:
         for name, client in (("tail", self._tail), ("publish", self._publish)):
             client.kill()
             code, said = client.wait(), self._log.read_text()[-500:].strip()
-            # A stop does not wait for a subscriber. The ledger's check judges what this one has yet to read.
+            # A stop does not wait for a subscriber. The ledger's check reads the rest from the log.
             left_behind = name == "tail" and code == 1 and "before this subscriber had everything" in said
             if code not in (0, -signal.SIGKILL) and not left_behind:
                 failures.append(f"{name} failed with {code}: {said}")
         self._feeder.join()
         return failures
+
+    def statements_left_behind(self) -> list[str]:
+        """The ledger's log as `tail` would print it, unless `tail` has said that it had everything."""
+        if self._tail.returncode == 0:
+            return []
+        return subprocess.run([TAGWARDEN, "history", self._data, "--federate=ledger", "--kind=message"],
+                              stdout=subprocess.PIPE, text=True, check=False).stdout.splitlines()
 
     def gate_events_by(self, started_ns: int, time_ns: int) -> range:
         """A run's tags start after its launch, and an event is stamped before its receipt comes.

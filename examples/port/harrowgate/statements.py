@@ -1,5 +1,6 @@
 """Checks the ledger's statements against the books."""
 
+import itertools
 import json
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -15,25 +16,28 @@ class Verdict:
     moves: int = 0
     gate_events: int = 0
     cents: int = 0
-    awaited: int = 0  # Due, but left for the subscriber to get when the next run starts.
+    awaited: int = 0  # Left for the subscriber to get when the next run starts.
     problems: list[str] = field(default_factory=list)
 
 
 def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
                      gate_events_by: Callable[[int], range], suspended: bool = False,
-                     works_while_stopped: bool = False) -> Verdict:
-    """`lines` are all that `tagwarden tail` ever printed. The node stamps gate events, so only a range is
-    known for how many came by a given time. A run that was suspended may still owe statements.
-    Machines with gateways go on moving containers between runs."""
+                     works_while_stopped: bool = False, logged: Iterable[str] = ()) -> Verdict:
+    """`lines` are all that `tagwarden tail` ever printed. If the stop left it behind, those of the last
+    second may be in `logged` instead. The node stamps gate events, so only a range is known for how many came
+    by a given time. A run that was suspended may still owe statements. Machines with gateways go on moving
+    containers between runs."""
     verdict = Verdict()
     books = Books(layout, [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans)
     due = statement_times(spans)
     seen: dict[int, int] = {}
-    for line in lines:
+    received = 0
+    for line, was_printed in itertools.chain(((line, True) for line in lines),
+                                             ((line, False) for line in logged)):
         message = json.loads(line)
         time_ns, statement = message["tag"]["time_ns"], message["value"]
         label = f"statement {statement['number']} at {time_ns / SECOND_NS:g} s"
-        digest = hash(json.dumps(statement))
+        digest = hash(json.dumps(statement, sort_keys=True))
         if time_ns in seen:
             if seen[time_ns] != digest:
                 verdict.problems.append(f"{label} came twice with different contents")
@@ -43,6 +47,7 @@ def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
             verdict.problems.append(f"{label} is not the next one due")
             return verdict
         verdict.checked += 1
+        received += was_printed
         possible = gate_events_by(time_ns)
         if statement["gate_events"] not in possible:
             verdict.problems.append(f"{label} has {statement['gate_events']} gate events, "
@@ -51,10 +56,11 @@ def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
         books.advance(time_ns, statement["gate_events"])
         verdict.problems += (f"{label}: {fault}" for fault in differences(statement, books, verdict.checked))
 
-    missing = due[verdict.checked:]
-    if missing and not suspended and missing[0] < spans[-1].stopped_ns - SECOND_NS:
+    verdict.awaited = len(due) - received
+    long_due = verdict.awaited > 0 and due[received] < spans[-1].stopped_ns - SECOND_NS
+    missing = due[received if long_due else verdict.checked:]
+    if missing and not suspended:
         verdict.problems.append(f"{len(missing)} statements never came, from {missing[0] / SECOND_NS:g} s on")
-    verdict.awaited = len(missing)
     verdict.moves, verdict.gate_events, verdict.cents = books.moves, books.gate_events, sum(books.balances)
     return verdict
 

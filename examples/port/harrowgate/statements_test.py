@@ -21,8 +21,10 @@ def honest_messages() -> list[dict[str, Any]]:
     return messages
 
 
-def problems(messages: list[dict[str, Any]], least_events: int = 0) -> str:
-    verdict = check_statements(LAYOUT, SPANS, map(json.dumps, messages), lambda _: range(least_events, 9))
+def problems(messages: list[dict[str, Any]], least_events: int = 0,
+             logged: list[dict[str, Any]] | None = None) -> str:
+    verdict = check_statements(LAYOUT, SPANS, map(json.dumps, messages), lambda _: range(least_events, 9),
+                               logged=map(json.dumps, logged or []))
     return "\n".join(verdict.problems)
 
 
@@ -47,6 +49,15 @@ class StatementsTest(unittest.TestCase):
         self.assertIn("is not the next one due", problems(messages[:1] + messages[2:]))
         self.assertIn("3 statements never came", problems(messages[:3]))
         self.assertIn("has 1 gate events", problems(messages, least_events=2))
+
+    def test_the_last_statements_must_be_in_the_log_if_the_stop_left_the_subscriber_behind(self) -> None:
+        messages = honest_messages()
+        self.assertIn("1 statements never came, from 9 s on", problems(messages[:5]))
+        self.assertIn("1 statements never came", problems(messages[:4], logged=messages[:5]))
+        self.assertEqual(problems(messages[:4], logged=messages[2:]), "")
+        self.assertIn("3 statements never came", problems(messages[:3], logged=messages))
+        messages[5]["value"]["moves"] += 1
+        self.assertIn("statement 6 at 9 s: moves", problems(messages[:4], logged=messages))
 
     def test_catches_two_contents_for_one_tag(self) -> None:
         messages = honest_messages() + honest_messages()[-1:]
