@@ -16,6 +16,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | Saving and recovering | The question |
 |---|---|
 | [The log](log.md) | How is it written, and how is a torn tail told from damage? |
+| [Scrubbing](scrubbing.md) | How is decay found where nobody reads, and mended without emptying a copy? |
 | [Commit and release](commit-and-release.md) | What may leave a shard, and when? How does it recover and stop? |
 | [Leases](leases.md) | What may leave before it is on disk? |
 | [Replication](replication.md) | How do copies agree when a disk may be old or empty? |

@@ -26,3 +26,18 @@ There are no keys in it: nodes on loopback need none, and a certificate would ex
 - The readings of `--measure`, the release samples and the mark of a staged change had no version. They have one now.
 - **`verify` passed a log of a later format.** Its reader expected any error but damage to come from a node that was trimming, and took the log for empty. The same went for a log that could not be opened.
   Now only a trim, a cut or a missing log is passed over.
+
+## Format 2: growing without converting
+
+The first fixes after the release needed new fields in the plan and in several notes.
+
+| Option | Verdict |
+|---|---|
+| Convert a folder at its first start | Not built. A log can be 16 GiB, the copies must stay byte for byte alike, and every step needs to survive a power cut. |
+| A frozen copy of each old struct, with a function from it | Not built. One field in `FederateSpec` would freeze `ShardSpec`, `Plan` and `NodePlan` too. |
+| Let a note end early | Considered first. It needs no version, but the structs inside a note could never grow, and `Checkpoint` holds most of the others. |
+| **A struct says how many fields it had** | One line for each. A file's envelope has its format, and a note that has grown gets a new id, so a log holds both kinds and nothing is ever rewritten. |
+
+The list of layouts is now checked for each format, so a field that is added without that line fails the test.
+
+A plan's fingerprint is a hash of its fields, and a later planner need not arrive at the same plan. So the fingerprint in a folder is now only a name, and a lost disk is replaced from the stored plan.

@@ -82,6 +82,9 @@ std::optional<storage::Entry> CommittedReader::next() {
   }
   if (index > reach_) return std::nullopt;
 
+  // Each try at a damaged stretch is slow.
+  if (at_rest_ && holders_.front().copy->damage())
+    std::ranges::stable_partition(holders_, [](const Holder& holder) { return !holder.copy->damage(); });
   std::optional<storage::Entry> best;
   const Holder* source = nullptr;
   for (Holder& holder : holders_) {
@@ -91,6 +94,7 @@ std::optional<storage::Entry> CommittedReader::next() {
       source = &holder;
     }
   }
+  cut_short_ = !best;
   if (!best) return std::nullopt;
 
   last_ = {index, best->term, compare_ ? fingerprint(*best->payload) : 0};
@@ -107,7 +111,7 @@ void CommittedReader::compare(Holder& holder) {
   for (; !holder.uncompared.empty() && holder.uncompared.front().index <= holder.extent.last;
        holder.uncompared.pop_front()) {
     const Seen& seen = holder.uncompared.front();
-    if (!holder.holds(seen.index)) continue;
+    if (!holder.holds(seen.index) || holder.copy->damage()) continue;
     if (!at_rest_) return;
     const std::optional<storage::Entry> entry = holder.copy->read(seen.index);
     if (!entry || entry->thin) continue;
@@ -119,11 +123,24 @@ void CommittedReader::compare(Holder& holder) {
   }
 }
 
-Violations CommittedReader::finish() {
+std::vector<std::string> CommittedReader::damage() const {
+  std::vector<std::string> all;
   for (const Holder& holder : holders_) {
     if (const std::optional<std::string> damage = holder.copy->damage())
-      flag(Promise::delivery, 0,
-           fmt::format("the copy on {} cannot be read: {}", holder.copy->name(), *damage));
+      all.push_back(fmt::format("the copy on {} cannot be read: {}", holder.copy->name(), *damage));
+  }
+  return all;
+}
+
+Violations CommittedReader::finish() {
+  // Whatever is committed is on one of any majority of the copies.
+  const auto opened = std::ranges::count_if(
+      holders_, [](const Holder& holder) { return !holder.copy->damage() || holder.extent.last > 0; });
+  const bool made_up = !cut_short_ && std::ranges::none_of(holders_, [](const Holder& holder) {
+    return holder.copy->is_refused();
+  }) && std::cmp_greater_equal(opened, majority_);
+  if (compare_ || !made_up) {
+    for (std::string& text : damage()) flag(Promise::delivery, 0, std::move(text));
   }
   return std::move(violations_);
 }

@@ -33,6 +33,8 @@ class Copy {
   virtual std::optional<storage::Entry> read(Index index) = 0;
   /// Why part of a log at rest could not be read.
   [[nodiscard]] virtual std::optional<std::string> damage() const = 0;
+  /// It could not be read for another reason than decay, such as a later format.
+  [[nodiscard]] virtual bool is_refused() const { return false; }
 };
 
 class CommittedReader {
@@ -49,8 +51,11 @@ class CommittedReader {
   /// Nothing once past what `look` found. It passes over entries that no copy has any more.
   std::optional<storage::Entry> next();
 
-  /// Call after the last `next`.
+  /// Call after the last `next`. A damaged copy is a violation if the copies are compared, or if the others
+  /// could not make up for it.
   Violations finish();
+  /// For a person to read, about each copy that has any.
+  [[nodiscard]] std::vector<std::string> damage() const;
 
  private:
   struct Seen {
@@ -78,6 +83,7 @@ class CommittedReader {
   std::size_t majority_;
   bool compare_;
   bool at_rest_ = false;
+  bool cut_short_ = false;  // No copy could give an entry.
   Term newest_ = 0;
   Index reach_ = 0;
   Seen last_;

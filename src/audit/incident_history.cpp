@@ -34,6 +34,7 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
   const Violations damage = logs_.finish(
       [&](ShardId shard, const storage::Entry& entry) { kept_[shard].feed(entry, consumer_for(shard)); });
   for (const Violation& violation : damage.first) problems_.push_back(violation.text);
+  if (damage.count == 0) std::ranges::copy(logs_.damage(), std::back_inserter(problems_));
   for (ShardId shard = 0; shard < kept_.size(); ++shard) {
     kept_[shard].finish(consumer_for(shard));
     for (const auto [from, until] : kept_[shard].holes()) {

@@ -32,6 +32,7 @@ class StoredCopy final : public Copy {
 
   [[nodiscard]] std::string name() const override { return name_; }
   [[nodiscard]] std::optional<std::string> damage() const override { return damage_; }
+  [[nodiscard]] bool is_refused() const override { return refused_; }
 
   Extent look(bool at_rest) override {
     at_rest_ = at_rest;
@@ -67,8 +68,10 @@ class StoredCopy final : public Copy {
     } catch (const storage::Rewound&) {
       reader_.reset();
     } catch (const std::runtime_error& failure) {
-      if (at_rest_) damage_ = failure.what();
-      reader_.reset();
+      // Another copy may be damaged further on, where this one is sound.
+      if (!at_rest_) return reader_.reset();
+      damage_ = failure.what();
+      refused_ |= dynamic_cast<const storage::Damaged*>(&failure) == nullptr;
     }
   }
 
@@ -76,6 +79,7 @@ class StoredCopy final : public Copy {
   std::filesystem::path path_;
   std::optional<storage::LogReader> reader_;
   bool at_rest_ = false;
+  bool refused_ = false;
   std::optional<std::string> damage_;
 };
 
@@ -92,6 +96,15 @@ StoredHistory::StoredHistory(const std::vector<std::filesystem::path>& paths, bo
   readers_.reserve(plan_.shards.size());
   for (const ShardSpec& shard : plan_.shards)
     readers_.emplace_back(shard.id, std::move(copies[shard.id]), shard.copies.size(), compare_copies);
+}
+
+std::vector<std::string> StoredHistory::damage() const {
+  std::vector<std::string> all;
+  for (ShardId shard = 0; shard < readers_.size(); ++shard) {
+    for (const std::string& text : readers_[shard].damage())
+      all.push_back(fmt::format("shard {}: {}", shard, text));
+  }
+  return all;
 }
 
 void StoredHistory::stop_following() {

@@ -32,8 +32,10 @@ class StoredHistory {
   void stop_following();
   /// Reads all that is left, several shards at a time. Returns what is wrong with the copies.
   Violations finish(const Consumer& consume);
-  /// Reads all of one shard, on this thread. Throws Error if a copy is damaged.
+  /// Reads all of one shard, on this thread. Throws Error if damage hides any of it.
   void read(ShardId shard, const Consumer& consume);
+  /// What the reading so far has come upon, though other copies may have made up for it.
+  [[nodiscard]] std::vector<std::string> damage() const;
 
  private:
   using Work = std::function<void(ShardId first, ShardId stride)>;

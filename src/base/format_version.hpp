@@ -13,7 +13,8 @@ inline constexpr std::uint32_t format_version = 2;
 /// Throws Error, naming the file, unless this Tagwarden reads that version.
 inline void require_format(std::uint32_t version, std::string_view file) {
   if (version >= 1 && version <= format_version) return;
-  throw Error("{} is in format {}, and this Tagwarden reads formats 1 to {}", file, version, format_version);
+  throw Error("{} is in format {}, {} than the format {} that this Tagwarden writes", file, version,
+              version > format_version ? "newer" : "older", format_version);
 }
 
 }  // namespace tw

@@ -45,6 +45,7 @@ void list_history(const Options& options) {
                  last - whole);
     }
   }
+  for (const std::string& damage : history.damage()) fmt::print(stderr, "tagwarden: {}\n", damage);
 }
 
 }  // namespace

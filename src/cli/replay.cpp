@@ -65,6 +65,7 @@ void replay_history(const Options& options) {
   const audit::Violations damage =
       history.finish([&](ShardId shard, const storage::Entry& entry) { shards[shard].feed(entry); });
   if (damage.count > 0) throw Error("{}", audit::to_text(damage.first.front()));
+  for (const std::string& text : history.damage()) fmt::print(stderr, "tagwarden: {}\n", text);
   replay::Outcome outcome;
   for (replay::ShardReplay& shard : shards) outcome.add(shard.finish());
   options.json ? print_json(outcome) : print(outcome);

@@ -133,7 +133,7 @@ TEST_F(Folder, RefusesAnotherNodeOrFederation) {
 
 TEST_F(Folder, RefusesANewerFormat) {
   storage::write_atomically(*storage::open_disk(north), label_file, storage::seal({}, 0, format_version + 1));
-  EXPECT_THAT([&] { FolderView{north}; }, refused("is in format 3, and this Tagwarden reads formats 1 to 2"));
+  EXPECT_THAT([&] { FolderView{north}; }, refused("newer than the format"));
 }
 
 TEST_F(Folder, RefusesADamagedOrMisplacedFile) {

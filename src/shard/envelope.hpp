@@ -8,7 +8,18 @@ namespace tw::shard {
 
 /// What every frame between workers starts with. A beacon may stand before it, or alone.
 struct Envelope {
-  enum class Kind : std::uint8_t { consensus, link_control, parcel, recall, recalled, borrow, lent, beacon };
+  enum class Kind : std::uint8_t {
+    consensus,
+    link_control,
+    parcel,
+    recall,
+    recalled,
+    borrow,
+    lent,
+    entries_wanted,
+    entries_given,
+    beacon
+  };
 
   Kind kind = Kind::consensus;
   ShardId to = 0;

@@ -25,6 +25,7 @@ void Housekeeper::trim(const IncidentKeeper& incidents, Rebuilder& rebuilder) {
   // Starting again from newer snapshots is quicker than replaying up to them.
   if (const std::optional<Index> next = rebuilder.next(); next && *next < round->replay_from())
     rebuilder.abandon();
+  needed_from_ = std::min(round->needed_from(), incidents.needed_from());
   trimmer_.trim(*round, incidents.needed_from(), clock_.local());
 }
 

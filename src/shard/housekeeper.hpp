@@ -19,6 +19,8 @@ class Housekeeper {
   void inspect(Duration now, Index committed);
   /// Does the trim that the last inspection called for, once its round has been read.
   void trim(const IncidentKeeper& incidents, Rebuilder& rebuilder);
+  /// As of the last trim, nothing before this entry was needed but for the replay window.
+  [[nodiscard]] Index needed_from() const { return needed_from_; }
   [[nodiscard]] const Trimmer& trimmer() const { return trimmer_; }
 
  private:
@@ -30,6 +32,7 @@ class Housekeeper {
   RoundFinder rounds_;
   Duration due_at_ = Duration::min();
   std::optional<Index> trim_as_of_;
+  Index needed_from_ = 0;
   bool at_quota_ = false;
   bool disk_full_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "storage/repairs.hpp"
+
 namespace tw::shard {
 namespace {
 
@@ -51,6 +53,11 @@ bool IncidentKeeper::poll(Index committed) {
         spec_, "its timeout and tardy records have filled retention.incident_quota, so the oldest go early");
   }
   return more;
+}
+
+// Each copy cuts its own pages, so none can be mended in place. An only copy keeps those that it can read.
+void IncidentKeeper::scrub() {
+  if (store_ != nullptr && !lenders_.empty()) store_->log().repairs()->scrub();
 }
 
 void IncidentKeeper::handle_failure() {

@@ -22,6 +22,8 @@ class IncidentKeeper {
 
   /// Works a little, in time that the leaders leave. Returns whether there is more.
   bool poll(Index committed);
+  /// Call it a few times a second.
+  void scrub();
   /// Throws DecodeError.
   void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message);
   /// The log should keep its entries whole from this one on.

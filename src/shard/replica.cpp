@@ -29,6 +29,7 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       rebuilder_(spec, catalog, shelf, log, clock.source(), observer),
       standby_(spec, self, log, *consensus_, rebuilder_, monotonic()),
       housekeeper_(spec, log, options.bookmarks, clock, observer),
+      mender_(spec, self, log, network, observer),
       incidents_(spec, self, options.incidents, log, clock, network, observer) {}
 
 std::unique_ptr<replication::Consensus> Replica::make_consensus() {
@@ -70,6 +71,8 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
   if (envelope.kind == Envelope::Kind::borrow || envelope.kind == Envelope::Kind::lent)
     return incidents_.on_peer_frame(from, envelope.kind, message);
+  if (envelope.kind == Envelope::Kind::entries_wanted || envelope.kind == Envelope::Kind::entries_given)
+    return mender_.on_peer_frame(from, envelope.kind, message, has_joined());
   if (envelope.kind == Envelope::Kind::recall) {
     const Recalled found = answer(from_bytes<Recall>(message), spec_, log_, consensus_->committed());
     return network_.send(from, to_other_copy(Envelope::Kind::recalled, spec_.id, found), nullptr);
@@ -157,6 +160,7 @@ Duration Replica::poll(Time heard) {
   if (now > began) allow_for_slow_call(now - began);
   if (now >= housekeeper_.due_at()) keep_house(now);
   housekeeper_.trim(incidents_, rebuilder_);
+  wake = std::min(wake, mender_.poll(now, housekeeper_.needed_from()));
   if (!leader_ && standby_.suspects_leader_at() > now) wake = std::min(wake, standby_.suspects_leader_at());
   return std::min(wait, std::max(std::min(wake, housekeeper_.due_at()), now) - now);
 }
@@ -249,6 +253,8 @@ void Replica::halt(const std::string& reason) {
 
 void Replica::keep_house(Duration now) {
   housekeeper_.inspect(now, consensus_->committed());
+  mender_.scrub();
+  incidents_.scrub();
   // With other copies this can end, when an operator vouches for one of them.
   const replication::Status copy = consensus_->status();
   if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {
@@ -273,6 +279,7 @@ protocol::ShardStatus Replica::status(bool brief) const {
   status.serving = leader_ && leader_->serving();
   status.quota_bytes = housekeeper_.trimmer().quota();
   status.disk_full = log_.disk_full();
+  status.damage = mender_.describe_damage();
   for (const replication::CopyId behind : copy.behind) status.behind.push_back(spec_.copies[behind].node);
   if (leader_) leader_->describe(status, brief);
   return status;

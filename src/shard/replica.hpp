@@ -7,6 +7,7 @@
 #include "shard/housekeeper.hpp"
 #include "shard/incident_keeper.hpp"
 #include "shard/leader.hpp"
+#include "shard/mender.hpp"
 #include "shard/standby.hpp"
 
 namespace tw::shard {
@@ -84,6 +85,7 @@ class Replica {
   Rebuilder rebuilder_;
   Standby standby_;
   Housekeeper housekeeper_;
+  Mender mender_;
   IncidentKeeper incidents_;
   std::unique_ptr<Leader> leader_;
   Index last_round_ = 0;  // Known from the log alone to be committed.

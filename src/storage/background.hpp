@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "storage/open_log.hpp"
+#include "storage/segment.hpp"
 
 namespace tw::storage {
 
@@ -31,9 +32,29 @@ struct Fetched {
   std::vector<Entry> entries;
 };
 
+/// An entry that was synced and cannot be read back, unless its file has left the log meanwhile.
+struct Flaw {
+  SegmentFile file;
+  Index index = 0;
+  std::string text;
+  bool awaited = false;
+};
+
+struct Scrubbed {
+  Index from = 0;
+};
+
+struct Mended {
+  Index first = 0;
+  bool whole = false;
+};
+
 struct News {
   std::optional<Progress> progress;
   std::vector<Fetched> fetched;
+  std::vector<Flaw> flaws;
+  std::optional<Scrubbed> scrubbed;
+  std::vector<Mended> mended;
   std::optional<std::string> failure;
   bool damaged = false;
 };
@@ -59,6 +80,23 @@ class Background {
   void report(Fetched fetched) {
     tell([&] { news_.fetched.push_back(std::move(fetched)); });
   }
+  void report(Flaw flaw) {
+    tell([&] { news_.flaws.push_back(std::move(flaw)); });
+  }
+  void report(Scrubbed scrubbed) {
+    tell([&] { news_.scrubbed = scrubbed; });
+  }
+  void report(Mended mended) {
+    tell([&] { news_.mended.push_back(mended); });
+  }
+
+  void fail(const std::exception& error) {
+    if (failed_.exchange(true)) return;
+    tell([&] {
+      news_.failure = error.what();
+      news_.damaged = dynamic_cast<const Damaged*>(&error) != nullptr;
+    });
+  }
 
   std::optional<News> take_news() {
     if (!has_news_.load()) return std::nullopt;
@@ -75,11 +113,7 @@ class Background {
       try {
         work();
       } catch (const std::exception& error) {
-        if (failed_.exchange(true)) return;
-        tell([&] {
-          news_.failure = error.what();
-          news_.damaged = dynamic_cast<const Damaged*>(&error) != nullptr;
-        });
+        fail(error);
       }
     };
   }

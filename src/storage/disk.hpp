@@ -21,6 +21,7 @@ struct DiskFull : Error {
 /// What was once synced is not there, or is not what was written. The text names the file and the entry.
 struct Damaged : Error {
   using Error::Error;
+  std::uint64_t entry = 0;  // Zero if a whole file is at fault.
 };
 
 /// An open file. Every call may wait for the disk, and throws DiskFull or Error.

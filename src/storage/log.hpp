@@ -32,6 +32,8 @@ struct Ballot {
 /// Returns what is to be kept of an entry's payload. It runs on a background thread.
 using Thinner = std::function<Bytes(const Entry&)>;
 
+class Repairs;
+
 /// One copy's log. No call waits for the disk: work is done in the background, in the order it was asked for,
 /// and the owner is woken to `poll` when some has finished. All calls come from one thread.
 class Log {
@@ -85,6 +87,8 @@ class Log {
   /// The failure is damage to this log's files. An empty log in its place, refilled by other copies, cures
   /// it.
   [[nodiscard]] virtual bool damaged() const { return false; }
+  /// Null for a log that is not on a disk.
+  virtual Repairs* repairs() { return nullptr; }
 };
 
 }  // namespace tw::storage

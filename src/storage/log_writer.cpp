@@ -308,6 +308,9 @@ void LogWriter::thin_next() {
     } catch (const DiskFull&) {
       janitor_.keep_at_most(0);
       background_.post_later(Lane::sync, go_on);
+    } catch (const Damaged& damage) {
+      background_.report(Flaw{segment.file, std::max(damage.entry, segment.first), damage.what(), true});
+      background_.post_later(Lane::sync, go_on);
     }
   });
 }

@@ -3,6 +3,7 @@
 #include "base/random.hpp"
 #include "storage/log_writer.hpp"
 #include "storage/read_ahead.hpp"
+#include "storage/scrubber.hpp"
 
 namespace tw::storage {
 namespace {
@@ -15,6 +16,7 @@ class DiskLog final : public Log {
         background_(runner, options_.wake),
         writer_(disk, background_, options_),
         read_ahead_(disk, writer_.state().log_id, writer_.catalog(), background_, options_),
+        scrubber_(*this, disk, writer_.state().log_id, writer_.catalog(), background_, options_),
         durable_(writer_.progress()),
         first_(durable_.first),
         last_(durable_.synced),
@@ -37,8 +39,12 @@ class DiskLog final : public Log {
     if (!news || failure_) return;
     if (news->progress) take_note(*news->progress);
     read_ahead_.accept(std::move(news->fetched));
+    scrubber_.accept(*news);
     failure_ = std::move(news->failure);
     damaged_ = news->damaged;
+    if (failure_ || scrubber_.taken_on() || !scrubber_.has_damage()) return;
+    scrubber_.give_up(scrubber_.damage().front().text);
+    poll();
   }
 
   [[nodiscard]] Index first() const override { return first_; }
@@ -59,6 +65,7 @@ class DiskLog final : public Log {
     if (index < first_ || index > last_) return std::nullopt;
     const Index uncached = last_ - recent_.size();
     if (index > uncached) return recent_[index - uncached - 1];
+    if (scrubber_.hides(index)) return std::nullopt;
     // A fetch that stopped short of the cache would find that it had moved on, every time.
     return read_ahead_.read(index, std::max(uncached, synced_));
   }
@@ -122,6 +129,7 @@ class DiskLog final : public Log {
   [[nodiscard]] bool disk_full() const override { return durable_.disk_full; }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return failure_; }
   [[nodiscard]] bool damaged() const override { return damaged_; }
+  Repairs* repairs() override { return &scrubber_; }
 
  private:
   void cut(const LogWriter::Cut& order, Index last_kept) {
@@ -131,6 +139,7 @@ class DiskLog final : public Log {
       recent_bytes_ -= cached_bytes(recent_.back());
     }
     read_ahead_.forget_after(last_kept);
+    scrubber_.review();
     trim_asked_ = thin_asked_ = 0;
     ++cuts_;
     writer_.submit(order);
@@ -159,6 +168,7 @@ class DiskLog final : public Log {
   Index cached_from_ = std::numeric_limits<Index>::max();
   LogWriter writer_;
   ReadAhead read_ahead_;
+  Scrubber scrubber_;
 
   Progress durable_;
   Index first_;

@@ -60,10 +60,8 @@ std::vector<Entry> ReadAhead::load(Index index, Index through, std::uint64_t mos
         entries.push_back(reader.read(index).to_entry());
         bytes += cached_bytes(entries.back());
       }
-    } catch (const Damaged&) {
-      // A file that was trimmed, cut or thinned meanwhile may already hold something else.
-      const auto now = catalog_.locate(index);
-      if (now && now->file == place->file) throw;
+    } catch (const Damaged& damage) {
+      background_.report(Flaw{place->file, damage.entry == 0 ? index : damage.entry, damage.what()});
       break;
     }
   }

@@ -69,6 +69,11 @@ SeekPoint Summary::seek_point(Index index) const {
   return after == seek_points.begin() ? SeekPoint{first, 0} : *std::prev(after);
 }
 
+SeekPoint Summary::seek_point_after(Index index) const {
+  const auto after = std::ranges::upper_bound(seek_points, index, {}, &SeekPoint::index);
+  return after == seek_points.end() ? SeekPoint{last + 1, bytes} : *after;
+}
+
 Bytes SegmentHeader::to_file(std::uint64_t seed) const {
   Bytes sealed = seal(to_bytes(*this), seed);
   sealed.resize(round_up(sealed.size(), record_alignment), 0);

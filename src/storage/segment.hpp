@@ -112,6 +112,8 @@ struct Summary {
   void cut_after(Index index);
   /// The nearest known record at or before the entry's.
   [[nodiscard]] SeekPoint seek_point(Index index) const;
+  /// The nearest after it, or the end.
+  [[nodiscard]] SeekPoint seek_point_after(Index index) const;
 };
 
 struct SegmentHeader {
@@ -132,13 +134,16 @@ struct Segment : Summary {
 struct Place {
   SegmentFile file;
   std::uint64_t records_at = 0;
-  SeekPoint from;
+  SeekPoint from;  // The entry is in the stretch of records between these two.
+  SeekPoint until;
   Index last = 0;
   std::uint64_t bytes = 0;
 
   static Place of(const Segment& segment, Index index) {
-    return {segment.file, segment.records_at, segment.seek_point(index), segment.last, segment.bytes};
+    return {segment.file, segment.records_at, segment.seek_point(index), segment.seek_point_after(index),
+            segment.last, segment.bytes};
   }
+  [[nodiscard]] std::uint64_t stretch_bytes() const { return until.offset - from.offset; }
 };
 
 /// The one of `segments` that holds the entry, or null.

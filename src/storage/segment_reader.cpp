@@ -75,8 +75,10 @@ bool SegmentReader::shows_synced(Index index) {
 }
 
 Damaged SegmentReader::damage_at(Index index) const {
-  return Damaged("{} is damaged: entry {} was synced, but cannot be read back", disk_.describe(name_.name()),
-                 index);
+  Damaged damage{"{} is damaged: entry {} was synced, but cannot be read back", disk_.describe(name_.name()),
+                 index};
+  damage.entry = index;
+  return damage;
 }
 
 ByteView SegmentReader::view(std::uint64_t offset, std::uint64_t size, std::uint64_t read_at_least) {

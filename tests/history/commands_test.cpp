@@ -11,6 +11,7 @@
 #include "base/scratch_directory.hpp"
 #include "cli/command.hpp"
 #include "folder/data_folder.hpp"
+#include "folder/packed_file.hpp"
 #include "module/load.hpp"
 #include "sim/cluster.hpp"
 #include "storage/sim/write_log.hpp"
@@ -229,6 +230,32 @@ TEST_F(Stored, ADamagedCopyFailsTheCheck) {
   for (const auto& file : std::filesystem::directory_iterator{log_of(mixer_.shard, 1)})
     std::fstream{file.path()} << std::string(file.file_size(), 'x');
   EXPECT_EQ(command("verify"), 1);
+  EXPECT_THAT(out_, HasSubstr("cannot be read"));
+}
+
+TEST_F(Stored, IsReadWholeWhileAnyCopyOfEachEntryIsSound) {
+  run(3, 3s);
+  ASSERT_EQ(command("history", "--kind step"), 0);
+  const std::string whole = out_;
+  const auto spoil = [&](std::size_t copy, std::size_t entry) {
+    const Bytes& payload = *logs_[mixer_.shard].at(entry).payload;
+    for (const auto& file : std::filesystem::directory_iterator{log_of(mixer_.shard, copy)}) {
+      Bytes content = folder::read_file(file.path());
+      const auto found = std::ranges::search(content, payload);
+      if (found.empty()) continue;
+      ++found.front();
+      folder::write_file(file.path(), content);
+    }
+  };
+  spoil(0, 20);
+  EXPECT_EQ(command("history", "--kind step"), 0);
+  EXPECT_TRUE(out_ == whole);
+  EXPECT_EQ(command("replay", fmt::format("--module '{}'", MODULE)), 0) << out_;
+  EXPECT_EQ(command("verify"), 1);
+
+  spoil(1, 20);
+  spoil(2, 20);
+  EXPECT_EQ(command("history", "--kind step"), 1);
   EXPECT_THAT(out_, HasSubstr("cannot be read"));
 }
 

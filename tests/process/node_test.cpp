@@ -241,11 +241,15 @@ TEST_F(Nodes, DamageThatOnlyALaterReadFindsIsRepairedToo) {
   repaired.await_text(fmt::format("leads shard {}", shard));
   // This makes the leader read the old segment.
   Program& reader = start({"tail", "counter.count", "--cluster=cluster.toml", "--from-start", "--count=500"});
-  repaired.await_text("set aside");
+  repaired.await_text("is damaged");
+  repaired.await_text("no known damage any more");
   EXPECT_EQ(reader.exit_code(), 0) << reader.err();
   await_progress();
   repaired.signal(SIGTERM);
   EXPECT_EQ(repaired.exit_code(), 0);
+  storage::LogReader log = view(leader).read_log(shard);
+  EXPECT_EQ(log.first(), 1U);
+  EXPECT_NO_THROW(while (log.next()){});
 }
 
 TEST_F(Nodes, ADamagedOnlyCopyHaltsTheNode) {

@@ -1,4 +1,5 @@
 #include "recovery/relay.hpp"
+#include "storage/repairs.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -145,11 +146,7 @@ TEST(Stop, ACopyThatIsRefilledAfterDamageDoesNotEndIt) {
   const NodeId home = relay.home_of("counter");
   const ShardId shard = relay.find("counter").shard;
   sim::Volume& volume = relay.host(home).volumes().at(shard);
-  for (const std::string& name : volume.disk.list()) {
-    if (name.ends_with(".segment")) volume.disk.corrupt(name, 300);
-  }
-  const shard::ClientId reader = relay.connect(shard, home, [](const auto&) {});
-  relay.request(reader, protocol::Subscribe{.channels = {0}, .start = protocol::Start::earliest});
+  relay.host(home).log(shard)->repairs()->give_up("it cannot be mended in place");
   relay.run_for(3s);
   ASSERT_EQ(volume.repairs, 1U);
   ASSERT_EQ(relay.leader_of(shard), home);

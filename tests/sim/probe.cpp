@@ -48,6 +48,7 @@ class ProbedLog final : public storage::Log {
   [[nodiscard]] bool disk_full() const override { return log_->disk_full(); }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return log_->failure(); }
   [[nodiscard]] bool damaged() const override { return log_->damaged(); }
+  storage::Repairs* repairs() override { return log_->repairs(); }
 
  private:
   std::unique_ptr<Log> log_;

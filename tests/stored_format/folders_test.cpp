@@ -1,6 +1,9 @@
 // Data folders that format 1 wrote stay readable, and a federation goes on from them.
 
 #include "folder/files.hpp"
+#include "node/create.hpp"
+#include "storage/log_reader.hpp"
+#include "storage/sim/log_rig.hpp"
 #include "storage/state_file.hpp"
 #include "stored_format/depot_fixture.hpp"
 
@@ -99,6 +102,71 @@ TEST_P(Folders, VerifyAndReplay) {
 
 TEST_P(Folders, GoOn) { expect_to_go_on(); }
 
+TEST_P(Folders, GoOnWithADiskThatIsReplacedFromTheStoredPlan) {
+  const std::string ticket = node::to_ticket(folder::FolderView{folder_ / "data/node0"}.identity());
+  fs::remove_all(folder_ / "data/node1");
+  require(command({"init", "--pack=data/node0", "--data=data", "--name=node1", "--replace=" + ticket}));
+  start_nodes();
+  Client client = connect();
+  expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), stored::acknowledged + 1, stored::crates);
+}
+
+TEST_P(Folders, GoOnAfterAFirstStartThatIsKilled) {
+  std::vector<Program*> first;
+  for (NodeId node = 0; node < depot_nodes; ++node) first.push_back(&start_node(node));
+  first.front()->await_text("ready on");
+  for (Program* node : first) node->signal(SIGKILL);
+  for (Program* node : first) node->exit_code();
+  expect_to_go_on();
+}
+
+storage::SimDisk simulated(const fs::path& directory) {
+  const auto real = storage::open_disk(directory);
+  storage::SimDisk disk{real->block_bytes()};
+  for (const std::string& name : real->list())
+    storage::write_atomically(disk, name, folder::read_file(directory / name));
+  return disk;
+}
+
+std::vector<storage::Entry> entries_on(storage::Disk& disk) {
+  std::vector<storage::Entry> entries;
+  for (storage::LogReader reader{disk}; auto entry = reader.next();) entries.push_back(std::move(*entry));
+  return entries;
+}
+
+/// Opens the log and adds an entry, as far as the disk allows.
+void write_to(storage::SimDisk& disk) {
+  storage::SimRunner runner;
+  try {
+    const auto log = storage::open_log(disk, runner, {});
+    log->append(storage::sample_entry(log->last() + 1, log->ballot().term));
+    runner.run_all();
+  } catch (const Error&) {
+    EXPECT_TRUE(disk.stopped());
+  }
+}
+
+TEST_P(Folders, KeepEveryEntryThroughAPowerCutAtAnyStepOfTheFirstWrite) {
+  const folder::FolderView node{folder_ / "data/node0"};
+  for (const ShardId shard : node.shard_ids()) {
+    storage::SimDisk original = simulated(node.log_path(shard));
+    const std::vector<storage::Entry> before = entries_on(original);
+    ASSERT_FALSE(before.empty());
+    for (std::uint64_t steps = 0, cut_short = 1; cut_short != 0; ++steps) {
+      storage::SimDisk disk = original.clone();
+      disk.stop_after(steps);
+      write_to(disk);
+      cut_short = disk.stopped() ? 1 : 0;
+      disk.lose_power(steps);
+      write_to(disk);
+      const std::vector<storage::Entry> after = entries_on(disk);
+      ASSERT_GT(after.size(), before.size());
+      ASSERT_TRUE(std::equal(before.begin(), before.end(), after.begin(), storage::same))
+          << "cut after " << steps;
+    }
+  }
+}
+
 TEST_F(Unpacked, GoOnThroughAChange) {
   unpack("stopped");
   write("depot.toml",
@@ -167,7 +235,7 @@ class Versions : public Unpacked {
     EXPECT_EQ(program.exit_code(), 1) << pattern;
     EXPECT_THAT(program.out() + program.err(),
                 HasSubstr(file.lexically_relative(folder_).string() +
-                          " is in format 3, and this Tagwarden reads formats 1 to 2"));
+                          " is in format 3, newer than the format 2 that this Tagwarden writes"));
     ASSERT_TRUE(folder::read_file(file) == later) << pattern << " was changed";
     folder::write_file(file, original);
   }

@@ -1,0 +1,150 @@
+// Decay in entries that nobody reads is found, and costs as little as it can.
+
+#include <gmock/gmock.h>
+
+#include "recovery/relay.hpp"
+#include "storage/log_reader.hpp"
+
+namespace tw::recovery {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration a_few_passes = 100s;
+
+class Decay : public testing::Test {
+ protected:
+  void start(std::uint32_t copies, const std::string& head = "retention.replay_window = \"1h\"") {
+    relay.emplace(copies, head);
+    shard = relay->find("counter").shard;
+    relay->run_until(1s);
+  }
+
+  sim::Volume& volume(std::size_t copy) {
+    return relay->host(relay->plan().shards[shard].copies[copy].node).volumes().at(shard);
+  }
+
+  /// Spoils the entry's payload, or else the header of its segment.
+  void spoil(std::size_t copy, Index index, bool header = false) {
+    storage::SimDisk& disk = volume(copy).disk;
+    storage::LogReader reader{disk};
+    reader.seek(index);
+    const storage::Entry entry = reader.next().value();
+    for (const std::string& name : disk.list()) {
+      const Bytes bytes = read_whole(*disk.open(name, storage::Access::read, storage::Caching::cached));
+      if (const auto found = std::ranges::search(bytes, *entry.payload))
+        return disk.corrupt(name, header ? 0 : static_cast<std::uint64_t>(found.begin() - bytes.begin()));
+    }
+    FAIL() << "no file holds entry " << index;
+  }
+
+  /// Reads the whole log, and returns its first entry.
+  Index read_back(std::size_t copy) {
+    storage::LogReader reader{volume(copy).disk};
+    while (reader.next()) {
+    }
+    return reader.first();
+  }
+
+  std::string damage_shown(std::size_t copy) {
+    const NodeId node = relay->plan().shards[shard].copies[copy].node;
+    return std::get<protocol::ShardStatus>(relay->ask(shard, node, protocol::GetStatus{}, 1s).value()).damage;
+  }
+
+  void expect_exact() {
+    const Time end = std::chrono::ceil<std::chrono::seconds>(relay->now()) + 1s;
+    relay->expect_exact(end, static_cast<std::size_t>(end / 10ms) + 1);
+  }
+
+  std::optional<Relay> relay;
+  ShardId shard = 0;
+};
+
+TEST_F(Decay, InEveryCopyAtOnceIsMendedInPlace) {
+  start(3);
+  ASSERT_TRUE(relay->stop_at({2s}));
+  const std::size_t takeovers = relay->happenings.takeovers.size();
+  for (const std::size_t copy : {0, 1, 2}) {
+    spoil(copy, 20 + 30 * copy);
+    EXPECT_THROW(read_back(copy), storage::Damaged);
+  }
+  relay->run_for(a_few_passes);
+  for (const std::size_t copy : {0, 1, 2}) {
+    EXPECT_EQ(read_back(copy), 1U);
+    EXPECT_EQ(volume(copy).repairs, 0U);
+    EXPECT_EQ(damage_shown(copy), "");
+  }
+  EXPECT_EQ(relay->happenings.takeovers.size(), takeovers);
+  relay->expect_exact(2s, 201);
+}
+
+TEST_F(Decay, ThatAReaderComesUponCostsItOnlyTime) {
+  start(3);
+  spoil(0, 20);
+  std::vector<std::uint64_t> counts;
+  const shard::ClientId reader =
+      relay->connect(shard, relay->home_of("counter"), [&](const std::optional<protocol::Reply>& reply) {
+        if (const auto* update = std::get_if<protocol::Messages>(&reply.value())) {
+          for (const protocol::Message& each : update->messages)
+            counts.push_back(from_bytes<std::uint64_t>(each.payload));
+        }
+      });
+  relay->request(reader, protocol::Subscribe{.channels = {0}, .start = protocol::Start::earliest});
+  relay->run_for(500ms);
+  ASSERT_GT(counts.size(), 140U);
+  for (std::size_t place = 0; place < counts.size(); ++place) ASSERT_EQ(counts[place], place + 1);
+  EXPECT_EQ(volume(0).repairs, 0U);
+  expect_exact();
+}
+
+TEST_F(Decay, IsShownForAsLongAsNoOtherCopyAnswers) {
+  start(3);
+  ASSERT_TRUE(relay->stop_at({2s}));
+  spoil(1, 20);
+  relay->isolate(relay->plan().shards[shard].copies[1].node);
+  relay->run_for(a_few_passes);
+  EXPECT_THAT(damage_shown(1), HasSubstr("entry 20 "));
+  EXPECT_EQ(volume(1).repairs, 0U);
+  relay->heal();
+  relay->run_for(1s);
+  EXPECT_EQ(damage_shown(1), "");
+  EXPECT_EQ(read_back(1), 1U);
+}
+
+TEST_F(Decay, OfAnOnlyCopysHistoryCostsOnlyThatHistory) {
+  start(1);
+  ASSERT_TRUE(relay->stop_at({2s}));
+  spoil(0, 20);
+  relay->run_for(a_few_passes);
+  EXPECT_THAT(read_back(0), testing::AllOf(testing::Gt(20U), testing::Lt(40U)));
+  EXPECT_THAT(relay->happenings.warnings.at(0).text, HasSubstr("entry 20 "));
+  relay->expect_exact(2s, 201);
+}
+
+constexpr const char* with_a_backlog = R"(subscriber.away = { from = "counter.count" }
+retention.replay_window = "1h")";
+
+TEST_F(Decay, ThatCannotBeMendedHasItsCopyRefilled) {
+  start(3, with_a_backlog);
+  ASSERT_TRUE(relay->stop_at({2s}));
+  spoil(1, 20, true);
+  relay->run_for(a_few_passes);
+  EXPECT_EQ(volume(1).repairs, 1U);
+  EXPECT_EQ(read_back(1), 1U);
+  EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
+}
+
+TEST_F(Decay, ThatCannotBeMendedNeverEmptiesTwoCopies) {
+  start(3, with_a_backlog);
+  ASSERT_TRUE(relay->stop_at({2s}));
+  for (const std::size_t copy : {0, 1}) spoil(copy, 20, true);
+  relay->run_for(a_few_passes);
+  for (const std::size_t copy : {0, 1}) {
+    EXPECT_EQ(volume(copy).repairs, 0U);
+    EXPECT_THAT(damage_shown(copy), HasSubstr("damaged"));
+  }
+  EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
+}
+
+}  // namespace
+}  // namespace tw::recovery
