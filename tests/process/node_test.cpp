@@ -173,18 +173,15 @@ TEST_F(Nodes, SumUpTheirOwnHistoriesForOneCheckedReport) {
 }
 
 TEST_F(Nodes, StartInAnyOrderAndExitAtTheAgreedStop) {
+  write_federation("pin = 1");  // So that the first two cannot reach the stop alone.
   create(3);
   std::vector<Program*> nodes;
-  for (const NodeId node : {2, 0}) {
+  for (const NodeId node : {2, 0, 1}) {
     nodes.push_back(&run(node, {"--stop-at=1s"}));
     nodes.back()->await_text("ready on");
   }
-  // Two can reach the stop alone, and then the third may hear of it before it is ready.
-  const Program& last = run(1, {"--stop-at=1s"});
-  await("the last node",
-        [&] { return testing::Value(last.err(), testing::ContainsRegex("ready on|has stopped at 1s")); });
   nodes[0]->await_text("has stopped at 1s");
-  EXPECT_EQ(nodes[0]->exit_code(), 0);
+  for (Program* node : nodes) EXPECT_EQ(node->exit_code(), 0);
   EXPECT_EQ(sums_printed(), 101);
 }
 
