@@ -1,6 +1,8 @@
 #include "trust/packet_cipher.hpp"
 
+#include <openssl/core_names.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 
 #include "tagwarden/codec.hpp"
 #include "trust/openssl.hpp"
@@ -10,33 +12,68 @@ namespace {
 
 constexpr std::string_view label = "EXPERIMENTAL tagwarden packets";
 constexpr std::size_t key_bytes = 16;
+constexpr std::size_t secret_bytes = 32;
 
 std::uint64_t era_of(ByteView packet) {
   return from_bytes<std::uint64_t>(packet.first(PacketCipher::number_bytes)) / PacketCipher::packets_per_key;
 }
 
+Bytes export_secret(SSL* ssl) {
+  Bytes secret(secret_bytes);
+  must(SSL_export_keying_material(ssl, secret.data(), secret.size(), label.data(), label.size(), nullptr, 0,
+                                  0));
+  return secret;
+}
+
+std::shared_ptr<EVP_MAC_CTX> hmac_under(Bytes secret) {
+  const Owned<EVP_MAC, EVP_MAC_free> hmac{must(EVP_MAC_fetch(nullptr, "HMAC", nullptr))};
+  std::shared_ptr<EVP_MAC_CTX> context{must(EVP_MAC_CTX_new(hmac.get())), EVP_MAC_CTX_free};
+  std::string digest = "SHA256";
+  const std::array settings{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+                            OSSL_PARAM_construct_end()};
+  secret.resize(secret_bytes);
+  must(EVP_MAC_init(context.get(), secret.data(), secret.size(), settings.data()));
+  OPENSSL_cleanse(secret.data(), secret.size());
+  return context;
+}
+
 }  // namespace
 
-PacketCipher::PacketCipher(const Session& session)
-    : session_(session),
-      sealing_(key_for(true, 0)),
-      opening_(key_for(false, 0)),
-      next_opening_(key_for(false, 1)) {}
+Bytes PacketCipher::make_secret() {
+  Bytes secret(secret_bytes);
+  must(RAND_bytes(secret.data(), secret_bytes));
+  return secret;
+}
 
-PacketCipher::Key PacketCipher::key_for(bool sealing, std::uint64_t era) const {
-  SSL* ssl = session_.ssl_.get();
-  const bool from_caller = sealing == (SSL_is_server(ssl) == 0);
-  Bytes purpose = to_bytes(era);
-  encode(purpose, from_caller);
-  std::array<std::uint8_t, key_bytes + nonce_bytes> secret{};
-  must(SSL_export_keying_material(ssl, secret.data(), secret.size(), label.data(), label.size(),
-                                  purpose.data(), purpose.size(), 1));
-  Key key{.era = era, .context = {must(EVP_CIPHER_CTX_new()), EVP_CIPHER_CTX_free}};
-  must(EVP_CipherInit_ex2(key.context.get(), EVP_aes_128_gcm(), secret.data(), nullptr, sealing ? 1 : 0,
-                          nullptr));
-  std::ranges::copy(std::span{secret}.last<nonce_bytes>(), key.nonce.begin());
-  OPENSSL_cleanse(secret.data(), secret.size());
+PacketCipher::PacketCipher(const Session& session)
+    : PacketCipher(export_secret(session.ssl_.get()),
+                   SSL_is_server(session.ssl_.get()) == 0 ? Session::Side::caller : Session::Side::node) {}
+
+PacketCipher::PacketCipher(Bytes secret, Session::Side side)
+    : hmac_(hmac_under(std::move(secret))),
+      sealing_(first_key(true, side == Session::Side::caller)),
+      opening_(first_key(false, side != Session::Side::caller)),
+      on_trial_(first_key(false, side != Session::Side::caller)) {}
+
+PacketCipher::Key PacketCipher::first_key(bool sealing, bool from_caller) {
+  Key key{.from_caller = from_caller, .context = {must(EVP_CIPHER_CTX_new()), EVP_CIPHER_CTX_free}};
+  must(EVP_CipherInit_ex2(key.context.get(), EVP_aes_128_gcm(), nullptr, nullptr, sealing ? 1 : 0, nullptr));
+  move_to(0, key);
   return key;
+}
+
+void PacketCipher::move_to(std::uint64_t era, Key& key) {
+  Bytes purpose = to_bytes(era);
+  encode(purpose, key.from_caller);
+  std::array<std::uint8_t, secret_bytes> derived{};
+  std::size_t size = 0;
+  must(EVP_MAC_init(hmac_.get(), nullptr, 0, nullptr));
+  must(EVP_MAC_update(hmac_.get(), purpose.data(), purpose.size()));
+  must(EVP_MAC_final(hmac_.get(), derived.data(), &size, derived.size()));
+  must(EVP_CipherInit_ex2(key.context.get(), nullptr, derived.data(), nullptr, -1, nullptr));
+  std::ranges::copy(std::span{derived}.subspan<key_bytes, nonce_bytes>(), key.nonce.begin());
+  OPENSSL_cleanse(derived.data(), derived.size());
+  key.era = era;
 }
 
 /// The number needs no other protection: a changed one gives another nonce or key, and so a wrong tag.
@@ -50,7 +87,7 @@ void PacketCipher::apply(const Key& key, std::span<std::uint8_t> packet) {
 }
 
 void PacketCipher::seal(std::span<std::uint8_t> packet) {
-  if (era_of(packet) != sealing_.era) sealing_ = key_for(true, era_of(packet));
+  if (era_of(packet) != sealing_.era) move_to(era_of(packet), sealing_);
   apply(sealing_, packet);
   std::uint8_t* tag = packet.last<tag_bytes>().data();
   int done = 0;
@@ -61,14 +98,15 @@ void PacketCipher::seal(std::span<std::uint8_t> packet) {
 std::optional<ByteView> PacketCipher::open(std::span<std::uint8_t> packet) {
   if (packet.size() <= number_bytes + tag_bytes) return std::nullopt;
   const std::uint64_t era = era_of(packet);
-  const Key& key = era == opening_.era ? opening_ : next_opening_;
-  if (era != key.era) return std::nullopt;
+  if (era < opening_.era) return std::nullopt;
+  Key& key = era == opening_.era ? opening_ : on_trial_;
+  if (era != key.era) move_to(era, key);
   apply(key, packet);
   std::uint8_t* tag = packet.last<tag_bytes>().data();
   int done = 0;
   must(EVP_CIPHER_CTX_ctrl(key.context.get(), EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag));
   if (EVP_CipherFinal_ex(key.context.get(), tag, &done) != 1) return std::nullopt;
-  if (era != opening_.era) opening_ = std::exchange(next_opening_, key_for(false, era + 1));
+  if (era != opening_.era) std::swap(opening_, on_trial_);
   return packet.first(packet.size() - tag_bytes);
 }
 

@@ -6,11 +6,12 @@
 #include "trust/session.hpp"
 
 struct evp_cipher_ctx_st;
+struct evp_mac_ctx_st;
 
 namespace tw::trust {
 
-/// Protects the datagrams that go beside a TLS connection, as QUIC protects its packets (RFC 9001, 5.3): with
-/// OpenSSL's AES-128-GCM, under keys that the TLS session exports for each direction.
+/// Protects the datagrams that go beside a TCP connection, as QUIC protects its packets (RFC 9001, 5.3): with
+/// OpenSSL's AES-128-GCM, under keys for each direction that come from a secret of that connection.
 ///
 /// A packet starts with its number in eight bytes, which stay readable and make the nonce. No number may be
 /// sealed twice, and it is for the caller to refuse one that it has opened before.
@@ -21,8 +22,11 @@ class PacketCipher {
   /// Half of what RFC 9001 allows one key.
   static constexpr std::uint64_t packets_per_key = std::uint64_t{1} << 22U;
 
-  /// `session` has finished its handshake, and outlives this.
+  /// `session` has finished its handshake, and exports the secret.
   explicit PacketCipher(const Session& session);
+  /// Where there is no session, one end makes the secret and tells the other.
+  PacketCipher(Bytes secret, Session::Side side);
+  static Bytes make_secret();
 
   /// Encrypts in place. The last `tag_bytes` of `packet` are room for the tag.
   void seal(std::span<std::uint8_t> packet);
@@ -34,17 +38,21 @@ class PacketCipher {
 
   struct Key {
     std::uint64_t era = 0;  // Of the packets whose number, divided by `packets_per_key`, is this.
+    bool from_caller = false;
     std::array<std::uint8_t, nonce_bytes> nonce{};
     std::shared_ptr<evp_cipher_ctx_st> context;
   };
 
-  [[nodiscard]] Key key_for(bool sealing, std::uint64_t era) const;
+  Key first_key(bool sealing, bool from_caller);
+  void move_to(std::uint64_t era, Key& key);
   static void apply(const Key& key, std::span<std::uint8_t> packet);
 
-  const Session& session_;
+  std::shared_ptr<evp_mac_ctx_st> hmac_;  // Under the secret.
   Key sealing_;
   Key opening_;
-  Key next_opening_;  // Made ahead, so that no packet can make us derive a key before it has proved itself.
+  // Packets that go over TCP use up numbers too, so the next datagram may be of any later era. Its key
+  // replaces `opening_` only once a packet has proved itself under it.
+  Key on_trial_;
 };
 
 }  // namespace tw::trust

@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <latch>
+#include <set>
 #include <thread>
 
 #include "base/error.hpp"
@@ -115,6 +116,22 @@ TEST_F(Trust, PacketKeysChangeAsTheNumbersGrow) {
     EXPECT_TRUE(opens(receiver, last));
     EXPECT_TRUE(opens(receiver, sealed(sender, era * PacketCipher::packets_per_key)));
     EXPECT_FALSE(opens(receiver, last));
+  }
+}
+
+TEST_F(Trust, PacketKeysMeetAgainAfterAnyNumberOfPacketsThatWentAnotherWay) {
+  const Call call{load(quay_), load(quay_)};
+  PacketCipher sender{call.caller};
+  PacketCipher receiver{call.node};
+  std::set<Bytes> bodies;
+  for (const std::uint64_t era : {0ULL, 2ULL, 3ULL, 1000ULL, 1ULL << 41U}) {
+    const Bytes packet = sealed(sender, era * PacketCipher::packets_per_key);
+    Bytes forged = packet;
+    forged[PacketCipher::number_bytes - 1] = 0xff;
+    EXPECT_FALSE(opens(receiver, forged));
+    EXPECT_TRUE(opens(receiver, packet)) << "era " << era;
+    EXPECT_TRUE(bodies.insert(copy_of(ByteView{packet}.subspan(PacketCipher::number_bytes, 100))).second)
+        << "the same text was hidden under the same key and nonce";
   }
 }
 
