@@ -17,8 +17,10 @@ add_library(Tagwarden::sdk ALIAS tagwarden_sdk)
 target_include_directories(tagwarden_sdk INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            $<INSTALL_INTERFACE:include>)
 target_compile_features(tagwarden_sdk INTERFACE cxx_std_20)
-# Fused multiply-add would let two hosts compute different bytes from the same inputs.
-target_compile_options(tagwarden_sdk INTERFACE -ffp-contract=off)
+# Fused multiply-add, or a `char` that is unsigned on ARM, would let two hosts compute different bytes.
+target_compile_options(tagwarden_sdk INTERFACE -ffp-contract=off -fsigned-char)
+# Without it a large local array could reach past the guard at the end of its stack, unnoticed.
+target_compile_options(tagwarden_sdk INTERFACE -fstack-clash-protection)
 target_link_libraries(tagwarden_sdk INTERFACE Boost::headers)
 
 # `tagwarden new` looks for it beside bin/.

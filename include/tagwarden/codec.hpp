@@ -9,6 +9,7 @@
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <chrono>
+#include <limits>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -54,6 +55,14 @@ concept Number = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::i
 template <class T>
 concept Sequence = is_a<T, std::vector> || std::is_same_v<T, std::string>;
 
+/// On x86 a long double fills only ten of its bytes, and the rest hold whatever was there before.
+template <class T>
+inline constexpr bool is_padded_number =
+    std::is_same_v<T, long double>&& std::numeric_limits<long double>::digits == 64;
+template <class Count, class Period>
+inline constexpr bool is_padded_number<std::chrono::duration<Count, Period>> = is_padded_number<Count>;
+inline constexpr std::size_t padded_number_bytes = 10;
+
 struct Layout {
   bool fixed = false;    // Every value has the same encoded size,
   std::size_t size = 0;  // which is this.
@@ -77,7 +86,7 @@ constexpr Layout record_layout(std::index_sequence<Field...>) {
 template <class T>
 constexpr Layout layout_of() {
   if constexpr (Number<T> || std::is_same_v<T, bool>) {
-    return {true, sizeof(T), Number<T>};
+    return {true, sizeof(T), Number<T> && !is_padded_number<T>};
   } else if constexpr (is_array<T>) {
     constexpr Layout item = layout<typename T::value_type>;
     return {item.fixed, item.size * std::tuple_size_v<T>, item.flat && std::tuple_size_v<T> != 0};
@@ -93,6 +102,10 @@ template <class T>
 void put(std::uint8_t*& out, const T& value) {
   if constexpr (layout<T>.flat || std::is_same_v<T, bool>) {
     std::memcpy(out, &value, sizeof value);
+    out += sizeof value;
+  } else if constexpr (is_padded_number<T>) {
+    std::memset(out, 0, sizeof value);
+    std::memcpy(out, &value, padded_number_bytes);
     out += sizeof value;
   } else if constexpr (is_array<T>) {
     for (const auto& item : value) put(out, item);
@@ -135,7 +148,7 @@ void decode(ByteView& in, T& value) {
     const std::uint8_t byte = take(in, 1)[0];
     if (byte > 1) throw DecodeError("a boolean is neither 0 nor 1");
     value = byte == 1;
-  } else if constexpr (detail::layout<T>.flat) {
+  } else if constexpr (detail::layout<T>.flat || detail::Number<T>) {
     std::memcpy(static_cast<void*>(&value), take(in, sizeof value).data(), sizeof value);
   } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
     using Item = typename T::value_type;

@@ -59,8 +59,10 @@ constexpr Schema::Kind number_kind() {
   if constexpr (std::is_floating_point_v<T>) {
     return sizeof(T) == 4 ? f32 : f64;
   } else {
+    // These two are signed on x86 and unsigned on ARM, and both must arrive at one schema.
+    constexpr bool is_signed = std::is_signed_v<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t>;
     constexpr std::array kinds{u8, u16, u32, u64, i8, i16, i32, i64};
-    return kinds[std::countr_zero(sizeof(T)) + (std::is_signed_v<T> ? 4 : 0)];
+    return kinds[std::countr_zero(sizeof(T)) + (is_signed ? 4 : 0)];
   }
 }
 

@@ -6,3 +6,7 @@ add_test(NAME sdk.Compiler.RefusesCarelessHandlers
                          for text; do echo "$errors" | grep "$text" || exit 1; done]]
                  sh ${CMAKE_CXX_COMPILER} ${PROJECT_SOURCE_DIR}/include ${refusals}
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+
+add_test(NAME sdk.Compiler.GivesCharactersOneSchemaOnEveryArchitecture
+         COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -funsigned-char -fshort-wchar
+                 -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/unsigned_chars.cxx)

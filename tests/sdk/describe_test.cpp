@@ -20,6 +20,26 @@ struct Everything {
   tw::Duration wait;
 };
 
+TEST(Encode, LeavesOutWhatLiesInTheUnusedBytesOfALongDouble) {
+  struct State {
+    std::array<long double, 2> sums;
+    std::chrono::duration<long double> waited;
+  };
+  const auto over = [](std::uint8_t filling) {
+    const long double third = 1.0L / 3;
+    const std::size_t used = std::numeric_limits<long double>::digits == 64 ? 10 : sizeof third;
+    tw::Bytes memory(sizeof(State), filling);
+    for (std::size_t at = 0; at < memory.size(); at += sizeof third) std::memcpy(&memory[at], &third, used);
+    State state{};
+    std::memcpy(static_cast<void*>(&state), memory.data(), sizeof state);
+    return tw::to_bytes(state);
+  };
+  EXPECT_EQ(over(0x00), over(0xff));
+  const auto decoded = tw::from_bytes<State>(over(0xff));
+  EXPECT_EQ(decoded.sums[1], 1.0L / 3);
+  EXPECT_EQ(decoded.waited.count(), 1.0L / 3);
+}
+
 TEST(Describe, NamesEveryField) {
   const tw::Schema expected{"Everything",
                             {{Kind::record, 6, ""},
