@@ -32,6 +32,10 @@ fs::path package() {
 }
 
 void start_python() {
+  // Python 3.11 hashes None by its address, which would give a set that holds it another order in each
+  // process.
+  Py_TYPE(Py_None)->tp_hash = [](PyObject*) -> Py_hash_t { return 0x4e6f'6e65; };
+
   PyPreConfig early;
   PyPreConfig_InitPythonConfig(&early);
   early.configure_locale = 0;

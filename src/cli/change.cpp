@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.hpp"
+#include "cli/arithmetic.hpp"
 #include "cli/run_options.hpp"
 #include "node/create.hpp"
 
@@ -89,6 +90,7 @@ void add_export(CLI::App& parent, const Shared& arguments) {
       "Example: tagwarden change export tagwarden-data/quay --out quay.export\n"
       "Exit codes: 0 written; 1 an error.");
   command.callback([arguments] {
+    compute_as_in(arguments->folder);
     change::export_folder(arguments->folder, arguments->out, arguments->options);
     const bool frozen = !arguments->options.dry_run;
     tell(*arguments, {{"file", arguments->out.string()}, {"frozen", frozen}},
@@ -111,6 +113,7 @@ void add_combine(CLI::App& parent, const Shared& arguments) {
       "Exit codes: 0 it is written, would work or changes nothing; 1 an error; 2 refused.");
   command.callback([arguments] {
     if (arguments->out.empty() && !arguments->options.dry_run) throw CLI::RequiredError("--out");
+    os::use_plain_math();
     const change::Combined combined = change::combine(arguments->exports, arguments->out, arguments->options);
     const std::string ticket = node::to_ticket(combined.identity);
     conclude(*arguments, combined.review, {{"ticket", combined.review.made ? Json(ticket) : Json{}}},
@@ -196,6 +199,7 @@ void add_change(CLI::App& app) {
   command.callback([arguments, file, &command] {
     if (!command.get_subcommands().empty()) return;
     if (file->empty()) throw CLI::RequiredError("a federation file or a subcommand");
+    os::use_plain_math();
     const change::Review review = change::change_in_place(arguments->data, arguments->options);
     conclude(*arguments, review, Json::object(),
              fmt::format("Changed. The history until now is in {}; delete it when you no longer need it.\n",

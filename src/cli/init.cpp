@@ -1,5 +1,6 @@
 #include "cli/run_options.hpp"
 #include "node/create.hpp"
+#include "os/arithmetic.hpp"
 
 namespace tw::cli {
 
@@ -29,7 +30,10 @@ void add_init(CLI::App& app) {
   command.footer(R"(Example: tagwarden init port.toml --cluster cluster.toml --name quay --start-in 5min
 
 Exit codes: 0 created; 1 an error.)");
-  command.callback([options] { fmt::print("{}\n", node::to_ticket(node::init(*options))); });
+  command.callback([options] {
+    os::use_plain_math();
+    fmt::print("{}\n", node::to_ticket(node::init(*options)));
+  });
 }
 
 }  // namespace tw::cli

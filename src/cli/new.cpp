@@ -8,6 +8,7 @@
 #include "config/limits.hpp"
 #include "config/read_file.hpp"
 #include "config/value.hpp"
+#include "storage/fresh_mount.hpp"
 
 namespace tw::cli {
 namespace {
@@ -18,8 +19,7 @@ void make_project(const fs::path& folder) {
   const fs::path whole = fs::absolute(folder).lexically_normal();
   const std::string name = (whole.has_filename() ? whole : whole.parent_path()).filename();
   config::check_name(name);
-  if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder)))
-    throw Error("{} exists, and is not an empty folder", folder.string());
+  if (!storage::is_vacant(folder)) throw Error("{} exists, and is not an empty folder", folder.string());
 
   const fs::directory_iterator originals{installation() / "share/tagwarden/template"};
   fs::create_directories(folder);

@@ -1,5 +1,6 @@
 #include "node/node.hpp"
 
+#include "cli/arithmetic.hpp"
 #include "cli/run_options.hpp"
 #include "gather/usage.hpp"
 
@@ -54,6 +55,7 @@ void add_node(CLI::App& app) {
 
 Exit codes: 0 after a stop, SIGTERM or Ctrl-C; 1 it could not start, or a shard halted.)");
   command.callback([options] {
+    compute_as_in(options->data / options->name);
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";
     if (options->measure) options->releases = gather::releases_in(options->data / options->name);
     if (const int code = node::run(*options)) throw CLI::RuntimeError(code);

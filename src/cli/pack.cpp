@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "config/load.hpp"
+#include "os/arithmetic.hpp"
 
 namespace tw::cli {
 namespace {
@@ -24,6 +25,7 @@ void add_pack(CLI::App& app) {
 
 Exit codes: 0 written; 1 an error.)");
   command.callback([options] {
+    os::use_plain_math();
     const Plan plan = config::prepare(options->federation, config::read_cluster(options->cluster)).plan;
     folder::Packer{plan}.write(options->out);
   });

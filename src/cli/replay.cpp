@@ -6,6 +6,7 @@
 #include "audit/stored_history.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "cli/arithmetic.hpp"
 #include "cli/connect.hpp"
 #include "cli/stored_options.hpp"
 #include "module/load.hpp"
@@ -52,6 +53,7 @@ void print_json(const replay::Outcome& outcome) {
 }
 
 void replay_history(const Options& options) {
+  compute_as_in(options.folders.front());
   audit::StoredHistory history{options.folders, false};
   const std::vector<bool> chosen = choose_federates(history.plan(), options.federates);
   const abi::Catalog catalog = module::load_all(options.modules);

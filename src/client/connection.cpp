@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "framing/inlet.hpp"
+#include "trust/local_user.hpp"
 #include "trust/loopback.hpp"
 
 namespace tw::client {
@@ -58,7 +59,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
       session_->seal(outgoing);
       outgoing.clear();
     }
-    std::swap(writing_, session_ ? session_->outgoing : outgoing);
+    std::swap(writing_, session_ ? session_->outgoing : welcome ? outgoing : keyless_hello);
     if (writing_.empty()) return;
     boost::asio::async_write(socket_, boost::asio::buffer(writing_.data(), writing_.size()),
                              [self = shared_from_this()](error_code error, std::size_t) {
@@ -92,6 +93,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   Bytes outgoing;
+  Bytes keyless_hello;  // It goes alone: only the answer shows who has taken the call.
   bool paused = false;
   bool refused = false;
   Instant heard_at = steady_now();
@@ -144,6 +146,11 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   void greet(const protocol::HelloReply& reply) {
     if (const auto* rejection = std::get_if<protocol::Rejection>(&reply)) return refuse(rejection->reason);
+    if (!session_) {
+      const trust::LocalUser user = trust::user_behind(trust::Ends{socket_});
+      if (!user.is_trusted())
+        return user.id ? refuse(user.objection_as_listener()) : fail(user.objection_as_listener());
+    }
     welcome = std::get<protocol::Welcome>(reply);
     if (expected_ != nullptr && expected_->plan != welcome->plan) {
       expected_->outdated |= welcome->generation > expected_->generation;
@@ -152,6 +159,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     if (session_ && expected_ != nullptr && !is_named(session_->peer()->name))
       return refuse(fmt::format("its certificate is {}'s", session_->peer()->label()));
     reader_.set_limit(max_reply_bytes);
+    flush();
   }
 
   [[nodiscard]] bool is_named(const std::string& name) const {
@@ -194,7 +202,7 @@ Connection::Connection(boost::asio::io_context& io, const Address& address, Purp
   protocol::Hello hello{.purpose = purpose};
   if (expected != nullptr) hello.federation = expected->federation;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
-  send(hello);
+  framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);
   socket_->connect(address);
 }
 

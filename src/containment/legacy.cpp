@@ -5,10 +5,10 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <fstream>
 #include <map>
 
 #include "base/error.hpp"
+#include "os/own_process.hpp"
 #include "os/priority.hpp"
 
 namespace tw::containment {
@@ -17,14 +17,6 @@ namespace {
 constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
 
 enum class Kind : std::uint32_t { convicted, pardoned, kept };
-
-std::vector<char*> pointers_to(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) pointers.push_back(text.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 template <class Record>
 std::vector<Record> read_all(int file) {
@@ -59,12 +51,11 @@ Legacy::Legacy(std::optional<int> status_fd)
     ::unsetenv(variable);
   }
 
-  std::ifstream command_line{"/proc/self/cmdline"};
-  for (std::string argument; std::getline(command_line, argument, '\0');) arguments_.push_back(argument);
+  arguments_ = os::own_arguments();
   for (char** entry = environ; *entry != nullptr; ++entry) environment_.emplace_back(*entry);
   environment_.push_back(fmt::format("{}={}", variable, file_.get()));
-  argv_ = pointers_to(arguments_);
-  envp_ = pointers_to(environment_);
+  argv_ = os::pointers_to(arguments_);
+  envp_ = os::pointers_to(environment_);
 }
 
 void Legacy::append(const Record& record) { std::ignore = ::write(file_.get(), &record, sizeof record); }
@@ -100,7 +91,7 @@ void Legacy::restart() {
     sigset_t nothing;
     ::sigemptyset(&nothing);
     ::pthread_sigmask(SIG_SETMASK, &nothing, nullptr);
-    ::execve("/proc/self/exe", argv_.data(), envp_.data());
+    ::execve(os::own_program, argv_.data(), envp_.data());
   }
   std::_Exit(1);
 }

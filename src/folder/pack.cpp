@@ -33,6 +33,7 @@ std::uint64_t fingerprint(const Plan& plan) {
   }
   cover(plan.placements);
   cover(budgets);
+  cover(plan.plain_math);
   return sum;
 }
 
@@ -49,7 +50,7 @@ Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint)
 
 Kit Packer::kit_for(NodeId node) const {
   if (node >= shards_of_.size()) throw Error("the plan has no node {}", node);
-  Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_}, whole_};
+  Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math}, whole_};
   for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
   return kit;
 }

@@ -18,6 +18,9 @@ struct NodePlan {
   Cluster cluster;
   std::vector<ShardSpec> shards;  // Those with a copy on this node, by id.
   Legend legend;
+  bool plain_math = false;
+
+  static constexpr std::size_t format_1_fields = 6;
 };
 
 /// All that a node's folder is made from.

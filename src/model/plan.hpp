@@ -22,6 +22,10 @@ struct Plan {
   std::vector<ShardSpec> shards;
   std::vector<Placement> placements;  // By FederateId.
   std::vector<Budget> budgets;
+  /// See os/arithmetic.hpp. Under a plan without it, each host computes as its processor suggests.
+  bool plain_math = false;
+
+  static constexpr std::size_t format_1_fields = 5;
 };
 
 }  // namespace tw

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 constexpr int reads_per_round = 512;
 constexpr std::size_t ethernet_datagram_bytes = 1472;
 constexpr std::size_t max_packet_bytes = 65'535;
+constexpr std::size_t tag_bytes = trust::PacketCipher::tag_bytes;
 constexpr Duration wait_for_room = 200us;
 /// A peer that takes nothing keeps its connection while less than this waits for it. It may only be paused.
 constexpr std::uint64_t patient_bytes = std::uint64_t{8} << 20U;
@@ -22,6 +23,7 @@ Conduit::Conduit(EventLoop& loop, Exchange& exchange, Stream stream, Duration si
       exchange_(exchange),
       silence_(silence),
       handlers_(std::move(handlers)),
+      ends_(stream.socket),
       socket_(loop, stream.socket),
       courier_(shard::max_peer_frame_bytes, socket_.capacity()) {
   if (stream.session) cipher_.emplace(*stream.session);
@@ -35,7 +37,8 @@ Conduit::Conduit(EventLoop& loop, Exchange& exchange, Stream stream, Duration si
                                  {[this](ByteView frame) { on_stream_frame(frame); }, on_closed});
 }
 
-void Conduit::start() {
+void Conduit::start(ByteView secret, trust::Session::Side side) {
+  if (!cipher_) cipher_.emplace(copy_of(secret), side);
   started_ = true;
   connection_->set_limit(max_packet_bytes);
   exchange_.conduits.push_back(this);
@@ -46,7 +49,7 @@ void Conduit::start() {
 void Conduit::review_limit() {
   std::size_t limit = socket_.largest();
   if (exchange_.impairment.loss > 0) limit = std::min(limit, ethernet_datagram_bytes);
-  limit = limit < small_packet_bytes + tag_bytes() ? 0 : limit - tag_bytes();
+  limit = limit < small_packet_bytes + tag_bytes ? 0 : limit - tag_bytes;
   if (std::exchange(limit_, limit) != limit) courier_.set_datagram_limit(limit, monotonic());
   due_ = Duration::min();
 }
@@ -107,7 +110,7 @@ bool Conduit::read() {
 void Conduit::on_datagram(std::span<std::uint8_t> datagram, Duration now, Duration unread) {
   if (closed_ || datagram.size() < sizeof(PacketNumber)) return;
   if (!courier_.is_fresh(from_bytes<PacketNumber>(datagram.first(sizeof(PacketNumber))))) return;
-  const std::optional<ByteView> packet = cipher_ ? cipher_->open(datagram) : datagram;
+  const std::optional<ByteView> packet = cipher_->open(datagram);
   if (packet) receive(*packet, Route::datagram, now, unread);
 }
 
@@ -171,8 +174,8 @@ void Conduit::write_packets(Duration now) {
       burst.resize(start);
       continue;
     }
-    grow(burst, tag_bytes());
-    if (cipher_) cipher_->seal(std::span{burst}.subspan(start));
+    grow(burst, tag_bytes);
+    cipher_->seal(std::span{burst}.subspan(start));
     const std::size_t size = burst.size() - start;
     if (size > each) dispatch_first(start);
     if (burst.size() == size) each = size;

@@ -4,6 +4,7 @@
 
 #include "net/courier.hpp"
 #include "net/datagram_socket.hpp"
+#include "trust/local_user.hpp"
 #include "trust/packet_cipher.hpp"
 
 namespace tw::net {
@@ -41,8 +42,8 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
 
   /// Sends a frame of the handshake.
   void greet(ByteView frame) { connection_->send(frame); }
-  /// Ends the handshake.
-  void start();
+  /// Ends the handshake. The caller's last frame in it is a secret, which keys the datagrams if TLS has not.
+  void start(ByteView secret, trust::Session::Side side);
   /// Queues a frame for the end of the round, unless too much is waiting already.
   void send(Flow flow, ByteView head, const SharedBytes& body);
   /// Writes what is to be written, and returns when it next has to be called.
@@ -50,6 +51,7 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
   /// After a change to the exchange's impairment.
   void review_limit();
 
+  [[nodiscard]] trust::LocalUser far_user() const { return trust::user_behind(ends_); }
   [[nodiscard]] bool has_socket() const { return socket_.is_open(); }
   [[nodiscard]] bool needs_renewal() const { return connection_->needs_renewal(); }
   /// No handler is called after this.
@@ -77,14 +79,14 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
   void dispatch(Route route, ByteView burst, std::size_t each, Duration now);
   bool transmit(Route route, ByteView burst, std::size_t each);
   void release_held(Duration now);
-  [[nodiscard]] std::size_t tag_bytes() const { return cipher_ ? trust::PacketCipher::tag_bytes : 0; }
 
   EventLoop& loop_;
   Exchange& exchange_;
   Duration silence_;
   Handlers handlers_;
+  trust::Ends ends_;
   DatagramSocket socket_;
-  std::optional<trust::PacketCipher> cipher_;  // Its session is the connection's.
+  std::optional<trust::PacketCipher> cipher_;  // There is one from `start` on.
   std::shared_ptr<Connection> connection_;
   Courier courier_;
   std::deque<Held> held_;

@@ -34,15 +34,34 @@ Duration unread_for(msghdr& message, Duration wall_time) {
   return std::max(Duration{}, wall_time - std::chrono::seconds{came->tv_sec} - Duration{came->tv_nsec});
 }
 
+/// The sockets of one node share its address. SO_REUSEADDR would let any user's join them, and this only
+/// ours.
+void open_shared(asio::ip::udp::socket& socket, const asio::ip::address& address) {
+  socket.open(address.is_v6() ? asio::ip::udp::v6() : asio::ip::udp::v4());
+  const int yes = 1;
+  ::setsockopt(socket.native_handle(), SOL_SOCKET, SO_REUSEPORT, &yes, sizeof yes);
+}
+
 }  // namespace
+
+void DatagramPort::claim(const Tcp::endpoint& address) {
+  if (socket_.is_open()) return;
+  try {
+    open_shared(socket_, address.address());
+    socket_.set_option(asio::socket_base::receive_buffer_size{0});
+    socket_.bind({address.address(), address.port()});
+  } catch (const boost::system::system_error&) {
+    ErrorCode ignored;
+    socket_.close(ignored);
+  }
+}
 
 DatagramSocket::DatagramSocket(EventLoop& loop, const Tcp::socket& twin) : socket_(loop.io()) {
   try {
     const Tcp::endpoint local = twin.local_endpoint();
     const Tcp::endpoint remote = twin.remote_endpoint();
     v6_ = local.address().is_v6();
-    socket_.open(v6_ ? Udp::v6() : Udp::v4());
-    socket_.set_option(Udp::socket::reuse_address{true});
+    open_shared(socket_, local.address());
     // Past the system's limit only with privilege.
     if (!set(SOL_SOCKET, SO_RCVBUFFORCE, wanted_buffer_bytes))
       set(SOL_SOCKET, SO_RCVBUF, wanted_buffer_bytes);

@@ -6,6 +6,18 @@
 
 namespace tw::net {
 
+/// Holds a node's UDP address between its links, so that no other user can take it. It reads nothing.
+class DatagramPort {
+ public:
+  explicit DatagramPort(EventLoop& loop) : socket_(loop.io()) {}
+
+  /// Does nothing if it has the address already, or if another program has.
+  void claim(const Tcp::endpoint& address);
+
+ private:
+  asio::ip::udp::socket socket_;
+};
+
 /// The UDP twin of a TCP connection, with the same addresses and ports at both ends. So a node still has one
 /// port number, each peer has a buffer of its own, and the kernel drops what comes from anywhere else.
 class DatagramSocket {

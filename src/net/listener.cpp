@@ -1,10 +1,11 @@
 #include "net/listener.hpp"
 
+#include <fmt/format.h>
 #include <poll.h>
 
 #include "base/error.hpp"
-#include "net/local_user.hpp"
 #include "trust/authority.hpp"
+#include "trust/local_user.hpp"
 #include "trust/loopback.hpp"
 
 namespace tw::net {
@@ -13,7 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration time_to_say_hello = 5s;
-constexpr std::size_t max_calls = 2048;
 /// An address whose calls fail more often is hung up on for the rest of the second, with no work done.
 constexpr std::size_t failures_per_second = 200;
 constexpr std::size_t reports_per_second = 10;
@@ -25,12 +25,6 @@ Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port)
       Tcp::resolver{io}.resolve(host, std::to_string(port), Tcp::resolver::numeric_service, error);
   if (error) throw Error("cannot find the host {}: {}", host, error.message());
   return endpoints;
-}
-
-/// Unknown once the caller has hung up.
-std::optional<uid_t> user_of(const Tcp::socket& call) {
-  ErrorCode gone;
-  return owner_of_socket(call.remote_endpoint(gone), call.local_endpoint(gone));
 }
 
 bool has_hung_up(Tcp::socket& call) {
@@ -54,10 +48,12 @@ void reject(Stream stream, const std::string& reason) {
 }
 
 Listener::Listener(EventLoop& loop, const Station& station, const std::string& host, std::uint16_t port,
-                   Route route)
+                   Route route, CallerLimits limits)
     : loop_(loop),
       station_(station),
       route_(std::move(route)),
+      max_calls_(limits.handshakes),
+      seats_(limits.seats),
       acceptor_(loop.io()),
       retry_(loop.io()),
       sweep_(loop.io()) {
@@ -66,11 +62,10 @@ Listener::Listener(EventLoop& loop, const Station& station, const std::string& h
   } catch (const boost::system::system_error& error) {
     throw Error("cannot listen on {}:{}: {}", host, port, error.code().message());
   }
-  if (!station.credentials) {
-    checks_users_ = owner_of_socket(acceptor_.local_endpoint(), {}).has_value();
-    if (!checks_users_)
-      station.warn(
-          "has no keys, and this kernel does not say who calls: any user of the host can control it");
+  if (!station.credentials && !trust::kernel_names_user_of(acceptor_)) {
+    throw Error(
+        "this kernel does not say which user calls, so a node needs keys here. Make them with `tagwarden "
+        "certify`");
   }
   accept();
   each_second();
@@ -101,7 +96,7 @@ void Listener::accept() {
 }
 
 void Listener::take_call(Tcp::socket socket, const std::string& from) {
-  if (calls_.size() >= max_calls) make_room();
+  if (calls_.size() >= max_calls_) make_room();
   const auto call = calls_.insert(
       calls_.end(), {.from = from, .due = std::chrono::steady_clock::now() + time_to_say_hello});
   ++calls_from_[from];
@@ -128,26 +123,45 @@ void Listener::take_call(Tcp::socket socket, const std::string& from) {
 /// Ends the oldest call of the address that has the most, so that one host cannot crowd out the others.
 void Listener::make_room() {
   const auto most = std::ranges::max_element(calls_from_, {}, [](const auto& entry) { return entry.second; });
-  turn_away(std::ranges::find(calls_, most->first, &Call::from), "too many calls are under way");
+  const auto oldest = std::ranges::find(calls_, most->first, &Call::from);
+  // A silent call has cost no work, and counting it would shut out the others at its address.
+  report(oldest, "too many calls are under way");
+  forget(oldest);
 }
 
 void Listener::on_hello(Calls::iterator call, ByteView frame) {
   Stream stream = call->connection->release();  // The frame's bytes move with it.
   std::optional<std::string> objection = objection_to(frame, stream.peer());
-  if (!objection && checks_users_) {
-    const std::optional<uid_t> user = user_of(stream.socket);
-    if (!user) return forget(call);
-    if (user != ::geteuid() && user != 0U)
+  if (!objection && !station_.credentials) {
+    if (const trust::LocalUser user = trust::user_behind(trust::Ends{stream.socket}); !user.is_trusted()) {
+      if (!user.id) return forget(call);
       objection = "a node without keys answers only its own user. Make them with `tagwarden certify`";
+    }
   }
-  if (!objection) objection = route_(from_bytes<protocol::Hello>(frame), stream);
+  if (!objection) {
+    const auto hello = from_bytes<protocol::Hello>(frame);
+    objection = route_(hello, stream);
+  }
   if (!objection) return forget(call);
   reject(std::move(stream), *objection);
   turn_away(call, *objection);
 }
 
-void Listener::turn_away(Calls::iterator call, const std::string& reason) {
+/// One holder's calls to shards do not use up its calls to the node itself, such as those of `status`. A
+/// peer's call has its seat only while it waits for its worker, which may be stuck.
+Seat Listener::seat_for(const protocol::Hello& hello, const trust::Peer* caller) {
+  if (const auto* peer = std::get_if<protocol::PeerPurpose>(&hello.purpose))
+    return seats_.take(fmt::format("peers of {}", peer->to.worker), true);
+  return seats_.take(fmt::format("{} {}", caller != nullptr ? caller->label() : "", hello.purpose.index()),
+                     caller == nullptr || caller->operates());
+}
+
+void Listener::report(Calls::iterator call, const std::string& reason) {
   if (++reports_ <= reports_per_second) station_.warn(fmt::format("turned away {}: {}", call->from, reason));
+}
+
+void Listener::turn_away(Calls::iterator call, const std::string& reason) {
+  report(call, reason);
   ++failures_[call->from];
   forget(call);
 }
@@ -195,7 +209,14 @@ std::optional<std::string> Listener::objection_to(ByteView frame, const trust::P
   if (station_.credentials && (caller->role != trust::Role::node || caller->name != claimed))
     return fmt::format("the caller claims to be node {}, but its certificate is {}'s", claimed,
                        caller->label());
-  return std::nullopt;
+  const std::vector<std::string> differences = station_.arithmetic.differences_from(peer->arithmetic);
+  if (differences.empty() || !station_.computing_alike.contains(peer->from.node)) return std::nullopt;
+  return fmt::format(
+      "{} and {} would compute other bytes for a shard that they share. These differ: {}. The first has {}, "
+      "and "
+      "the second {}",
+      claimed, nodes[station_.node].name, fmt::join(differences, ", "), peer->arithmetic.host,
+      station_.arithmetic.host);
 }
 
 void Listener::each_second() {
@@ -207,6 +228,7 @@ void Listener::each_second() {
                       from, failures));
   }
   reports_ = 0;
+  datagram_port_.claim(acceptor_.local_endpoint());
   if (station_.credentials) refresh_credentials();
   sweep_.expires_after(1s);
   sweep_.async_wait([this](ErrorCode cancelled) {

@@ -3,7 +3,8 @@
 #include <list>
 #include <map>
 
-#include "net/connection.hpp"
+#include "net/datagram_socket.hpp"
+#include "net/seats.hpp"
 #include "net/station.hpp"
 
 namespace tw::net {
@@ -16,7 +17,8 @@ class Listener {
   using Route = std::function<std::optional<std::string>(const protocol::Hello& hello, Stream& stream)>;
 
   /// Throws Error if the address cannot be had.
-  Listener(EventLoop& loop, const Station& station, const std::string& host, std::uint16_t port, Route route);
+  Listener(EventLoop& loop, const Station& station, const std::string& host, std::uint16_t port, Route route,
+           CallerLimits limits = {});
   ~Listener();
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
@@ -37,6 +39,8 @@ class Listener {
   void make_room();
   void on_hello(Calls::iterator call, ByteView frame);
   [[nodiscard]] std::optional<std::string> objection_to(ByteView frame, const trust::Peer* caller) const;
+  Seat seat_for(const protocol::Hello& hello, const trust::Peer* caller);
+  void report(Calls::iterator call, const std::string& reason);
   void turn_away(Calls::iterator call, const std::string& reason);
   void forget(Calls::iterator call);
   void each_second();
@@ -45,7 +49,10 @@ class Listener {
   EventLoop& loop_;
   const Station& station_;
   Route route_;
+  std::size_t max_calls_;
+  Seats seats_;
   Tcp::acceptor acceptor_;
+  DatagramPort datagram_port_{loop_};
   asio::steady_timer retry_;
   asio::steady_timer sweep_;
   Calls calls_;                                    // Oldest first.
@@ -53,7 +60,6 @@ class Listener {
   std::map<std::string, std::size_t> failures_;    // Of each address, in this second.
   std::size_t reports_ = 0;                        // In this second.
   std::chrono::steady_clock::time_point next_reminder_;
-  bool checks_users_ = false;  // In place of certificates.
 };
 
 /// Tells a caller why it is turned away, and hangs up.

@@ -128,8 +128,9 @@ void PeerLink::greet(Stream stream) {
   }
   lacked_socket_ = false;
   greeted_at_ = station_.now();
-  attempt_->greet(to_bytes(protocol::Hello{.federation = station_.federation,
-                                           .purpose = protocol::PeerPurpose{station_.plan, self_, peer_}}));
+  attempt_->greet(to_bytes(
+      protocol::Hello{.federation = station_.federation,
+                      .purpose = protocol::PeerPurpose{station_.plan, self_, peer_, station_.arithmetic}}));
 }
 
 void PeerLink::answer(Stream stream) {
@@ -173,11 +174,15 @@ void PeerLink::await_answer() {
 }
 
 void PeerLink::on_greeting(ByteView frame) {
-  if (phase_ == Phase::greeting) {
-    if (const auto objection = objection_to(frame)) return fail_attempt(*objection, true);
-    attempt_->greet({});
+  if (phase_ != Phase::greeting) return establish(frame);
+  if (const auto objection = objection_to(frame)) return fail_attempt(*objection, true);
+  if (!station_.credentials) {
+    const trust::LocalUser user = attempt_->far_user();
+    if (!user.is_trusted()) return fail_attempt(user.objection_as_listener(), user.id.has_value());
   }
-  establish();
+  const Bytes secret = trust::PacketCipher::make_secret();
+  attempt_->greet(secret);
+  establish(secret);
 }
 
 std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
@@ -205,7 +210,8 @@ std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
   return std::nullopt;
 }
 
-void PeerLink::establish() {
+void PeerLink::establish(ByteView secret) {
+  const auto side = phase_ == Phase::greeting ? trust::Session::Side::caller : trust::Session::Side::node;
   if (replaced_) std::exchange(replaced_, nullptr)->close();
   if (connection_) connection_->flush();
   // The peer has yet to hear that we are content. It would take the end of the old connection for our death.
@@ -214,7 +220,7 @@ void PeerLink::establish() {
   connection_ = std::exchange(attempt_, nullptr);
   connection_number_ = attempt_number_;
   end_attempt();
-  connection_->start();
+  connection_->start(secret, side);
   for (const Waiting& frame : take_waiting()) connection_->send(frame.flow, frame.head, frame.body);
   backoff_ = {};
   failing_since_.reset();

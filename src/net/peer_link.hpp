@@ -3,8 +3,8 @@
 // A worker's one connection to a worker on another node.
 //
 // Either side may call, so a node that has just started need not wait for the others' next try. A call is
-// Hello, Welcome, then an empty frame that says the caller is content with the answer. Until that has come,
-// the called side keeps its old connection: the call may be a stale one that waited out a pause.
+// Hello, Welcome, then a secret, by which the caller also says that it is content with the answer. Until that
+// has come, the called side keeps its old connection: the call may be a stale one that waited out a pause.
 //
 // A node whose certificate has been renewed calls again while the old connection still works.
 
@@ -54,7 +54,7 @@ class PeerLink {
   void greet(Stream stream);
   void on_greeting(ByteView frame);
   [[nodiscard]] std::optional<std::string> objection_to(ByteView reply) const;
-  void establish();
+  void establish(ByteView secret);
   void watch_certificates();
   void lose(const std::string& reason, bool fault);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "model/cluster.hpp"
@@ -20,6 +21,8 @@ struct Station {
   NodeId node = 0;
   Duration origin{};
   Cluster cluster;
+  Arithmetic arithmetic;
+  std::set<NodeId> computing_alike;  // The nodes that must, since they make the same steps as this one.
   std::function<Time()> now;
   std::function<void(const std::string&)> warn;
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.

@@ -315,7 +315,8 @@ TEST_F(Network, WorkersOfOneNodeTalkThroughMemory) {
 
 class SecureNetwork : public Network {
  protected:
-  SecureNetwork() {
+  explicit SecureNetwork(bool keys = true) {
+    if (!keys) return;
     authority_.provide_for({"n0", "n1", "n2"});
     for (NodeId id = 0; id < nodes_.size(); ++id) certify(id, cluster_.nodes[id].name);
   }
@@ -409,7 +410,14 @@ class Middleman {
   std::array<Udp::socket, 2> udp_{Udp::socket{io_, Udp::v4()}, Udp::socket{io_, Udp::v4()}};
 };
 
-TEST_F(SecureNetwork, DatagramsHideTheirFramesAndForgedOrReplayedOnesChangeNothing) {
+class EitherNetwork : public SecureNetwork, public testing::WithParamInterface<bool> {
+ protected:
+  EitherNetwork() : SecureNetwork(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Keys, EitherNetwork, testing::Bool());
+
+TEST_P(EitherNetwork, DatagramsHideTheirFramesAndForgedOrReplayedOnesChangeNothing) {
   Middleman middleman{cluster_.nodes[1].port};
   node(0).station.cluster.nodes[1].port = middleman.port();
   const std::string secret(5000, 's');

@@ -7,7 +7,7 @@
 #include "node/fit.hpp"
 #include "node/setup.hpp"
 #include "os/system_clock.hpp"
-#include "storage/disk.hpp"
+#include "storage/fresh_mount.hpp"
 
 namespace tw::node {
 namespace {
@@ -90,7 +90,7 @@ folder::Identity init(const InitOptions& options) {
   for (NodeId node = 0; options.names.empty() && node < cluster.nodes.size(); ++node) nodes.insert(node);
   for (const NodeId node : nodes) {
     const std::filesystem::path path = options.data / cluster.nodes[node].name;
-    if (std::filesystem::exists(path) && !std::filesystem::is_empty(path)) {
+    if (!storage::is_vacant(path)) {
       throw Error("{} is not empty, and init overwrites nothing", path.string());
     }
   }

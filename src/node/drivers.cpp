@@ -17,8 +17,9 @@ constexpr Duration restart_delay = 1s;
 }  // namespace
 
 Drivers::Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
-                 std::string address, std::filesystem::path identity)
-    : address_(std::move(address)), identity_(std::move(identity)) {
+                 std::string address, std::filesystem::path identity, containment::Legacy& legacy,
+                 Overseer& overseer)
+    : address_(std::move(address)), identity_(std::move(identity)), legacy_(legacy), overseer_(overseer) {
   for (const ShardSpec& shard : shards) {
     if (!shard.pinned || shard.copies.front().node != self) continue;
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
@@ -42,9 +43,16 @@ std::optional<std::string> Drivers::stuck_after(Duration wait) {
 
 void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
   ::pthread_setname_np(::pthread_self(), "driver");
+  SideTrap trap{legacy_, overseer_};
   while (true) {
     const auto failure =
         order::attempt(shard.federates[federate].id, [&] { run_once(shard, federate, type); });
+    if (failure && failure->abandoned) {
+      legacy_.pardon(
+          shard.federates[federate].id);  // Its port is sound, and the next process tries it again.
+      return spdlog::error("the driver of {} was stopped at {}: {}", shard.federates[federate].name,
+                           trap.heed(), failure->reason);
+    }
     if (!failure || stop_.stop_requested()) return;
     spdlog::warn("the driver of {} failed, and starts again: {}", shard.federates[federate].name,
                  failure->reason);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/shard_spec.hpp"
+#include "node/side_trap.hpp"
 #include "tagwarden/client.hpp"
 
 namespace tw::node {
@@ -17,7 +18,7 @@ class Drivers {
  public:
   /// `address` and `identity` are this node's. `shards` and `catalog` outlive the drivers.
   Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self, std::string address,
-          std::filesystem::path identity);
+          std::filesystem::path identity, containment::Legacy& legacy, Overseer& overseer);
   ~Drivers() { request_stop(); }
   Drivers(const Drivers&) = delete;
   Drivers& operator=(const Drivers&) = delete;
@@ -39,6 +40,8 @@ class Drivers {
 
   std::string address_;
   std::filesystem::path identity_;
+  containment::Legacy& legacy_;
+  Overseer& overseer_;
   std::stop_source stop_;
   std::mutex client_mutex_;
   std::optional<Client> client_;

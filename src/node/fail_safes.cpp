@@ -6,6 +6,12 @@
 #include "os/priority.hpp"
 
 namespace tw::node {
+namespace {
+
+/// On the fail-safes' own thread. A worker that finds a lapse first has its own trap.
+thread_local std::optional<SideTrap> trap;
+
+}  // namespace
 
 class FailSafes::LentSink final : public abi::Instance {
  public:
@@ -43,7 +49,8 @@ class FailSafes::LendingType final : public abi::Type {
   std::shared_ptr<const abi::Type> type_;
 };
 
-FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime)
+FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime,
+                     containment::Legacy& legacy, Overseer& overseer)
     : catalog_(std::move(catalog)) {
   std::vector<CommandSchedule> schedules;
   for (const ShardSpec& shard : shards) {
@@ -65,7 +72,8 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
   for (std::shared_ptr<const abi::Type>& type : catalog_.types) {
     if (type->info().has_fail_safe) type = std::make_shared<LendingType>(*this, type);
   }
-  const auto on_start = [realtime] {
+  const auto on_start = [realtime, &legacy, &overseer] {
+    trap.emplace(legacy, overseer);
     if (realtime) os::set_priority(os::Priority::sync);  // Or a spinning worker could keep it from running.
     ::pthread_setname_np(::pthread_self(), "fail-safe");
   };
@@ -80,7 +88,9 @@ FailSafes::~FailSafes() {
 
 void FailSafes::fire(std::size_t device) {
   const auto failure = order::attempt(watched_[device].id, [&] { watched_[device].sink->fail_safe(); });
-  if (failure) spdlog::error("the fail-safe of {} failed: {}", watched_[device].name, failure->reason);
+  if (!failure) return;
+  const std::string place = failure->abandoned && trap ? " at " + trap->heed() : "";
+  spdlog::error("the fail-safe of {} failed{}: {}", watched_[device].name, place, failure->reason);
 }
 
 }  // namespace tw::node

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/shard_spec.hpp"
+#include "node/side_trap.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
 namespace tw::node {
@@ -17,7 +18,8 @@ namespace tw::node {
 class FailSafes {
  public:
   /// Throws Error if one of them cannot be opened.
-  FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime);
+  FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime,
+            containment::Legacy& legacy, Overseer& overseer);
   /// Fires every fail-safe, since no more commands will come.
   ~FailSafes();
   FailSafes(const FailSafes&) = delete;

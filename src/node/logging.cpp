@@ -4,6 +4,7 @@
 #include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
+#include <future>
 #include <set>
 
 namespace tw::node {
@@ -26,22 +27,37 @@ class RepeatFilter final : public spdlog::sinks::dist_sink_mt {
   std::set<std::string> shown_;
 };
 
+/// A write cannot be called off, so it gets a thread that can be left behind.
+bool ends_in_time(std::packaged_task<void()> writing) {
+  const std::future<void> ended = writing.get_future();
+  std::thread writer{std::move(writing)};
+  const bool in_time = ended.wait_for(std::chrono::seconds{2}) == std::future_status::ready;
+  in_time ? writer.join() : writer.detach();
+  return in_time;
+}
+
 }  // namespace
 
-Logging::Logging(const std::string& node_name, bool quiet) {
+Logging::Logging(const std::string& node_name, bool quiet)
+    : writer_(std::make_shared<spdlog::details::thread_pool>(1024, 1)) {
   const auto filter = std::make_shared<RepeatFilter>();
   filter->add_sink(std::make_shared<spdlog::sinks::stderr_sink_mt>());
-  spdlog::init_thread_pool(1024, 1);
-  const auto logger = std::make_shared<spdlog::async_logger>(node_name, filter, spdlog::thread_pool(),
+  const auto logger = std::make_shared<spdlog::async_logger>(node_name, filter, writer_,
                                                              spdlog::async_overflow_policy::overrun_oldest);
   logger->set_pattern("%T.%e %n %l: %v");
   logger->set_level(quiet ? spdlog::level::warn : spdlog::level::info);
   spdlog::set_default_logger(logger);
 }
 
-Logging::~Logging() {
-  const auto logger = spdlog::default_logger();  // Freed only once the logging thread has been joined.
-  spdlog::shutdown();
+bool Logging::finish() {
+  if (!writer_) return true;
+  spdlog::default_logger_raw()->set_level(spdlog::level::off);
+  return ends_in_time(
+      std::packaged_task<void()>{[writer = std::move(writer_)]() mutable { writer.reset(); }});
+}
+
+bool finish_printing() {
+  return ends_in_time(std::packaged_task<void()>{[] { std::fflush(stdout); }});
 }
 
 }  // namespace tw::node

@@ -11,10 +11,19 @@ namespace tw::node {
 class Logging {
  public:
   Logging(const std::string& node_name, bool quiet);
-  /// Writes what is still queued.
-  ~Logging();
+  ~Logging() { finish(); }
   Logging(const Logging&) = delete;
   Logging& operator=(const Logging&) = delete;
+
+  /// Writes what is still queued, and logs no more. False if nobody reads it: a thread then stays blocked, so
+  /// the process must end without its static destructors.
+  bool finish();
+
+ private:
+  std::shared_ptr<spdlog::details::thread_pool> writer_;
 };
+
+/// The same for what sinks have left in the buffer of stdout.
+bool finish_printing();
 
 }  // namespace tw::node

@@ -12,8 +12,10 @@
 #include "client/address.hpp"
 #include "client/stop.hpp"
 #include "net/listener.hpp"
+#include "node/arithmetic.hpp"
 #include "node/bulletin.hpp"
 #include "node/create.hpp"
+#include "node/descriptors.hpp"
 #include "node/directory_server.hpp"
 #include "node/drivers.hpp"
 #include "node/fail_safes.hpp"
@@ -36,7 +38,7 @@ constexpr Duration time_to_quit = 10s;
 /// The main thread: it takes calls and signals, and decides when the process ends.
 class Node final : Overseer {
  public:
-  Node(const Options& options, containment::Legacy& legacy);
+  Node(const Options& options, containment::Legacy& legacy, Logging& logging);
   /// Returns the exit code, or nothing if the process is to start again.
   std::optional<int> run();
 
@@ -64,6 +66,7 @@ class Node final : Overseer {
   void memory_suspect(Duration delay) override;
 
   const Options& options_;
+  Logging& logging_;
   Duration began_ = os::wall_time();
   net::EventLoop loop_;
   net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
@@ -93,19 +96,22 @@ class Node final : Overseer {
   std::future<void> coordinator_;
 };
 
-Node::Node(const Options& options, containment::Legacy& legacy)
+Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging)
     : options_(options),
+      logging_(logging),
       setup_(options),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
       containment_(legacy, setup_.shards, setup_.catalog.interpreter, options.realtime),
-      fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime),
-      listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this)),
+      fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime, legacy, *this),
+      listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
+                room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards)),
       directory_(
           setup_.station, [this] { return setup_.load_plan(); }, controls_, monitor_,
           [this](const protocol::StopOutcome& outcome) {
             loop_.post([this, outcome] {
               spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
                            to_text(outcome.tag));
+              if (outcome.complete) forget_arithmetic(setup_.folder);
               tell(outcome);
               if (meter_) meter_->stopped(outcome);
               stay_down();
@@ -124,7 +130,8 @@ std::optional<int> Node::run() {
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
   drivers_.emplace(setup_.shards, setup_.catalog, setup_.station.node,
-                   client::Address{self_.host, self_.port}.text(), identity_of(options_));
+                   client::Address{self_.host, self_.port}.text(), identity_of(options_),
+                   containment_.legacy(), static_cast<Overseer&>(*this));
   await_signal();
   tick();
 
@@ -275,7 +282,8 @@ void Node::quit() {
 }
 
 void Node::exit_without(const std::string& what) {
-  fmt::print(stderr, "tagwarden: {} exits without {}\n", self_.name, what);
+  spdlog::error("it exits without {}", what);
+  logging_.finish();
   if (restarting_) containment_.legacy().restart();
   std::_Exit(1);
 }
@@ -342,15 +350,15 @@ void prepare_process(const Options& options) {
 int run(const Options& options) {
   prepare_process(options);
   static containment::Legacy legacy{options.status_fd};
-  const std::optional<int> code = [&] {
-    const Logging logging{options.name, options.quiet};
-    return Node{options, legacy}.run();
-  }();
-  if (code && !legacy.tainted()) return *code;
-  // The module's static objects may be in any state, so their destructors must not run.
-  std::fflush(stdout);
+  Logging logging{options.name, options.quiet};
+  const std::optional<int> code = Node{options, legacy, logging}.run();
+  const bool printed = finish_printing();
+  if (!printed) spdlog::error("nobody reads its standard output, so what sinks printed last is lost");
+  const bool logged = logging.finish();
   if (!code) legacy.restart();
-  std::_Exit(*code);
+  if (printed && logged && !legacy.tainted()) return *code;
+  // Static objects may be in use or in any state, so their destructors must not run.
+  std::_Exit(printed ? *code : 1);
 }
 
 }  // namespace tw::node

@@ -4,6 +4,7 @@
 
 #include "config/load.hpp"
 #include "net/listener.hpp"
+#include "node/arithmetic.hpp"
 #include "node/fit.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
@@ -104,6 +105,7 @@ Setup::Setup(const Options& options)
     return now + conditions_at(faults, station.node, now).skew.step;
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
+  settle_arithmetic(station, folder, shards);
 }
 
 Plan Setup::load_plan() const {

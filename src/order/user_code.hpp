@@ -3,7 +3,9 @@
 // Every call into a user's module goes through here.
 
 #include <atomic>
+#include <cfenv>
 #include <csetjmp>
+#include <cstring>
 #include <exception>
 #include <map>
 #include <memory>
@@ -46,16 +48,21 @@ struct Calls {
 /// Python federates that were interrupted on this thread, and why. The thread's owner takes them out.
 inline thread_local std::map<FederateId, std::string> overdue;
 
-/// Shows a call in `calls` for as long as this lasts.
+/// Shows a call in `calls` for as long as this lasts. A floating-point mode that the call sets ends with it,
+/// since another copy would not have made the same calls before the next.
 class CallScope {
  public:
-  CallScope() = default;
+  CallScope() { ::fegetmode(&mode_); }
   CallScope(const CallScope&) = delete;
   ~CallScope() {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     calls.current.store(outer_, std::memory_order_relaxed);
     std::atomic_signal_fence(std::memory_order_seq_cst);
     calls.landing = outer_landing_;
+    femode_t left{};
+    ::fegetmode(&left);
+    if (std::memcmp(&left, &mode_, sizeof left) != 0) [[unlikely]]
+      ::fesetmode(&mode_);
   }
 
   static void enter(FederateId federate, sigjmp_buf& landing) {
@@ -71,6 +78,7 @@ class CallScope {
   // A sink's delivery may call its fail-safe.
   const std::uint64_t outer_ = calls.current.load(std::memory_order_relaxed);
   sigjmp_buf* const outer_landing_ = calls.landing;
+  femode_t mode_{};
 };
 
 /// Runs `call`, which is that federate's code, and returns why it failed if it did.

@@ -59,7 +59,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
   const Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
 
-  Plan plan{.name = federation.name, .cluster = cluster, .budgets = federation.budgets};
+  Plan plan{.name = federation.name, .cluster = cluster, .budgets = federation.budgets, .plain_math = true};
   form_shards(topology, traffic, lanes,
               homes.empty() ? place_afresh(federation, units, cluster, findings) : stay_at(homes, federation),
               ranks, plan);

@@ -2,8 +2,8 @@
 
 // How every connection to a node's port begins. The caller sends one frame (see framing/frame.hpp) that holds
 // a Hello, and the node answers with one that holds a HelloReply. After a Welcome, the frames are those of
-// the purpose that the Hello named. A client need not wait for the answer before it sends them. Where there
-// are certificates, all this is inside TLS.
+// the purpose that the Hello named. Where there are certificates, all this is inside TLS, and a client need
+// not wait for the answer before it sends them.
 
 #include <array>
 #include <optional>
@@ -11,6 +11,7 @@
 #include <variant>
 
 #include "base/ids.hpp"
+#include "model/arithmetic.hpp"
 #include "tagwarden/codec.hpp"
 #include "tagwarden/time.hpp"
 
@@ -19,7 +20,7 @@ namespace tw::protocol {
 inline constexpr std::array<char, 8> magic = {'t', 'a', 'g', 'w', 'a', 'r', 'd', 'n'};
 inline constexpr std::uint32_t version = 2;
 
-inline constexpr std::size_t max_handshake_bytes = 4096;
+inline constexpr std::size_t max_handshake_bytes = 8192;
 /// The largest frame that a node takes from a client, and from one whose certificate is not an operator's.
 inline constexpr std::size_t max_request_bytes = std::size_t{16} << 20U;
 inline constexpr std::size_t max_untrusted_request_bytes = std::size_t{2} << 20U;
@@ -29,6 +30,7 @@ struct PeerPurpose {
   std::uint64_t plan = 0;  // The fingerprint of the caller's plan.
   WorkerAddress from;
   WorkerAddress to;
+  Arithmetic arithmetic;
 };
 
 /// A client calls this node's copy of a shard. The frames are those of client_messages.hpp.

@@ -2,6 +2,7 @@
 
 #include <boost/asio/write.hpp>
 
+#include "client/canvass.hpp"
 #include "clients/fixture.hpp"
 #include "framing/inlet.hpp"
 #include "protocol/client_frames.hpp"
@@ -252,6 +253,55 @@ TEST_F(Security, SilentCallersAndOneClientsManyConnectionsCrowdNobodyOut) {
   std::array<char, 1> byte{};
   silent.front().read_some(boost::asio::buffer(byte), closed);
   EXPECT_EQ(closed, boost::asio::error::eof);
+}
+
+class FewFiles : public Security {
+ protected:
+  FewFiles() {
+    client::raise_open_file_limit();
+    create(3);
+    Cluster cluster = config::read_cluster(folder_ / "cluster.toml");
+    web_port_ = cluster.nodes[0].web_port = ports_.emplace_back(io_).number();
+    write("cluster.toml", config::cluster_file_text(cluster));
+    certify({"--client=gatehouse", "--publish=gate"});
+    certify({"--client=clerk", "--durable=books"});
+    next_wrapper_ = {"prlimit", "--nofile=1024"};
+    run_all();
+  }
+
+  [[nodiscard]] std::ptrdiff_t open_files() const {
+    return std::distance(fs::directory_iterator{fmt::format("/proc/{}/fd", nodes_[0]->pid())}, {});
+  }
+
+  /// A peer that restarts gets its links back, and the operator hears from every node.
+  void expect_peers_and_operators_to_get_in() {
+    EXPECT_LT(open_files(), 1024 - 256);
+    kill_node(1);
+    run_node(1);
+    await_health();
+    EXPECT_THAT(nodes_[0]->err(), testing::Not(HasSubstr("Too many open files")));
+  }
+
+  std::uint16_t web_port_ = 0;
+};
+
+TEST_F(FewFiles, StrangersCannotTakeThoseThatTheLogsAndPeersNeed) {
+  std::vector<tcp::socket> silent;
+  for (int i = 0; i < 200; ++i)
+    silent.emplace_back(io_).connect({boost::asio::ip::address_v4::loopback(), web_port_});
+  std::generate_n(std::back_inserter(silent), 1100, [&] { return dial(); });
+  EXPECT_TRUE(call("operator-admin", protocol::DirectoryPurpose{}).is_answered());
+  expect_peers_and_operators_to_get_in();
+  expect_service();
+}
+
+TEST_F(Security, ALimitOfFilesThatIsTooLowForTheNodeIsRefused) {
+  create(1);
+  next_wrapper_ = {"prlimit", "--nofile=100"};
+  run_node(0);
+  await("a verdict", [&] { return !nodes_[0]->err().empty(); });
+  ASSERT_THAT(nodes_[0]->err(), testing::ContainsRegex("may open 100 files, and needs at least [0-9]+"));
+  EXPECT_EQ(nodes_[0]->exit_code(), 1);
 }
 
 TEST_F(Security, AClientThatFloodsAndNeverReadsLeavesTheOthersServed) {

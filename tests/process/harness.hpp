@@ -43,11 +43,13 @@ inline void await(const std::string& what, const std::function<bool()>& done) {
 /// One run of the program. It is killed if it outlives this.
 class Program {
  public:
-  Program(const fs::path& folder, const std::string& name, const Arguments& arguments)
+  /// `wrapper` is a command that becomes the program, such as `env` with some settings.
+  Program(const fs::path& folder, const std::string& name, const Arguments& arguments, Arguments wrapper = {})
       : out_(folder / (name + ".out")),
         err_(folder / (name + ".err")),
-        child_(TAGWARDEN, boost::process::args = arguments, boost::process::start_dir = folder.string(),
-               boost::process::std_out > out_.string(), boost::process::std_err > err_.string()) {}
+        child_("/usr/bin/env", boost::process::args = command_line(std::move(wrapper), arguments),
+               boost::process::start_dir = folder.string(), boost::process::std_out > out_.string(),
+               boost::process::std_err > err_.string()) {}
 
   [[nodiscard]] std::string out() const { return read_text(out_); }
   [[nodiscard]] std::string err() const { return read_text(err_); }
@@ -69,6 +71,12 @@ class Program {
   }
 
  private:
+  static Arguments command_line(Arguments words, const Arguments& arguments) {
+    words.emplace_back(TAGWARDEN);
+    words.insert(words.end(), arguments.begin(), arguments.end());
+    return words;
+  }
+
   fs::path out_;
   fs::path err_;
   boost::process::child child_;
@@ -117,7 +125,8 @@ within = "50ms"
   }
 
   Program& start(const Arguments& arguments) {
-    return programs_.emplace_back(folder_, std::to_string(programs_.size()), arguments);
+    return programs_.emplace_back(folder_, std::to_string(programs_.size()), arguments,
+                                  std::exchange(next_wrapper_, {}));
   }
 
   void expect_refusal(const Arguments& arguments, const std::string& cause) {
@@ -151,6 +160,7 @@ within = "50ms"
   ScratchDirectory scratch_;
   fs::path folder_ = scratch_.path();
   std::list<Program> programs_;
+  Arguments next_wrapper_;  // For the next program that is started.
 };
 
 }  // namespace tw::test

@@ -1,13 +1,16 @@
-#include "net/local_user.hpp"
+#include "trust/local_user.hpp"
 
+#include <fmt/core.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 
 #include "storage/descriptor.hpp"
 
-namespace tw::net {
+namespace tw::trust {
 namespace {
+
+using boost::asio::ip::tcp;
 
 void copy_address(const boost::asio::ip::address& address, void* to) {
   const auto copy = [&](const auto& bytes) { std::memcpy(to, bytes.data(), bytes.size()); };
@@ -20,10 +23,8 @@ struct Message {
   Body body{};
 };
 
-}  // namespace
-
-std::optional<uid_t> owner_of_socket(const boost::asio::ip::tcp::endpoint& local,
-                                     const boost::asio::ip::tcp::endpoint& remote) {
+/// `remote` is left empty for a listening socket.
+std::optional<uid_t> owner_of_socket(const tcp::endpoint& local, const tcp::endpoint& remote) {
   Message<inet_diag_req_v2> question;
   question.header = {
       .nlmsg_len = sizeof question, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
@@ -47,4 +48,29 @@ std::optional<uid_t> owner_of_socket(const boost::asio::ip::tcp::endpoint& local
   return answer.body.idiag_uid;
 }
 
-}  // namespace tw::net
+}  // namespace
+
+bool kernel_names_user_of(const tcp::acceptor& listener) {
+  return owner_of_socket(listener.local_endpoint(), {}).has_value();
+}
+
+Ends::Ends(const tcp::socket& connection) {
+  boost::system::error_code gone;
+  near = connection.local_endpoint(gone);
+  far = connection.remote_endpoint(gone);
+}
+
+LocalUser user_behind(const Ends& connection) { return {owner_of_socket(connection.far, connection.near)}; }
+
+bool LocalUser::is_trusted() const { return id == ::geteuid() || id == 0U; }
+
+std::string LocalUser::objection_as_listener() const {
+  if (!id) return "it closed the connection";
+  return fmt::format(
+      "the program at that address belongs to another user ({}), and without keys nothing shows that it is "
+      "the "
+      "node. Call as that user, or make keys with `tagwarden certify`",
+      *id);
+}
+
+}  // namespace tw::trust
