@@ -36,7 +36,7 @@ Every cell stays text until the schema of its destination is known. So `007` kee
 
 The port's files were rewritten in 85 ways (byte order marks, line endings, encodings, separators, title rows, number formats). None was
 misread in silence. Two results led to changes: `3.0` in a column of whole numbers was refused, though data tools write that when a column has
-gaps; and a title row above the header gave a list of empty column names. Semicolons and tabs are refused with the cause, and not guessed at.
+gaps; and a title row above the header gave a list of empty column names. [Keys](keys.md#numbers-and-titles) has how titles and decimal commas came to be read.
 
 ## One message for each cause
 

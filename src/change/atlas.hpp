@@ -23,10 +23,20 @@ class Atlas : public audit::Graph {
   [[nodiscard]] const Plan& plan() const { return plan_; }
   /// `none` if there is no such federate.
   [[nodiscard]] FederateId find(std::string_view name) const;
-  /// Of one of a shard's own channels.
   [[nodiscard]] Outlet outlet(ShardId shard, Channel channel) const { return outlets_[shard][channel]; }
   [[nodiscard]] const abi::PortInfo& port(Outlet outlet) const {
     return type(outlet.federate).outputs[outlet.output];
+  }
+  /// Where one of a federate's connections comes from, and where it ends.
+  [[nodiscard]] Outlet origin(FederateId receiver, std::uint32_t input) const {
+    return outlet(shard(receiver).id, federate(receiver).inputs[input].channel);
+  }
+  [[nodiscard]] const abi::PortInfo& input_port(FederateId receiver, std::uint32_t input) const {
+    return type(receiver).inputs[federate(receiver).inputs[input].port];
+  }
+  /// The node that is planned to lead it.
+  [[nodiscard]] const std::string& home(FederateId id) const {
+    return plan_.cluster.nodes[shard(id).copies.front().node].name;
   }
   /// "crane[3].status -> tally[0].moves"
   [[nodiscard]] std::string connection_name(FederateId receiver, std::uint32_t input) const;
@@ -42,11 +52,6 @@ class Atlas : public audit::Graph {
   std::vector<std::vector<Outlet>> outlets_;
   std::vector<std::vector<FederateId>> receivers_;
 };
-
-/// For each input that the federate has after a change, the one that it was before, or `none`. A connection
-/// is known by the names of its two ends, and not by its slots.
-std::vector<std::uint32_t> match_inputs(const Atlas& before, FederateId was, const Atlas& after,
-                                        FederateId is);
 
 /// The position of the port or timer with that name, or `none`.
 template <class Item>

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "change/compare.hpp"
 #include "change/crossing.hpp"
+#include "change/moved_rows.hpp"
 #include "config/select.hpp"
 #include "folder/pack.hpp"
 
@@ -40,8 +42,10 @@ Carried carry(const Plan& before, std::vector<SavedShard> copies, const Plan& af
   const std::set<std::string> messages = expand(old_atlas, drops.messages, true);
   Carried carried;
   Review& review = carried.review;
-  if (folder::fingerprint(before) == folder::fingerprint(after)) return carried;
-  review.edits = compare(old_atlas, new_atlas);
+  const Lineage lineage{old_atlas, new_atlas};
+  review.obstacles = find_moved_rows(lineage);
+  if (review.refused() || folder::fingerprint(before) == folder::fingerprint(after)) return carried;
+  review.edits = compare(lineage, Purpose::change);
   if (review.edits.empty())
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});
 
@@ -51,7 +55,8 @@ Carried carry(const Plan& before, std::vector<SavedShard> copies, const Plan& af
   if (!review.unclean.empty()) return carried;
 
   std::vector<Inheritance> heirs(after.shards.size());
-  const Crossing crossing{old_atlas, new_atlas, still, heirs, review};
+  const Crossing crossing{
+      old_atlas, new_atlas, still, heirs, review, lineage, expand(old_atlas, drops.slots, false)};
   carry_federates(crossing, code, shelf);
   carry_inputs(crossing);
   carry_clients(crossing);

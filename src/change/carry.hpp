@@ -12,6 +12,7 @@ namespace tw::change {
 struct Drops {
   std::vector<std::string> state;
   std::vector<std::string> messages;
+  std::vector<std::string> slots;  // These keep their states although their slots shift.
 };
 
 struct Carried {

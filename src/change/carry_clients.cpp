@@ -1,6 +1,7 @@
 #include <set>
 
 #include "change/crossing.hpp"
+#include "model/member_name.hpp"
 #include "shard/tables.hpp"
 
 namespace tw::change {
@@ -13,12 +14,15 @@ void carry_sessions(const Crossing& crossing) {
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
       for (history::PortCount port : session.ports) {
-        const FederateId is =
-            crossing.successor(crossing.before.plan().shards[shard.id].federates.at(port.federate).id);
+        const FederateSpec& old = crossing.before.plan().shards[shard.id].federates.at(port.federate);
+        const FederateId is = crossing.successor(old.id);
         if (is == none) continue;
         const Placement place = crossing.after.plan().placements[is];
-        history::Session& heir = by_shard[place.shard][session.name];
-        heir.name = session.name;
+        const std::string name = session.name == driver_session(old.name)
+                                     ? driver_session(crossing.after.federate(is).name)
+                                     : session.name;
+        history::Session& heir = by_shard[place.shard][name];
+        heir.name = name;
         heir.saved += port.items;
         port.federate = place.federate;
         heir.ports.push_back(port);
@@ -38,8 +42,9 @@ void carry_sessions(const Crossing& crossing) {
 bool same_output(const Crossing& crossing, Outlet was, Outlet is) {
   const abi::PortInfo& old_port = crossing.before.port(was);
   const abi::PortInfo& port = crossing.after.port(is);
-  return crossing.successor(was.federate) == is.federate && old_port.name == port.name &&
-         was.slot == is.slot && old_port.wide == port.wide && same_shape(old_port, port);
+  return crossing.successor(was.federate) == is.federate && !crossing.lineage.renamed(was.federate) &&
+         old_port.name == port.name && was.slot == is.slot && old_port.wide == port.wide &&
+         same_shape(old_port, port);
 }
 
 void carry_subscribers(const Crossing& crossing) {
@@ -63,8 +68,9 @@ void carry_subscribers(const Crossing& crossing) {
       if (place == places.end() ||
           !same_output(crossing, crossing.before.outlet(shard.id, subscriber.channel),
                        place->second.outlet)) {
-        crossing.lose_messages(subscriber.name, messages.size(),
-                               "the subscriber is gone, or reads another output or type");
+        crossing.lose_messages(
+            subscriber.name, messages.size(),
+            "the subscriber is gone, or reads another output or type, or one with another name");
         continue;
       }
       crossing.review.kept.subscriber_messages += messages.size();

@@ -51,7 +51,7 @@ class Survivor {
     std::optional<std::string> objection = objection_to_state(unreadable);
     if (!objection) objection = load_state(state);
     if (objection) {
-      if (has_state(saved_, unreadable)) crossing_.lose_state(spec_.name, std::move(*objection));
+      if (has_state(saved_, unreadable)) crossing_.lose_state(old_spec_.name, std::move(*objection));
       return;
     }
     heir_.ended = saved_.ended;
@@ -83,6 +83,14 @@ class Survivor {
         !(std::ranges::equal(old_type_.inputs, type_.inputs, {}, replies, replies) &&
           same_names(old_type_.timers, type_.timers) && same_names(old_type_.actions, type_.actions)))
       return "it is in the middle of a tag, and its ports have changed";
+    const bool migrates = old_type_.state_version != type_.state_version;
+    if (crossing_.lineage.shifted_slots(spec_.id) > 0 && !saved_.state.empty() && !migrates &&
+        !crossing_.may_shift.contains(old_spec_.name)) {
+      return fmt::format(
+          "its slots shift, so what it holds for one connection would pass to another. If it holds nothing "
+          "by slot, keep it with --shift-slots '{}'",
+          old_spec_.name);
+    }
     return std::nullopt;
   }
 
@@ -136,7 +144,7 @@ class Survivor {
     }
     crossing_.review.kept.actions += heir_.actions.size();
     for (const auto& [name, count] : lost)
-      crossing_.lose_messages(spec_.name, count,
+      crossing_.lose_messages(old_spec_.name, count,
                               fmt::format("its action {} is gone, or has another type", name));
   }
 
@@ -197,7 +205,7 @@ void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& 
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
       heir.federates.push_back(newcomer(crossing, state, federate));
       const FederateSpec& spec = shard.federates[federate];
-      if (const FederateId was = crossing.before.find(spec.name); was != none)
+      if (const FederateId was = crossing.lineage.predecessor(spec.id); was != none)
         Survivor{crossing, was, spec.id}.carry(state, heir);
     }
   }

@@ -12,10 +12,6 @@ Tag sent_at(Tag due, Delay delay) {
   return {due.time - delay.after, due.microstep};
 }
 
-const abi::PortInfo& port_of(const Atlas& atlas, FederateId id, std::uint32_t input) {
-  return atlas.type(id).inputs[atlas.federate(id).inputs[input].port];
-}
-
 /// What clients have saved for tags past the stop, by ingress port. Only they can send that far ahead.
 using Ahead = std::map<FederateId, std::map<Tag, Bytes>>;
 
@@ -43,9 +39,9 @@ Ahead find_messages_ahead(const Crossing& crossing) {
 
 void fill_new_input(const Crossing& crossing, const Ahead& ahead, FederateId is, std::uint32_t input) {
   const audit::Source& source = crossing.after.sources(is)[input];
-  const auto found = ahead.find(crossing.before.find(crossing.after.federate(source.sender).name));
+  const auto found = ahead.find(crossing.lineage.predecessor(source.sender));
   if (found == ahead.end() || crossing.after.type(source.sender).kind != abi::Kind::ingress ||
-      !same_shape(crossing.before.type(found->first).outputs[0], port_of(crossing.after, is, input)))
+      !same_shape(crossing.before.type(found->first).outputs[0], crossing.after.input_port(is, input)))
     return;
   Queue& queue = queue_of(crossing.heir(is), input);
   for (const auto& [tag, payload] : found->second) queue.push_back({source.delay.apply(tag), payload});
@@ -66,12 +62,13 @@ std::size_t retag(Queue& queue, Delay old_delay, Delay delay, Tag stop) {
 /// Returns the new position of each old input, or `none` if its messages have no place.
 std::vector<std::uint32_t> carry_queues(const Crossing& crossing, const Ahead& ahead, FederateId was,
                                         FederateId is) {
-  const auto& [before, after, still, heirs, review] = crossing;
+  const auto& [before, after, still, heirs, review, lineage, may_shift] = crossing;
   std::vector<std::uint32_t> successors(before.sources(was).size(), none);
   const std::vector<std::uint32_t> matches =
-      is == none ? std::vector<std::uint32_t>{} : match_inputs(before, was, after, is);
+      is == none ? std::vector<std::uint32_t>{} : lineage.old_inputs(is);
   for (std::uint32_t input = 0; input < matches.size(); ++input) {
-    if (matches[input] != none && same_shape(port_of(before, was, matches[input]), port_of(after, is, input)))
+    if (matches[input] != none &&
+        same_shape(before.input_port(was, matches[input]), after.input_port(is, input)))
       successors[matches[input]] = input;
   }
   for (history::InputSnapshot& saved : still.snapshot(before, was).inputs) {
@@ -100,13 +97,13 @@ std::vector<std::uint32_t> carry_queues(const Crossing& crossing, const Ahead& a
   return successors;
 }
 
-/// A sink may have had any of these, and knows a repeat by its port, slot and tag. So those must stay.
+/// A sink may have had any of these, and knows a repeat by its name, port, slot and tag. So those must stay.
 void carry_owed(const Crossing& crossing, FederateId was, FederateId is,
                 const std::vector<std::uint32_t>& successors, const std::vector<Owed*>& all) {
   std::size_t lost = 0;
   for (Owed* owed : all) {
     const std::uint32_t input = successors[owed->input];
-    if (input == none || crossing.after.type(is).kind != abi::Kind::sink ||
+    if (input == none || crossing.lineage.renamed(was) || crossing.after.type(is).kind != abi::Kind::sink ||
         crossing.after.federate(is).inputs[input].slot !=
             crossing.before.federate(was).inputs[owed->input].slot) {
       ++lost;
@@ -117,9 +114,9 @@ void carry_owed(const Crossing& crossing, FederateId was, FederateId is,
         {place.federate, input, owed->tardy, std::move(owed->message)});
     ++crossing.review.kept.sink_messages;
   }
-  crossing.lose_messages(
-      crossing.before.federate(was).name, lost,
-      "the sink may not have had them, and their connection is gone, or has another type or slot");
+  crossing.lose_messages(crossing.before.federate(was).name, lost,
+                         "the sink may not have had them, and it has another name, or their connection is "
+                         "gone or has another type or slot");
 }
 
 }  // namespace
@@ -137,7 +134,7 @@ void carry_inputs(const Crossing& crossing) {
     }
   }
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
-    if (crossing.before.find(crossing.after.federate(is).name) != none) continue;
+    if (crossing.lineage.predecessor(is) != none) continue;
     for (std::uint32_t input = 0; input < crossing.after.sources(is).size(); ++input)
       fill_new_input(crossing, ahead, is, input);
   }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "change/carry.hpp"
+#include "change/lineage.hpp"
 
 namespace tw::change {
 
@@ -11,6 +14,8 @@ struct Crossing {
   Standstill& still;  // What has been carried is moved out of it.
   std::vector<Inheritance>& heirs;
   Review& review;
+  const Lineage& lineage;
+  std::set<std::string> may_shift;  // Federates, as they were, whose states do not depend on their slots.
 
   void lose_state(const std::string& name, std::string reason) const {
     review.losses.push_back({Saved::state, name, 0, std::move(reason)});
@@ -19,7 +24,7 @@ struct Crossing {
     if (count > 0) review.losses.push_back({Saved::messages, name, count, std::move(reason)});
   }
   /// The same federate after the change, or `none`.
-  [[nodiscard]] FederateId successor(FederateId was) const { return after.find(before.federate(was).name); }
+  [[nodiscard]] FederateId successor(FederateId was) const { return lineage.successor(was); }
   [[nodiscard]] history::Snapshot& heir(FederateId is) const {
     const Placement place = after.plan().placements[is];
     return heirs[place.shard].federates[place.federate];

@@ -33,9 +33,8 @@ void guard_complete_federates(const Crossing& crossing) {
   std::vector<std::vector<FederateId>> new_receivers(after.size());
   for (FederateId is = 0; is < after.size() && !laggards.empty(); ++is) {
     if (!guarded[is]) continue;
-    const FederateId was = crossing.before.find(after.federate(is).name);
-    const auto matches = was == none ? std::vector(after.sources(is).size(), none)
-                                     : match_inputs(crossing.before, was, after, is);
+    const FederateId was = crossing.lineage.predecessor(is);
+    const std::vector<std::uint32_t>& matches = crossing.lineage.old_inputs(is);
     for (std::size_t input = 0; input < matches.size(); ++input) {
       const audit::Source& source = after.sources(is)[input];
       if (matches[input] == none ||

@@ -1,4 +1,4 @@
-tagwarden_library(config USES tw_model tw_module tw_plan tomlplusplus::tomlplusplus ${CSV_LIBRARY})
+tagwarden_library(config USES tw_model tw_module tw_plan tomlplusplus::tomlplusplus ${CSV_LIBRARY} ${XXHASH_LIBRARY})
 
 if(TAGWARDEN_TESTS)
   tagwarden_module(config_fixture fixtures/types.cpp)

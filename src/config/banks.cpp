@@ -54,11 +54,13 @@ bool read_size(Draft& draft, Bank& bank) {
 }
 
 void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
-  static const std::vector<std::string> ingress_keys{
-      "count", "rows", "pin", "copies", "tags", "progress_every", "max_ahead", "driver", "params", "rate"};
+  static const std::vector<std::string> ingress_keys{"count",  "rows",           "pin",       "copies",
+                                                     "tags",   "progress_every", "max_ahead", "driver",
+                                                     "params", "rate",           "key"};
   static const std::vector<std::string> federate_keys{
-      "type",     "count", "rows", "params", "timers",   "maxwait", "maxwait_range",  "complete",
-      "deadline", "cost",  "pin",  "copies", "optional", "widths",  "command_period", "time_limit"};
+      "type",          "count",    "rows",           "params",     "timers", "maxwait",
+      "maxwait_range", "complete", "deadline",       "cost",       "pin",    "copies",
+      "optional",      "widths",   "command_period", "time_limit", "key"};
   bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
   std::optional<std::uint32_t> type;
   if (bank.ingress && !bank.section.has("driver")) {
@@ -72,7 +74,12 @@ void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
       throw Error("{} is a driver; name it as the `driver` of an [ingress.{}]", as_text(name), bank.name());
     });
   }
-  if (read_size(draft, bank) && type) {
+  const auto read_key = [&] {
+    const Section& section = bank.section;
+    return !section.has("key") ||
+           section.attempt("key", [&] { read_keys(draft, bank, as_text(to_value(section.node("key")))); });
+  };
+  if (read_size(draft, bank) && read_key() && type) {
     bank.type = *type;
   } else {
     bank.rows = {};

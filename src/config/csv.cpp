@@ -3,9 +3,12 @@
 #include <csv.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <memory>
-#include <regex>
+#include <span>
+#include <tuple>
 
 #include "config/limits.hpp"
 #include "config/problems.hpp"
@@ -42,36 +45,88 @@ void check_utf8(std::string_view line, Location location) {
   }
 }
 
-/// The first of comma, semicolon and tab that the line of column names has.
-char separator_of(std::string_view text) {
-  text.remove_prefix(std::min(text.size(), text.find_first_not_of(" \t\r\n")));
-  const std::string_view names = take_line(text);
-  for (const char separator : {',', ';', '\t'}) {
-    if (names.find(separator) != std::string_view::npos) return separator;
-  }
-  return ',';
+std::string_view without_byte_order_mark(std::string_view text) {
+  constexpr std::string_view mark = "\xEF\xBB\xBF";
+  return text.starts_with(mark) ? text.substr(mark.size()) : text;
 }
 
-/// Spreadsheets avoid commas between cells where the comma is the decimal sign, and a point marks thousands.
-void check_unambiguous(const std::string& cell, Location location) {
-  constexpr std::size_t longest = 12;
-  static const std::regex thousands_or_fraction{R"(-?[1-9]\d{0,2}\.\d{3}( ?[a-z]+)?)"};
-  if (cell.size() > longest || cell.find('.') == std::string::npos) return;
-  if (!std::regex_match(cell, thousands_or_fraction)) return;
-  throw LocatedError(location, fmt::format("the point in \"{}\" could mark thousands or a fraction; leave it "
-                                           "out, add a 0 to the fraction, or separate cells by commas",
-                                           cell));
+struct Sampled {
+  std::uint32_t line = 0;
+  std::size_t width = 0;
+  std::size_t filled = 0;
+  std::size_t wanted = 0;
+};
+
+std::vector<Sampled> sample_rows(std::string_view text, CsvLayout layout,
+                                 const std::set<std::string>& wanted) {
+  constexpr int lines = 40;
+  std::string_view rest = text;
+  for (int line = 0; line < lines; ++line) take_line(rest);
+  std::vector<Sampled> rows;
+  const auto note = [&](std::uint32_t line, const std::vector<std::string>& cells) {
+    Sampled& row = rows.emplace_back(Sampled{line, cells.size()});
+    for (const std::string& cell : cells) {
+      row.filled += cell.empty() ? 0 : 1;
+      row.wanted += wanted.count(boost::to_lower_copy(cell));
+    }
+  };
+  try {
+    read_csv(text.substr(0, text.size() - rest.size()), layout, 0, note);
+  } catch (const LocatedError&) {
+    return rows;  // The separator is wrong, or else the real reading will say so.
+  }
+  return rows;
+}
+
+/// Only rows that look like titles are passed over: they have less in them than the header, or a gap below.
+std::size_t find_header(const std::vector<Sampled>& rows) {
+  std::size_t header = 0;
+  std::size_t fullest = 0;
+  for (std::size_t row = 1; row < rows.size(); ++row) {
+    fullest = std::max(fullest, rows[row - 1].filled);
+    const bool gap = rows[row].line > rows[row - 1].line + 1;
+    const bool names_more = rows[row].wanted > rows[header].wanted &&
+                            (gap || rows[row].filled > fullest || rows[row].wanted == rows[row].filled);
+    const bool looks_it = rows[header].wanted == 0 && fullest == 1 && rows[row].filled > 1 && gap;
+    if (names_more || looks_it) header = row;
+  }
+  return header;
 }
 
 }  // namespace
 
-void read_csv(std::string_view text, std::uint32_t file, const RowReader& on_row) {
-  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+CsvLayout find_layout(std::string_view text, const std::set<std::string>& wanted) {
+  std::string_view separators = ",;\t";
+  std::uint32_t first_line = 1;
+  // Excel's note of the separator.
+  std::string_view note = without_byte_order_mark(text);
+  if (note.starts_with('"')) note.remove_prefix(1);
+  if (note.size() > 4 && boost::iequals(note.substr(0, 4), "sep=")) {
+    separators = note.substr(4, 1);
+    first_line = 2;
+  }
+  CsvLayout best{separators.front(), first_line};
+  std::tuple<std::size_t, bool, bool> best_fit;
+  for (const char separator : separators) {
+    const std::vector<Sampled> rows = sample_rows(text, {separator, first_line}, wanted);
+    if (rows.empty()) continue;
+    const auto table = std::span{rows}.subspan(find_header(rows));
+    const Sampled& header = table.front();
+    const std::tuple fit{header.wanted, header.width > 1, std::ranges::all_of(table, [&](const Sampled& row) {
+                           return row.width == header.width;
+                         })};
+    if (fit <= best_fit) continue;
+    best_fit = fit;
+    best = {separator, header.line};
+  }
+  return best;
+}
+
+void read_csv(std::string_view text, CsvLayout layout, std::uint32_t file, const RowReader& on_row) {
+  text = without_byte_order_mark(text);
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI);
-  const char separator = separator_of(text);
-  csv_set_delim(&parser, separator);
+  csv_set_delim(&parser, layout.separator);
   const std::unique_ptr<csv_parser, void (*)(csv_parser*)> release{&parser, csv_free};
 
   Row row;
@@ -79,7 +134,7 @@ void read_csv(std::string_view text, std::uint32_t file, const RowReader& on_row
   for (std::uint32_t line = 1; !text.empty(); ++line) {
     const std::string_view bytes = take_line(text);
     check_utf8(bytes, {file, line});
-    if (line == 1 && bytes.starts_with("sep=")) continue;  // Excel's note of the separator.
+    if (line < layout.header_line) continue;
     if (row.cells.empty() && parser.entry_pos == 0) row_line = line;
     if (csv_parse(&parser, bytes.data(), bytes.size(), Row::add_cell, Row::end, &row) != bytes.size() ||
         (text.empty() && csv_fini(&parser, Row::add_cell, Row::end, &row) != 0)) {
@@ -88,9 +143,6 @@ void read_csv(std::string_view text, std::uint32_t file, const RowReader& on_row
           "a double quote is out of place or never closed; a quote inside a quoted cell is written twice");
     }
     if (!row.ended) continue;
-    if (separator != ',') {
-      for (const std::string& cell : row.cells) check_unambiguous(cell, {file, row_line});
-    }
     if (!std::ranges::all_of(row.cells, &std::string::empty)) on_row(row_line, row.cells);
     row.cells.clear();
     row.ended = false;

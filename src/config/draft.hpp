@@ -6,8 +6,9 @@
 #include <unordered_map>
 #include <vector>
 
+#include "config/roster.hpp"
 #include "config/setting.hpp"
-#include "model/cluster.hpp"
+#include "model/plan.hpp"
 
 namespace tw::config {
 
@@ -17,6 +18,8 @@ struct Bank {
   bool ingress = false;
   bool indexed = false;  // Its members have brackets in their names.
   Rows rows;
+  std::optional<Roster> roster;    // If it has a key column.
+  std::uint32_t indices_used = 0;  // Likewise.
   FederateId first = 0;
   std::uint32_t type = none;     // Stays `none` if the declaration is unusable.
   abi::Mask may_be_unwired = 0;  // Optional inputs, and those that a refused connection may have meant.
@@ -30,6 +33,7 @@ struct Draft {
   const Cluster& cluster;
   Problems& problems;
   Tables tables;
+  const Plan* stored = nullptr;  // The federation as it last ran, whose members keep their indices.
   Federation federation;
   std::vector<Bank> banks;
   std::unordered_map<std::string, std::uint32_t> bank_numbers;
@@ -42,7 +46,11 @@ struct Draft {
 
 /// Finds each declaration's type and size. Returns false if there is no sense in reading on.
 bool declare_banks(Draft& draft, const Section& root);
+/// Reads a bank's key column, and gives each member its index. Throws Error.
+void read_keys(const Draft& draft, Bank& bank, const std::string& column);
 void expand_banks(Draft& draft);
+/// Notes by what each member's row can be found again.
+void mark_rows(Draft& draft);
 void read_params(Draft& draft, const Section& root);
 /// Connections and subscribers.
 void read_wiring(Draft& draft, const Section& root);

@@ -55,7 +55,7 @@ Retention read_retention(const Section& section) {
 
 /// `catalog` is null if the file's module is to be loaded.
 LoadedFederation read(const std::function<std::string()>& get_text, const fs::path& file,
-                      const abi::Catalog* catalog, const Cluster& cluster,
+                      const abi::Catalog* catalog, const Cluster& cluster, const Plan* stored,
                       const abi::Catalog* python_types = nullptr) {
   Problems problems;
   problems.add_file(file.string());
@@ -67,7 +67,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
   root.allow({"module", "name", "params", "retention", "federate", "ingress", "connect", "subscriber",
               "budget", "together", "apart"});
   LoadedFederation loaded;
-  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), problems}};
+  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored};
   Federation& federation = draft.federation;
   federation.name = root.get("name", as_text).value_or(file.stem().string());
   federation.retention = read_retention(root.child("retention"));
@@ -82,6 +82,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
 
   if (declare_banks(draft, root)) {
     expand_banks(draft);
+    mark_rows(draft);
     read_params(draft, root);
     read_wiring(draft, root);
     read_groups(draft, root);
@@ -94,14 +95,15 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
 
 }  // namespace
 
-LoadedFederation load_federation(const fs::path& file, const Cluster& cluster,
+LoadedFederation load_federation(const fs::path& file, const Cluster& cluster, const Plan* stored,
                                  const abi::Catalog* python_types) {
-  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster, python_types);
+  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster, stored,
+              python_types);
 }
 
 LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,
-                                  const fs::path& file) {
-  return read([&] { return std::string{text}; }, file, &catalog, cluster);
+                                  const fs::path& file, const Plan* stored) {
+  return read([&] { return std::string{text}; }, file, &catalog, cluster, stored);
 }
 
 }  // namespace tw::config

@@ -24,6 +24,7 @@ std::vector<FederateId> union_of(Draft& draft, const Value& patterns) {
       continue;
     }
     const End end = resolve(draft, text);
+    end.refuse_unknown_key();
     if (end.column) throw Error("\"{}\" names a column, which has no meaning in this list", text);
     for (const std::uint32_t member : end.members) federates.push_back(end.bank->first + member);
     if (federates.size() > limits::mentions) count_mentions(draft, federates.size());

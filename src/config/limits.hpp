@@ -17,6 +17,7 @@ inline constexpr std::uint32_t threads = 256;
 inline constexpr std::uint32_t copies = 3;
 inline constexpr std::uint32_t name_length = 100;
 inline constexpr std::uint32_t dots = 1'000;
+inline constexpr std::uint32_t toml_values = 5'000'000;
 inline constexpr std::uint32_t problems = 200;
 inline constexpr std::uint64_t params_bytes = std::uint64_t{1} << 30U;
 inline constexpr std::uint64_t toml_bytes = std::uint64_t{64} << 20U;

@@ -27,14 +27,16 @@ struct LoadedCluster {
 };
 
 /// Reads the file, its data tables and the modules that it names. The cluster resolves pins.
+/// Members with keys keep the indices that they have in the `stored` plan.
 /// If `python_types` are given, they stand in for its Python files, which are not looked at.
 LoadedFederation load_federation(const std::filesystem::path& file, const Cluster& cluster,
-                                 const abi::Catalog* python_types = nullptr);
+                                 const Plan* stored = nullptr, const abi::Catalog* python_types = nullptr);
 
 /// The same for text whose types are already at hand, so that it needs no `module`.
 /// Problems name `file`, and data tables are looked for beside it.
 LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,
-                                  const std::filesystem::path& file = "federation.toml");
+                                  const std::filesystem::path& file = "federation.toml",
+                                  const Plan* stored = nullptr);
 
 LoadedCluster load_cluster(const std::filesystem::path& file);
 LoadedCluster parse_cluster(std::string_view text, const std::filesystem::path& file = "cluster.toml");
@@ -62,6 +64,7 @@ std::optional<Plan> plan_loaded(LoadedFederation& loaded, const Cluster& cluster
 // For commands and tests: each prints any warnings to stderr, or throws an Error that lists every problem.
 
 Prepared prepare(const std::filesystem::path& file, const Cluster& cluster);
+Prepared prepare(LoadedFederation loaded, const Cluster& cluster);
 Prepared prepare_text(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster);
 Cluster read_cluster(const std::filesystem::path& file);
 

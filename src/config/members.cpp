@@ -50,8 +50,11 @@ class Expander {
     FederateDecl model{.bank = number, .type = bank_.type, .location = section_.location()};
     for (const abi::TimerInfo& timer : type_.timers) model.timers.push_back({timer.offset, timer.period});
     for (const abi::PortInfo& output : type_.outputs) model.output_widths.push_back(output.wide ? 0 : 1);
-    for (; model.index < bank_.rows.count; ++model.index) {
-      model.name = bank_.indexed ? fmt::format("{}[{}]", bank_.name(), model.index) : bank_.name();
+    model.indices_used = bank_.indices_used;
+    for (std::uint32_t member = 0; member < bank_.rows.count; ++member) {
+      model.index = bank_.rows.index(member);
+      const std::string key = bank_.roster ? bank_.roster->key(member) : std::to_string(member);
+      model.name = bank_.indexed ? fmt::format("{}[{}]", bank_.name(), key) : bank_.name();
       draft_.federation.federates.push_back(model);
     }
     bank_.widths.resize(type_.outputs.size());
@@ -61,12 +64,14 @@ class Expander {
     return std::span{draft_.federation.federates}.subspan(bank_.first, bank_.rows.count);
   }
 
+  [[nodiscard]] std::uint32_t row_of(const FederateDecl& member) const { return &member - members().data(); }
+
   /// `field` finds the place of the value in a federate.
   template <class Field, class Convert>
   void set_from(const Section& section, std::string_view key, Field field, Convert convert) {
     if (!section.has(key)) return;
     const auto each = read_each(section, key, bank_.rows, convert);
-    for (FederateDecl& federate : members()) each.apply(federate.index, std::invoke(field, federate));
+    for (FederateDecl& federate : members()) each.apply(row_of(federate), std::invoke(field, federate));
   }
 
   template <class Field, class Convert>
@@ -139,7 +144,7 @@ class Expander {
     if (section_.has("maxwait") && given.values.empty()) return;
     section_.attempt("maxwait_range", [&] {
       for (FederateDecl& federate : members()) {
-        const auto* own = given.find(federate.index);
+        const auto* own = given.find(row_of(federate));
         std::tie(federate.maxwait, federate.auto_maxwait) = own ? *own : std::pair{fixed(forever), false};
       }
     });
@@ -173,7 +178,7 @@ class Expander {
       bank_.widths[i] = read_each(widths, wide.emplace_back(type_.outputs[i].name), bank_.rows,
                                   [](const Value& width) { return as_whole(width, 0, limits::slots); });
       for (FederateDecl& federate : members())
-        bank_.widths[i].apply(federate.index, federate.output_widths[i]);
+        bank_.widths[i].apply(row_of(federate), federate.output_widths[i]);
     }
     widths.allow(wide, "wide output");
   }

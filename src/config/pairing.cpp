@@ -11,60 +11,149 @@ namespace {
 
 std::uint32_t size_of(const End& end) { return static_cast<std::uint32_t>(end.members.size()); }
 
+void refuse_unknown_keys(std::span<const End> ends) {
+  for (const End& end : ends) end.refuse_unknown_key();
+}
+
+bool is_whole_with_keys(const End& end) { return !end.subscript && end.bank->roster; }
+
 /// The items are the members of the first end that is not a single federate, and its table is theirs.
 Rows rows_of_members(std::span<const End> ends) {
   const End* leader = nullptr;
   for (const End& end : ends) {
     if (!end.column && (leader == nullptr || size_of(*leader) == 1)) leader = &end;
   }
-  if (leader == nullptr) throw Error("with a column at every end, \"rows\" must name the table");
+  if (leader == nullptr) {
+    refuse_unknown_keys(ends);
+    throw Error("with a column at every end, \"rows\" must name the table");
+  }
   for (const End& end : ends) {
     if (end.column || size_of(end) != size_of(*leader) || end.bank->rows.table == nullptr) continue;
-    return {size_of(end), end.bank->rows.table, end.members};
+    Rows rows{size_of(end), end.bank->rows.table, end.members};
+    if (is_whole_with_keys(end)) {
+      for (const std::uint32_t member : end.members) rows.indices.push_back(end.bank->rows.index(member));
+    }
+    return rows;
   }
   return {.count = size_of(*leader)};
 }
 
-void read_column(End& end, const Rows& rows) {
-  const auto as_member = [&](const Value& cell) {
-    const std::uint32_t index = as_whole(cell, 0, limits::federates);
-    if (index < end.bank->rows.count) return index;
-    throw Error("there is no {}[{}]: the bank has {}, counted from 0", end.bank->name(), index,
-                end.bank->rows.count);
+/// Puts the members of `whole`, a whole bank, in the order of those of `other` that have the same keys.
+void match_keys(End& whole, const Roster& roster, const End& other) {
+  const std::string& name = whole.bank->name();
+  const std::string& other_name = other.bank->name();
+  if (!other.bank->roster) {
+    throw Error(
+        "{0} has keys and {1} has none, so their members cannot be paired; give {1} the same rows and key, "
+        "or name a column that picks them",
+        name, other_name);
+  }
+  const Roster& others = *other.bank->roster;
+  const auto refuse = [](const std::string& has, const std::string& lacks, const std::string& key) {
+    throw Error(
+        "banks with keys are paired by them, and there is {0}[{2}] but no {1}[{2}]; add it, or name a column "
+        "that picks them",
+        has, lacks, key);
   };
-  for (const auto& member : Setting::column(*end.column, rows).convert(as_member).values) {
+  std::vector<bool> paired(size_of(whole));
+  whole.members.clear();
+  for (const std::uint32_t member : other.members) {
+    whole.members.push_back(roster.find(others.key(member)));
+    if (whole.members.back() == none) refuse(other_name, name, others.key(member));
+    paired[whole.members.back()] = true;
+  }
+  if (const auto left = std::ranges::find(paired, false); left != paired.end())
+    refuse(name, other_name, roster.key(left - paired.begin()));
+}
+
+/// One member stands for every item, unless it is all that is left of a bank that pairs with another by key.
+bool stands_for_all(const End& end, std::span<const End> ends) {
+  if (size_of(end) != 1) return false;
+  if (end.subscript || !end.bank->roster) return true;
+  const std::string& key = end.bank->roster->key(0);
+  return std::ranges::none_of(ends, [&](const End& other) {
+    return size_of(other) > 1 && !other.subscript && other.bank->roster &&
+           other.bank->roster->find(key) != none;
+  });
+}
+
+void line_up_keys(std::span<End> ends) {
+  std::vector<End*> many;
+  for (End& end : ends) {
+    if (!end.column && !stands_for_all(end, ends)) many.push_back(&end);
+  }
+  // Any end whose order the file gives comes first, and the rest follow it.
+  std::ranges::stable_partition(many, [](const End* end) { return !is_whole_with_keys(*end); });
+  for (End* end : many) {
+    const std::optional<Roster>& roster = end->bank->roster;
+    if (end != many.front() && !end->subscript && roster) match_keys(*end, *roster, *many.front());
+  }
+}
+
+void read_column(End& end, const std::string& column, const Rows& rows) {
+  const Bank& bank = *end.bank;
+  if (rows.table == nullptr || (rows.table->has_header() && !rows.table->find_column(column)))
+    end.refuse_unknown_key();
+  const auto as_member = [&](const Value& cell) {
+    if (bank.roster) return bank.roster->at(as_text(cell));
+    const std::uint32_t index = as_whole(cell, 0, limits::federates);
+    if (index < bank.rows.count) return index;
+    throw Error("there is no {}[{}]: the bank has {}, counted from 0", bank.name(), index, bank.rows.count);
+  };
+  for (const auto& member :
+       Setting::column(column, rows).convert(as_member, bank.roster ? Cells::text : Cells::numbers).values) {
     end.members.push_back(member.value_or(none));
   }
 }
 
 void refuse_columns(std::span<const End> ends, std::string_view key) {
+  refuse_unknown_keys(ends);
   if (std::ranges::any_of(ends, [](const End& end) { return end.column.has_value(); })) {
     throw Error("{} cannot take federates from a column", key);
   }
 }
 
+/// Refuses what an edit of a table could turn into other wiring, unnoticed.
+void check_keys_decide(const End& end, const Rows& rows, bool rows_given) {
+  const Bank& bank = *end.bank;
+  if (!bank.roster || end.column || rows.table == nullptr) return;
+  if (end.subscript && rows.table->find_column(*end.subscript))
+    throw Error("in {}[{}], the name is both a member's key and a column; rename the column", bank.name(),
+                *end.subscript);
+  if (rows_given && !end.subscript && size_of(end) != 1 && rows.table != bank.rows.table)
+    throw Error("{0} has keys, so each of these rows must name its member: write {0}[COLUMN]", bank.name());
+}
+
 }  // namespace
 
 End End::resolve(const Bank& bank, const Pattern& pattern) {
-  End end{.bank = &bank};
+  End end{.bank = &bank, .subscript = pattern.subscript};
   if (!pattern.subscript) {
     end.members.resize(bank.rows.count);
     std::iota(end.members.begin(), end.members.end(), 0);
-  } else if (!bank.indexed) {
-    throw Error("{} is one federate, not a bank", bank.name());
-  } else if (pattern.by_column()) {
-    end.column = pattern.subscript;
+    return end;
+  }
+  if (!bank.indexed) throw Error("{} is one federate, not a bank", bank.name());
+  const std::string& subscript = *pattern.subscript;
+  const bool has_keys =
+      bank.roster && (bank.roster->find(subscript) != none || subscript.find(',') != std::string::npos ||
+                      subscript.find("..") != std::string::npos);
+  if (pattern.by_column() && !has_keys) {
+    end.column = subscript;
   } else {
-    end.members = select_members(*pattern.subscript, bank.name(), bank.rows.count);
+    end.members = bank.roster ? bank.roster->select(subscript)
+                              : select_members(subscript, bank.name(), bank.rows.count);
   }
   return end;
 }
 
 Rows pair_in_order(std::span<End> ends, const Table* table) {
+  if (table == nullptr) line_up_keys(ends);
   Rows rows = table != nullptr ? Rows{table->size(), table} : rows_of_members(ends);
   for (End& end : ends) {
+    check_keys_decide(end, rows, table != nullptr);
     if (end.column) {
-      read_column(end, rows);
+      read_column(end, *end.column, rows);
     } else if (size_of(end) != 1 && size_of(end) != rows.count) {
       throw Error("{} of {} cannot be paired with {} {}; name as many, or one, or a column that picks them",
                   size_of(end), end.bank->name(), rows.count, table != nullptr ? "rows" : "at the other end");
@@ -75,6 +164,7 @@ Rows pair_in_order(std::span<End> ends, const Table* table) {
 
 Rows pair_as_chains(std::span<End, 2> ends, std::uint32_t length) {
   refuse_columns(ends, "a chain");
+  line_up_keys(ends);
   auto& receivers = ends[1].members;
   if (ends[0].members.size() != receivers.size()) {
     throw Error("a chain's two ends must name as many federates, not {} and {}", size_of(ends[0]),

@@ -23,6 +23,7 @@ struct Field {
 
   [[nodiscard]] Bytes encode(const Value& value) const {
     const bool takes_text = kind == Kind::string || kind == Kind::duration;
+    if (kind >= Kind::i8 && kind <= Kind::u64) check_whole_is_plain(value);
     return module::from_json(schema, takes_text ? value : spelt_by(value), default_value);
   }
 };
@@ -64,7 +65,7 @@ class ParamReader {
     for (const Field& field : fields) given.push_back(read_field(bank, own, field));
     bank.section.attempt("params", [&] {
       for (std::uint32_t member = 0; member < bank.rows.count; ++member) {
-        join(draft_.federation.federates[bank.first + member], fields, given);
+        join(draft_.federation.federates[bank.first + member], member, fields, given);
       }
     });
   }
@@ -72,17 +73,19 @@ class ParamReader {
  private:
   Each<Bytes> read_field(const Bank& bank, const Section& own, const Field& field) {
     const auto encode = [&](const Value& value) { return field.encode(value); };
-    if (own.has(field.name)) return read_each(own, field.name, bank.rows, encode, field.own_names);
+    const Cells cells = field.kind < Kind::string ? Cells::numbers : Cells::text;
+    if (own.has(field.name)) return read_each(own, field.name, bank.rows, encode, field.own_names, cells);
     if (!shared_.has(field.name) || refused_.contains(field.name)) return {};
-    Each<Bytes> each = read_each(shared_, field.name, bank.rows, encode, field.own_names);
+    Each<Bytes> each = read_each(shared_, field.name, bank.rows, encode, field.own_names, cells);
     if (each.values.empty() && bank.rows.count > 0) refused_.insert(field.name);
     return each;
   }
 
-  void join(FederateDecl& federate, const std::vector<Field>& fields, const std::vector<Each<Bytes>>& given) {
+  void join(FederateDecl& federate, std::uint32_t member, const std::vector<Field>& fields,
+            const std::vector<Each<Bytes>>& given) {
     if (total_ > limits::params_bytes) throw AlreadyReported{};
     for (std::size_t i = 0; i < fields.size(); ++i) {
-      const Bytes* value = given[i].find(federate.index);
+      const Bytes* value = given[i].find(member);
       append(federate.params, value != nullptr ? *value : fields[i].default_value);
     }
     if (federate.params.size() > max_payload_bytes) {

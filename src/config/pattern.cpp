@@ -1,5 +1,6 @@
 #include "config/pattern.hpp"
 
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/error.hpp"
@@ -34,6 +35,23 @@ PortPattern PortPattern::parse(std::string_view text) {
   if (dot == std::string_view::npos) return {.federates = Pattern::parse(text)};
   if (dot == 0 || dot + 1 == text.size()) throw Error("a name is missing in \"{}\"", text);
   return {Pattern::parse(text.substr(0, dot)), Pattern::parse(text.substr(dot + 1))};
+}
+
+std::vector<std::string> items_of(std::string_view subscript) {
+  std::vector<std::string> items;
+  boost::split(items, subscript, [](char letter) { return letter == ','; });
+  for (std::string& item : items) boost::trim(item);
+  return items;
+}
+
+std::vector<std::string> one_for_each_item(const std::string& pattern) {
+  const std::size_t open = pattern.find('[');
+  const std::size_t close = pattern.find(']', open);
+  if (close == std::string::npos) return {pattern};
+  std::vector<std::string> patterns = items_of(std::string_view{pattern}.substr(open + 1, close - open - 1));
+  for (std::string& item : patterns)
+    item = fmt::format("{}[{}{}", pattern.substr(0, open), item, pattern.substr(close));
+  return patterns;
 }
 
 }  // namespace tw::config

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace tw::config {
 
@@ -26,5 +27,11 @@ struct PortPattern {
   /// Throws Error.
   static PortPattern parse(std::string_view text);
 };
+
+/// The parts between a subscript's commas.
+std::vector<std::string> items_of(std::string_view subscript);
+
+/// "guard[1, 5..9].brake" as "guard[1].brake" and "guard[5..9].brake". It checks nothing.
+std::vector<std::string> one_for_each_item(const std::string& pattern);
 
 }  // namespace tw::config

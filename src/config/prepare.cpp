@@ -14,13 +14,6 @@ namespace {
   throw Error("the {} file is refused:\n{}", what, lines);
 }
 
-Prepared finish(LoadedFederation loaded, const Cluster& cluster) {
-  std::optional<Plan> plan = plan_loaded(loaded, cluster);
-  if (!plan) refuse("federation", loaded.problems);
-  fmt::print(stderr, "{}", describe(loaded.problems));
-  return {std::move(loaded.catalog), std::move(*loaded.federation), std::move(*plan)};
-}
-
 }  // namespace
 
 std::string describe(const std::vector<Problem>& problems) {
@@ -40,12 +33,19 @@ std::optional<Plan> plan_loaded(LoadedFederation& loaded, const Cluster& cluster
   return std::move(outcome.plan);
 }
 
+Prepared prepare(LoadedFederation loaded, const Cluster& cluster) {
+  std::optional<Plan> plan = plan_loaded(loaded, cluster);
+  if (!plan || !loaded.federation) refuse("federation", loaded.problems);
+  fmt::print(stderr, "{}", describe(loaded.problems));
+  return {std::move(loaded.catalog), std::move(*loaded.federation), std::move(*plan)};
+}
+
 Prepared prepare(const std::filesystem::path& file, const Cluster& cluster) {
-  return finish(load_federation(file, cluster), cluster);
+  return prepare(load_federation(file, cluster), cluster);
 }
 
 Prepared prepare_text(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster) {
-  return finish(parse_federation(text, catalog, cluster), cluster);
+  return prepare(parse_federation(text, catalog, cluster), cluster);
 }
 
 Cluster read_cluster(const std::filesystem::path& file) {

@@ -28,6 +28,14 @@ std::optional<std::uint32_t> line_with_endless_key(std::string_view text) {
   return std::nullopt;
 }
 
+/// Each value or table that the parser makes takes one of these, and some hundred bytes.
+bool has_too_many_values(std::string_view text) {
+  const auto opens_one = [](char letter) {
+    return letter == ',' || letter == '=' || letter == '[' || letter == '.';
+  };
+  return std::ranges::count_if(text, opens_one) > limits::toml_values;
+}
+
 /// Word processors and web pages swap in characters that look right.
 const char* hint_for(std::string_view line) {
   const auto has = [&](std::string_view part) { return line.find(part) != std::string_view::npos; };
@@ -43,8 +51,18 @@ std::optional<toml::table> parse_toml(std::string_view text, Problems& problems)
     problems.error({0, *line}, fmt::format("a key or a value has more than {} dots", limits::dots));
     return std::nullopt;
   }
+  if (has_too_many_values(text)) {
+    problems.error(
+        {},
+        fmt::format("the file has more than the limit of {} keys and values; put long lists in a CSV file",
+                    limits::toml_values));
+    return std::nullopt;
+  }
   try {
     return toml::parse(text);
+  } catch (const std::bad_alloc&) {
+    problems.error({}, "there is not enough memory to read the file; put long lists in a CSV file");
+    return std::nullopt;
   } catch (const toml::parse_error& error) {
     const std::uint32_t line = error.source().begin.line;
     const std::string shown = line_of(text, line);

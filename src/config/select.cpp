@@ -9,7 +9,9 @@
 #include "base/error.hpp"
 #include "config/limits.hpp"
 #include "config/pattern.hpp"
+#include "config/roster.hpp"
 #include "config/suggest.hpp"
+#include "model/member_name.hpp"
 
 namespace tw::config {
 namespace {
@@ -51,8 +53,6 @@ void add_range(std::vector<std::uint32_t>& members, const std::string& range, st
   }
 }
 
-std::string_view bank_of(std::string_view name) { return name.substr(0, name.find('[')); }
-
 template <class Names>
 std::vector<std::uint32_t> select_from(const Names& names, std::string_view text) {
   const Pattern pattern = Pattern::parse(text);
@@ -67,13 +67,21 @@ std::vector<std::uint32_t> select_from(const Names& names, std::string_view text
     throw Error("there is no federate \"{}\"{}", pattern.name,
                 suggest(pattern.name, std::vector<std::string>(banks.begin(), banks.end())));
   }
-  // Within a bank, ordering names by length and then by text orders them by index.
+  // Ordering names by length and then by text orders them by their closing numbers.
   std::ranges::sort(bank, {}, [&](std::uint32_t position) {
     return std::pair{names[position].size(), std::string_view{names[position]}};
   });
   if (!pattern.subscript) return bank;
   if (names[bank.front()] == pattern.name) throw Error("{} is one federate, not a bank", pattern.name);
-  auto chosen = select_members(*pattern.subscript, pattern.name, static_cast<std::uint32_t>(bank.size()));
+  std::vector<std::string> keys;
+  bool counted = true;
+  for (const std::uint32_t position : bank) {
+    counted = counted && key_of(names[position]) == std::to_string(keys.size());
+    keys.emplace_back(key_of(names[position]));
+  }
+  auto chosen =
+      counted ? select_members(*pattern.subscript, pattern.name, static_cast<std::uint32_t>(bank.size()))
+              : Roster{pattern.name, std::move(keys)}.select(*pattern.subscript);
   for (std::uint32_t& member : chosen) member = bank[member];
   return chosen;
 }
@@ -82,11 +90,9 @@ std::vector<std::uint32_t> select_from(const Names& names, std::string_view text
 
 std::vector<std::uint32_t> select_members(std::string_view ranges, std::string_view bank,
                                           std::uint32_t size) {
-  std::vector<std::string> parts;
-  boost::split(parts, ranges, [](char letter) { return letter == ','; });
   std::vector<std::uint32_t> members;
-  for (const std::string& part : parts) {
-    add_range(members, boost::trim_copy(part), bank, size);
+  for (const std::string& part : items_of(ranges)) {
+    add_range(members, part, bank, size);
     if (members.size() > limits::mentions) {
       throw Error("the pattern for {} names more than the limit of {} federates", bank, limits::mentions);
     }

@@ -1,7 +1,8 @@
 #pragma once
 
 // Patterns that name federates: "ledger", "lidar" (the whole bank), "lidar[7]", "lidar[0..299]" (both ends
-// included), "lidar[300..]", "yard[11.. by 12]", "lidar[1, 5, 8..9]", or "*" for all.
+// included), "lidar[300..]", "yard[11.. by 12]", "lidar[1, 5, 8..9]", or "*" for all. A bank with keys takes
+// those in place of indices.
 
 #include <cstdint>
 #include <span>

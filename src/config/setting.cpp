@@ -58,14 +58,16 @@ void Setting::read_steps(const Value& given) {
   if (given.contains("start")) start_ = number(given["start"]);
 }
 
-Value Setting::at(std::uint32_t item) const {
+Value Setting::at(std::uint32_t item, Cells cells) const {
   if (form_ == Form::cycle) return cycle_[item];
   if (form_ == Form::column) {
     const std::string_view cell = rows_.table->cell(rows_.row(item), column_);
-    return cell.empty() ? Value{} : Value(cell);
+    if (cell.empty()) return {};
+    return cells == Cells::text ? Value(cell) : Value(rows_.table->plain_number(rows_.row(item), column_));
   }
   std::int64_t value = 0;
-  if (__builtin_mul_overflow(step_, item, &value) || __builtin_add_overflow(value, start_, &value)) {
+  if (__builtin_mul_overflow(step_, rows_.index(item), &value) ||
+      __builtin_add_overflow(value, start_, &value)) {
     throw Error("the value is too large");
   }
   return steps_are_durations_ ? Value(to_text(Duration{value})) : Value(value);
@@ -73,9 +75,11 @@ Value Setting::at(std::uint32_t item) const {
 
 void Setting::refuse(std::uint32_t item, const Error& error) const {
   if (form_ == Form::cycle) throw Error("{}", error.what());
-  if (form_ == Form::step) throw Error("at index {}: {}", item, error.what());
+  if (form_ == Form::step) throw Error("at index {}: {}", rows_.index(item), error.what());
   throw LocatedError(rows_.table->location(rows_.row(item)),
-                     fmt::format("in the column \"{}\": {}", column_name_, error.what()));
+                     fmt::format("{} in the column \"{}\": {}",
+                                 config::quoted(Value(rows_.table->cell(rows_.row(item), column_))),
+                                 column_name_, error.what()));
 }
 
 }  // namespace tw::config

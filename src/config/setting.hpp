@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "config/table.hpp"
@@ -15,7 +16,11 @@ struct Rows {
   std::uint32_t count = 0;
   const Table* table = nullptr;
   std::vector<std::uint32_t> in_table;  // Each item's row. Empty if they are the same.
+  std::vector<std::uint32_t> indices;   // What cycles and steps count for each item. Empty if it is the item.
 
+  [[nodiscard]] std::uint32_t index(std::uint32_t item) const {
+    return indices.empty() ? item : indices[item];
+  }
   [[nodiscard]] std::uint32_t row(std::uint32_t item) const {
     return in_table.empty() ? item : in_table[item];
   }
@@ -37,6 +42,9 @@ struct Each {
   }
 };
 
+/// Whether a cell that is a number as some spreadsheet writes it is first put in the plain form.
+enum class Cells { numbers, text };
+
 /// A constant, or one of the forms { column }, { cycle } and { start, step }. Its functions throw Error.
 class Setting {
  public:
@@ -46,17 +54,21 @@ class Setting {
 
   /// Stops at the first value that is refused, so that a mistake is not listed once for each member.
   template <class Convert>
-  [[nodiscard]] auto convert(Convert to_result) const {
+  [[nodiscard]] auto convert(Convert to_result, Cells cells = Cells::numbers) const {
     Each<decltype(to_result(Value{}))> each;
     const std::uint32_t count =
         form_ == Form::cycle ? static_cast<std::uint32_t>(cycle_.size()) : rows_.count;
     each.values.resize(count);
     for (std::uint32_t item = 0; item < count; ++item) {
       try {
-        if (const Value value = at(item); !value.is_null()) each.values[item] = to_result(value);
+        if (const Value value = at(item, cells); !value.is_null()) each.values[item] = to_result(value);
       } catch (const Error& error) {
         refuse(item, error);
       }
+    }
+    if (form_ == Form::cycle && count > 1 && !rows_.indices.empty()) {
+      const auto cycle = std::exchange(each.values, {});
+      for (const std::uint32_t index : rows_.indices) each.values.push_back(cycle[index % count]);
     }
     return each;
   }
@@ -65,7 +77,7 @@ class Setting {
   enum class Form { cycle, column, step };
 
   void read_steps(const Value& given);
-  [[nodiscard]] Value at(std::uint32_t item) const;
+  [[nodiscard]] Value at(std::uint32_t item, Cells cells) const;
   [[noreturn]] void refuse(std::uint32_t item, const Error& error) const;
 
   const Rows& rows_;
@@ -81,9 +93,11 @@ class Setting {
 /// Holds nothing if the key is absent or wrong.
 template <class Convert>
 auto read_each(const Section& section, std::string_view key, const Rows& rows, Convert convert,
-               std::span<const std::string> own_fields = {}) {
+               std::span<const std::string> own_fields = {}, Cells cells = Cells::numbers) {
   using Result = Each<decltype(convert(Value{}))>;
-  const auto read = [&](const Value& given) { return Setting{given, rows, own_fields}.convert(convert); };
+  const auto read = [&](const Value& given) {
+    return Setting{given, rows, own_fields}.convert(convert, cells);
+  };
   return section.get(key, read).value_or(Result{});
 }
 

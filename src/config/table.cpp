@@ -1,7 +1,7 @@
 #include "config/table.hpp"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <set>
 
@@ -40,7 +40,11 @@ bool ends_with_totals(const Table& table, std::size_t columns) {
   if (table.size() < 3) return false;
   const std::uint32_t last = table.size() - 1;
   const auto number = [&](std::uint32_t row, std::size_t column) {
-    return std::strtod(std::string{table.cell(row, column)}.c_str(), nullptr);
+    try {
+      return std::strtod(table.plain_number(row, column).c_str(), nullptr);
+    } catch (const Error&) {
+      return 0.0;  // Whoever reads the column is told.
+    }
   };
   if (!boost::icontains(table.cell(last, 0), "total") && !boost::istarts_with(table.cell(last, 0), "sum"))
     return false;
@@ -50,6 +54,31 @@ bool ends_with_totals(const Table& table, std::size_t columns) {
     if (std::abs(sum - number(last, column)) < std::abs(sum) * 1e-6) return true;
   }
   return false;
+}
+
+/// One cell alone, set off from the rows above.
+bool ends_with_note(const Table& table) {
+  if (table.size() < 2 || table.columns().size() < 2) return false;
+  const std::uint32_t last = table.size() - 1;
+  for (std::size_t column = 1; column < table.columns().size(); ++column) {
+    if (!table.cell(last, column).empty()) return false;
+  }
+  return is_word(table.cell(last, 0)) && table.location(last).line > table.location(last - 1).line + 1;
+}
+
+void add_wanted(const toml::node& node, std::string_view key, std::set<std::string>& wanted) {
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [name, value] : *table) add_wanted(value, name.str(), wanted);
+  } else if (const toml::array* list = node.as_array(); list != nullptr && key != "rows") {
+    for (const toml::node& item : *list) add_wanted(item, key, wanted);
+  } else if (const auto* text = node.as_string()) {
+    std::vector<std::string> parts;
+    if (key == "column" || key == "key") wanted.insert(boost::to_lower_copy(**text));
+    if (key == "from" || key == "to" || key == "each") boost::split(parts, **text, boost::is_any_of("[]"));
+    for (std::size_t inside = 1; inside < parts.size(); inside += 2) {
+      if (is_word(parts[inside])) wanted.insert(boost::to_lower_copy(parts[inside]));
+    }
+  }
 }
 
 }  // namespace
@@ -71,8 +100,8 @@ void Table::add_row(std::uint32_t line, const std::vector<std::string>& cells) {
   if (!has_header()) return set_header(line, cells);
   const auto refuse = [&](const std::string& text) { throw LocatedError({file_, line}, text); };
   if (cells.size() != columns_.size()) {
-    refuse(fmt::format("this row has {} cells, but the first line names {} columns", cells.size(),
-                       columns_.size()));
+    refuse(
+        fmt::format("this row has {} cells, but the header names {} columns", cells.size(), columns_.size()));
   }
   if (size() == limits::rows) refuse(fmt::format("a table has at most {} rows", limits::rows));
   lines_.push_back(line);
@@ -82,22 +111,43 @@ void Table::add_row(std::uint32_t line, const std::vector<std::string>& cells) {
   }
 }
 
-std::size_t Table::column(std::string_view name) const {
+std::optional<std::size_t> Table::find_column(std::string_view name) const {
   auto found = std::ranges::find(columns_, name);
   const auto alike = [&](const std::string& column) { return boost::iequals(column, name); };
   if (found == columns_.end() && std::ranges::count_if(columns_, alike) == 1)
     found = std::ranges::find_if(columns_, alike);
-  if (found == columns_.end() && has_header()) {
-    std::vector<std::string> named = columns_;
-    std::erase(named, "");
-    throw Error("there is no column \"{}\" in {}{}", name, name_, suggest(name, named));
+  if (found == columns_.end()) return std::nullopt;
+  return found - columns_.begin();
+}
+
+std::size_t Table::column(std::string_view name) const {
+  if (const auto found = find_column(name); found || !has_header()) return found.value_or(0);
+  std::vector<std::string> named = columns_;
+  std::erase(named, "");
+  throw Error("there is no column \"{}\" in {}{}", name, name_, suggest(name, named));
+}
+
+std::string Table::plain_number(std::uint32_t row, std::size_t column) const {
+  const auto [known, is_new] = signs_.try_emplace(column);
+  std::set<DecimalSign>& signs = known->second;
+  if (is_new) {
+    for (std::uint32_t each = 0; each < size(); ++each) signs.insert(decimal_sign_of(cell(each, column)));
+    signs.erase(DecimalSign::unknown);
   }
-  return static_cast<std::size_t>(found - columns_.begin());
+  const std::string_view text = cell(row, column);
+  DecimalSign sign = signs.size() == 1 ? *signs.begin() : DecimalSign::unknown;
+  if (signs.empty() && commas_ && text.find(',') == std::string_view::npos) sign = DecimalSign::point;
+  return config::plain_number(text, sign);
 }
 
 std::string_view Table::cell(std::uint32_t row, std::size_t column) const {
   const std::size_t at = row * columns_.size() + column;
   return std::string_view{text_}.substr(starts_[at], starts_[at + 1] - starts_[at]);
+}
+
+Tables::Tables(std::filesystem::path folder, const toml::table& document, Problems& problems)
+    : folder_(std::move(folder)), problems_(problems) {
+  add_wanted(document, {}, wanted_);
 }
 
 const Table* Tables::rows_of(const Section& section) {
@@ -123,10 +173,11 @@ const Table* Tables::from_file(const std::string& name) {
   if (!is_new) return entry->second;
   const std::string text = read_file(path, limits::csv_bytes);
   const std::uint32_t file = problems_.add_file(path.string());
-  Table table{"the first line of " + name, file};
+  const CsvLayout layout = find_layout(text, wanted_);
+  Table table{fmt::format("line {} of {}", layout.header_line, name), file, layout.separator == ','};
   Location last_row{file, 0};
   std::size_t columns = 0;
-  read_csv(text, file, [&](std::uint32_t line, const auto& cells) {
+  read_csv(text, layout, file, [&](std::uint32_t line, const auto& cells) {
     table.add_row(line, cells);
     last_row.line = line;
     columns = cells.size();
@@ -134,6 +185,9 @@ const Table* Tables::from_file(const std::string& name) {
   if (ends_with_totals(table, columns))
     throw LocatedError(last_row,
                        "this row is the total of those above it; remove it, or give it another label");
+  if (ends_with_note(table))
+    throw LocatedError(last_row,
+                       "this looks like a note below the table; remove it, or else the gap above it");
   if (!table.has_header()) throw Error("{} is empty; its first line must name the columns", name);
   return entry->second = &tables_.emplace_back(std::move(table));
 }

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 #include <cmath>
+#include <regex>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -41,13 +42,39 @@ Value whole_if_exact(double number) {
   return exact && !negative_zero ? Value(static_cast<std::int64_t>(number)) : Value(number);
 }
 
+bool may_mark_thousands(const std::string& text) {
+  static const std::regex shape{R"(-?[1-9]\d{0,2}\.\d{3})"};
+  return text.size() >= 5 && text.size() <= 8 && text[text.size() - 4] == '.' &&
+         std::regex_match(text, shape);
+}
+
 [[noreturn]] void expected(std::string_view what, const Value& got) {
   throw Error("expected {}, not {}", what, quoted(got));
 }
 
 }  // namespace
 
-Value to_value(const toml::node& node) { return convert(node, 0); }
+Value to_value(const toml::node& node) {
+  // The parser has dropped the zeros of 2.000, but the width that it took gives them away.
+  if (const auto* number = node.as_floating_point(); number != nullptr && std::trunc(**number) == **number) {
+    const std::string text = fmt::format("{:.3f}", **number);
+    const toml::source_region& place = node.source();
+    if (may_mark_thousands(text) && place.end.column - place.begin.column == text.size()) return text;
+  }
+  return convert(node, 0);
+}
+
+bool is_word(std::string_view text) {
+  if (text.empty() || boost::iequals(text, "true") || boost::iequals(text, "false")) return false;
+  const auto first = static_cast<unsigned char>(text.front());
+  return first >= 0x80 || std::isalpha(first) != 0;
+}
+
+void check_whole_is_plain(const Value& value) {
+  if (!value.is_string() || !may_mark_thousands(value.get_ref<const std::string&>())) return;
+  const auto& text = value.get_ref<const std::string&>();
+  throw Error("the point in {} could mark thousands or a fraction; write the whole number without it", text);
+}
 
 Value spelt_by(const Value& value) {
   if (!value.is_string()) return value;
@@ -85,6 +112,7 @@ bool as_bool(const Value& value) {
 }
 
 std::uint32_t as_whole(const Value& value, std::uint32_t least, std::uint32_t most) {
+  check_whole_is_plain(value);
   const Value spelt = spelt_by(value);
   if (!spelt.is_number_integer() || spelt.get<std::int64_t>() < least || spelt.get<std::int64_t>() > most) {
     expected(fmt::format("a whole number from {} to {}", least, most), value);

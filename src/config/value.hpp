@@ -21,6 +21,12 @@ Value to_value(const toml::node& node);
 /// What text spells: a number, a boolean, a list or a record. Anything else is returned as it is.
 Value spelt_by(const Value& value);
 
+/// Whether it reads like a name, and not like a number, a duration, a boolean or a list.
+bool is_word(std::string_view text);
+
+/// Throws Error for text like "2.000", which is 2 to some and 2000 to others.
+void check_whole_is_plain(const Value& value);
+
 /// Short enough for a message.
 std::string quoted(const Value& value);
 

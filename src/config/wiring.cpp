@@ -50,6 +50,7 @@ class Wiring {
     section.allow({"from"});
     const auto subscriber = section.require("from", [&](const Value& text) {
       const PortEnd from = resolve(text, Side::output);
+      from.end.refuse_unknown_key();
       if (from.end.members.size() != 1)
         throw Error("a subscriber reads one federate, such as account[3].total");
       const FederateId sender = from.end.at(0);
@@ -219,7 +220,9 @@ class Wiring {
     if (!output.wide) return 0;
     std::uint32_t& next = next_slots_[std::uint64_t{id} << 16U | port];
     const std::uint32_t slot = wanted.value_or(next);
-    const std::uint32_t* fixed = draft_.banks[sender.bank].widths[port].find(sender.index);
+    const Bank& bank = draft_.banks[sender.bank];
+    const std::uint32_t* fixed = bank.widths[port].find(id - bank.first);
+    if (wanted || fixed != nullptr) sender.slots_from_file |= abi::bit(port);
     if (fixed != nullptr && slot >= *fixed) {
       throw Error("{}.{} has a width of {}, so it has no slot {}", sender.name, output.name, *fixed, slot);
     }

@@ -7,8 +7,10 @@
 
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
+#include "config/roster.hpp"
 #include "config/select.hpp"
 #include "config/suggest.hpp"
+#include "model/member_name.hpp"
 #include "plan/lookup.hpp"
 
 namespace tw::directory {
@@ -120,10 +122,17 @@ class PortList {
 struct Directory::Names {
   std::vector<std::string> federates;                                   // By FederateId.
   std::unordered_map<std::string_view, std::vector<FederateId>> banks;  // A bank's ids follow its order.
+  std::unordered_map<std::string_view, config::Roster> rosters;         // Of the banks with keys.
 
   explicit Names(const Plan& plan) : federates(plan::federate_names(plan)) {
     for (FederateId id = 0; id < federates.size(); ++id)
       banks[split_brackets(federates[id]).name].push_back(id);
+    for (const auto& [bank, members] : banks) {
+      if (!plan::spec_of(plan, members.front()).keyed()) continue;
+      std::vector<std::string> keys;
+      for (const FederateId id : members) keys.emplace_back(key_of(federates[id]));
+      rosters.try_emplace(bank, std::string{bank}, std::move(keys));
+    }
   }
 };
 
@@ -168,7 +177,10 @@ std::vector<FederateId> Directory::select(std::string_view pattern) {
   const auto bank = names_->banks.find(name);
   if (bank == names_->banks.end()) return config::select(names_->federates, pattern);
   if (!ranges) return bank->second;
-  std::vector<FederateId> members = config::select_members(*ranges, name, bank->second.size());
+  const auto roster = names_->rosters.find(name);
+  std::vector<FederateId> members = roster != names_->rosters.end()
+                                        ? roster->second.select(*ranges)
+                                        : config::select_members(*ranges, name, bank->second.size());
   for (FederateId& member : members) member = bank->second[member];
   return members;
 }

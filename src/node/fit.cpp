@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "change/misfits.hpp"
 #include "config/load.hpp"
 #include "module/load.hpp"
-#include "node/differences.hpp"
 
 namespace tw::node {
 namespace {
@@ -35,24 +35,25 @@ abi::Catalog planned_python_types(const Plan& plan) {
   return catalog;
 }
 
-void require_none(const std::vector<std::string>& differences, const std::string& what) {
-  if (differences.empty()) return;
+void require_none(std::span<const std::string> misfits, const std::string& what) {
+  constexpr std::size_t most = 10;
+  if (misfits.empty()) return;
   throw Error(
       "{} no longer fits the stored federation:\n  {}\nUndo the change, or carry the saved data over with "
       "`tagwarden change`.",
-      what, fmt::join(differences, "\n  "));
+      what, fmt::join(misfits.first(std::min(most, misfits.size())), "\n  "));
 }
 
 }  // namespace
 
 void require_fit(const Cluster& cluster, const Cluster& before) {
-  require_none(differences(cluster, before), "the cluster");
+  require_none(change::misfits(before, cluster), "the cluster");
 }
 
 abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
                                  std::span<const ShardSpec> shards) {
   abi::Catalog catalog = module::load_all(files);
-  require_none(differences(catalog, shards), files.size() == 1 ? files[0].string() : "the modules' code");
+  require_none(change::misfits(shards, catalog), files.size() == 1 ? files[0].string() : "the modules' code");
   return catalog;
 }
 
@@ -60,12 +61,13 @@ Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, con
                   bool runs_python) {
   require_fit(cluster, plan.cluster);
   const abi::Catalog planned = planned_python_types(plan);
-  config::LoadedFederation loaded = config::load_federation(file, cluster, runs_python ? nullptr : &planned);
+  config::LoadedFederation loaded =
+      config::load_federation(file, cluster, &plan, runs_python ? nullptr : &planned);
   if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
-  require_none(differences(*loaded.federation, plan), file.string() + " or its module");
   Code code{std::move(loaded.catalog)};
   for (const FederateDecl& federate : loaded.federation->federates)
     code.time_limits.push_back(federate.time_limit_or_default());
+  require_none(change::misfits(plan, std::move(*loaded.federation)), file.string() + " or its module");
   return code;
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "config/pattern.hpp"
+
 namespace tw::node {
 namespace {
 
@@ -59,7 +61,11 @@ std::vector<protocol::PortEntry> Permits::ports_named(const std::vector<std::str
                                                       const trust::Peer& peer) {
   std::vector<protocol::PortEntry> ports;
   if (!names_some(patterns)) return ports;
-  for (const std::string& pattern : patterns) {
+  // A member that has left takes nothing from the others in its list.
+  std::vector<std::string> items;
+  for (const std::string& pattern : patterns)
+    std::ranges::move(config::one_for_each_item(pattern), std::back_inserter(items));
+  for (const std::string& pattern : items) {
     protocol::Answer answer = directory_.answer(protocol::FindPorts{{pattern}});
     if (auto* found = std::get_if<protocol::Ports>(&answer)) {
       std::ranges::move(found->ports, std::back_inserter(ports));

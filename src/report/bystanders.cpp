@@ -4,12 +4,12 @@
 #include <set>
 #include <string_view>
 
+#include "model/member_name.hpp"
+
 namespace tw::report {
 namespace {
 
 constexpr Duration aftermath = std::chrono::seconds{2};
-
-std::string_view bank_of(std::string_view name) { return name.substr(0, name.find('[')); }
 
 }  // namespace
 
@@ -36,7 +36,7 @@ std::vector<FederateId> Bystanders::machine(FederateId federate) const {
     for (const audit::Source& source : graph_.sources(members[next])) {
       const FederateId sender = source.sender;
       const bool alike = bank_sizes_[sender] == bank_sizes_[federate] &&
-                         graph_.federate(sender).index == graph_.federate(federate).index;
+                         key_of(graph_.federate(sender).name) == key_of(graph_.federate(federate).name);
       if ((alike || !shared_[sender]) && seen.insert(sender).second) members.push_back(sender);
     }
   }

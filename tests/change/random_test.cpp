@@ -3,6 +3,7 @@
 
 #include "change/simulated.hpp"
 #include "config/load.hpp"
+#include "plan/lookup.hpp"
 #include "plan/planner.hpp"
 #include "random_federation/dice.hpp"
 #include "random_federation/generator.hpp"
@@ -151,7 +152,8 @@ TEST(RandomChange, EditsKeepThePromisesAndLoseOnlyWhatIsNamed) {
       }
       change::Drops drops;
       std::uint64_t lost = 0;
-      const change::Review asked = carry(*cluster, sample.catalog, *plan, sample.catalog).review;
+      drops.slots = plan::federate_names(cluster->plan());
+      const change::Review asked = carry(*cluster, sample.catalog, *plan, sample.catalog, drops).review;
       ASSERT_EQ(asked.refused(), !asked.losses.empty()) << to_text(asked);
       for (const change::Loss& loss : asked.losses) {
         (loss.what == change::Saved::state ? drops.state : drops.messages).push_back(loss.name);

@@ -133,7 +133,7 @@ TEST_F(Up, RefusesWhatDoesNotFit) {
   expect_refusal(command({"--fault=at=1s,node=4,kill=1s"}), "node= takes all or a number");
   expect_refusal(command({"--for=soon"}), "--for");
   ASSERT_EQ(up({"--nodes=2", "--for=0s"}).exit_code(), 0);
-  expect_refusal(command({"--nodes=3"}), "it has 3 nodes, and had 2");
+  expect_refusal(command({"--nodes=3"}), "node added: node2");
   write_federation("timers.tick.period = \"20ms\"");
   expect_refusal(command({}), "counter has a change in its timers");
 }

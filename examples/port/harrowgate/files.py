@@ -55,7 +55,8 @@ def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:
             home = (zone.machines.start + len(zone.machines) // 2) * pinned_nodes // len(layout.ahead)
             node, lidar_node = home, (home + 1) % pinned_nodes
         for machine in zone.machines:
-            yield {"zone": number,
+            yield {"machine": machine,
+                   "zone": number,
                    "ahead": layout.ahead[machine],
                    "tally": machine // TALLY_FAN_IN,
                    "phase": f"{zone.phase_ns}ns",

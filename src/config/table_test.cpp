@@ -1,0 +1,98 @@
+// Tables as spreadsheets save them.
+
+#include "config/fixtures/loading.hpp"
+
+namespace tw::config {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+constexpr std::string_view carriers = R"([federate.c]
+  type = "Carrier"
+  rows = "m.csv"
+  params = { name.column = "name", margin_mm.column = "margin", mass_t.column = "mass" })";
+
+class Sheets : public Loading {
+ protected:
+  nlohmann::json read(std::string_view table) {
+    write("m.csv", table);
+    const Federation federation = load(carriers);
+    nlohmann::json rows = nlohmann::json::array();
+    for (FederateId id = 0; id < federation.federates.size(); ++id) rows.push_back(params(federation, id));
+    return rows;
+  }
+
+  std::vector<std::string> refusal(std::string_view table) {
+    write("m.csv", table);
+    return problems(carriers);
+  }
+};
+
+TEST_F(Sheets, EachFormGivesTheCleanFilesResult) {
+  const auto clean = R"([{"name": "1,5", "margin_mm": 2000, "mass_t": 61.5},
+                         {"name": "2.000", "margin_mm": 750, "mass_t": 58.125}])"_json;
+  for (const char* table : {
+           "name,margin,mass\n\"1,5\",2000,61.5\n2.000,750,58.125\n",
+           "name,margin,mass\n\"1,5\",2000,\"61,5\"\n2.000,750,\"58,125\"\n",
+           "\xEF\xBB\xBFname;margin;mass\r\n1,5;2000;61,5\r\n2.000;750;58,125\r\n;;\r\n",
+           "name;margin;mass\n1,5;2000;61.5\n2.000;750;58.125\n",
+           "name\tmargin\tmass\n1,5\t2 000\t61,50\n2.000\t0750\t5,8125E+01\n",
+           "name;margin;mass\n1,5;2.000,00;61,5\n2.000;750,00;58,125\n",
+           "sep=;\nname;margin;mass\n1,5;2000;61,5\n2.000;750;58,125\n",
+           "\"SEP=|\"\r\nname|margin|mass\n1,5|2000|61,5\n2.000|750|58,125\n",
+           "Fleet list;;\n\nname;margin;mass\n1,5;2000;61,5\n2.000;750;58,125\n",
+           "sep=;\nFleet list, as of May\nName;Quay 4;\nname;margin;mass\n1,5;2000;61,5\n2.000;750;58,125\n",
+           "\"The \"\"new\"\" fleet\"\nname;margin;mass;note, if any\n1,5;2000;61,5;\n2.000;750;58,125;\n",
+       }) {
+    EXPECT_NO_THROW(EXPECT_EQ(read(table), clean) << table) << table;
+  }
+}
+
+TEST_F(Sheets, ATitleIsNoMemberEvenIfNoColumnIsRead) {
+  for (const char* table : {"Fleet list;;\n\nname;x;y\na;1;2\n", "name,\na,a note\n", "name\n\na\n"}) {
+    write("m.csv", table);
+    EXPECT_EQ(load("federate.c = { type = 'Carrier', rows = 'm.csv' }").federates.size(), 1) << table;
+  }
+}
+
+TEST_F(Sheets, ANoteOrATotalBelowTheTableIsNoMember) {
+  EXPECT_THAT(refusal("name;margin;mass\na;1;2\n;;\nAs of May;;\n"),
+              ElementsAre(AllOf(StartsWith("m.csv:4: "), HasSubstr("a note below"))));
+  EXPECT_THAT(refusal("name;margin;mass\na;;2,5\nb;;1,125\nSumme;;3,625\n"),
+              ElementsAre(HasSubstr("the total of those")));
+  EXPECT_EQ(read("name;margin;mass\na;1;2\nb;;\n").size(), 2);
+}
+
+TEST_F(Sheets, ANumberThatCanBeReadInTwoWaysIsRefused) {
+  for (const char* table :
+       {"name,margin,mass\na,2.000,61\n", "name,margin,mass\na,\"2,000\",61\n",
+        "name;margin;mass\na;2.000;61\n", "name;margin;mass\na;2000;61,500\n",
+        "name;margin;mass\na;2000;61.500\n", "name;margin;mass\na;1;1,500\nb;1;1,5\nc;1;1.5\n"}) {
+    EXPECT_THAT(refusal(table),
+                ElementsAre(AllOf(StartsWith("m.csv:2: "), HasSubstr("thousands or a fraction"))))
+        << table;
+  }
+  for (const char* settings : {"params.margin_mm = 2.000", "params.margin_mm = '2.000'", "count = 2.000",
+                               "rows = [{ m = 2.000 }], params.margin_mm.column = 'm'"}) {
+    EXPECT_THAT(problems(fmt::format("federate.c = {{ type = 'Carrier', {} }}", settings)),
+                ElementsAre(HasSubstr("thousands or a fraction")))
+        << settings;
+  }
+  const Federation plain =
+      load("federate.c = { type = 'Carrier', params = { margin_mm = 2.0, mass_t = 2.000 } }");
+  EXPECT_EQ(params(plain, 0), R"({"name": "", "margin_mm": 2, "mass_t": 2.0})"_json);
+  EXPECT_EQ(read("name,margin,mass\na,2.0,2.000\n")[0],
+            R"({"name": "a", "margin_mm": 2, "mass_t": 2.0})"_json);
+}
+
+TEST_F(Sheets, AHugeListInTheFederationFileIsRefusedBeforeItIsParsed) {
+  std::string text = "params.gains = [";
+  for (int item = 0; item < 5'000'000; ++item) text += "1,";
+  EXPECT_THAT(problems(text + "]"), ElementsAre(HasSubstr("more than the limit of 5000000 keys and values")));
+}
+
+}  // namespace
+}  // namespace tw::config
