@@ -70,6 +70,9 @@ CLI::Option* add_wishes(CLI::App& command, Arguments& arguments) {
   add_names(
       "--drop-messages", options.drops.messages, "PATTERN",
       "Let these federates, or this durable subscriber, lose messages that have no place; may be repeated");
+  add_names("--shift-slots", options.drops.slots, "PATTERN",
+            "Let these federates keep their states, which hold nothing by slot, although their slots shift; "
+            "may be repeated");
   add_names("--without", options.without, "NODE",
             "Do without the folder of this node, which is lost; may be repeated");
   add_json(command, arguments);

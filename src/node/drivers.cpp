@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "model/member_name.hpp"
 #include "node/logging.hpp"
 #include "order/user_code.hpp"
 
@@ -68,7 +69,7 @@ void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi
   while (port.name.empty()) {
     if (stop_.stop_requested()) return;
     try {
-      publisher = client().publisher({.session = "driver of " + name});
+      publisher = client().publisher({.session = driver_session(name)});
       port = publisher->raw_ports(name).at(0);
     } catch (const Unavailable& error) {
       spdlog::debug("the driver of {} waits for its node: {}", name, error.what());
