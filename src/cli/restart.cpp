@@ -1,4 +1,5 @@
 #include "cli/connect.hpp"
+#include "health/harm.hpp"
 #include "operate/rolling_restart.hpp"
 #include "operate/text.hpp"
 
@@ -22,7 +23,8 @@ Json to_json(const operate::RestartResult& result) {
   return {{"restarted", restarted},
           {"stopped_at", result.stopped_at.empty() ? Json() : Json(result.stopped_at)},
           {"obstacles", result.obstacles},
-          {"left_drained", result.left_drained}};
+          {"left_drained", result.left_drained},
+          {"harmed", result.harmed}};
 }
 
 void print(const operate::RestartResult& result) {
@@ -32,6 +34,8 @@ void print(const operate::RestartResult& result) {
   print_reasons(result.obstacles);
   if (result.needs_outage)
     fmt::print("Such a shard stands still while the node is away. --allow-outage accepts that.\n");
+  if (result.harmed)
+    fmt::print("`tagwarden status` says more. To roll back, put the earlier files back and restart again.\n");
   if (result.left_drained)
     fmt::print("Once it is well, run `tagwarden drain {} --undo`.\n", result.stopped_at);
 }
@@ -40,6 +44,11 @@ void restart(RestartCommandOptions& options) {
   if (!options.unit.empty()) options.restart.restarter = operate::by_systemd(options.unit);
   if (!options.program.empty()) options.restart.restarter = operate::by_command(options.program);
   client::Operator federation = options.connect.as_operator();
+  const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
+  options.restart.find_harm =
+      [&names, before = health::judge(federation.survey(), names)](const client::Survey& survey) {
+        return health::harm_since(before, health::judge(survey, names));
+      };
   const operate::RestartResult result = operate::rolling_restart(federation, options.restart);
   options.json ? fmt::print("{}\n", json_line(to_json(result))) : print(result);
   if (!result.stopped_at.empty()) throw CLI::RuntimeError(result.command_failed ? 1 : exit_unavailable);
@@ -65,7 +74,7 @@ void add_restart(CLI::App& app) {
   add_duration(command, "--wait", options->restart.limit,
                "How long a node may take to become safe, or to return");
   add_duration(command, "--trial", options->restart.trial,
-               "How long the others must keep up before a node leaves");
+               "How long the others must keep up before a node leaves, and all be well at the end");
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
   command.footer(
@@ -78,7 +87,7 @@ Example: tagwarden restart --cluster cluster.toml
          tagwarden restart --cluster cluster.toml -- ssh '{host}' sudo reboot
 
 Exit codes: 0 all were restarted; 1 an error, or the program failed; 2 it stopped at a node that was not safe
-to restart or did not return.)");
+to restart or did not return, or at a sign of harm such as a new quarantine; or new code was not taken.)");
   set_client_callback(command, [options] { restart(*options); });
 }
 

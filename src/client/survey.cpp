@@ -100,6 +100,11 @@ std::optional<std::string> passing_risk(const Survey& survey, ShardId id, NodeId
     if (copy.node == node) continue;
     if (auto trouble = trouble_of(survey, id, copy)) return trouble;
   }
+  const auto could_lead = [node](const CopyState& copy) {
+    return copy.node != node && !copy.status->code.lacking;
+  };
+  if (shard.leader() != nullptr && shard.copies.size() > 1 && std::ranges::none_of(shard.copies, could_lead))
+    return fmt::format("no other copy has the code that shard {} runs", id);
   const bool needs_it = certain_outage(survey, id, node).has_value();
   if (shard.leader() == nullptr && (!needs_it || shard.copy_on(node)->status))
     return fmt::format("shard {} has no leader", id);

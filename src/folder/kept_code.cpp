@@ -81,7 +81,7 @@ const abi::Catalog* KeptCode::find(CodeId code) {
   for (const fs::path& folder : options_.folders) {
     if (const abi::Catalog* catalog = load(code, folder / code_directory / code_name(code))) return catalog;
   }
-  return options_.stands_in_for_missing ? &loaded_.emplace(code, own_).first->second : nullptr;
+  return nullptr;
 }
 
 const abi::Catalog* KeptCode::load(CodeId code, const fs::path& kept) {

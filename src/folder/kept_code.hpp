@@ -20,7 +20,6 @@ class KeptCode final : public CodeStore {
   struct Options {
     std::vector<std::filesystem::path> folders;
     std::vector<CodeId> stood_in_for;
-    bool stands_in_for_missing = false;
     bool notes_use = false;  // Which keeps it from being deleted.
     std::function<void(const std::string&)> warn = [](const std::string&) {};
   };

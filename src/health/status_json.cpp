@@ -72,6 +72,12 @@ class StatusJson {
             {"clock", clocks_[node] ? clock_json(*clocks_[node]) : Json()}};
   }
 
+  static Json code_json(const std::vector<CodeId>& codes) {
+    Json names = Json::array();
+    for (const CodeId code : codes) names.push_back(code_name(code));
+    return names;
+  }
+
   [[nodiscard]] Json copy_json(const CopyState& copy) const {
     if (!copy.status)
       return {{"node", name_of(copy.node)}, {"role", "unreachable"}, {"detail", copy.failure}};
@@ -82,7 +88,8 @@ class StatusJson {
             {"committed", copy.status->committed},
             {"stored_bytes", copy.status->stored_bytes},
             {"quota_bytes", copy.status->quota_bytes},
-            {"disk_full", copy.status->disk_full}};
+            {"disk_full", copy.status->disk_full},
+            {"code", code_json(copy.status->code.own)}};
   }
 
   void add_progress(Json& report, const protocol::ShardStatus& status) const {
@@ -127,6 +134,7 @@ class StatusJson {
     const protocol::ShardStatus& status = *shard.leader()->status;
     report["leader"] = name_of(shard.leader()->node);
     report["current_copies"] = status.current_copies;
+    report["code"] = code_json(status.code.running);
     report["now_ns"] = status.now.count();
     report["stop"] = status.stop ? tag_json(*status.stop) : Json();
     add_progress(report, status);

@@ -72,6 +72,19 @@ class Judge {
           fmt::format("Check the disk of {}. Restart no other node of that shard until this has passed.",
                       node));
     }
+    if (const std::optional<CodeId>& code = status.code.lacking) {
+      add(copy, Kind::code,
+          fmt::format("{} LACKS THE CODE {}, and cannot lead the shards that need it", node,
+                      code_name(*code)),
+          fmt::format(
+              "Copy code/{} into its data folder from a node that has it, or start it with that module.",
+              code_name(*code)));
+    }
+    if (!status.code.refusal.empty()) {
+      add(copy, Kind::code, "NEW CODE REFUSED: " + status.code.refusal,
+          "Mend the module or put the earlier one back, and restart. A State with other fields needs a new "
+          "state_version and `tagwarden change`.");
+    }
     add_clock(copy, status.clock);
   }
 
@@ -251,10 +264,10 @@ void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
 }  // namespace
 
 std::string_view to_text(Kind kind) {
-  constexpr std::array names{"unreachable", "silent_worker", "halted",     "no_leader",     "quarantine",
-                             "clock",       "log_ahead",     "port_ahead", "stopped",       "no_room",
-                             "commits",     "cut_off",       "overdue",    "budget_missed", "damaged_log",
-                             "copy_behind", "window_cut"};
+  constexpr std::array names{"unreachable", "silent_worker", "halted",    "code",       "no_leader",
+                             "quarantine",  "clock",         "log_ahead", "port_ahead", "stopped",
+                             "no_room",     "commits",       "cut_off",   "overdue",    "budget_missed",
+                             "damaged_log", "copy_behind",   "window_cut"};
   static_assert(names.size() == static_cast<std::size_t>(Kind::window_cut) + 1);
   return names.at(static_cast<std::size_t>(kind));
 }

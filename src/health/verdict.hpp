@@ -17,6 +17,7 @@ enum class Kind : std::uint8_t {
   unreachable,
   silent_worker,
   halted,
+  code,
   no_leader,
   quarantine,
   clock,

@@ -2,17 +2,49 @@
 
 #include <fmt/core.h>
 
+#include <set>
+#include <thread>
+
 #include "base/error.hpp"
 #include "operate/text.hpp"
 
 namespace tw::operate {
 namespace {
 
+/// Looks at the whole federation until it has been in order for `calm`. Returns whether it was; if not, the
+/// result says why.
+bool is_unharmed(client::Operator& federation, const RestartOptions& options, Duration calm, bool restarted,
+                 RestartResult& result) {
+  using Clock = std::chrono::steady_clock;
+  const auto began = Clock::now();
+  bool told = !options.progress;
+  for (auto troubled_at = began;; std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
+    const auto now = Clock::now();
+    const client::Survey survey = federation.survey();
+    Objections objections = options.find_harm(survey);
+    review_rollout(survey, restarted, objections);
+    if (objections.lasting.empty() && objections.passing.empty()) {
+      if (now - troubled_at >= calm) return true;
+      continue;
+    }
+    troubled_at = Clock::now();
+    if (objections.lasting.empty() && now - began < options.limit) {
+      if (now - began > std::chrono::seconds{2} && !std::exchange(told, true))
+        options.progress("waiting, since " + objections.passing.front());
+      continue;
+    }
+    result.obstacles = std::move(objections.lasting.empty() ? objections.passing : objections.lasting);
+    result.harmed = true;
+    return false;
+  }
+}
+
 /// One node's turn. It fills in the result's obstacles if it cannot finish.
 class Turn {
  public:
-  Turn(Neighbourhood& around, const RestartOptions& options, RestartResult& result)
-      : around_(around), options_(options), result_(result) {}
+  Turn(client::Operator& federation, Neighbourhood& around, const RestartOptions& options,
+       RestartResult& result)
+      : federation_(federation), around_(around), options_(options), result_(result) {}
 
   void take() {
     if (blocked(around_.await_safety(options_.limit))) return;
@@ -26,7 +58,7 @@ class Turn {
       result_.left_drained = true;
     }
     if (blocked(around_.await_handover(options_.limit)) ||
-        blocked(around_.watch_for_overload(options_.trial)))
+        blocked(around_.watch_for_overload(options_.trial)) || is_harmed())
       return undrain();
     if (!restart(before) || blocked(around_.await_return(before.process, options_.limit))) return;
     // One that an operator had drained stays so.
@@ -39,6 +71,12 @@ class Turn {
   bool blocked(std::vector<std::string> obstacles) {
     result_.obstacles = std::move(obstacles);
     return !result_.obstacles.empty();
+  }
+
+  // A sink or a driver runs new code as soon as its node leads, and a shard's federates once its last node is
+  // back, so each node's trial is also that of the one before.
+  bool is_harmed() {
+    return !result_.restarted.empty() && !is_unharmed(federation_, options_, {}, false, result_);
   }
 
   void undrain() {
@@ -65,6 +103,7 @@ class Turn {
     return false;
   }
 
+  client::Operator& federation_;
   Neighbourhood& around_;
   const RestartOptions& options_;
   RestartResult& result_;
@@ -90,7 +129,7 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     const auto began = std::chrono::steady_clock::now();
     Neighbourhood around{federation, name, say};
     try {
-      Turn{around, options, result}.take();
+      Turn{federation, around, options, result}.take();
     } catch (const Unavailable& error) {
       result.obstacles.emplace_back(error.what());
     }
@@ -100,6 +139,13 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     }
     result.restarted.push_back({name, std::chrono::steady_clock::now() - began});
     say(fmt::format("{}: back after {}", label, rough(result.restarted.back().took)));
+    const bool is_last = result.restarted.size() == names.size();
+    const bool all =
+        is_last && std::set(names.begin(), names.end()).size() == federation.outline().nodes.size();
+    if (!is_unharmed(federation, options, is_last ? options.trial : Duration{}, all, result)) {
+      result.stopped_at = name;
+      break;
+    }
   }
   return result;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "operate/drain.hpp"
+#include "operate/rollout.hpp"
 
 namespace tw::operate {
 
@@ -15,6 +16,10 @@ struct RestartOptions {
   Duration trial =
       std::chrono::seconds{1};  // How long the others must carry its shards before a node leaves.
   Progress progress;
+  /// What is wrong now that was not before the restart.
+  std::function<Objections(const client::Survey&)> find_harm = [](const client::Survey&) {
+    return Objections{};
+  };
 };
 
 struct RestartResult {
@@ -29,10 +34,12 @@ struct RestartResult {
   bool left_drained = false;
   bool command_failed = false;
   bool needs_outage = false;
+  bool harmed = false;
 };
 
 /// Takes the nodes in turn: drains one, restarts it, and gives it its shards back. It ends at the first
-/// obstacle, and touches no node if one would need an outage that is not allowed. Throws ClientError.
+/// obstacle or sign of harm, and touches no node if one would need an outage that is not allowed. Throws
+/// ClientError.
 RestartResult rolling_restart(client::Operator& federation, const RestartOptions& options);
 
 /// Runs a program without a shell. In each argument {name}, {host} and {port} become the node's.
