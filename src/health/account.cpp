@@ -15,9 +15,10 @@ Duration Account::beat() const {
   return even_gaps_ >= gaps_that_show_a_beat ? gap_ : Duration{};
 }
 
-Time Account::first_owed(const protocol::Owing& owing) const {
+Time Account::first_owed(const protocol::Owing& owing, Time now) const {
   if (owing.certain) return owing.since;
-  if (even_gaps_ < gaps_that_show_a_beat) return forever;
+  if (even_gaps_ < gaps_that_show_a_beat)
+    return later_by(owing.since, silence_) < now ? owing.since : forever;
   return Rhythm{Tag{last_tag_ + gap_}, gap_}.next_from(Tag{owing.since}).time;
 }
 

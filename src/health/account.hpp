@@ -8,9 +8,10 @@ namespace tw::health {
 /// What one federate with a budget has released, and what it has failed to.
 class Account {
  public:
-  Account() = default;
-  /// `period` is from the plan, and zero if that has none.
-  Account(Duration within, Duration period) : within_(within), period_(period) {}
+  /// `period` is from the plan, and zero if that has none. An input that is silent for over `silence` is
+  /// stalled.
+  Account(Duration within, Duration period, Duration silence)
+      : within_(within), period_(period), silence_(silence) {}
 
   /// Returns false if that work was already written off.
   bool release(Time tag, Duration lag) {
@@ -30,7 +31,7 @@ class Account {
   }
 
   /// The first tag at which it owes work; `forever` if, for all that is known, it is only idle.
-  [[nodiscard]] Time first_owed(const protocol::Owing& owing) const;
+  [[nodiscard]] Time first_owed(const protocol::Owing& owing, Time now) const;
   /// Gives up on the work from `first` on that is past the budget. Returns how much of that is news.
   std::uint64_t write_off(Time first, Time now);
 
@@ -51,6 +52,7 @@ class Account {
 
   Duration within_{};
   Duration period_{};
+  Duration silence_{};
   Time first_tag_{};
   Time last_tag_ = Time::min();
   Duration gap_{};

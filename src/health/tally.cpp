@@ -26,9 +26,12 @@ void Tally::begin(Time now) {
     const FederateSpec& spec = shard_.federates[federate];
     if (spec.budget == none) continue;
     const auto book = std::ranges::lower_bound(books_, spec.budget, {}, &Book::budget) - books_.begin();
+    const Legend::Ancestry ancestry = legend_.ancestry_of(legend_.class_of(shard_, spec));
+    const Duration silence = ancestry.client_tags ? forever : later_by(ancestry.planned_wait, grace);
     debtor_of_[federate] = debtors_.size();
-    debtors_.push_back(
-        {{legend_.budgets[spec.budget].within, period_of(spec)}, federate, static_cast<std::uint32_t>(book)});
+    debtors_.push_back({{legend_.budgets[spec.budget].within, period_of(spec), silence},
+                        federate,
+                        static_cast<std::uint32_t>(book)});
   }
 }
 
@@ -53,7 +56,7 @@ void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_m
 std::optional<Duration> Tally::charge(const Owing& owing, Time now, const OnMissed& on_missed) {
   if (debtor_of_[owing.federate] == none) return std::nullopt;
   Debtor& debtor = debtors_[debtor_of_[owing.federate]];
-  Time first = debtor.account.first_owed(owing);
+  Time first = debtor.account.first_owed(owing, now);
   // Frontiers are not logged, so a new leader may only not have heard yet how far a sender had got.
   if (owing.held_since == forever) first = std::max(first, began_);
   const Time deadline = later_by(first, debtor.account.within());
@@ -70,7 +73,7 @@ bool Tally::holds_too_long(const Owing& owing, Time now) const {
   const FederateSpec& spec = shard_.federates[owing.federate];
   Duration allowed = later_by(owing.maxwait, grace);
   if (owing.maxwait == forever && spec.budget == none)
-    allowed = later_by(legend_.planned_wait(legend_.class_of(shard_, spec)), open_ended_patience);
+    allowed = later_by(legend_.ancestry_of(legend_.class_of(shard_, spec)).planned_wait, open_ended_patience);
   return later_by(owing.held_since, allowed) < now;
 }
 

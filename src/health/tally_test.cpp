@@ -91,6 +91,18 @@ TEST_F(TallyTest, AFederateWithNoBeatOwesAtItsUsualPace) {
   EXPECT_EQ(owed_, 11U);
 }
 
+TEST_F(TallyTest, SilenceThatNoClientCanCauseIsAMiss) {
+  legend_.ancestries = {{}, {1s, false}, {}};
+  tally_.begin(0s);
+  for (const Time tag : {0ms, 30ms, 370ms, 380ms}) tally_.released(driven, tag, 1ms);
+  const Owing silent{.federate = driven, .obstacle = Obstacle::input, .since = 400ms, .awaited = 0};
+  review(3400ms, {silent});
+  EXPECT_EQ(owed_, 0U);
+  review(4400ms, {silent});
+  EXPECT_EQ(owed_, 40U);
+  EXPECT_THAT(troubles(), ElementsAre("OVERDUE: driven is 4s behind, waiting for lidar.scan"));
+}
+
 TEST_F(TallyTest, ANewLeaderDoesNotBlameASenderForWhatCameBeforeIt) {
   tally_.begin(100s);
   review(100s + 30ms, {{timed, Obstacle::input, 1s, true}});
@@ -130,7 +142,7 @@ TEST_F(TallyTest, AHoldIsJudgedByTheMaxwaitOrElseByWhatIsPlannedUpstream) {
               ElementsAre(testing::HasSubstr("3s behind, waiting for lidar.scan, which a lease")));
 
   held.maxwait = forever;
-  legend_.planned_waits = {30s, {}, {}};
+  legend_.ancestries = {{30s}, {}, {}};
   review(41s, {held});
   EXPECT_THAT(troubles(), IsEmpty());
   review(42s, {held});

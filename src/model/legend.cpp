@@ -21,23 +21,24 @@ std::vector<std::string> class_names(const Plan& plan, bool by_type) {
   return {names.begin(), names.end()};
 }
 
-Duration own_wait(const ShardSpec& shard, const FederateSpec& federate) {
+using Ancestry = Legend::Ancestry;
+
+Ancestry own_part(const ShardSpec& shard, const FederateSpec& federate) {
   if (shard.types[federate.type].kind == abi::Kind::ingress)
-    return federate.ingress.client_tags ? Duration{} : federate.ingress.progress_every;
-  const Maxwait& maxwait = federate.maxwait;
-  if (maxwait.most != forever) return maxwait.most;
-  return maxwait.initial != forever ? maxwait.initial : Duration{};
+    return federate.ingress.client_tags ? Ancestry{} : Ancestry{federate.ingress.progress_every, false};
+  const Duration maxwait =
+      federate.maxwait.most != forever ? federate.maxwait.most : federate.maxwait.initial;
+  return {maxwait != forever ? maxwait : Duration{}, false};
 }
 
-std::vector<Duration> planned_waits(const Plan& plan, const Legend& legend) {
-  std::vector<std::uint32_t> class_of(plan.placements.size());
-  std::vector<Duration> waits(legend.classes.size());
-  for (FederateId id = 0; id < class_of.size(); ++id) {
-    const ShardSpec& shard = plan.shards[plan.placements[id].shard];
-    const FederateSpec& federate = shard.federates[plan.placements[id].federate];
-    class_of[id] = legend.class_of(shard, federate);
-    waits[class_of[id]] = std::max(waits[class_of[id]], own_wait(shard, federate));
-  }
+/// Returns whether that changed it.
+bool inherit(Ancestry& heir, Ancestry from) {
+  const Ancestry both{std::max(heir.planned_wait, from.planned_wait), heir.client_tags || from.client_tags};
+  return std::exchange(heir, both) != both;
+}
+
+/// Pairs of classes, each a sender's and its receiver's.
+auto feeds_in(const Plan& plan, const std::vector<std::uint32_t>& class_of) {
   std::set<std::pair<std::uint32_t, std::uint32_t>> feeds;
   for (const ShardSpec& shard : plan.shards) {
     std::vector<FederateId> senders;  // By channel.
@@ -53,13 +54,23 @@ std::vector<Duration> planned_waits(const Plan& plan, const Legend& legend) {
         feeds.emplace(class_of[senders[input.channel]], class_of[federate.id]);
     }
   }
-  for (bool spread = true; std::exchange(spread, false);) {
-    for (const auto& [from, to] : feeds) {
-      spread = spread || waits[from] > waits[to];
-      waits[to] = std::max(waits[to], waits[from]);
-    }
+  return feeds;
+}
+
+std::vector<Ancestry> ancestries(const Plan& plan, const Legend& legend) {
+  std::vector<Ancestry> all(legend.classes.size(), {.client_tags = false});
+  std::vector<std::uint32_t> class_of(plan.placements.size());
+  for (FederateId id = 0; id < class_of.size(); ++id) {
+    const ShardSpec& shard = plan.shards[plan.placements[id].shard];
+    const FederateSpec& federate = shard.federates[plan.placements[id].federate];
+    class_of[id] = legend.class_of(shard, federate);
+    inherit(all[class_of[id]], own_part(shard, federate));
   }
-  return waits;
+  const auto feeds = feeds_in(plan, class_of);
+  for (bool spread = true; std::exchange(spread, false);) {
+    for (const auto& [from, to] : feeds) spread |= inherit(all[to], all[from]);
+  }
+  return all;
 }
 
 }  // namespace
@@ -74,7 +85,7 @@ Legend make_legend(const Plan& plan) {
   if (legend.classes.size() > Legend::most_declarations)
     legend = {.classes = class_names(plan, true), .by_type = true};
   for (const Budget& budget : plan.budgets) legend.budgets.push_back({budget.name, budget.within});
-  legend.planned_waits = planned_waits(plan, legend);
+  legend.ancestries = ancestries(plan, legend);
   return legend;
 }
 

@@ -14,6 +14,14 @@ struct Legend {
     Duration within{};
   };
 
+  /// What the federation file lets a class, and all that feeds it, do to its progress.
+  struct Ancestry {
+    Duration planned_wait{};  // The longest finite maxwait, or `progress_every` of a stamped port.
+    bool client_tags = true;  // A client may hold it back for as long as it likes.
+
+    friend bool operator==(const Ancestry&, const Ancestry&) = default;
+  };
+
   /// A class is the federates of one declaration. With more declarations than this, it is those of one type.
   static constexpr std::size_t most_declarations = 100;
 
@@ -21,14 +29,11 @@ struct Legend {
   std::vector<std::string> classes;  // Sorted.
   bool by_type = false;
   static constexpr std::size_t format_1_fields = 3;
-  std::vector<Duration> planned_waits;  // By class.
+  std::vector<Ancestry> ancestries;  // By class.
 
-  /// The longest that the federation file lets any ancestor of the class keep it waiting: by a finite
-  /// maxwait, or as a stamped port that seldom announces its silence.
-  [[nodiscard]] Duration planned_wait(std::uint32_t federate_class) const {
-    return planned_waits.empty() ? Duration{} : planned_waits[federate_class];
+  [[nodiscard]] Ancestry ancestry_of(std::uint32_t federate_class) const {
+    return ancestries.empty() ? Ancestry{} : ancestries[federate_class];
   }
-
   /// The federate's position in `classes`.
   [[nodiscard]] std::uint32_t class_of(const ShardSpec& shard, const FederateSpec& federate) const;
 };

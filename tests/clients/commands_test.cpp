@@ -231,7 +231,7 @@ TEST_F(Commands, AnUnreachableShardSuspendsTheStop) {
 
 TEST_F(Commands, ASilentClientIsNamedUntilItEndsItsStream) {
   launch(1, metered_clerk);
-  EXPECT_THAT(output_of({"status", "--json"}).at(0).dump(), HasSubstr("meter"));
+  EXPECT_THAT(output_of({"status", "--json", "--copies"}).at(0).dump(), HasSubstr("meter"));
   Program& stop = command({"stop", "--timeout=2s"});
   EXPECT_EQ(stop.exit_code(), 2);
   EXPECT_THAT(stop.out(), HasSubstr("clerk holds 0s, waiting for meter"));

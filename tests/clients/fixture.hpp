@@ -96,7 +96,7 @@ class BooksTest : public ProcessTest {
 
   void run_all() {
     for (NodeId node = 0; node < nodes_.size(); ++node) run_node(node);
-    await_health();
+    await("every copy", [&] { return command({"status", "--copies"}).exit_code() == 0; });
   }
 
   void await_health() {

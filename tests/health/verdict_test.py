@@ -31,6 +31,29 @@ federates = "drive"
 within = "400ms"
 """
 
+GATE = """
+[ingress.gate]
+
+[federate.relay]
+type = "Relay"
+
+[federate.drive]
+type = "Drive"
+
+[[connect]]
+from = "gate"
+to = "relay"
+
+[[connect]]
+from = "relay"
+to = "drive"
+apart = true
+
+[budget.open]
+federates = "drive"
+within = "400ms"
+"""
+
 BILLING = """
 [ingress.vehicle]
 tags = "client"
@@ -163,6 +186,20 @@ class VerdictTest(Rig):
         self.await_share_under(0.1)
         (self.folder / "jam").unlink()
         self.await_health()
+
+    def test_a_worker_hangs(self):
+        self.launch(BRAKES.replace('"Drive"', '"Drive"\ntime_limit = "1h"'), "--nodes=2")
+        self.await_health()
+        (self.folder / "hang").touch()
+        self.await_trouble("silent_worker", "on node1 .*its thread does not answer")
+        (self.folder / "hang").unlink()
+        self.await_health()
+
+    def test_what_no_timer_drives_is_held_up_upstream(self):
+        self.launch(GATE, "--nodes=2", "--fault=at=0s,federates=relay,delay=1h")
+        self.assertEqual(self.command("publish", "gate", "--timeout=90s", text="true").returncode, 0)
+        self.await_trouble("overdue", "drive is .* behind, waiting for relay.out")
+        self.await_trouble("budget_missed", "open of 400ms")
 
     def test_two_shards_are_cut_off(self):
         self.launch(BRAKES, "--nodes=2", "--fault=at=1s,node=0,cut=1h")

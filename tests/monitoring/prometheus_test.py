@@ -7,9 +7,15 @@ import unittest
 from pathlib import Path
 from urllib.parse import quote
 
-from rig import LATE, ROOT, Rig, eventually, get
+from rig import BUILD, LATE, ROOT, Rig, eventually, get
 
 SHIPPED = ROOT / "monitoring"
+HANGING = f"""
+module = "{BUILD / "lib" / "troubled.so"}"
+federate.guard = {{ type = "Guard", optional = ["seen"] }}
+federate.drive = {{ type = "Drive", time_limit = "1h" }}
+connect = [{{ from = "guard", to = "drive" }}]
+"""
 PER_FAULT = 21  # Timeouts, and as many tardy messages.
 
 
@@ -96,6 +102,20 @@ class PrometheusTest(Rig):
         self.assertEqual(self.await_alert("ShardBehind")["kind"], "overdue")
         self.assertEqual(self.await_alert("BudgetMissed")["federation"], "trial")
         self.assertEqual(self.await_alert("BudgetSlipping")["budget"], "beat")
+
+    def test_a_frozen_worker_raises_an_alert_though_its_node_answers(self):
+        self.keys.mkdir(parents=True)
+        (self.keys / "web-node0.pem").symlink_to("node-node0.pem")
+        file = self.folder / "hanging.toml"
+        file.write_text(HANGING)
+        self.write_federation = lambda name: file
+        self.up()
+        self.start_prometheus()
+        eventually("health", lambda: self.value("tagwarden_healthy") == 1)
+        (self.folder / "hang").touch()
+        self.addCleanup((self.folder / "hang").unlink)
+        self.await_alert("WorkerStuck")
+        eventually("the verdict", lambda: self.query("tagwarden_healthy == 0 and on (instance) up == 1"))
 
     def test_promtool_accepts_the_metrics_whatever_the_name(self):
         self.up(name='a "b"\\\n')

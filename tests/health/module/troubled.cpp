@@ -30,12 +30,13 @@ struct Relay : tw::Federate {
   }
 };
 
-/// It fails while there is a file named "jam".
+/// It fails while there is a file named "jam", and hangs while there is one named "hang".
 struct Drive : tw::Sink {
   tw::Input<bool> brake{this, "brake"};
 
   void declare(tw::Deliveries& deliver) const {
     deliver.on(brake, [](const tw::Delivery<bool>& /*brake*/) {
+      while (std::filesystem::exists("hang")) std::this_thread::sleep_for(10ms);
       if (std::filesystem::exists("jam")) throw std::runtime_error("it is jammed");
     });
   }
