@@ -47,6 +47,10 @@ and ran none of the planner's checks. Now a start plans the file again and uses 
 Planning afresh would repeat METIS on every node, and would refuse an old folder whenever a release placed differently. So the file is planned onto the stored placement.
 Only a pin or `together` can move a federate there, which makes a move a real difference. Leases, spacings, ranks and derived maxwaits are the planner's, and are left out by name.
 Every other field is found by reflection. A forgotten one is therefore compared, and the worst that it can do is refuse a start, which the tests of the stored format notice.
+Three fields were added to the plan while this was written, and two of them had to be left out.
+
+The price is a slower start. For the port at scale 10, with 199,992 federates, reading and comparing took 0.36 s of CPU and 203 MiB before, and 2.6 s and 403 MiB after, in single runs on a busy machine.
+No function has more than 6% of that. A node that is started with `--module` does none of it.
 
 ## Numbers and titles
 

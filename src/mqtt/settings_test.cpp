@@ -37,6 +37,11 @@ TEST(Settings, ListsEveryProblem) {
                                  HasSubstr("takes no + or #"), HasSubstr("or else a durable"))));
 }
 
+TEST(Topics, AMembersKeyStandsInThem) {
+  EXPECT_EQ(topic_for("agv/{}/state", "pose[AGV-007]"), "agv/AGV-007/state");
+  EXPECT_EQ(topic_for("agv/{}/order", "guard[Kran Süd 1.2].brakes[3]"), "agv/Kran Süd 1.2/order");
+}
+
 struct Frame {
   std::vector<std::uint8_t> bytes;
 };
