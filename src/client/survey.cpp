@@ -23,7 +23,8 @@ const CopyState* ShardState::leader() const {
 bool ShardState::copies_current() const {
   const CopyState* leading = leader();
   return leading != nullptr && leading->status->current_copies == copies.size() &&
-         std::ranges::all_of(copies, &CopyState::sound);
+         std::ranges::all_of(
+             copies, [](const CopyState& copy) { return copy.sound() && copy.status->damage.empty(); });
 }
 
 bool Survey::copies_current() const {

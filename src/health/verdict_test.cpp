@@ -56,7 +56,7 @@ class VerdictTest : public testing::Test {
                 ElementsAre(testing::FieldsAre(kind, HasSubstr(text), testing::Ne(""), testing::_,
                                                ElementsAre(node), ElementsAre(0))));
     EXPECT_THAT(kinds_at_nodes(), ElementsAre(kind));
-    EXPECT_TRUE(survey_.copies_current());
+    EXPECT_EQ(survey_.copies_current(), kind != Kind::damaged_log);
     status(0, node) = before;
   }
 
@@ -73,7 +73,7 @@ TEST_F(VerdictTest, WhatPassesInAMomentIsHealthy) {
   EXPECT_THAT(kinds_at_nodes(), testing::IsEmpty());
 }
 
-TEST_F(VerdictTest, EachOfTheseIsTroubleThoughAllCopiesAreCurrent) {
+TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
   expect_trouble(
       2, [](auto& s) { s.damage = "a bad sum"; }, Kind::damaged_log, "on n2 has a DAMAGED LOG: a bad sum");
   expect_trouble(

@@ -104,7 +104,11 @@ class VerdictTest(Rig):
 
     def launch(self, federation, *arguments):
         self.federation = federation
-        return self.up(*arguments)
+        self.addCleanup(self.suspend, self.up(*arguments))
+
+    def suspend(self, up):
+        """A clean stop would wait for the stalled work. Being asked twice gives that up."""
+        eventually("the end", lambda: up.terminate() or up.poll() is not None)
 
     def command(self, *arguments, text=None):
         return subprocess.run([TAGWARDEN, *arguments, "--cluster", self.data / "cluster.toml"],
