@@ -23,5 +23,11 @@ if(TAGWARDEN_TESTS)
     set_target_properties(tariff_${version} priced_${version} PROPERTIES
                           LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/version-${version})
   endforeach()
+  add_library(toll_rates SHARED fixtures/tariff.cpp)
+  target_compile_definitions(toll_rates PRIVATE TARIFF=30)
+  add_load_fixture(toll priced.cpp SURCHARGE=300)
+  target_link_libraries(toll PRIVATE toll_rates)
+  set_target_properties(toll_rates toll PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
+                                                   BUILD_RPATH_USE_ORIGIN ON)
   target_compile_definitions(module_test PRIVATE FIXTURES="${CMAKE_CURRENT_BINARY_DIR}")
 endif()

@@ -1,5 +1,6 @@
 #include "module/detach.hpp"
 
+#include <dlfcn.h>
 #include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -7,6 +8,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+
+#include "module/source.hpp"
 
 namespace tw::module {
 namespace {
@@ -66,12 +69,10 @@ int protection_of(const Segment& segment) {
          ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
 }
 
-}  // namespace
-
-bool detach_from_file(const void* address_in_object) {
-  const Object object = object_at(address_in_object);
+bool detach_pages(const Object& object, bool writable_too) {
   const auto detach = [&](const Segment& segment) {
     if (segment.p_type != PT_LOAD || segment.p_filesz == 0) return true;
+    if (!writable_too && (segment.p_flags & PF_W) != 0) return true;
     const std::uintptr_t begin = object.base + segment.p_vaddr;
     return replace_with_copy(pages(begin, begin + segment.p_filesz + ::getpagesize() - 1),
                              protection_of(segment));
@@ -84,6 +85,30 @@ bool detach_from_file(const void* address_in_object) {
   };
   return std::ranges::all_of(object.segments, detach) &&
          std::ranges::all_of(object.segments, protect_relocations);
+}
+
+}  // namespace
+
+bool detach_from_file(const void* address_in_object) {
+  return detach_pages(object_at(address_in_object), true);
+}
+
+bool detach_libraries_of(const void* address_in_module, std::size_t threads_before) {
+  Dl_info ignored{};
+  void* module = nullptr;
+  ::dladdr1(address_in_module, &ignored, &module, RTLD_DL_LINKMAP);
+  const bool undisturbed = count_threads() <= threads_before;
+  for (const link_map* library = static_cast<link_map*>(module)->l_next; library != nullptr;
+       library = library->l_next) {
+    if (is_installed(std::filesystem::path{library->l_name}.filename(), library->l_name)) continue;
+    if (!detach_pages(object_at(library->l_ld), undisturbed)) return false;
+  }
+  return true;
+}
+
+std::size_t count_threads() {
+  std::error_code unknown;
+  return std::distance(std::filesystem::directory_iterator{"/proc/self/task", unknown}, {});
 }
 
 }  // namespace tw::module

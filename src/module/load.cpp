@@ -18,6 +18,7 @@ namespace {
 
 /// While this thread loads a module: where to put the error number if it cannot be detached from its file.
 thread_local int* detach_error = nullptr;
+thread_local std::size_t threads_before_load = 0;
 
 namespace fs = std::filesystem;
 
@@ -78,6 +79,7 @@ void* open_library(const fs::path& path) {
   require_whole(path);
   int error = 0;
   detach_error = &error;
+  threads_before_load = count_threads();
   // An absolute path keeps dlopen from searching the system's folders for a bare name.
   void* library = dlopen(fs::absolute(path.empty() ? "." : path).c_str(), RTLD_NOW | RTLD_LOCAL);
   detach_error = nullptr;
@@ -156,5 +158,7 @@ abi::Catalog load_all(std::span<const std::filesystem::path> paths) {
 // A module calls this before its static constructors, which may start threads that write to its pages.
 extern "C" [[gnu::visibility("default")]] void tagwarden_module_mapped(const void* address_in_module) {
   using namespace tw::module;
-  if (detach_error != nullptr && !detach_from_file(address_in_module)) *detach_error = errno;
+  if (detach_error == nullptr) return;
+  if (!detach_from_file(address_in_module) || !detach_libraries_of(address_in_module, threads_before_load))
+    *detach_error = errno;
 }

@@ -46,6 +46,16 @@ TEST(Load, WritingOverTheFileDoesNotChangeTheLoadedCode) {
   EXPECT_EQ(object.dli_fname, file);
 }
 
+TEST(Load, NorDoesWritingOverALibraryThatItLinks) {
+  const ScratchDirectory folder;
+  for (const char* name : {"toll.so", "libtoll_rates.so"})
+    std::filesystem::copy(fixture(name), folder.path());
+  const auto echo = load(folder.path() / "toll.so").find("Echo")->create({});
+  ASSERT_EQ(answer(*echo, 1), 331);
+  std::filesystem::resize_file(folder.path() / "libtoll_rates.so", 0);
+  EXPECT_EQ(answer(*echo, 1), 331);
+}
+
 TEST(Load, AFileThatIsCutShortIsNamed) {
   const ScratchDirectory folder;
   const std::filesystem::path file = folder.path() / "echo.so";

@@ -29,12 +29,6 @@ Bytes content_of(const fs::path& path) {
 
 std::uint64_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-bool is_installed(const std::string& name, const std::string& path) {
-  const auto is_under = [&](std::string_view folder) { return path.starts_with(folder); };
-  return name.starts_with("libtagwarden") ||
-         std::ranges::any_of(std::array{"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"}, is_under);
-}
-
 const char* path_of(void* handle) {
   const link_map* map = nullptr;
   ::dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&map));
@@ -65,6 +59,12 @@ Source read_kept(const fs::path& folder) {
     if (entry.is_regular_file()) files[entry.path().lexically_relative(folder)] = entry.path();
   }
   return Source{std::move(files)};
+}
+
+bool is_installed(const std::string& name, const std::string& path) {
+  const auto is_under = [&](std::string_view folder) { return path.starts_with(folder); };
+  return name.starts_with("libtagwarden") ||
+         std::ranges::any_of(std::array{"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"}, is_under);
 }
 
 Files libraries_of(const fs::path& module) {

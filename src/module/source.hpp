@@ -37,6 +37,9 @@ struct Source {
 /// Of a folder in which a source's files were put under their names. Throws Error.
 Source read_kept(const std::filesystem::path& folder);
 
+/// Whether the library of that name, found at `path`, is the system's or Tagwarden's.
+bool is_installed(const std::string& name, const std::string& path);
+
 /// The libraries that a loaded module needs, other than the system's and Tagwarden's.
 Files libraries_of(const std::filesystem::path& module);
 

@@ -40,6 +40,7 @@ struct Calls {
   std::uint64_t serial = 0;
   sigjmp_buf* landing = nullptr;
   const char* why_abandoned = nullptr;
+  femode_t float_mode{};  // As it was before the first call.
 
   static FederateId federate_of(std::uint64_t call) { return static_cast<FederateId>(call); }
 };
@@ -52,7 +53,10 @@ inline thread_local std::map<FederateId, std::string> overdue;
 /// since another copy would not have made the same calls before the next.
 class CallScope {
  public:
-  CallScope() { ::fegetmode(&mode_); }
+  CallScope() {
+    if (calls.serial == 0) [[unlikely]]
+      ::fegetmode(&calls.float_mode);
+  }
   CallScope(const CallScope&) = delete;
   ~CallScope() {
     std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -61,8 +65,10 @@ class CallScope {
     calls.landing = outer_landing_;
     femode_t left{};
     ::fegetmode(&left);
-    if (std::memcmp(&left, &mode_, sizeof left) != 0) [[unlikely]]
-      ::fesetmode(&mode_);
+    if (std::memcmp(&left, &calls.float_mode, sizeof left) == 0) [[likely]]
+      return;
+    ::fesetmode(&calls.float_mode);
+    ::fegetmode(&calls.float_mode);  // It also holds the flags of exceptions, which stay as they are.
   }
 
   static void enter(FederateId federate, sigjmp_buf& landing) {
@@ -78,7 +84,6 @@ class CallScope {
   // A sink's delivery may call its fail-safe.
   const std::uint64_t outer_ = calls.current.load(std::memory_order_relaxed);
   sigjmp_buf* const outer_landing_ = calls.landing;
-  femode_t mode_{};
 };
 
 /// Runs `call`, which is that federate's code, and returns why it failed if it did.
