@@ -67,6 +67,13 @@ then throw the shard away and replay it.
 We expected a full receiver to stop its sender's timers. It did not: it took one more window of up to 16 MiB, and the sender's log then grew past its own quota.
 A sender paused only for a receiver that was absent, since two shards that pause for each other would never wake. [Making the quota hold](quota.md) has the cure.
 
+## Frames larger than the guard
+
+A thread's guard was one page, so a 9.6 MB array ended beyond it. In our test it hit forbidden memory on a worker, by luck of the layout, and wrote unnoticed on a driver's thread and the fail-safes'.
+`-fstack-clash-protection` catches any size, but only in code that is built with it. So every thread also gets a guard of 128 MiB, which costs addresses alone. The test leaps 2 GiB into memory that it has mapped, so that it needs no luck.
+
+A caught overflow in a driver or a fail-safe would still have killed the node without a name, so those threads have traps now too.
+
 ## Writing over a loaded module
 
 The way out of a quarantine is a new build, and people put it in place with `cp`. That truncates the file which the node has mapped. In a test, the next call into the module crashed.
@@ -81,3 +88,5 @@ The manual used to say "use `mv`", which is no fix.
 
 Only the last was built. The copy is moved into place with `mremap`, which `perf` is not told of, so it goes on naming the file if it saw the load. One that attaches later sees anonymous code.
 It costs each node the module's size in memory: 0.2 MB for the port. A Python file is read once, and needed nothing.
+
+The module's own libraries are copied at the same moment. Their constructors have already run, so if one has started a thread, only their code and constants are copied.

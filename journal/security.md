@@ -95,6 +95,31 @@ in calm. So the scan was not what was left of that cost.
 The first guess for the stall was that all subscriptions join the shared pass at once. Admitting one a round changed nothing (42 ms), and was dropped.
 The cause of the last 10 ms was not found.
 
+## Other users of a host without keys
+The node checked who called it, and nothing else. Its UDP sockets shared their port by `SO_REUSEADDR`, which any user may join. And while a node was down, anybody could listen at its address, and
+its peers and clients would talk to that.
+
+`SO_REUSEPORT` shares a port only within one user, and one more socket holds it between links. That does not help against whoever binds first, or the moment after a peer dies. Keeping such links on TCP would,
+but most of our tests of real nodes have no keys, and would no longer have used datagrams. So these are encrypted all the same, under a secret that crosses the checked TCP connection.
+
+A caller cannot ask who owns the far socket until that has been accepted, and asking about the listener instead would race with a restart. So it sends only its greeting, and checks once it has the answer.
+
+## Keys after a long time on TCP
+Packets over TCP use up numbers, and the receiver held only the present key and the next, so that no forger could make it derive one. After 8 million packets no datagram opened again.
+It could have followed the numbers that came over TCP, but then the cipher would depend on being told. Now it derives any later key from a keyed HMAC, and keeps it only if the packet opens.
+
+| A forged datagram | Of this key's era | Of a new one each time |
+|---|---|---|
+| 32 bytes | 0.20 µs | 0.74 µs |
+| 1,400 bytes | 0.54 µs | 1.06 µs |
+
+## Open files
+The limits of 2,048 handshakes and 4,096 clients a thread took no notice of the process's own. Under a limit of 1,024, idle callers took every descriptor, and logs halted.
+Holding spare descriptors for the logs would have needed a hook in every `open`, users' too. Instead the node adds up what its plan can need, and callers share at most half of the limit.
+A connection carries its seat from thread to thread, so those that wait for a stuck worker count too.
+
+Ending a silent call used to count as a failure of its address, and 200 of those shut out the good callers there. On loopback that is everybody.
+
 ## Fuzzing
 libFuzzer with ASan and UBSan found nothing:
 
