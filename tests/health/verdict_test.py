@@ -238,6 +238,16 @@ class VerdictTest(Rig):
                     '[federate.chatter]\ntype = "Chatter"')
         self.await_trouble("window_cut", r"from (24h|86400s) to [\d.]+m?s$")
 
+    def test_an_only_copy_is_damaged_where_nobody_reads(self):
+        self.launch('[federate.chatter]\ntype = "Chatter"\n[subscriber.away]\nfrom = "chatter"')
+        log = self.data / "node0" / "shard-0"
+        eventually("some segments", lambda: len(list(log.iterdir())) > 8)
+        with sorted(log.glob("*.segment"))[1].open("r+b") as segment:
+            segment.seek(100_000)
+            segment.write(b"decay")
+        self.await_trouble("damaged_log", "shard 0 on node0 has a DAMAGED LOG")
+        self.assertEqual(self.command("status", "--copies").returncode, 2)
+
     def test_a_shard_has_no_leader(self):
         self.launch(BRAKES.replace("pin = 1\ncopies = 1", "pin = 1"),
                     "--nodes=3", "--fault=at=1s,node=1,cut=1h")
