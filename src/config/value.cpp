@@ -57,7 +57,7 @@ bool may_mark_thousands(const std::string& text) {
 Value to_value(const toml::node& node) {
   // The parser has dropped the zeros of 2.000, but the width that it took gives them away.
   if (const auto* number = node.as_floating_point(); number != nullptr && std::trunc(**number) == **number) {
-    const std::string text = fmt::format("{:.3f}", **number);
+    std::string text = fmt::format("{:.3f}", **number);
     const toml::source_region& place = node.source();
     if (may_mark_thousands(text) && place.end.column - place.begin.column == text.size()) return text;
   }
