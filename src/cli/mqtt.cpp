@@ -24,7 +24,9 @@ void print(const mqtt::Counts& counts) {
                                                       {"repeated", counts.repeated.load()},
                                                       {"rejected", counts.rejected.load()},
                                                       {"sent", counts.sent.load()},
-                                                      {"stale", counts.stale.load()}}));
+                                                      {"stale", counts.stale.load()},
+                                                      {"oversized", counts.oversized.load()},
+                                                      {"gaps", counts.gaps.load()}}));
   std::fflush(stdout);
 }
 

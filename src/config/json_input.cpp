@@ -57,7 +57,8 @@ Tag read_tag(const json& value) {
   return {Time{value["time_ns"].get<std::int64_t>()}, value.value("microstep", std::uint32_t{0})};
 }
 
-void read_field(Envelope& envelope, const std::string& field, json& value) {
+void read_field(Envelope& envelope, const std::string& field, json& value,
+                const std::function<void(const std::string&)>& unknown) {
   if (field == "port") {
     if (!value.is_string()) throw Error("expected a port's name");
     envelope.port = value.get<std::string>();
@@ -70,6 +71,8 @@ void read_field(Envelope& envelope, const std::string& field, json& value) {
   } else if (field == "end") {
     if (!value.is_boolean()) throw Error("expected true or false");
     if (value.get<bool>()) envelope.progress = Tag::never();
+  } else if (unknown) {
+    unknown(field);
   } else {
     const std::vector<std::string> known{"port", "value", "tag", "progress", "end"};
     throw Error("there is no such field{}", suggest(field, known));
@@ -105,12 +108,12 @@ Tag parse_tag_text(const std::string& text) {
   return tag;
 }
 
-Envelope open_envelope(json line) {
+Envelope open_envelope(json line, const std::function<void(const std::string&)>& unknown) {
   if (!line.is_object()) throw Error(R"(expected an object such as {{"tag": ..., "value": ...}})");
   Envelope envelope;
   for (const auto& [field, value] : line.items()) {
     try {
-      read_field(envelope, field, value);
+      read_field(envelope, field, value, unknown);
     } catch (const Error& error) {
       throw Error("field \"{:.80}\": {}", field, error.what());
     }

@@ -2,6 +2,7 @@
 
 // Messages as users write them, for `publish` and the MQTT bridge. Everything here throws Error.
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -25,6 +26,7 @@ struct Envelope {
   std::optional<Tag> progress;
 };
 
-Envelope open_envelope(nlohmann::json line);
+/// A field that an envelope does not have is refused, or else passed over and named to `unknown`.
+Envelope open_envelope(nlohmann::json line, const std::function<void(const std::string&)>& unknown = nullptr);
 
 }  // namespace tw::config

@@ -157,6 +157,7 @@ Duration duration_from_json(const Json& value, const Path& path) {
 struct Encoder {
   const Schema& schema;
   Bytes out;
+  const std::function<void(const std::string&)>* unknown = nullptr;
 
   /// `defaults`, if not null, holds the encoded default of this value, and is moved past it.
   void write(std::size_t position, const Json& value, const Path& path, ByteView* defaults = nullptr) {
@@ -215,6 +216,10 @@ struct Encoder {
     }
     for (const auto& entry : value.items()) {
       if (std::ranges::find(fields, entry.key()) != fields.end()) continue;
+      if (unknown != nullptr) {
+        (*unknown)(entry.key());
+        continue;
+      }
       const std::string known = fields.empty() ? "none" : fmt::format("{}", fmt::join(fields, ", "));
       path.refuse(fmt::format("unknown field '{}' (known: {})", entry.key(), known));
     }
@@ -238,9 +243,10 @@ struct Encoder {
   }
 };
 
-Bytes encode_json(const Schema& schema, const Json& value, ByteView* defaults) {
+Bytes encode_json(const Schema& schema, const Json& value, ByteView* defaults,
+                  const std::function<void(const std::string&)>* unknown = nullptr) {
   static const Schema no_fields{.nodes = {{.kind = Kind::record}}};
-  Encoder encoder{schema.nodes.empty() ? no_fields : schema, {}};
+  Encoder encoder{schema.nodes.empty() ? no_fields : schema, {}, unknown};
   encoder.write(0, value, {}, defaults);
   return std::move(encoder.out);
 }
@@ -254,6 +260,11 @@ Json to_json(const Schema& schema, ByteView bytes) {
 }
 
 Bytes from_json(const Schema& schema, const Json& value) { return encode_json(schema, value, nullptr); }
+
+Bytes from_wider_json(const Schema& schema, const Json& value,
+                      const std::function<void(const std::string&)>& unknown) {
+  return encode_json(schema, value, nullptr, &unknown);
+}
 
 Bytes from_json(const Schema& schema, const Json& value, ByteView defaults) {
   return encode_json(schema, value, &defaults);

@@ -4,6 +4,7 @@
 // as "40ms", and a float that is not finite is "nan", "inf" or "-inf".
 // Both directions throw Error, which names the field.
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "tagwarden/bytes.hpp"
@@ -17,7 +18,12 @@ nlohmann::json to_json(const Schema& schema, ByteView bytes);
 /// Every field must be given, except optional ones. Unknown fields and numbers out of range are refused.
 Bytes from_json(const Schema& schema, const nlohmann::json& value);
 
-/// The same, but a field left out, at any depth of records, keeps its value in the encoded `defaults`.
+/// The same, but a field that the type lacks is passed over, and `unknown` hears its name.
+Bytes from_wider_json(const Schema& schema, const nlohmann::json& value,
+                      const std::function<void(const std::string&)>& unknown);
+
+/// The same as the first, but a field left out, at any depth of records, keeps its value in the encoded
+/// `defaults`.
 Bytes from_json(const Schema& schema, const nlohmann::json& value, ByteView defaults);
 
 }  // namespace tw::module

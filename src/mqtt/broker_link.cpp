@@ -7,6 +7,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <bit>
 #include <cstring>
 
 namespace tw::mqtt {
@@ -47,6 +48,15 @@ void expect_accepted(int reason, std::string_view what) {
   if (reason < MQTT_RC_UNSPECIFIED) return;
   if (is_passing(reason)) throw BrokerLost("it put off {}: {}", what, mosquitto_reason_string(reason));
   throw Error("the broker refused {}: {}", what, mosquitto_reason_string(reason));
+}
+
+/// libmosquitto's own count is a few bytes short, and the broker hangs up on what that lets through.
+std::size_t packet_bytes(const BrokerLink::Publication& publication) {
+  const auto with_length = [](std::size_t bytes) { return bytes + (std::bit_width(bytes | 1U) + 6) / 7; };
+  std::size_t properties = publication.expiry ? 5 : 0;
+  for (const auto& [name, value] : publication.properties) properties += 5 + std::strlen(name) + value.size();
+  return 1 + with_length(2 + publication.topic.size() + (publication.confirmed ? 2 : 0) +
+                         with_length(properties) + publication.payload.size());
 }
 
 }  // namespace
@@ -125,9 +135,13 @@ void BrokerLink::set_callbacks() {
           self.subscribed_ = true;
         });
       });
-  mosquitto_publish_v5_callback_set(client_.get(), [](mosquitto*, void* link, int, int reason, Given) {
+  mosquitto_publish_v5_callback_set(client_.get(), [](mosquitto*, void* link, int number, int reason, Given) {
     called(link, [&](BrokerLink& self) {
-      expect_accepted(reason, "a message");
+      if (reason == MQTT_RC_PACKET_TOO_LARGE) {
+        self.oversized_.insert(number);
+      } else {
+        expect_accepted(reason, "a message");
+      }
       --self.unsettled_;
     });
   });
@@ -148,6 +162,7 @@ void BrokerLink::take_terms(const mosquitto_property* terms) {
   std::uint32_t expiry = never_expires;
   mosquitto_property_read_int32(terms, MQTT_PROP_SESSION_EXPIRY_INTERVAL, &expiry, false);
   if (expiry != never_expires) session_limit_ = std::chrono::seconds{expiry};
+  mosquitto_property_read_int32(terms, MQTT_PROP_MAXIMUM_PACKET_SIZE, &most_packet_bytes_, false);
   std::uint8_t available = 1;
   mosquitto_property_read_byte(terms, MQTT_PROP_SUBSCRIPTION_ID_AVAILABLE, &available, false);
   numbers_subscriptions_ = available != 0;
@@ -173,7 +188,10 @@ void BrokerLink::check(int code) {
   if (failure_) std::rethrow_exception(failure_);
   if (code == MOSQ_ERR_SUCCESS) return;
   const std::string cause = logged_error_.empty() ? mosquitto_strerror(code) : logged_error_;
-  if (code == MOSQ_ERR_TLS && !logged_error_.empty()) throw Error("TLS with the broker failed: {}", cause);
+  // A proxy whose broker is away hangs up in the handshake, and a broker that dies does so after it.
+  const bool cut_off = connected_ || cause.find("unexpected eof") != std::string::npos;
+  if (code == MOSQ_ERR_TLS && !logged_error_.empty() && !cut_off)
+    throw Error("TLS with the broker failed: {}", cause);
   throw BrokerLost("{}", cause);
 }
 
@@ -199,7 +217,8 @@ void BrokerLink::subscribe(const std::string& filter) {
   await(subscribed_, "a subscription");
 }
 
-void BrokerLink::publish(const Publication& publication) {
+std::optional<int> BrokerLink::publish(const Publication& publication) {
+  if (packet_bytes(publication) > most_packet_bytes_) return std::nullopt;
   Properties properties;
   for (const auto& [name, value] : publication.properties)
     mosquitto_property_add_string_pair(&properties.list, MQTT_PROP_USER_PROPERTY, name, value.c_str());
@@ -207,11 +226,13 @@ void BrokerLink::publish(const Publication& publication) {
     const auto seconds = std::clamp<std::int64_t>(publication.expiry->count(), 1, never_expires);
     mosquitto_property_add_int32(&properties.list, MQTT_PROP_MESSAGE_EXPIRY_INTERVAL, seconds);
   }
+  int number = 0;
   const int code = mosquitto_publish_v5(
-      client_.get(), nullptr, publication.topic.c_str(), static_cast<int>(publication.payload.size()),
+      client_.get(), &number, publication.topic.c_str(), static_cast<int>(publication.payload.size()),
       publication.payload.data(), publication.confirmed ? 1 : 0, false, properties.list);
   if (code != MOSQ_ERR_SUCCESS) require(code, "publish to " + publication.topic);
   ++unsettled_;
+  return number;
 }
 
 bool BrokerLink::settled() const { return unsettled_ == 0; }

@@ -9,6 +9,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <unordered_map>
 #include <vector>
@@ -55,8 +56,11 @@ class BrokerLink {
   /// At QoS 1, without retained messages. Waits for the broker's answer. A message that several of the
   /// session's subscriptions match is shown once.
   void subscribe(const std::string& filter);
-  /// It leaves with the next exchange.
-  void publish(const Publication& publication);
+  /// It leaves with the next exchange. Returns its number, or nothing if it is over the broker's stated
+  /// limit.
+  std::optional<int> publish(const Publication& publication);
+  /// The numbers of those that the broker has refused for their size, since the last call.
+  std::set<int> take_oversized() { return std::exchange(oversized_, {}); }
   /// Whether every publication has been written, and confirmed if it asked for that.
   [[nodiscard]] bool settled() const;
 
@@ -89,6 +93,8 @@ class BrokerLink {
   std::optional<std::chrono::seconds> session_limit_;
   std::unordered_map<std::string, std::uint32_t> subscription_of_;  // By topic.
   std::string filter_;
+  std::uint32_t most_packet_bytes_ = 268'435'455;  // MQTT's own limit.
+  std::set<int> oversized_;
   std::size_t unsettled_ = 0;
   std::size_t callbacks_ = 0;
   std::size_t burst_bytes_ = 0;

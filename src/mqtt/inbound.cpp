@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/text.hpp"
+#include "client/federation_clock.hpp"
 #include "mqtt/payload.hpp"
 
 namespace tw::mqtt {
@@ -13,30 +14,43 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// One wrong tag would make every later message look like a repeat.
-constexpr Duration furthest_ahead = 24h;
+/// A node's word on its clock serves this long to reject a tag, so that a flood of wild ones costs few
+/// commits.
+constexpr Duration word_lasts = 1s;
+constexpr std::size_t most_unknown_fields = 100;
 constexpr int complaints_a_second = 10;
+
+/// A stranger wrote it.
+std::string quoted(const std::string& text) {
+  return nlohmann::json(text.substr(0, 300)).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+}
 
 class Inbound final : public Leg {
  public:
   Inbound(Client& client, const std::vector<InRoute>& routes, const Shared& shared)
-      : client_(client),
-        shared_(shared),
-        publisher_(client.publisher({.session = "mqtt-" + shared.broker.client_id})) {
+      : shared_(shared), publisher_(client.publisher({.session = "mqtt-" + shared.broker.client_id})) {
     std::vector<RawPort> ports;
     for (const InRoute& route : routes) add(route, ports);
     const std::vector<Tag> progress = publisher_->progress(ports);
-    for (std::size_t i = 0; i < ports.size(); ++i) progress_[ports[i].handle] = progress[i];
-    connected_before_ =
-        std::ranges::any_of(ports, [&](const RawPort& port) { return publisher_->saved_earlier(port) > 0; });
+    const Duration asked_at = client::boot_time();
+    const std::vector<Time> latest = publisher_->latest(ports);
+    for (std::size_t i = 0; i < ports.size(); ++i)
+      ranges_[ports[i].handle] = {progress[i], latest[i], asked_at};
+    subscribed_before_ =
+        std::ranges::any_of(ports, [&](const RawPort& port) { return publisher_->used_earlier(port); });
+    any_port_ = ports.front();
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
     BrokerLink link(shared_.broker, shared_.broker.client_id + "-in",
                     {.message = [this](const char* topic, ByteView payload) { take(topic, payload); },
                      .before_write = [this] { save(); }});
-    if (std::exchange(connected_before_, true) && !link.resumed_session())
-      shared_.say("the broker has forgotten the bridge's session, and any messages that waited in it");
+    if (subscribed_before_ && !link.resumed_session()) {
+      ++shared_.counts.gaps;
+      shared_.say(
+          "there is a gap: the broker has forgotten the bridge's session, and any messages that waited in "
+          "it");
+    }
     if (const auto limit = link.session_limit()) {
       shared_.say(
           fmt::format("the broker keeps messages for only {} while the bridge is away; raise its limit "
@@ -44,6 +58,9 @@ class Inbound final : public Leg {
                       to_text(Duration{*limit})));
     }
     for (const std::string& filter : filters_) link.subscribe(filter);
+    // An empty promise leaves a trace in the federation, by which a later bridge knows to expect a session.
+    if (!std::exchange(subscribed_before_, true))
+      publisher_->wait_saved(publisher_->advance(any_port_, Tag{}));
     ready();
     while (!stop.stop_requested()) link.exchange(100ms);
     link.leave();
@@ -53,6 +70,13 @@ class Inbound final : public Leg {
   struct Target {
     RawPort port;
     Format format = Format::json;
+  };
+
+  /// The tags that a port takes.
+  struct Range {
+    Tag progress;
+    Time latest{};
+    Duration asked_at{};  // A boot time, before the node gave `latest`.
   };
 
   void add(const InRoute& route, std::vector<RawPort>& all) {
@@ -88,16 +112,46 @@ class Inbound final : public Leg {
 
   /// Anything that the node would refuse is caught here. So a refusal means that the bridge is set up
   /// wrongly, and it ends with the message unacknowledged.
-  void check(const RawPort& port, const Reading& reading) const {
+  static void check(const RawPort& port, const Reading& reading) {
     if (reading.value && reading.value->size() > max_payload_bytes)
       throw Error("its value has {} bytes, and the limit is {}", reading.value->size(), max_payload_bytes);
     if (!port.client_tags) return;
     if (reading.value.has_value() != reading.tag.has_value() || (!reading.value && !reading.progress))
       throw Error("it needs a tag and a value, or progress, or both");
-    for (const std::optional<Tag>& tag : {reading.tag, reading.progress}) {
-      if (tag && tag != Tag::never() && tag->time > client_.now() + furthest_ahead)
-        throw Error("tag {} is over a day ahead; tags count from the federation's origin", to_text(*tag));
+  }
+
+  /// Only the node's clock decides this. One wrong tag would make every later message look like a repeat.
+  bool is_too_far_ahead(const RawPort& port, Tag tag) {
+    Range& range = ranges_.at(port.handle);
+    if (tag == Tag::never() || tag.time <= range.latest) return false;
+    const Duration now = client::boot_time();
+    if (now - range.asked_at < word_lasts && tag.time > range.latest + word_lasts) return true;
+    range.asked_at = now;
+    range.latest = publisher_->latest({&port, 1}).front();
+    return tag.time > range.latest;
+  }
+
+  /// Returns whether the port takes those tags. If not, the message is counted and logged.
+  bool move_progress(const char* topic, const RawPort& port, const Reading& reading) {
+    for (const Tag tag : {reading.tag.value_or(Tag{}), reading.progress.value_or(Tag{})}) {
+      if (!is_too_far_ahead(port, tag)) continue;
+      ++shared_.counts.rejected;
+      complain(topic,
+               fmt::format("{} is too far ahead of the node's clock: the max_ahead of {} allows {} just now. "
+                           "Tags count from the federation's origin",
+                           to_text(tag), port.name, to_text(ranges_.at(port.handle).latest)));
+      return false;
     }
+    Tag& progress = ranges_.at(port.handle).progress;
+    // Behind a progress that is itself wild, it is no repeat. The node then says what is wrong.
+    if (reading.tag && *reading.tag < progress && !is_too_far_ahead(port, progress)) {
+      ++shared_.counts.repeated;
+      complain(topic, fmt::format("the port is already past tag {}", to_text(*reading.tag)));
+      return false;
+    }
+    progress =
+        std::max({progress, reading.tag ? reading.tag->next() : Tag{}, reading.progress.value_or(Tag{})});
+    return true;
   }
 
   void take(const char* topic, ByteView payload) {
@@ -105,21 +159,14 @@ class Inbound final : public Leg {
     Reading reading;
     try {
       target = &target_of(topic);
-      reading = read_payload(target->format, *target->port.schema, payload);
+      reading = read_payload(target->format, *target->port.schema, payload,
+                             [&](const std::string& field) { note_unknown(topic, field); });
       check(target->port, reading);
     } catch (const Error& error) {
       ++shared_.counts.rejected;
       return complain(topic, error.what());
     }
-    if (target->port.client_tags) {
-      Tag& progress = progress_[target->port.handle];
-      if (reading.tag && *reading.tag < progress) {
-        ++shared_.counts.repeated;
-        return complain(topic, fmt::format("the port is already past tag {}", to_text(*reading.tag)));
-      }
-      progress =
-          std::max({progress, reading.tag ? reading.tag->next() : Tag{}, reading.progress.value_or(Tag{})});
-    }
+    if (target->port.client_tags && !move_progress(topic, target->port, reading)) return;
     publisher_->send(target->port, {reading.value, reading.tag, reading.progress});
     ++unsaved_;
   }
@@ -130,28 +177,32 @@ class Inbound final : public Leg {
     shared_.counts.saved += std::exchange(unsaved_, 0);
   }
 
+  /// Once for each name, since it may be a misspelling of an optional field.
+  void note_unknown(const char* topic, const std::string& field) {
+    if (unknown_fields_.size() == most_unknown_fields || !unknown_fields_.insert(field.substr(0, 300)).second)
+      return;
+    shared_.say(
+        fmt::format("passing over the unknown field {}, first seen on {}", quoted(field), quoted(topic)));
+  }
+
   void complain(const char* topic, const std::string& cause) {
-    const auto second = std::chrono::floor<std::chrono::seconds>(client_.now());
+    const auto second = std::chrono::floor<std::chrono::seconds>(client::boot_time());
     if (std::exchange(complained_in_, second) != second) complaints_ = 0;
     if (++complaints_ > complaints_a_second) return;
-    // Quoted, since a stranger wrote the topic and parts of the cause.
-    const auto quoted = [](const std::string& text) {
-      return nlohmann::json(text.substr(0, 300))
-          .dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
-    };
     shared_.say(fmt::format("dropped a message on {}: {}", quoted(topic), quoted(cause)));
   }
 
-  Client& client_;
   const Shared& shared_;
   std::unique_ptr<Publisher> publisher_;
   std::set<std::string> filters_;
   std::unordered_map<std::string, Target> by_topic_;
   std::vector<std::pair<std::string, Target>> by_filter_;
-  std::unordered_map<std::uint32_t, Tag> progress_;  // By handle.
+  RawPort any_port_;
+  std::set<std::string> unknown_fields_;
+  std::unordered_map<std::uint32_t, Range> ranges_;  // By handle.
   std::string topic_;
   std::uint64_t unsaved_ = 0;
-  bool connected_before_ = false;
+  bool subscribed_before_ = false;
   std::chrono::seconds complained_in_{};
   int complaints_ = 0;
 };

@@ -14,6 +14,8 @@ struct Counts {
   std::atomic<std::uint64_t> rejected = 0;
   std::atomic<std::uint64_t> sent = 0;
   std::atomic<std::uint64_t> stale = 0;
+  std::atomic<std::uint64_t> oversized = 0;
+  std::atomic<std::uint64_t> gaps = 0;  // Times that the broker had lost what it kept for the bridge.
 };
 
 /// What the legs of a bridge share.

@@ -1,5 +1,8 @@
 #include "mqtt/outbound.hpp"
 
+#include <bit>
+
+#include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
 
 namespace tw::mqtt {
@@ -28,17 +31,9 @@ class Outbound final : public Leg {
     ready();
     while (!stop.stop_requested()) {
       if (burst_.empty()) gather();
-      std::size_t sent = 0;
-      for (const Event& event : burst_) {
-        // Judged last of all, since making the burst's payloads takes time.
-        if (client_.now() > event.expires) continue;
-        link.publish(event.publication);
-        ++sent;
+      for (const Event* event : send_burst(link)) {
+        if (!pass_over(*event, link, stop)) return subscription_->flush();
       }
-      shared_.counts.stale += burst_.size() - sent;
-      link.exchange({});
-      while (!link.settled()) link.exchange(100ms);
-      shared_.counts.sent += sent;
       if (!commands() && !burst_.empty()) subscription_->acknowledge();
       burst_.clear();
     }
@@ -47,9 +42,56 @@ class Outbound final : public Leg {
 
  private:
   struct Event {
+    Received message;
     BrokerLink::Publication publication;
-    Time expires = forever;
+    std::optional<int> number;  // On the link.
   };
+
+  [[nodiscard]] bool is_stale(Tag tag) const { return commands() && client_.age(tag) > route_.deadline; }
+
+  /// Returns those that are too large for the broker.
+  std::vector<const Event*> send_burst(BrokerLink& link) {
+    shared_.counts.stale += std::erase_if(burst_, [&](Event& event) {
+      // Judged last of all, since making the burst's payloads takes time.
+      if (is_stale(event.message.tag)) return true;
+      event.number = link.publish(event.publication);
+      return false;
+    });
+    link.exchange({});
+    while (!link.settled()) link.exchange(100ms);
+    const std::set<int> refused = link.take_oversized();
+    std::vector<const Event*> oversized;
+    for (const Event& event : burst_) {
+      if (!event.number || refused.contains(*event.number)) oversized.push_back(&event);
+    }
+    shared_.counts.sent += burst_.size() - oversized.size();
+    return oversized;
+  }
+
+  /// It would be refused for ever, and hold up all the others. Returns false if it was stopped first.
+  bool pass_over(const Event& event, BrokerLink& link, const std::stop_token& stop) {
+    const std::string news = fmt::format("{} is too large for the broker, with {} bytes", event.message.id(),
+                                         event.publication.payload.size());
+    if (commands()) {
+      // Commands come many times a second, and are of no use later.
+      if (std::has_single_bit(++oversized_commands_))
+        shared_.say(fmt::format("{}, so it is dropped ({} so far)", news, oversized_commands_));
+      ++shared_.counts.oversized;
+      return true;
+    }
+    for (bool told = false; !stop.stop_requested(); link.exchange(500ms)) {
+      try {
+        shared_.say(fmt::format("{}, so it is kept in {}", news,
+                                set_aside(shared_.broker.oversized_folder, event.message).string()));
+        ++shared_.counts.oversized;
+        return true;
+      } catch (const Error& error) {
+        if (!std::exchange(told, true))
+          shared_.say(fmt::format("{}, and its route waits until it can be kept: {}", news, error.what()));
+      }
+    }
+    return false;
+  }
 
   [[nodiscard]] bool commands() const { return route_.durable.empty(); }
 
@@ -73,25 +115,26 @@ class Outbound final : public Leg {
 
   void gather() {
     for (std::size_t taken = 0, bytes = 0; taken < most_in_burst && bytes < most_burst_bytes; ++taken) {
-      const std::optional<Received> message = next(taken == 0 ? 100ms : 0ms);
+      std::optional<Received> message = next(taken == 0 ? 100ms : 0ms);
       if (!message) return;
-      const Time expires = later_by(message->tag.time, route_.deadline);
       // A deposed leader may start a subscription a little in the past, where an earlier bridge has been.
-      if (message->tag.time < subscribed_at_ || client_.now() > expires) {
+      if (message->tag.time < subscribed_at_ || is_stale(message->tag)) {
         ++shared_.counts.stale;
         continue;
       }
-      burst_.push_back({publication_of(*message, expires), expires});
+      BrokerLink::Publication publication = publication_of(*message);
+      burst_.push_back({std::move(*message), std::move(publication)});
       bytes += burst_.back().publication.payload.size();
     }
   }
 
-  [[nodiscard]] BrokerLink::Publication publication_of(const Received& message, Time expires) const {
+  [[nodiscard]] BrokerLink::Publication publication_of(const Received& message) const {
     BrokerLink::Publication publication{.topic = topics_[message.source->index],
                                         .properties = {{"id", message.id()}},
                                         .confirmed = !commands()};
     std::optional<std::chrono::milliseconds> unix_time;
     if (commands()) {
+      const Time expires = later_by(message.tag.time, route_.deadline);
       unix_time = std::chrono::floor<std::chrono::milliseconds>(
           later_by(client_.origin().time_since_epoch(), expires));
       publication.properties.emplace_back("expires_unix_ms", std::to_string(unix_time->count()));
@@ -107,6 +150,7 @@ class Outbound final : public Leg {
   const Shared& shared_;
   std::unique_ptr<Subscription> subscription_;
   Time subscribed_at_ = Time::min();
+  std::uint64_t oversized_commands_ = 0;
   std::vector<std::string> topics_;  // By source.
   std::vector<Event> burst_;         // Read, and not yet known to be at the broker.
 };

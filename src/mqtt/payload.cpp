@@ -22,7 +22,7 @@ std::string_view as_text(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-Reading convert(Format format, const Schema& schema, ByteView payload) {
+Reading convert(Format format, const Schema& schema, ByteView payload, const UnknownField& unknown) {
   if (format == Format::encoded) {
     if (!module::conforms(schema, payload)) throw Error("the bytes are not an encoded {}", schema.name);
     return {copy_of(payload)};
@@ -33,11 +33,11 @@ Reading convert(Format format, const Schema& schema, ByteView payload) {
     return {std::move(value)};
   }
   nlohmann::json json = config::parse_json(as_text(payload));
-  if (format == Format::json) return {module::from_json(schema, json)};
-  const config::Envelope envelope = config::open_envelope(std::move(json));
+  if (format == Format::json) return {module::from_wider_json(schema, json, unknown)};
+  const config::Envelope envelope = config::open_envelope(std::move(json), unknown);
   if (!envelope.port.empty()) throw Error("the topic chooses the port, so the message names none");
   Reading reading{.tag = envelope.tag, .progress = envelope.progress};
-  if (envelope.value) reading.value = module::from_json(schema, *envelope.value);
+  if (envelope.value) reading.value = module::from_wider_json(schema, *envelope.value, unknown);
   return reading;
 }
 
@@ -48,10 +48,10 @@ void check_format(Format format, const Schema& schema, const std::string& port) 
     throw Error("the raw format is for a string or a list of bytes, but {} carries a {}", port, schema.name);
 }
 
-Reading read_payload(Format format, const Schema& schema, ByteView payload) {
+Reading read_payload(Format format, const Schema& schema, ByteView payload, const UnknownField& unknown) {
   if (payload.size() > config::max_json_bytes)
     throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
-  return convert(format, schema, payload);
+  return convert(format, schema, payload, unknown);
 }
 
 std::string write_payload(Format format, const Received& message,

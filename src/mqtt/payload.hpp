@@ -2,6 +2,7 @@
 
 // Between a port's encoded values and MQTT payloads. All of these throw Error.
 
+#include <functional>
 #include <optional>
 
 #include "mqtt/settings.hpp"
@@ -18,7 +19,12 @@ struct Reading {
 /// Refuses a format that cannot carry the port's type.
 void check_format(Format format, const Schema& schema, const std::string& port);
 
-Reading read_payload(Format format, const Schema& schema, ByteView payload);
+/// Hears the name of each field that is passed over. Devices send more than a federation needs.
+using UnknownField = std::function<void(const std::string&)>;
+
+Reading read_payload(
+    Format format, const Schema& schema, ByteView payload,
+    const UnknownField& unknown = [](const std::string&) {});
 
 /// `expires` is a command's deadline, since 1970.
 std::string write_payload(Format format, const Received& message,

@@ -28,6 +28,7 @@ struct BrokerSettings {
   std::optional<std::string> username;
   std::optional<std::string> password;
   Duration keepalive = std::chrono::seconds{60};
+  std::filesystem::path oversized_folder;
 };
 
 struct InRoute {

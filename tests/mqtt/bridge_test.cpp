@@ -14,6 +14,12 @@ using testing::Not;
 
 constexpr std::string_view gate_in = "[[in]]\ntopic = 'gates/+/charge'\nport = 'gate'\n";
 
+constexpr std::string_view meter_in = "[[in]]\ntopic = 'meter'\nport = 'meter'\nformat = 'envelope'\n";
+
+std::string reading(Time tag, std::int64_t value) {
+  return json{{"tag", fmt::format("{}ns", tag.count())}, {"value", {{"amount", value}}}}.dump();
+}
+
 std::string amount(std::int64_t value) { return json{{"amount", value}}.dump(); }
 
 std::vector<std::int64_t> amounts(const std::vector<Device::Heard>& heard) {
@@ -203,6 +209,183 @@ TEST_F(Bridge, ALaterBridgeSaysThatItsSessionIsForgotten) {
   EXPECT_THAT(start_bridge(gate_in).err(), HasSubstr("has forgotten the bridge's session"));
 }
 
+TEST_F(Bridge, ReportsAGapThoughItHadSavedNothingYet) {
+  launch(1);
+  Program& early = try_bridge(gate_in);
+  early.await_text("no connection to the broker");
+  counts_at_exit(early);
+  start_broker();
+  EXPECT_EQ(counts_at_exit(start_bridge(gate_in))["gaps"], 0);
+  Device(port_, "none").publish("gates/north/charge", amount(1));
+  broker_.terminate();
+  start_broker();
+  Program& bridge = start_bridge(gate_in);
+  EXPECT_THAT(bridge.err(), HasSubstr("has forgotten the bridge's session"));
+  EXPECT_EQ(counts_at_exit(bridge)["gaps"], 1);
+}
+
+TEST_F(Bridge, ATagFarAheadCostsNoOtherReading) {
+  launch(1);
+  start_broker();
+  Device device(port_, "none");
+  Program& bridge = start_bridge(meter_in);
+  Client client = connect();
+  const auto balances = client.subscribe<Balance>({.ports = {"metered"}});
+  device.publish("meter", reading(1ms, 1));
+  device.publish("meter", reading(client.now() + 1h, 99));
+  device.publish("meter", R"({"progress": "2h"})");
+  device.publish("meter", reading(2ms, 2));
+  await("the acknowledgements", [&] { return in_broker_log("Received PUBACK from quay-in") == 4; });
+  ASSERT_EQ(counts_at_exit(bridge)["rejected"], 2);
+  EXPECT_THAT(bridge.err(), HasSubstr("ahead of the node's clock"));
+  expect_balances(*balances, 1, 2);
+}
+
+TEST_F(Bridge, GoesByTheNodesClockAndNotByItsOwn) {
+  create(1);
+  start({"node", "books.toml", "--cluster=cluster.toml", "--name=node0", "--fault=at=0s,node=0,skew=48h"});
+  start_broker();
+  Device device(port_, "brake");
+  Program& bridge = start_bridge(std::string{meter_in} +
+                                 "[[out]]\ntopic = 'brake'\nport = 'metered'\ndeadline = '30min'\n");
+  device.publish("meter", reading(47h, 1));
+  device.publish("meter", reading(48h, 2));
+  await("the acknowledgements", [&] { return in_broker_log("Received PUBACK from quay-in") == 2; });
+  ASSERT_THAT(bridge.err(), Not(HasSubstr("dropped")));
+  EXPECT_THAT(amounts(device.listen(1)), ElementsAre(2));
+}
+
+TEST_F(Bridge, TakesAMessageWithFieldsThatTheTypeLacks) {
+  launch(1);
+  start_broker();
+  Device device(port_, "none");
+  Program& bridge = start_bridge(std::string{gate_in} + std::string{meter_in});
+  device.publish("gates/north/charge", R"({"headerId": 7, "amount": 1, "actions": [{"id": 1}]})");
+  device.publish("gates/north/charge", R"({"headerId": 8, "amount": 2})");
+  device.publish("meter", R"({"serial": "x", "tag": "1ms", "value": {"amount": 1, "unit": "EUR"}})");
+  await("the acknowledgements", [&] { return in_broker_log("Received PUBACK from quay-in") == 3; });
+  ASSERT_EQ(counts_at_exit(bridge)["saved"], 3);
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 2);
+  const std::string said = bridge.err();
+  for (const char* field : {"headerId", "actions", "serial", "unit"}) {
+    EXPECT_THAT(said, HasSubstr(field));
+    EXPECT_EQ(said.find(field), said.rfind(field));
+  }
+}
+
+class Oversized : public Bridge, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Limits, Oversized, testing::Values("max_packet_size", "message_size_limit"),
+                         [](const auto& limit) { return std::string{limit.param}; });
+
+TEST_P(Oversized, AnEventIsSetAsideAndTheOthersGoOn) {
+  launch(1, std::string{two_ledgers} + "[subscriber.charges]\nfrom = 'gate'\n");
+  start_broker(fmt::format("allow_anonymous true\n{} 1000", GetParam()));
+  Device device(port_, "charges");
+  const std::string note(2000, 'x');
+  const auto publisher = connect().publisher();
+  charge(*publisher, 1, 1);
+  publisher->publish(publisher->port<Charge>("gate"), {2, note});
+  charge(*publisher, 3, 3);
+  constexpr std::string_view route = "[[out]]\ntopic = 'charges'\ndurable = 'charges'\n";
+  Program& first = start_bridge(route);
+  first.await_text("too large");
+  EXPECT_THAT(amounts(device.listen(2)), ElementsAre(1, 3));
+  EXPECT_EQ(counts_at_exit(first)["oversized"], 1);
+  const std::vector<fs::path> files{fs::directory_iterator{folder_ / "quay-oversized"}, {}};
+  ASSERT_EQ(files.size(), 1);
+  const json kept = json::parse(read_text(files[0]));
+  EXPECT_EQ(kept["value"], (json{{"amount", 2}, {"note", note}}));
+  EXPECT_THAT(first.err(), HasSubstr(kept["id"].get<std::string>()));
+
+  start_bridge(route);
+  charge(*publisher, 4, 4);
+  EXPECT_THAT(amounts(device.listen(3)), ElementsAre(1, 3, 4));
+}
+
+TEST_P(Oversized, EachEventAroundTheLimitIsSentOrKept) {
+  launch(1, std::string{two_ledgers} + "[subscriber.charges]\nfrom = 'gate'\n");
+  start_broker(fmt::format("allow_anonymous true\n{} 1000", GetParam()));
+  Device device(port_, "charges");
+  const auto publisher = connect().publisher();
+  const auto gate = publisher->port<Charge>("gate");
+  for (std::size_t size = 900; size < 1000; ++size) publisher->publish(gate, {1, std::string(size, 'x')});
+  charge(*publisher, 2, 2);
+
+  // Until the folder can be made, nothing is given up.
+  write("quay-oversized", "a file in its way");
+  Program& bridge = start_bridge("[[out]]\ntopic = 'charges'\ndurable = 'charges'\n");
+  bridge.await_text("its route waits");
+  fs::remove(folder_ / "quay-oversized");
+  const std::size_t heard =
+      device.listen([](const auto& all) { return std::ranges::count(amounts(all), 2) > 0; }).size();
+  await("the others", [&] {
+    std::error_code not_yet;
+    return std::ranges::count_if(fs::directory_iterator{folder_ / "quay-oversized", not_yet},
+                                 [](const fs::path& file) { return file.extension() == ".json"; }) +
+               heard ==
+           101;
+  });
+  EXPECT_THAT(bridge.err(), Not(HasSubstr("no connection")));
+}
+
+TEST_F(Bridge, AcknowledgesNothingForAPortWhoseProgressIsFarAhead) {
+  const auto federation = [](const char* max_ahead) {
+    return fmt::format(R"(ingress.meter = {{ tags = "client", max_ahead = "{}" }}
+                          federate.metered.type = "Ledger"
+                          connect = [{{ from = "meter", to = "metered" }}])",
+                       max_ahead);
+  };
+  const auto change_to = [&](const std::string& text, Arguments options) {
+    ASSERT_EQ(command({"stop", "--timeout=90s"}).exit_code(), 0);
+    nodes_[0]->exit_code();
+    write("books.toml", fmt::format("module = \"{}\"\n{}", module_, text));
+    options.insert(options.begin(), {"change", "books.toml"});
+    Program& change = command(options);
+    ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+    run_all();
+  };
+  launch(1, federation("48h"));
+  {
+    const auto publisher = connect().publisher();
+    publisher->wait_saved(publisher->publish(publisher->port<Charge>("meter"), {99}, Tag{24h}));
+  }
+  change_to(federation("10min"), {});
+  start_broker();
+  Program& first = start_bridge(meter_in);
+  const Time now = connect().now();
+  Device(port_, "none").publish("meter", reading(now, 1));
+  expect_failure(first, "rename the port");
+  EXPECT_EQ(in_broker_log("Received PUBACK from quay-in"), 0);
+
+  change_to(R"(ingress.gauge.tags = "client"
+               federate.metered.type = "Ledger"
+               connect = [{ from = "gauge", to = "metered" }])",
+            {"--drop-state=meter", "--drop-messages=metered"});
+  start_bridge("[[in]]\ntopic = 'meter'\nport = 'gauge'\nformat = 'envelope'\n");
+  expect_balances(*connect().subscribe<Balance>({.ports = {"metered"}, .from_start = true}), 1, 1);
+}
+
+TEST_F(Bridge, WaitsForATlsBrokerWhoseProxyHangsUp) {
+  launch(1);
+  using boost::asio::ip::tcp;
+  tcp::acceptor proxy(io_, {boost::asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(port_)});
+  proxy.non_blocking(true);
+  Program& bridge = try_bridge(gate_in, "tls = true");
+  // A proxy may hang up before or after it has read the greeting.
+  for (const bool reads : {true, false, true}) {
+    tcp::socket caller(io_);
+    await("the bridge's call", [&] {
+      boost::system::error_code none_yet;
+      return !proxy.accept(caller, none_yet) || bridge.err().find("failed") != std::string::npos;
+    });
+    ASSERT_TRUE(caller.is_open()) << bridge.err();
+    std::array<char, 16'384> greeting{};
+    if (reads) caller.read_some(boost::asio::buffer(greeting));
+  }
+  proxy.close();
+  counts_at_exit(bridge);
+}
+
 TEST_F(Bridge, DropsBadAndRetainedMessagesAndGoesOn) {
   launch(1);
   start_broker();
@@ -217,7 +400,7 @@ TEST_F(Bridge, DropsBadAndRetainedMessagesAndGoesOn) {
   Client client = connect();
   expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 1);
   EXPECT_EQ(counts_at_exit(bridge)["rejected"], 5);
-  EXPECT_THAT(bridge.err(), HasSubstr("unknown field 'amuont'"));
+  EXPECT_THAT(bridge.err(), HasSubstr("field 'amount': it is missing"));
 }
 
 TEST_F(Bridge, JoinsBanksByIndexInEitherEncoding) {
@@ -337,13 +520,14 @@ TEST_F(Bridge, UsesTlsAndCredentials) {
   expect_failure(try_bridge(gate_in, "tls = true"), "TLS with the broker failed");
   expect_failure(try_bridge(gate_in, settings("site.pem", "wrong")), "refused the connection");
 
-  // A balance goes out and comes back in, where it is not a charge.
-  Program& bridge =
-      start_bridge("[[out]]\ntopic = 'round'\ndurable = 'books'\n[[in]]\ntopic = 'round'\nport = 'gate'\n",
-                   settings("site.pem", "right"));
+  // A balance goes out and comes back in, as a reading that lacks its tag.
+  Program& bridge = start_bridge(
+      "[[out]]\ntopic = 'round'\ndurable = 'books'\n[[in]]\ntopic = 'round'\nport = 'meter'\nformat = "
+      "'envelope'\n",
+      settings("site.pem", "right"));
   Client client = connect();
   charge(*client.publisher(), 1, 1);
-  bridge.await_text("unknown field 'total'");
+  bridge.await_text("it needs a tag");
   EXPECT_THAT(bridge.err(), Not(HasSubstr("sesame")));
 }
 
