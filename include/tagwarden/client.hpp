@@ -23,15 +23,23 @@ struct ClientOptions {
   Duration timeout = std::chrono::seconds{30};
   /// After this much silence from a leader, the shard's other copies are asked whether one has taken over.
   Duration patience = std::chrono::milliseconds{50};
-  /// Hears why the client is kept waiting, at most once a second. It runs on the client's thread.
+  /// Hears why the client is kept waiting, at most once a second, and that its clock is wrong. It runs on the
+  /// client's thread.
   std::function<void(const std::string&)> on_trouble;
   /// The file from `tagwarden certify` with this client's key, beside which lies trusted.pem. Without one,
   /// the client can reach only nodes on loopback that have no certificates.
   std::filesystem::path identity;
 };
 
+/// This host's clock against the federation's.
+struct ClockCheck {
+  Duration ahead{};    // Negative if it is behind.
+  Duration doubt{};    // Either way. It is about half of the shortest recent round trip.
+  bool wrong = false;  // It is off by over 5 ms more than the doubt, so the client does not go by it.
+};
+
 /// A connection to a federation, with one thread of its own. Any thread may call it, and its publishers and
-/// subscribers may outlive it.
+/// subscribers may outlive it. In a child of `fork` they all throw ClientError, so make a new one there.
 class Client {
  public:
   /// `addresses` are "host:port" of any of the nodes. Waits until one answers, or throws Unavailable.
@@ -40,8 +48,11 @@ class Client {
   [[nodiscard]] std::string federation_name() const;
   /// The instant from which tags count.
   [[nodiscard]] std::chrono::system_clock::time_point origin() const;
-  /// This host's clock, counted from the origin.
-  [[nodiscard]] Time now() const { return std::chrono::system_clock::now() - origin(); }
+  /// The time, for a tag. It is this host's clock, counted from the origin, or the nodes' if that is wrong.
+  [[nodiscard]] Time now() const;
+  /// The most that a message with this tag can have aged by now, whatever this host's clock says.
+  [[nodiscard]] Duration age(Tag tag) const;
+  [[nodiscard]] ClockCheck clock() const;
 
   std::unique_ptr<Publisher> publisher(PublisherOptions options = {});
 

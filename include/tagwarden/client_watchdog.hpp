@@ -1,6 +1,6 @@
 #pragma once
 
-// The fail-safe beside a device. It needs no connection, disk or library, only this header.
+// The fail-safe beside a device. It needs no connection, disk or library, only these headers.
 
 #include <poll.h>
 #include <sys/timerfd.h>
@@ -10,12 +10,15 @@
 #include <cerrno>
 #include <ctime>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <system_error>
 #include <thread>
+#include <tuple>
 #include <vector>
 
+#include "tagwarden/client_process.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw {
@@ -35,10 +38,12 @@ class CommandTimer {
   /// A command arrived `lag` after its tag. Returns whether it is fresh: on time, and newer than all before
   /// it. A fresh command also stands in for any older one that is still owed.
   bool feed(Tag tag, Duration lag, Duration now) {
+    // A command from the future was timed by a clock that is behind, so its age is not known.
+    if (lag < -schedule_.deadline) return false;
     if (last_ && tag <= *last_) return false;
     last_ = tag;
     if (lag > schedule_.deadline) return false;
-    // A wall clock that is behind makes a command look early, which must not buy extra time.
+    // A clock that is a little behind makes a command look early, which must not buy extra time.
     due_ = next_due(now - std::max(lag, Duration{}));
     return true;
   }
@@ -75,7 +80,7 @@ class Watchdog {
       throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
     const Duration start = now();
     for (const CommandSchedule& device : devices) timers_.emplace_back(device, start);
-    thread_ = std::thread([this, on_start = std::move(on_start)] {
+    thread_ = std::make_unique<std::thread>([this, on_start = std::move(on_start)] {
       if (on_start) on_start();
       watch();
     });
@@ -88,18 +93,22 @@ class Watchdog {
   Watchdog& operator=(const Watchdog&) = delete;
 
   ~Watchdog() {
+    if (!home_.is_this_one()) {
+      std::ignore = thread_.release();  // NOLINT(bugprone-unused-return-value): the thread is the parent's.
+      return;
+    }
     {
       const std::scoped_lock lock(mutex_);
       closing_ = true;
       wake_at(now());
     }
-    thread_.join();
+    thread_->join();
     close(alarm_);
   }
 
-  /// Call this for each command, with local time less the tag's, and obey the command only if it returns
-  /// true.
+  /// Call this for each command, with its `Client::age`, and obey the command only if it returns true.
   bool feed(Tag tag, Duration lag, std::size_t device = 0) {
+    home_.require("watchdog");
     const std::scoped_lock lock(mutex_);
     const Duration time = now();
     CommandTimer& timer = timers_.at(device);
@@ -157,7 +166,8 @@ class Watchdog {
   std::vector<CommandTimer> timers_;
   Duration wakes_at_ = forever;
   bool closing_ = false;
-  std::thread thread_;
+  detail::HomeProcess home_;
+  std::unique_ptr<std::thread> thread_;
 };
 
 }  // namespace tw

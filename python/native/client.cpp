@@ -71,8 +71,15 @@ void bind_client(py::module_& core) {
           "origin",
           [](const PythonClient& self) -> Duration { return self.client.get()->origin().time_since_epoch(); })
       .def("now", [](const PythonClient& self) { return self.client.get()->now(); })
+      .def("age", [](const PythonClient& self, Tag tag) { return self.client.get()->age(tag); })
+      .def("clock",
+           [](const PythonClient& self) {
+             const ClockCheck check = self.client.get()->clock();
+             return std::tuple{check.ahead, check.doubt, check.wrong};
+           })
       .def("trouble",
            [](const PythonClient& self) {
+             self.home.require("client");
              return text_of(self.trouble->open([](const std::string& last) { return last; }));
            })
       .def("close", [](PythonClient& self) { self.client.close(); });

@@ -26,6 +26,7 @@ class Mailbox {
 struct PythonClient {
   Closable<Client> client;
   std::shared_ptr<Mailbox<std::string>> trouble;
+  tw::detail::HomeProcess home;
 };
 
 /// The declared codec for every port, or else one for each schema that they have.

@@ -24,7 +24,7 @@ class PythonPublisher {
   PythonPublisher& operator=(const PythonPublisher&) = delete;
 
   ~PythonPublisher() {
-    if (!publisher_.is_open() || publisher_.get()->saved() >= last_number_) return;
+    if (!home_.is_this_one() || !publisher_.is_open() || publisher_.get()->saved() >= last_number_) return;
     const py::error_scope keep_pending_error;
     if (PyErr_WarnEx(PyExc_RuntimeWarning,
                      "a publisher was dropped with messages that may not be saved: use `with`, or flush()",
@@ -86,6 +86,7 @@ class PythonPublisher {
   [[nodiscard]] std::uint64_t saved() const { return publisher_.get()->saved(); }
   [[nodiscard]] bool replay_confirmed() const { return publisher_.get()->replay_confirmed(); }
   Refusals take_refusals() {
+    home_.require("client");
     return refusals_->open([](Refusals& all) { return std::exchange(all, {}); });
   }
   void close() { publisher_.close(); }
@@ -99,6 +100,7 @@ class PythonPublisher {
 
   std::shared_ptr<Mailbox<Refusals>> refusals_ = std::make_shared<Mailbox<Refusals>>();
   Closable<Publisher> publisher_;
+  tw::detail::HomeProcess home_;
   Bytes spare_;
   std::uint64_t last_number_ = 0;
 };

@@ -23,6 +23,7 @@ class Supervisor {
 
   ~Supervisor() {
     watchdog_.reset();
+    if (!home_.is_this_one()) return;  // The parent still commands the devices.
     for (std::size_t device = 0; device < devices_.size(); ++device) fire(device);
     ::close(lapses_);
   }
@@ -54,6 +55,7 @@ class Supervisor {
 
   std::vector<Device> devices_;
   int lapses_;
+  tw::detail::HomeProcess home_;
   std::unique_ptr<Watchdog> watchdog_;
 };
 

@@ -1,7 +1,7 @@
 """Clients, federates and sinks for Tagwarden. docs/python.md is the manual."""
 
 from ._core import version as __version__
-from .client import Client, StopResult
+from .client import Client, ClockCheck, StopResult
 from .errors import (ClientError, DeclarationError, DecodeError, Error, MessageRefused, ReactionError,
                      Unavailable)
 from .federate import Federate, Saved, Tardy
@@ -16,7 +16,8 @@ from .watchdog import Device, Watchdog
 
 __all__ = [
     "__version__",
-    "Client", "StopResult", "Port", "Publisher", "Message", "Subscription", "Device", "Watchdog",
+    "Client", "ClockCheck", "StopResult", "Port", "Publisher", "Message", "Subscription",
+    "Device", "Watchdog",
     "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
     "Unavailable",
     "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",

@@ -24,8 +24,20 @@ class StopResult:
     obstacles: list[str]
 
 
+@dataclass(frozen=True)
+class ClockCheck:
+    """This host's clock against the federation's, in nanoseconds."""
+
+    ahead: int  # Negative if it is behind.
+    doubt: int  # Either way.
+    wrong: bool  # Then the client does not go by it.
+
+
 class Client(Scoped):
-    """A connection to a federation. Any thread may call it, and what it makes may outlive it."""
+    """A connection to a federation. Any thread may call it, and what it makes may outlive it.
+
+    In a child of `fork` they all raise ClientError, so make a new one there.
+    """
 
     def __init__(self, *addresses: str, cluster: File | None = None, identity: File | None = None,
                  timeout: float | None = 30, patience: float = 0.05) -> None:
@@ -43,12 +55,19 @@ class Client(Scoped):
         self.origin = self._core.origin()  # As time.time_ns() gives it.
 
     def now(self) -> int:
-        """This host's clock as a tag's time."""
+        """The time, for a tag. It is this host's clock, or the nodes' if that is wrong."""
         return self._core.now()
+
+    def age(self, tag: Tag) -> int:
+        """The most that a message with this tag can have aged by now, whatever this host's clock says."""
+        return self._core.age(tag)
+
+    def clock(self) -> ClockCheck:
+        return ClockCheck(*self._core.clock())
 
     @property
     def trouble(self) -> str:
-        """Why the client was last kept waiting, if it ever was."""
+        """The last trouble that the client had, if any: a wait, or a wrong clock."""
         return self._core.trouble()
 
     def publisher(self, session: str = "", *, replays: bool = False, skip_refused: bool = False,

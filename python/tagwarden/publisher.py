@@ -41,7 +41,7 @@ class Port(Generic[T]):
         return self.advance(never)
 
     def saved_earlier(self) -> int:
-        """How many numbers earlier publishers of this session saved on the port."""
+        """How many messages earlier publishers of this session saved on the port. `advance` sends none."""
         return self._publisher.saved_earlier(self._port)
 
 

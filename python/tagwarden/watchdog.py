@@ -48,7 +48,7 @@ class Watchdog(Scoped):
         self._caller.start()
 
     def supervise(self, tag: Tag, lag: int, act: Callable[[bool], object], device: int = 0) -> None:
-        """Calls `act` with whether the command is fresh. `lag` is `client.now() - tag.time`.
+        """Calls `act` with whether the command is fresh. `lag` is `client.age(tag)`.
 
         If the device lapses while `act` runs, the fail-safe fires once more, so the command cannot undo it.
         """

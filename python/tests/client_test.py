@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 import unittest
 from dataclasses import dataclass
 from pathlib import Path
@@ -122,6 +123,59 @@ class ClientTest(unittest.TestCase):
         with self.client.subscribe(durable="books", of=Balance, until_stop=True) as books:
             self.assertTrue(self.client.stop().complete)
             self.assertEqual([got.value.amount for got in books], [2, 3, 4, 5])
+
+    def test_a_clock_that_is_behind_makes_no_old_command_fresh(self):
+        self.start("--fault=at=0s,node=all,skew=1h")
+        commands = self.client.subscribe("ledger")
+        wait_for("the nodes' clock to step", lambda: self.client.now() > 3000 * tw.second)
+        with self.client.publisher() as publisher:
+            publisher.port("gate").publish(Charge(1))
+        tag = first(commands, 1)[0].tag
+        time.sleep(0.1)
+        fresh = []
+        devices = [tw.Device(period=tw.second, deadline=deadline, on_lapse=lambda: None)
+                   for deadline in (40 * tw.ms, 40 * tw.ms, 600 * tw.second)]
+        with tw.Watchdog(*devices) as watchdog:
+            watchdog.supervise(tag, self.client.now() - tag.time, fresh.append, 0)
+            watchdog.supervise(tag, self.client.age(tag), fresh.append, 1)
+            watchdog.supervise(tag, self.client.age(tag), fresh.append, 2)
+        self.assertEqual(fresh, [False, False, True])
+        clock = self.client.clock()
+        self.assertTrue(clock.wrong)
+        wait_for("the cause", lambda: "behind the federation's" in self.client.trouble)
+        self.assertAlmostEqual(clock.ahead, -3600 * tw.second, delta=clock.doubt + 5 * tw.ms)
+
+    def test_a_forked_child_needs_a_client_of_its_own_and_leaves_the_parents_alone(self):
+        self.start()
+        program = f"""
+import os, sys, tagwarden as tw
+connect = lambda: tw.Client(cluster="{self.cluster.data}/cluster.toml", timeout=None)
+client = connect()
+publisher = client.publisher()
+gate = publisher.port("gate")
+books = client.subscribe(durable="books")
+os.set_blocking(1, False)
+watchdog = tw.Watchdog(tw.Device(period=tw.forever, deadline=tw.ms, write=(1, b"stopped\\n")))
+publisher.wait_saved(gate.publish({{"amount": 1, "note": ""}}))
+if os.fork() == 0:
+    for call in (lambda: gate.publish({{"amount": 99, "note": ""}}), publisher.flush, books.next,
+                 client.publisher, lambda: watchdog.supervise(tw.Tag(1), 0, print)):
+        try:
+            call()
+        except tw.ClientError as error:
+            print("fork" in str(error), flush=True)
+    watchdog.close()
+    with connect().publisher() as own:
+        own.port("gate").publish({{"amount": 2, "note": ""}})
+    sys.exit()
+assert os.wait()[1] == 0
+publisher.wait_saved(gate.publish({{"amount": 3, "note": ""}}))
+print([books.next().value["amount"] for _ in range(3)], flush=True)
+watchdog.close()
+"""
+        ran = subprocess.run([sys.executable, "-c", program], text=True, stdout=subprocess.PIPE,
+                             timeout=PATIENCE)
+        self.assertEqual(ran.stdout, "True\n" * 5 + "[1, 2, 3]\nstopped\n")
 
     def test_nothing_is_lost_or_repeated_when_the_leader_is_killed(self):
         self.start("--nodes=3")

@@ -7,7 +7,9 @@
 namespace tw {
 
 Client::Client(const std::vector<std::string>& addresses, ClientOptions options)
-    : hub_(std::make_shared<client::Hub>(addresses, std::move(options))) {}
+    : hub_(new client::Hub(addresses, std::move(options)), [](const client::Hub* hub) {
+        if (hub->home().is_this_one()) delete hub;
+      }) {}
 
 std::string Client::federation_name() const { return hub_->topology().name; }
 
@@ -15,7 +17,14 @@ std::chrono::system_clock::time_point Client::origin() const {
   return std::chrono::system_clock::time_point{hub_->topology().origin};
 }
 
+Time Client::now() const { return hub_->clock().now(); }
+
+Duration Client::age(Tag tag) const { return hub_->clock().latest() - tag.time; }
+
+ClockCheck Client::clock() const { return hub_->clock().check(); }
+
 std::unique_ptr<Publisher> Client::publisher(PublisherOptions options) {
+  hub_->require_home();
   return client::make_publisher(hub_, std::move(options));
 }
 

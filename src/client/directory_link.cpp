@@ -70,6 +70,7 @@ void DirectoryLink::tick() {
 void DirectoryLink::call(std::size_t candidate) {
   std::unique_ptr<Connection>& connection = candidates_[candidate].connection;
   if (connection && connection->silence() < stuck) return;
+  candidates_[candidate].called_at = boot_time();
   connection = std::make_unique<Connection>(
       io_, candidates_[candidate].address, protocol::DirectoryPurpose{}, credentials_,
       topology_ ? &*topology_ : nullptr,
@@ -118,7 +119,7 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
   const protocol::Welcome& welcome = connection.welcome();
   topology_ = Topology{std::move(overview), welcome.federation, welcome.plan,
                        welcome.origin,      credentials_,       welcome.generation};
-  handlers_.ready();
+  handlers_.ready({candidates_[candidate].called_at, boot_time(), welcome.now});
 }
 
 void DirectoryLink::drop(std::size_t candidate, const std::string& failure) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/connection.hpp"
+#include "client/federation_clock.hpp"
 
 namespace tw::client {
 
@@ -14,7 +15,7 @@ class DirectoryLink {
  public:
   struct Handlers {
     /// The topology is known for the first time.
-    std::function<void()> ready;
+    std::function<void(const ClockSample&)> ready;
     std::function<void(protocol::StopOutcome)> exiting;
     /// Called now and then while an answer is overdue.
     std::function<void(const std::string&)> troubled;
@@ -39,6 +40,7 @@ class DirectoryLink {
     std::unique_ptr<Connection> connection;
     std::string failure;
     bool refused = false;
+    Duration called_at{};  // A boot time.
   };
 
   struct Pending {

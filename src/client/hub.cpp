@@ -1,6 +1,7 @@
 #include "client/hub.hpp"
 
 #include "base/error.hpp"
+#include "base/text.hpp"
 
 namespace tw::client {
 namespace {
@@ -39,7 +40,11 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const
     : options_(std::move(options)),
       credentials_(load_credentials(options_.identity)),
       directory_(io_, parse_all(addresses), credentials_,
-                 {.ready = [this] { ready_.set_value(); },
+                 {.ready =
+                      [this](const ClockSample& sample) {
+                        compare_clocks(sample);
+                        ready_.set_value();
+                      },
                   .exiting =
                       [this](protocol::StopOutcome outcome) {
                         for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
@@ -75,6 +80,21 @@ void Hub::refresh_credentials() {
     report(fmt::format("keeping the earlier certificates: {}", error.what()));
   }
   refresh_.set(1s);
+}
+
+void Hub::compare_clocks(const ClockSample& sample) {
+  clock_.take(sample);
+  const ClockCheck check = clock_.check();
+  if (!check.wrong) {
+    if (abs(check.ahead) <= check.doubt) told_ahead_.reset();
+    return;
+  }
+  if (!options_.on_trouble || (told_ahead_ && abs(check.ahead - *told_ahead_) < 1s + check.doubt)) return;
+  told_ahead_ = check.ahead;
+  options_.on_trouble(
+      fmt::format("this host's clock is {} {} the federation's, so the client goes by the nodes'",
+                  to_text(Duration{std::chrono::round<std::chrono::milliseconds>(abs(check.ahead))}),
+                  check.ahead > 0s ? "ahead of" : "behind"));
 }
 
 void Hub::require_operator() const {
@@ -118,6 +138,7 @@ protocol::Federates Hub::find_federates(const std::string& pattern) {
 
 std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers) {
   handlers.troubled = [this](const std::string& trouble) { report(trouble); };
+  handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };
   return std::make_unique<LeaderLink>(io_, topology(), shard, LeaderLink::Options{options_.patience},
                                       std::move(handlers));
 }

@@ -10,6 +10,7 @@
 #include "client/directory_link.hpp"
 #include "client/leader_link.hpp"
 #include "tagwarden/client.hpp"
+#include "tagwarden/client_process.hpp"
 
 namespace tw::client {
 
@@ -27,12 +28,23 @@ class Hub {
   /// Its nodes are for the hub's thread alone.
   [[nodiscard]] const Topology& topology() const { return directory_.topology(); }
 
+  [[nodiscard]] const detail::HomeProcess& home() const { return home_; }
+  /// Throws ClientError in a child of `fork`. Call it before taking any lock, which may be held there for
+  /// good.
+  void require_home() const { home_.require("client"); }
+
+  FederationClock& clock() {
+    require_home();
+    return clock_;
+  }
+
   /// Throws ClientError for a certificate that the nodes would refuse an operator's requests from.
   void require_operator() const;
 
   /// Runs `work` on the hub's thread, and waits for its result.
   template <class Work>
   auto run(Work work) {
+    require_home();
     std::packaged_task<decltype(work())()> task(std::move(work));
     auto result = task.get_future();
     boost::asio::post(io_, [task = std::move(task)]() mutable { task(); });
@@ -56,13 +68,17 @@ class Hub {
   Expected ask(protocol::Question question);
   void finish();
   void refresh_credentials();
+  void compare_clocks(const ClockSample& sample);
 
+  detail::HomeProcess home_;
   ClientOptions options_;
   std::shared_ptr<trust::Credentials> credentials_;
   std::atomic<bool> shut_out_ = false;
   boost::asio::io_context io_{1};
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{io_.get_executor()};
   std::promise<void> ready_;
+  FederationClock clock_{{.wall = [this] { return os::wall_time() - topology().origin; }}};
+  std::optional<Duration> told_ahead_;  // While the user knows that the clock is wrong.
   DirectoryLink directory_;
   std::map<const void*, std::function<void(protocol::StopOutcome)>> exit_listeners_;
   Instant next_report_{};

@@ -18,6 +18,8 @@ constexpr Duration slow_retry = 100ms;
 /// By then TCP has resent once in vain.
 constexpr Duration dead_line = 500ms;
 constexpr Duration redial = 150ms;
+/// A busy link needs no ping but for the clock.
+constexpr Duration between_clock_samples = 250ms;
 
 }  // namespace
 
@@ -31,7 +33,7 @@ LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, Sh
       alarm_(io, [this] { tick(); }) {
   for (const NodeId node : topology.shards.at(shard).copies) copies_.push_back({.node = node});
   ask(0);
-  alarm_.set(options_.patience / 5);
+  alarm_.set(std::min(slow_retry, options_.patience / 5));
 }
 
 void LeaderLink::send(const protocol::Request& request) {
@@ -71,13 +73,15 @@ void LeaderLink::tick() {
     handlers_.reply(refusal);
   }
   if (leader_ && leader_silence() > stuck_leader + options_.patience) drop(*leader_, "");
-  if (leader_ && options_.pings && leader()->silence() >= options_.patience / 2) ask(*leader_);
+  if (leader_ && options_.pings &&
+      (leader()->silence() >= options_.patience / 2 || steady_now() >= clock_due_))
+    ask(*leader_);
   if (!searching()) {
     content_at_ = steady_now();
     // A busy leader falls silent again and again, and a handshake each time would make the nodes busier.
     if (content_at_ - searched_at_ > long_search) hang_up_on_others();
     // On a grid, so that all of a client's links wake its thread together.
-    const Duration period = std::max<Duration>(options_.patience / 3, 1ms);
+    const Duration period = std::clamp<Duration>(options_.patience / 3, 1ms, between_clock_samples);
     return alarm_.set(period - content_at_.time_since_epoch() % period);
   }
   searched_at_ = steady_now();
@@ -133,8 +137,9 @@ void LeaderLink::ask(std::size_t copy) {
     target.asked = false;
     target.connection = dial(copy);
   }
-  if (!std::exchange(target.asked, true))
-    target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
+  if (std::exchange(target.asked, true)) return;
+  target.asked_at = boot_time();
+  target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
 }
 
 void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
@@ -156,8 +161,9 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   copies_[copy].asked = false;
   const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
   if (copy == leader_) {
-    if (!status.serving) drop(copy, state);
-    return;
+    if (!status.serving) return drop(copy, state);
+    clock_due_ = instant_in(between_clock_samples);
+    return tell_clock(copy, status);
   }
   copies_[copy].state = state;
   const bool current =
@@ -169,7 +175,20 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   copies_[copy].state.clear();
   content_at_ = steady_now();
   hang_up_on_others();
+  tell_clock(copy, status);
+  clock_due_ = {};  // That sample took as long as the handshake.
   handlers_.connected(status);
+}
+
+void LeaderLink::tell_clock(std::size_t copy, const protocol::ShardStatus& status) const {
+  if (!handlers_.clock) return;
+  // In the cluster's time, so that one node whose clock is off misleads nobody.
+  const history::Offset offset = status.clock.bearing.offset;
+  const bool measured = offset.bound != forever;
+  handlers_.clock({.asked = copies_[copy].asked_at,
+                   .heard = boot_time(),
+                   .told = status.now + (measured ? offset.value : Duration{}),
+                   .doubt = measured ? offset.bound : Duration{}});
 }
 
 void LeaderLink::drop(std::size_t copy, const std::string& state) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "client/connection.hpp"
+#include "client/federation_clock.hpp"
 #include "protocol/client_messages.hpp"
 
 namespace tw::client {
@@ -38,6 +39,8 @@ class LeaderLink {
     std::function<void()> lost;
     /// Called now and then while no leader has been heard for some time.
     std::function<void(const std::string&)> troubled;
+    /// With pings, it hears the leader's clock a few times a second.
+    std::function<void(const ClockSample&)> clock;
   };
 
   LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
@@ -62,7 +65,8 @@ class LeaderLink {
     NodeId node = 0;
     std::unique_ptr<Connection> connection;
     std::unique_ptr<Connection> spare;
-    bool asked = false;  // The link's own GetStatus has no answer yet.
+    bool asked = false;   // The link's own GetStatus has no answer yet.
+    Duration asked_at{};  // A boot time. A spare may have asked later.
     std::string state;
   };
 
@@ -73,6 +77,7 @@ class LeaderLink {
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void tell_clock(std::size_t copy, const protocol::ShardStatus& status) const;
   void drop(std::size_t copy, const std::string& state);
   void hang_up_on_others();
 
@@ -87,6 +92,7 @@ class LeaderLink {
   bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};
+  Instant clock_due_{};
   std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
   Alarm alarm_;
 };

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <new>
 #include <set>
 
 #include "base/overloaded.hpp"
@@ -105,6 +106,13 @@ class SessionPublisher final : public Publisher {
     });
   }
 
+  /// A child of `fork` leaves it as it is.
+  static void operator delete(SessionPublisher* self, std::destroying_delete_t /*unused*/) {
+    if (!self->hub_->home().is_this_one()) return;
+    self->~SessionPublisher();
+    ::operator delete(self);
+  }
+
   std::vector<RawPort> raw_ports(const std::string& pattern, const Schema* expected) override {
     protocol::Ports found = hub_->find_ports(protocol::FindPorts{{pattern}}, expected);
     for (const protocol::PortEntry& entry : found.ports) {
@@ -128,7 +136,7 @@ class SessionPublisher final : public Publisher {
 
   std::uint64_t send(const RawPort& port, const Outgoing& message) override {
     check(port, message);
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     Lane* const lane = route_of(port).lane;
     wait(lock, [&] { return full(*lane) && !failure_ ? lane : nullptr; });
     return *add(port, message);
@@ -136,12 +144,12 @@ class SessionPublisher final : public Publisher {
 
   std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) override {
     check(port, message);
-    const std::scoped_lock lock(mutex_);
+    const std::unique_lock lock = enter();
     return add(port, message);
   }
 
   [[nodiscard]] std::uint64_t saved() const override {
-    const std::scoped_lock lock(mutex_);
+    const std::unique_lock lock = enter();
     std::uint64_t through = numbered_;
     for (const auto& [shard, lane] : lanes_)
       through = std::min({through, lane.unsaved() - 1, lane.in_doubt() - 1});
@@ -149,7 +157,7 @@ class SessionPublisher final : public Publisher {
   }
 
   void wait_saved(std::uint64_t number) override {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     number = std::min(number, numbered_);
     do {
       wait_for_lanes(lock, [&](const Lane& lane) { return lane.unsaved() <= number; });
@@ -184,7 +192,7 @@ class SessionPublisher final : public Publisher {
   bool used_earlier(const RawPort& port) override { return count_earlier(port).items > 0; }
 
   [[nodiscard]] bool replay_confirmed() const override {
-    const std::scoped_lock lock(mutex_);
+    const std::unique_lock lock = enter();
     return std::ranges::all_of(lanes_,
                                [](const auto& lane) { return lane.second.outbox.replay_confirmed(); });
   }
@@ -203,7 +211,7 @@ class SessionPublisher final : public Publisher {
       --self->gathering_;
       self->send_gathered();
     };
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     ++gathering_;
     lock.unlock();
     const std::unique_ptr<SessionPublisher, decltype(let_go)> guard(this, let_go);
@@ -212,7 +220,7 @@ class SessionPublisher final : public Publisher {
 
   void close_session() override {
     flush();
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     begin_closing();
     wait_for_lanes(lock, [](const Lane& lane) { return !lane.closed; });
   }
@@ -225,7 +233,7 @@ class SessionPublisher final : public Publisher {
   };
 
   history::PortCount count_earlier(const RawPort& port) {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     Lane* const lane = route_of(port).lane;
     wait(lock, [&] { return lane->outbox.ever_opened() ? nullptr : lane; });
     return lane->outbox.saved_earlier(route_of(port).federate);
@@ -233,8 +241,9 @@ class SessionPublisher final : public Publisher {
 
   template <class End>
   std::vector<End> ask_about(std::span<const RawPort> ports, End Range::*end) {
+    hub_->require_home();
     const std::scoped_lock one_at_a_time(asking_);
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     // A question that timed out is still under way, and its answer must not be taken for this one's.
     wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
     std::map<Lane*, std::set<std::uint32_t>> wanted;
@@ -248,6 +257,11 @@ class SessionPublisher final : public Publisher {
     for (const RawPort& port : ports)
       ends.push_back(route_of(port).lane->answer.at(route_of(port).federate).*end);
     return ends;
+  }
+
+  [[nodiscard]] std::unique_lock<std::mutex> enter() const {
+    hub_->require_home();
+    return std::unique_lock(mutex_);
   }
 
   // These run on the user's threads, with the lock held.

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <new>
 
 #include "base/overloaded.hpp"
 #include "client/cursor_text.hpp"
@@ -68,8 +69,15 @@ class ShardSubscription final : public Subscription {
     });
   }
 
+  /// A child of `fork` leaves it as it is.
+  static void operator delete(ShardSubscription* self, std::destroying_delete_t /*unused*/) {
+    if (!self->hub_->home().is_this_one()) return;
+    self->~ShardSubscription();
+    ::operator delete(self);
+  }
+
   void wait_until_begun() {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     for (Lane& lane : lanes_) wait(lock, lane, [&] { return lane.begun; });
   }
 
@@ -77,7 +85,7 @@ class ShardSubscription final : public Subscription {
 
   std::optional<Received> next(Duration wait) override {
     std::optional<Instant> deadline;
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     while (true) {
       while (!arrivals_.empty()) {
         Arrival& arrival = arrivals_.front();
@@ -95,18 +103,18 @@ class ShardSubscription final : public Subscription {
   }
 
   [[nodiscard]] bool ended() const override {
-    const std::scoped_lock lock(mutex_);
+    const std::unique_lock lock = enter();
     return ended_lanes_ == lanes_.size() && arrivals_.empty() && !failure_;
   }
 
   [[nodiscard]] std::string cursor() const override {
-    const std::scoped_lock lock(mutex_);
+    const std::unique_lock lock = enter();
     return cursor_text(fingerprint_, taken_);
   }
 
   void acknowledge() override {
     if (options_.durable.empty()) throw ClientError("only a durable subscriber can acknowledge");
-    const std::scoped_lock lock(mutex_);
+    const std::unique_lock lock = enter();
     to_acknowledge_ = taken_.front();
     boost::asio::post(hub_->io(), [this] {
       const std::scoped_lock held(mutex_);
@@ -115,7 +123,7 @@ class ShardSubscription final : public Subscription {
   }
 
   void flush() override {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = enter();
     if (to_acknowledge_ <= acknowledged_) return;
     // The answer is behind whatever the node has already sent, so that must be let in.
     flushing_ = true;
@@ -146,6 +154,11 @@ class ShardSubscription final : public Subscription {
     }
     fingerprint_ = XXH3_64bits(identity.data(), identity.size());
     taken_.resize(lanes_.size());
+  }
+
+  [[nodiscard]] std::unique_lock<std::mutex> enter() const {
+    hub_->require_home();
+    return std::unique_lock(mutex_);
   }
 
   // These run on the user's thread, with the lock held.

@@ -35,7 +35,9 @@ TEST(CommandTimer, StaleAndRepeatedCommandsDoNotFeedIt) {
 
 TEST(CommandTimer, AWallClockThatStepsBackBuysNoTime) {
   CommandTimer timer(brakes, 0s);
-  EXPECT_TRUE(timer.feed(Tag{10ms}, -1s, 15ms));
+  EXPECT_FALSE(timer.feed(Tag{1h}, -1s, 10ms));
+  EXPECT_EQ(timer.due(), 50ms);
+  EXPECT_TRUE(timer.feed(Tag{10ms}, -40ms, 15ms));
   EXPECT_EQ(timer.due(), 65ms);
 }
 

@@ -35,7 +35,7 @@ class Drives {
       drive.has_run = drive.has_run || fresh;
       drive.force_permille = fresh ? command->as<Brake>().force_permille : full_force;
     };
-    watchdog_.supervise(command->tag, client_.now() - command->tag.time, act, position);
+    watchdog_.supervise(command->tag, client_.age(command->tag), act, position);
   }
 
   [[nodiscard]] std::uint64_t fresh() const { return fresh_; }

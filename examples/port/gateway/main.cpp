@@ -32,7 +32,8 @@ nlohmann::ordered_json run(const Orders& orders) {
   };
   auto driving = until_the_end([&] { drives.obey_next(); });
   until_the_end([&] {
-    std::this_thread::sleep_until(client.origin() + uplink.send_due(client.now()));
+    const tw::Time wake = uplink.send_due(client.now());
+    std::this_thread::sleep_for(wake - client.now());
   }).get();
   driving.get();
 

@@ -1,0 +1,70 @@
+#include "client/federation_clock.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Two clocks drift apart by one part in this many at most, which is NTP's own limit.
+constexpr int drift_one_in = 2'000;
+/// As much as the nodes' own clocks may differ by default.
+constexpr Duration tolerance = 5ms;
+/// Programs make tags of `now`, so it stands still through a correction up to this size, and does not fall.
+constexpr Duration longest_standstill = 1s;
+
+}  // namespace
+
+FederationClock::Bounds FederationClock::Bounds::at(Duration boot) const {
+  const Duration drift = abs(boot - as_of) / drift_one_in;
+  return {least - drift, most + drift, boot};
+}
+
+bool FederationClock::Reading::is_wrong() const {
+  return host < earliest - tolerance || host > latest + tolerance;
+}
+
+void FederationClock::take(const ClockSample& sample) {
+  Bounds told = Bounds{sample.told - sample.doubt - sample.heard, sample.told + sample.doubt - sample.asked,
+                       sample.asked}
+                    .at(sample.heard);
+  const std::scoped_lock lock(mutex_);
+  const Bounds known = bounds_.value_or(told).at(sample.heard);
+  // If they cannot both be true, the federation's clock has been set.
+  if (known.least <= told.most && told.least <= known.most) {
+    told.least = std::max(told.least, known.least);
+    told.most = std::min(told.most, known.most);
+  }
+  bounds_ = told;
+}
+
+FederationClock::Reading FederationClock::read() const {
+  // The thread may be interrupted between any two readings.
+  const Duration before = host_.boot();
+  const Time host = host_.wall();
+  const Duration after = host_.boot();
+  const Bounds bounds = bounds_.value().at(after);
+  return {host, before + bounds.least, after + bounds.most};
+}
+
+Time FederationClock::latest() const {
+  const std::scoped_lock lock(mutex_);
+  const Duration boot = host_.boot();
+  return boot + bounds_.value().at(boot).most;
+}
+
+Time FederationClock::now() {
+  const std::scoped_lock lock(mutex_);
+  const Reading reading = read();
+  // Of the times that it may be, only the latest makes no command look younger than it is.
+  const Time now = reading.is_wrong() ? reading.latest : reading.host;
+  return given_ = now <= given_ && given_ - now < longest_standstill ? given_ + 1ns : now;
+}
+
+ClockCheck FederationClock::check() const {
+  const std::scoped_lock lock(mutex_);
+  const Reading reading = read();
+  const Duration doubt = (reading.latest - reading.earliest) / 2;
+  return {.ahead = reading.host - (reading.earliest + doubt), .doubt = doubt, .wrong = reading.is_wrong()};
+}
+
+}  // namespace tw::client

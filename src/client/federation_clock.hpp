@@ -1,0 +1,70 @@
+#pragma once
+
+// A node reads its clock between a request and its answer. That bounds the federation's time from both sides,
+// however the delay is divided between the two ways. The boot clock carries the bounds forward, so a step of
+// this host's wall clock shows at once.
+
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "os/system_clock.hpp"
+#include "tagwarden/client.hpp"
+
+namespace tw::client {
+
+/// It never steps, and counts time spent suspended.
+inline Duration boot_time() { return os::read_clock(CLOCK_BOOTTIME); }
+
+struct ClockSample {
+  Duration asked{};  // These two are boot times.
+  Duration heard{};
+  Time told{};
+  Duration doubt{};  // The node's own, either way.
+};
+
+/// What a client knows of the federation's time. Any thread may call it, once it has had a sample.
+class FederationClock {
+ public:
+  struct Host {
+    std::function<Time()> wall;  // From the origin.
+    std::function<Duration()> boot = boot_time;
+  };
+
+  explicit FederationClock(Host host) : host_(std::move(host)) {}
+
+  void take(const ClockSample& sample);
+
+  /// The latest that it can be.
+  [[nodiscard]] Time latest() const;
+  /// The host's clock, unless that is wrong.
+  Time now();
+  [[nodiscard]] ClockCheck check() const;
+
+ private:
+  /// On the federation's time less the boot time.
+  struct Bounds {
+    Duration least{};
+    Duration most{};
+    Duration as_of{};
+
+    [[nodiscard]] Bounds at(Duration boot) const;
+  };
+
+  struct Reading {
+    Time host{};
+    Time earliest{};
+    Time latest{};
+
+    [[nodiscard]] bool is_wrong() const;
+  };
+
+  [[nodiscard]] Reading read() const;
+
+  Host host_;
+  mutable std::mutex mutex_;
+  std::optional<Bounds> bounds_;
+  Time given_ = Time::min();
+};
+
+}  // namespace tw::client

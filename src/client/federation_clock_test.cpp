@@ -1,0 +1,82 @@
+#include "client/federation_clock.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Clocks : public testing::Test {
+ protected:
+  [[nodiscard]] Time truth() const { return boot_ + federation_ahead_of_boot_; }
+
+  void ping(Duration there, Duration back) {
+    const Duration asked = std::exchange(boot_, boot_ + there);
+    const Time told = truth();
+    clock_.take({asked, boot_ += back, told});
+  }
+
+  Duration boot_ = 1h;
+  Duration federation_ahead_of_boot_ = 5h;
+  Duration host_ahead_{};
+  FederationClock clock_{
+      {.wall = [this] { return truth() + host_ahead_; }, .boot = [this] { return boot_; }}};
+};
+
+TEST_F(Clocks, AHostThatIsRightIsBelieved) {
+  ping(20ms, 10ms);
+  EXPECT_EQ(clock_.now(), truth());
+  EXPECT_FALSE(clock_.check().wrong);
+}
+
+TEST_F(Clocks, ADelayOnTheWayBackHidesNoAge) {
+  host_ahead_ = -3s;
+  ping(1ms, 3s);
+  EXPECT_GE(clock_.latest(), truth());
+  EXPECT_LT(clock_.latest(), truth() + 3ms);
+  host_ahead_ = -60s;
+  EXPECT_EQ(clock_.now(), clock_.latest());
+}
+
+TEST_F(Clocks, AStepOfTheHostShowsWithoutAnotherSample) {
+  ping(1ms, 1ms);
+  for (const Duration step : {Duration{-60s}, Duration{10ms}, Duration{1h}}) {
+    host_ahead_ = step;
+    EXPECT_TRUE(clock_.check().wrong);
+    EXPECT_LE(abs(clock_.check().ahead - step), clock_.check().doubt);
+    EXPECT_LT(abs(clock_.now() - truth()), 2ms);
+  }
+}
+
+TEST_F(Clocks, AStepOfTheFederationIsFollowed) {
+  ping(1ms, 1ms);
+  for (const Duration step : {1h, -2h}) {
+    federation_ahead_of_boot_ += step;
+    ping(1ms, 1ms);
+    EXPECT_GE(clock_.latest(), truth());
+    EXPECT_LT(clock_.latest(), truth() + 2ms);
+    EXPECT_EQ(clock_.now(), truth());
+  }
+}
+
+TEST_F(Clocks, ThroughDriftAndJitterTheBoundHoldsAndTagsRise) {
+  std::mt19937 random(1);
+  host_ahead_ = -60s;
+  Time last = Time::min();
+  for (int round = 0; round < 10'000; ++round) {
+    ping(random() % 50 * 1ms, random() % 3000 * 1ms);
+    const Time first = clock_.now();
+    ASSERT_GT(first, last);
+    boot_ += 250ms;
+    federation_ahead_of_boot_ += 100us;
+    ASSERT_GE(clock_.latest(), truth());
+    ASSERT_LT(clock_.latest(), truth() + 52ms);
+    ASSERT_GT(last = clock_.now(), first);
+  }
+}
+
+}  // namespace
+}  // namespace tw::client

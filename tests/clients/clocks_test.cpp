@@ -1,0 +1,88 @@
+// A client whose clock is not the federation's.
+
+#include <dlfcn.h>
+
+#include "clients/fixture.hpp"
+
+namespace {
+std::atomic<std::time_t> seconds_ahead = 0;
+}
+
+/// Stands in for the C library's in this program, and not in the nodes.
+extern "C" [[gnu::visibility("default")]] int clock_gettime(clockid_t clock,
+                                                            timespec* time) noexcept {  // NOLINT
+  static const auto real =
+      reinterpret_cast<int (*)(clockid_t, timespec*)>(::dlsym(RTLD_NEXT, "clock_gettime"));
+  const int result = real(clock, time);
+  if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec += seconds_ahead;
+  return result;
+}
+
+namespace tw::test {
+namespace {
+
+class WrongClock : public BooksTest {
+ protected:
+  ~WrongClock() override { set_clock(0s); }
+
+  static void set_clock(std::chrono::seconds ahead) { seconds_ahead = ahead.count(); }
+
+  /// Whether the fail-safe takes a command that has waited that long.
+  static bool is_fresh(Client& client, Subscription& commands, Duration wait, Duration deadline) {
+    charge(*client.publisher(), 1, 1);
+    const Tag tag = commands.next(long_enough).value().tag;
+    std::this_thread::sleep_for(wait);
+    Watchdog watchdog(std::vector(2, CommandSchedule{1h, deadline}), [](std::size_t) {});
+    const bool fresh = watchdog.feed(tag, client.age(tag));
+    EXPECT_EQ(watchdog.feed(tag, client.now() - tag.time, 1), fresh);
+    return fresh;
+  }
+
+  static void expect_right_verdicts(Client& client, Subscription& commands) {
+    EXPECT_FALSE(is_fresh(client, commands, 100ms, 40ms));
+    EXPECT_TRUE(is_fresh(client, commands, 0ms, 10min));
+  }
+};
+
+TEST_F(WrongClock, MakesNoOldCommandFreshAndNoFreshOneStale) {
+  launch(1);
+  for (const std::chrono::seconds ahead : {-60s, 3600s}) {
+    set_clock(ahead);
+    std::atomic<bool> told = false;
+    const auto hear = [&](const std::string& trouble) {
+      if (trouble.find(ahead < 0s ? "behind the federation's" : "ahead of the federation's") !=
+          std::string::npos)
+        told = true;
+    };
+    Client client(addresses_, {.timeout = long_enough, .on_trouble = hear});
+    expect_right_verdicts(client, *client.subscribe_raw({.ports = {"ledger"}}));
+    EXPECT_TRUE(told);
+  }
+}
+
+TEST_F(WrongClock, MayStepWhileTheClientRuns) {
+  launch(1);
+  Client client = connect();
+  const auto commands = client.subscribe_raw({.ports = {"ledger"}});
+  for (const std::chrono::seconds ahead : {0s, -60s, 3600s, 0s}) {
+    set_clock(ahead);
+    const ClockCheck check = client.clock();
+    EXPECT_EQ(check.wrong, ahead != 0s);
+    EXPECT_LE(abs(check.ahead - ahead), check.doubt + 5ms);
+    expect_right_verdicts(client, *commands);
+  }
+}
+
+TEST_F(WrongClock, ABusySubscriberFollowsTheNodes) {
+  create(1, R"(ingress.gate = {}
+               federate.clerk = { type = "Clerk", maxwait = "0s" }
+               connect = [{ from = "gate", to = "clerk" }])");
+  start({"node", "books.toml", "--cluster=cluster.toml", "--name=node0", "--fault=at=1s,node=0,skew=60s"});
+  Client client(addresses_, {.timeout = long_enough, .patience = 1h});
+  const auto ticks = client.subscribe_raw({.ports = {"clerk.ticks"}});
+  await("the step", [&] { return client.clock().ahead < -59s; });
+  EXPECT_GT(client.now(), 60s);
+}
+
+}  // namespace
+}  // namespace tw::test
