@@ -137,11 +137,9 @@ void BrokerLink::set_callbacks() {
       });
   mosquitto_publish_v5_callback_set(client_.get(), [](mosquitto*, void* link, int number, int reason, Given) {
     called(link, [&](BrokerLink& self) {
-      if (reason == MQTT_RC_PACKET_TOO_LARGE) {
-        self.oversized_.insert(number);
-      } else {
-        expect_accepted(reason, "a message");
-      }
+      const bool too_large = reason == MQTT_RC_PACKET_TOO_LARGE;
+      if (!too_large) expect_accepted(reason, "a message");
+      self.answers_[number] = too_large;
       --self.unsettled_;
     });
   });

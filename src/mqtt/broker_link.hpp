@@ -9,7 +9,6 @@
 #include <exception>
 #include <functional>
 #include <memory>
-#include <set>
 #include <stop_token>
 #include <unordered_map>
 #include <vector>
@@ -59,8 +58,9 @@ class BrokerLink {
   /// It leaves with the next exchange. Returns its number, or nothing if it is over the broker's stated
   /// limit.
   std::optional<int> publish(const Publication& publication);
-  /// The numbers of those that the broker has refused for their size, since the last call.
-  std::set<int> take_oversized() { return std::exchange(oversized_, {}); }
+  /// The publications that have been settled since the last call, and whether each was refused for its size.
+  /// It may be called after a BrokerLost.
+  std::unordered_map<int, bool> take_answers() { return std::exchange(answers_, {}); }
   /// Whether every publication has been written, and confirmed if it asked for that.
   [[nodiscard]] bool settled() const;
 
@@ -94,7 +94,7 @@ class BrokerLink {
   std::unordered_map<std::string, std::uint32_t> subscription_of_;  // By topic.
   std::string filter_;
   std::uint32_t most_packet_bytes_ = 268'435'455;  // MQTT's own limit.
-  std::set<int> oversized_;
+  std::unordered_map<int, bool> answers_;
   std::size_t unsettled_ = 0;
   std::size_t callbacks_ = 0;
   std::size_t burst_bytes_ = 0;

@@ -25,14 +25,39 @@ class Outbound final : public Leg {
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
+    while (true) {
+      try {
+        return run_once(stop, ready);
+      } catch (const BrokerLost&) {
+        // Mosquitto may hang up after it has refused a message. That is no outage.
+        if (!std::exchange(just_refused_, false)) throw;
+      }
+    }
+  }
+
+ private:
+  enum class Fate : std::uint8_t { open, oversized, done };
+
+  struct Event {
+    Received message;
+    BrokerLink::Publication publication;
+    Fate fate = Fate::open;
+    std::optional<int> number;  // On the link.
+  };
+
+  void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
     BrokerLink link(shared_.broker, client_id_);
     // Commands that were under way when a connection broke may have got through.
     if (commands()) burst_.clear();
     ready();
+    // If one of these broke the last connection, its answer must not drown in those after it.
+    for (Event& event : burst_) send(link, {&event, 1});
     while (!stop.stop_requested()) {
       if (burst_.empty()) gather();
-      for (const Event* event : send_burst(link)) {
-        if (!pass_over(*event, link, stop)) return subscription_->flush();
+      send(link, burst_);
+      for (Event& event : burst_) {
+        if (event.fate == Fate::oversized && !pass_over(event, link, stop)) return subscription_->flush();
+        event.fate = Fate::done;
       }
       if (!commands() && !burst_.empty()) subscription_->acknowledge();
       burst_.clear();
@@ -40,32 +65,40 @@ class Outbound final : public Leg {
     subscription_->flush();
   }
 
- private:
-  struct Event {
-    Received message;
-    BrokerLink::Publication publication;
-    std::optional<int> number;  // On the link.
-  };
+  /// One from the future shows that a clock has just stepped, so its age is not known.
+  [[nodiscard]] bool is_stale(Tag tag) const { return commands() && abs(client_.age(tag)) > route_.deadline; }
 
-  [[nodiscard]] bool is_stale(Tag tag) const { return commands() && client_.age(tag) > route_.deadline; }
-
-  /// Returns those that are too large for the broker.
-  std::vector<const Event*> send_burst(BrokerLink& link) {
-    shared_.counts.stale += std::erase_if(burst_, [&](Event& event) {
+  void send(BrokerLink& link, std::span<Event> events) {
+    for (Event& event : events) {
+      if (event.fate != Fate::open) continue;
       // Judged last of all, since making the burst's payloads takes time.
-      if (is_stale(event.message.tag)) return true;
-      event.number = link.publish(event.publication);
-      return false;
-    });
-    link.exchange({});
-    while (!link.settled()) link.exchange(100ms);
-    const std::set<int> refused = link.take_oversized();
-    std::vector<const Event*> oversized;
-    for (const Event& event : burst_) {
-      if (!event.number || refused.contains(*event.number)) oversized.push_back(&event);
+      if (is_stale(event.message.tag)) {
+        ++shared_.counts.stale;
+        event.fate = Fate::done;
+      } else if (event.number = link.publish(event.publication); !event.number) {
+        event.fate = Fate::oversized;
+      }
     }
-    shared_.counts.sent += burst_.size() - oversized.size();
-    return oversized;
+    try {
+      link.exchange({});
+      while (!link.settled()) link.exchange(100ms);
+    } catch (const BrokerLost&) {
+      take_answers(link, events);
+      throw;
+    }
+    take_answers(link, events);
+  }
+
+  void take_answers(BrokerLink& link, std::span<Event> events) {
+    const std::unordered_map<int, bool> answers = link.take_answers();
+    for (Event& event : events) {
+      const auto answer = event.number ? answers.find(*event.number) : answers.end();
+      event.number.reset();
+      if (answer == answers.end()) continue;
+      just_refused_ = answer->second;
+      event.fate = just_refused_ ? Fate::oversized : Fate::done;
+      if (!just_refused_) ++shared_.counts.sent;
+    }
   }
 
   /// It would be refused for ever, and hold up all the others. Returns false if it was stopped first.
@@ -151,6 +184,7 @@ class Outbound final : public Leg {
   std::unique_ptr<Subscription> subscription_;
   Time subscribed_at_ = Time::min();
   std::uint64_t oversized_commands_ = 0;
+  bool just_refused_ = false;
   std::vector<std::string> topics_;  // By source.
   std::vector<Event> burst_;         // Read, and not yet known to be at the broker.
 };

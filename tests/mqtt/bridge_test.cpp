@@ -20,6 +20,13 @@ std::string reading(Time tag, std::int64_t value) {
   return json{{"tag", fmt::format("{}ns", tag.count())}, {"value", {{"amount", value}}}}.dump();
 }
 
+/// The lines of mosquitto.conf that the manual advises, without the folder.
+std::string advised_settings() {
+  const std::string page = read_text(MQTT_PAGE);
+  const std::size_t from = page.find("persistence true");
+  return "allow_anonymous true\n" + page.substr(from, page.find('`', from) - from);
+}
+
 std::string amount(std::int64_t value) { return json{{"amount", value}}.dump(); }
 
 std::vector<std::int64_t> amounts(const std::vector<Device::Heard>& heard) {
@@ -224,6 +231,22 @@ TEST_F(Bridge, ReportsAGapThoughItHadSavedNothingYet) {
   EXPECT_EQ(counts_at_exit(bridge)["gaps"], 1);
 }
 
+TEST_F(Bridge, TheAdvisedSettingsOutliveAKilledBroker) {
+  launch(1);
+  start_broker(advised_settings());
+  counts_at_exit(start_bridge(gate_in));
+  Device device(port_, "none");
+  for (int value = 1; value <= 100; ++value) device.publish("gates/north/charge", amount(value));
+  // Mosquitto saves just after it confirms. It has done so once it answers somebody else.
+  const Device other(port_, "none");
+  broker_.terminate();
+  start_broker(advised_settings());
+  Program& bridge = start_bridge(gate_in);
+  Device(port_, "none").publish("gates/north/charge", amount(101));
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 101);
+  EXPECT_EQ(counts_at_exit(bridge)["gaps"], 0);
+}
+
 TEST_F(Bridge, ATagFarAheadCostsNoOtherReading) {
   launch(1);
   start_broker();
@@ -244,12 +267,13 @@ TEST_F(Bridge, ATagFarAheadCostsNoOtherReading) {
 TEST_F(Bridge, GoesByTheNodesClockAndNotByItsOwn) {
   create(1);
   start({"node", "books.toml", "--cluster=cluster.toml", "--name=node0", "--fault=at=0s,node=0,skew=48h"});
+  await("the node's clock", [&] { return connect().now() > 47h; });
   start_broker();
   Device device(port_, "brake");
   Program& bridge = start_bridge(std::string{meter_in} +
                                  "[[out]]\ntopic = 'brake'\nport = 'metered'\ndeadline = '30min'\n");
   device.publish("meter", reading(47h, 1));
-  device.publish("meter", reading(48h, 2));
+  device.publish("meter", reading(connect().now(), 2));
   await("the acknowledgements", [&] { return in_broker_log("Received PUBACK from quay-in") == 2; });
   ASSERT_THAT(bridge.err(), Not(HasSubstr("dropped")));
   EXPECT_THAT(amounts(device.listen(1)), ElementsAre(2));
@@ -342,7 +366,7 @@ TEST_F(Bridge, AcknowledgesNothingForAPortWhoseProgressIsFarAhead) {
     options.insert(options.begin(), {"change", "books.toml"});
     Program& change = command(options);
     ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
-    run_all();
+    run_node(0);
   };
   launch(1, federation("48h"));
   {
