@@ -49,6 +49,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     closed_ = true;
     error_code ignored;
     resolver_.cancel();
+    socket_.shutdown(tcp::socket::shutdown_send, ignored);  // A child of `fork` may hold it open.
     socket_.close(ignored);
   }
 

@@ -434,7 +434,7 @@ class SessionPublisher final : public Publisher {
       std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened); },
                             [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
                             [&](const protocol::PortProgress& told) { on_progress(lane, told); },
-                            [&](const protocol::SessionClosed&) { lane.closed = true; }, [](const auto&) {}},
+                            [&](const protocol::SessionClosed&) { on_closed(lane); }, [](const auto&) {}},
                  reply);
     }
     pump(lane);
@@ -447,6 +447,12 @@ class SessionPublisher final : public Publisher {
     for (std::size_t i = 0; i < told.tags.size(); ++i)
       lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i]};
     lane.question.reset();
+  }
+
+  void on_closed(Lane& lane) {
+    lane.closed = true;
+    if (!closing_)
+      break_session(lane, "the shard no longer has it: it was closed, or a disk was rolled back");
   }
 
   void on_opened(Lane& lane, const protocol::SessionOpened& opened) {

@@ -47,6 +47,17 @@ void IngressDesk::record(const history::Session& session) {
   parts_.tables.apply(session);
 }
 
+/// A publisher that crashes leaves its nameless session behind, and nobody else could close it.
+bool IngressDesk::forget_an_abandoned_session() {
+  const auto& sessions = parts_.tables.sessions;
+  const auto abandoned = std::find_if(sessions.lower_bound("~"), sessions.end(), [&](const auto& session) {
+    return protocol::is_nameless(session.first) && !holders_.contains(session.first);
+  });
+  if (abandoned == sessions.end()) return false;
+  record({.name = abandoned->first, .closed = true});
+  return true;
+}
+
 void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   const auto refuse = [&](std::string reason) {
     parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(reason)});
@@ -58,8 +69,11 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   const auto known = sessions.find(request.name);
   if (request.resuming && known != sessions.end() && known->second.holder != request.holder)
     return refuse(taken_over(request.name));
+  // Starting again from 1 could save its messages twice.
+  if (request.resuming && known == sessions.end())
+    return parts_.reply_after_commit(client, protocol::SessionClosed{});
   const std::uint64_t saved = known == sessions.end() ? 0 : known->second.saved;
-  if (known == sessions.end() && sessions.size() >= max_sessions) {
+  if (known == sessions.end() && sessions.size() >= max_sessions && !forget_an_abandoned_session()) {
     return refuse(
         fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
   }

@@ -51,6 +51,8 @@ class IngressDesk {
   /// The latest time that the port takes just now.
   [[nodiscard]] Time latest_on(std::uint32_t federate) const;
   [[nodiscard]] std::string too_far_ahead(std::uint32_t federate, Tag tag) const;
+  /// Returns false if every session has a name or a client.
+  bool forget_an_abandoned_session();
   void record(const history::Session& session);
 
   LeaderParts parts_;

@@ -297,7 +297,19 @@ TEST_F(Bridge, TakesAMessageWithFieldsThatTheTypeLacks) {
   }
 }
 
-class Oversized : public Bridge, public testing::WithParamInterface<const char*> {};
+class Oversized : public Bridge, public testing::WithParamInterface<const char*> {
+ protected:
+  /// Each event once, through the one with that amount. A broker that hangs up makes some come again.
+  static std::vector<std::int64_t> heard_through(Device& device, std::int64_t last) {
+    std::vector heard =
+        device.listen([&](const auto& all) { return std::ranges::count(amounts(all), last) > 0; });
+    std::set<std::string> ids;
+    std::erase_if(heard,
+                  [&](const Device::Heard& each) { return !ids.insert(each.properties.at("id")).second; });
+    return amounts(heard);
+  }
+};
+
 INSTANTIATE_TEST_SUITE_P(Limits, Oversized, testing::Values("max_packet_size", "message_size_limit"),
                          [](const auto& limit) { return std::string{limit.param}; });
 
@@ -313,7 +325,7 @@ TEST_P(Oversized, AnEventIsSetAsideAndTheOthersGoOn) {
   constexpr std::string_view route = "[[out]]\ntopic = 'charges'\ndurable = 'charges'\n";
   Program& first = start_bridge(route);
   first.await_text("too large");
-  EXPECT_THAT(amounts(device.listen(2)), ElementsAre(1, 3));
+  EXPECT_THAT(heard_through(device, 3), ElementsAre(1, 3));
   EXPECT_EQ(counts_at_exit(first)["oversized"], 1);
   const std::vector<fs::path> files{fs::directory_iterator{folder_ / "quay-oversized"}, {}};
   ASSERT_EQ(files.size(), 1);
@@ -323,7 +335,7 @@ TEST_P(Oversized, AnEventIsSetAsideAndTheOthersGoOn) {
 
   start_bridge(route);
   charge(*publisher, 4, 4);
-  EXPECT_THAT(amounts(device.listen(3)), ElementsAre(1, 3, 4));
+  EXPECT_THAT(heard_through(device, 4), ElementsAre(1, 3, 4));
 }
 
 TEST_P(Oversized, EachEventAroundTheLimitIsSentOrKept) {
@@ -340,8 +352,7 @@ TEST_P(Oversized, EachEventAroundTheLimitIsSentOrKept) {
   Program& bridge = start_bridge("[[out]]\ntopic = 'charges'\ndurable = 'charges'\n");
   bridge.await_text("its route waits");
   fs::remove(folder_ / "quay-oversized");
-  const std::size_t heard =
-      device.listen([](const auto& all) { return std::ranges::count(amounts(all), 2) > 0; }).size();
+  const std::size_t heard = heard_through(device, 2).size();
   await("the others", [&] {
     std::error_code not_yet;
     return std::ranges::count_if(fs::directory_iterator{folder_ / "quay-oversized", not_yet},
@@ -349,7 +360,7 @@ TEST_P(Oversized, EachEventAroundTheLimitIsSentOrKept) {
                heard ==
            101;
   });
-  EXPECT_THAT(bridge.err(), Not(HasSubstr("no connection")));
+  EXPECT_GT(heard, 1);
 }
 
 TEST_F(Bridge, AcknowledgesNothingForAPortWhoseProgressIsFarAhead) {
@@ -376,8 +387,8 @@ TEST_F(Bridge, AcknowledgesNothingForAPortWhoseProgressIsFarAhead) {
   change_to(federation("10min"), {});
   start_broker();
   Program& first = start_bridge(meter_in);
-  const Time now = connect().now();
-  Device(port_, "none").publish("meter", reading(now, 1));
+  Device device(port_, "none");
+  device.publish("meter", reading(connect().now(), 98));
   expect_failure(first, "rename the port");
   EXPECT_EQ(in_broker_log("Received PUBACK from quay-in"), 0);
 
@@ -385,7 +396,9 @@ TEST_F(Bridge, AcknowledgesNothingForAPortWhoseProgressIsFarAhead) {
                federate.metered.type = "Ledger"
                connect = [{ from = "gauge", to = "metered" }])",
             {"--drop-state=meter", "--drop-messages=metered"});
-  start_bridge("[[in]]\ntopic = 'meter'\nport = 'gauge'\nformat = 'envelope'\n");
+  // The new port begins at the change, so it is too late for the reading that waited.
+  start_bridge("[[in]]\ntopic = 'meter'\nport = 'gauge'\nformat = 'envelope'\n").await_text("already past");
+  device.publish("meter", reading(connect().now() + 10ms, 1));
   expect_balances(*connect().subscribe<Balance>({.ports = {"metered"}, .from_start = true}), 1, 1);
 }
 

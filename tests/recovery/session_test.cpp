@@ -1,4 +1,5 @@
 #include "recovery/relay.hpp"
+#include "shard/ingress_desk.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -19,6 +20,29 @@ TEST(Session, APublisherThatWasReplacedCannotComeBackEvenAfterAFailover) {
   relay.run_for(200ms);
   EXPECT_FALSE(opens(1, true));
   EXPECT_TRUE(opens(2, true));
+}
+
+TEST(Session, ThoseThatCrashedPublishersLeftBehindMakeRoomForNewOnes) {
+  Relay relay{1};
+  relay.run_until(100ms);
+  const ShardId shard = relay.find("adder").shard;
+  const auto name = [](std::size_t number) { return fmt::format("~{:032x}", number); };
+  const auto connect = [&] {
+    return relay.connect(shard, relay.leader_of(shard).value(), [](const auto&) {});
+  };
+  relay.request(connect(), protocol::OpenSession{name(0)});
+  const auto crashing = connect();
+  for (std::size_t number = 1; number < shard::IngressDesk::max_sessions; ++number)
+    relay.request(crashing, protocol::OpenSession{name(number)});
+  relay.run_for(1s);
+
+  const auto opens = [&](const std::string& session, bool resuming) {
+    const auto reply = relay.ask(shard, protocol::OpenSession{session, 0, resuming});
+    return std::holds_alternative<protocol::SessionOpened>(reply.value());
+  };
+  EXPECT_TRUE(opens("gate", false));
+  EXPECT_TRUE(opens(name(0), true));
+  EXPECT_FALSE(opens(name(1), true));
 }
 
 TEST(DurableSubscriber, ALeaderThatCannotCommitDoesNotSayWhereItResumes) {
