@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/load.hpp"
+#include "folder/directory_turn.hpp"
 #include "module/load.hpp"
 #include "storage/file_shelf.hpp"
 
@@ -63,8 +64,12 @@ Carried carry_exports(const Plan& before, std::vector<Export>& exports, const co
                                after.plan.shards.size()));
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
+  const bool running =
+      std::ranges::any_of(copies, [](const SavedShard& copy) { return copy.tables.stop == no_stop_yet; });
   Carried carried = carry(before, std::move(copies), after.plan, after.catalog, options.drops,
                           *storage::open_shelf(fs::temp_directory_path()));
+  carried.review.running = running;
+  carried.review.stop = std::max(carried.review.stop, Tag{});
   carried.review.generation = exports.front().identity.generation + (carried.review.edits.empty() ? 0 : 1);
   return carried;
 }
@@ -104,7 +109,8 @@ void install_all(const fs::path& data, const Progress& progress) {
   discard(pack);
 }
 
-std::vector<Export> read_folders(const std::vector<folder::DataFolder>& folders, const OldCode& code) {
+std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders, const OldCode& code,
+                                 bool running) {
   const std::size_t threads = std::min<std::size_t>(folders.size(), std::thread::hardware_concurrency());
   std::vector<Export> exports(folders.size());
   std::vector<std::future<void>> readers;
@@ -112,7 +118,7 @@ std::vector<Export> read_folders(const std::vector<folder::DataFolder>& folders,
   for (std::size_t first = 0; first < threads; ++first) {
     readers.push_back(std::async(std::launch::async, [&, first] {
       for (std::size_t next = first; next < folders.size(); next += threads)
-        exports[next] = read_folder(folders[next], code);
+        exports[next] = read_folder(folders[next], code, running);
     }));
   }
   for (std::future<void>& reader : readers) reader.get();
@@ -121,24 +127,30 @@ std::vector<Export> read_folders(const std::vector<folder::DataFolder>& folders,
 
 /// Returns whether it froze the folders and wrote the pack.
 bool prepare_in_place(const fs::path& data, const Options& options, Review& review) {
-  std::vector<folder::DataFolder> folders;
-  for (const folder::FolderView& view : folder::find_folders({data})) {
+  const std::vector<folder::FolderView> folders = folder::find_folders({data});
+  std::vector<folder::DataFolder> held;
+  bool running = false;
+  for (const folder::FolderView& view : folders) {
     if (view.path() != data / view.node_name())
       throw Error(
           "{} is the folder of {}; --data takes the folder that holds one for each node, under its name",
           view.path().string(), view.node_name());
-    folders.emplace_back(view.path(), folder::Expected{.may_be_frozen = true});
+    if (options.dry_run) {
+      running = running || folder::is_in_use(view.path());
+    } else {
+      held.emplace_back(view.path(), folder::Expected{.may_be_frozen = true});
+    }
   }
   const Plan before = folders.front().load_plan();
   options.progress("planning " + options.federation.string());
   const config::Prepared after = config::prepare(options.federation, new_cluster(options, before.cluster));
   options.progress(fmt::format("reading the folders of {} nodes", folders.size()));
-  std::vector<Export> exports = read_folders(folders, old_code(options, &after.catalog));
+  std::vector<Export> exports = read_folders(folders, old_code(options, &after.catalog), running);
   Carried carried = carry_exports(before, exports, after, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
 
-  for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(folders[node]);
+  for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
   write_pack(data / local_pack, exports, after.plan, carried.seeds);
   return true;
@@ -147,7 +159,8 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
 }  // namespace
 
 Review change_in_place(const fs::path& data, const Options& options) {
-  const storage::Descriptor lock = lock_directory(data);
+  const storage::Descriptor lock =
+      options.dry_run ? storage::Descriptor{-1} : folder::take_turn_in(data, options.progress);
   if (fs::exists(data / local_pack / manifest_file)) {
     if (options.dry_run)
       throw Error("an earlier change in {} was cut short. Run it again without --dry-run", data.string());
@@ -162,7 +175,7 @@ Review change_in_place(const fs::path& data, const Options& options) {
 
 std::size_t cancel(const fs::path& path) {
   if (folder::is_data_folder(path)) return thaw(path) ? 1 : 0;
-  const storage::Descriptor lock = lock_directory(path);
+  const storage::Descriptor lock = folder::take_turn_in(path);
   if (fs::exists(path / local_pack / manifest_file))
     throw Error("the change in {} is past the point of no return. Run `tagwarden change` again to finish it",
                 path.string());
@@ -171,15 +184,18 @@ std::size_t cancel(const fs::path& path) {
 }
 
 void export_folder(const fs::path& path, const fs::path& file, const Options& options) {
-  const storage::Descriptor lock = lock_directory(path);
-  const folder::DataFolder folder{path, {.may_be_frozen = true}};
+  const storage::Descriptor lock =
+      options.dry_run ? storage::Descriptor{-1} : folder::take_turn_in(path, options.progress);
+  std::optional<folder::DataFolder> held;
+  if (!options.dry_run) held.emplace(path, folder::Expected{.may_be_frozen = true});
+  const folder::FolderView folder{path};
   options.progress(fmt::format("reading the {} shards of {}", folder.shard_ids().size(), folder.node_name()));
-  Export saved = read_folder(folder, old_code(options, nullptr));
+  Export saved = read_folder(folder, old_code(options, nullptr), !held && folder::is_in_use(path));
   for (const SavedShard& shard : saved.shards) {
     if (!shard.trouble.empty())
       options.progress(fmt::format("shard {} needs another copy: {}", shard.id, shard.trouble));
   }
-  if (!options.dry_run) saved.folder = freeze(folder);
+  if (held) saved.folder = freeze(*held);
   folder::store(file, saved, export_seed);
 }
 

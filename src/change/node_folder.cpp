@@ -1,7 +1,7 @@
 #include "change/node_folder.hpp"
 
 #include "base/random.hpp"
-#include "storage/directory_lock.hpp"
+#include "folder/directory_turn.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
 
@@ -78,10 +78,6 @@ void require_unmoved(const folder::DataFolder& held, const Manifest& manifest, c
 
 }  // namespace
 
-storage::Descriptor lock_directory(const fs::path& directory) {
-  return storage::lock_directory(directory, "`tagwarden up` or another change");
-}
-
 Frozen freeze(const folder::DataFolder& folder) {
   const fs::path file = folder.path() / folder::frozen_file;
   if (!fs::exists(file)) folder::store(file, random_number(), 0);
@@ -89,7 +85,7 @@ Frozen freeze(const folder::DataFolder& folder) {
 }
 
 bool thaw(const fs::path& folder) {
-  const storage::Descriptor lock = lock_directory(folder);
+  const storage::Descriptor lock = folder::take_turn_in(folder);
   const folder::FolderView view{folder};
   if (!fs::exists(folder / folder::frozen_file)) return false;
   const std::uint32_t generation = view.identity().generation;
@@ -101,16 +97,22 @@ bool thaw(const fs::path& folder) {
   return true;
 }
 
-Export read_folder(const folder::DataFolder& folder, const OldCode& code) {
+Export read_folder(const folder::FolderView& folder, const OldCode& code, bool running) {
   Export saved{folder.identity(), {folder.node_name()}};
   const std::unique_ptr<Shelf> shelf = storage::open_shelf(folder.path());
   for (const ShardSpec& shard : folder.load_node_plan().shards) {
     if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);
-    try {
-      saved.shards.push_back(read_shard(shard, folder.read_log(shard.id), code, *shelf));
-    } catch (const Error& error) {
-      saved.shards.push_back({.id = shard.id, .trouble = error.what()});
-    }
+    const auto read = [&]() -> SavedShard {
+      try {
+        return running ? foresee_shard(shard, folder.read_log(shard.id), *shelf)
+                       : read_shard(shard, folder.read_log(shard.id), code, *shelf);
+      } catch (const Error& error) {
+        return {.id = shard.id, .trouble = error.what()};
+      }
+    };
+    SavedShard& copy = saved.shards.emplace_back(read());
+    // A running node may trim what is being read.
+    for (int tries_left = 3; running && !copy.trouble.empty() && tries_left > 0; --tries_left) copy = read();
   }
   return saved;
 }
@@ -137,7 +139,7 @@ Installed install(const fs::path& pack, const fs::path& folder, const std::strin
         folder.string(), node);
   }
   storage::make_directory(folder);
-  const storage::Descriptor lock = lock_directory(folder);
+  const storage::Descriptor lock = folder::take_turn_in(folder);
   if (!labelled && !stays) return finish(Installed::retired);
   std::optional<folder::DataFolder> held;
   if (labelled) {

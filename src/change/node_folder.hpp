@@ -4,12 +4,8 @@
 // All throw Error.
 
 #include "change/files.hpp"
-#include "storage/descriptor.hpp"
 
 namespace tw::change {
-
-/// Keeps other changes, and `tagwarden up`, out of a directory.
-storage::Descriptor lock_directory(const std::filesystem::path& directory);
 
 /// Keeps the node from starting, until the change is installed or called off.
 Frozen freeze(const folder::DataFolder& folder);
@@ -17,7 +13,7 @@ Frozen freeze(const folder::DataFolder& folder);
 bool thaw(const std::filesystem::path& folder);
 
 /// Changes nothing, and leaves `folder.token` at zero.
-Export read_folder(const folder::DataFolder& folder, const OldCode& code);
+Export read_folder(const folder::FolderView& folder, const OldCode& code, bool running = false);
 
 enum class Installed : std::uint8_t { now, already, retired };
 

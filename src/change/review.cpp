@@ -59,11 +59,13 @@ std::string to_text(const Review& review) {
   const Kept& kept = review.kept;
   return text +
          fmt::format(
-             "kept from the stop at {}:\n  {} states, {} of them migrated; {} scheduled actions; {} in "
+             "kept {}:\n  {} states, {} of them migrated; {} scheduled actions; {} in "
              "quarantine\n"
              "  {} messages for federates, {} for durable subscribers and {} for sinks; {} client sessions\n",
-             tw::to_text(review.stop), kept.states, kept.migrated, kept.actions, kept.quarantined,
-             kept.queued_messages, kept.subscriber_messages, kept.sink_messages, kept.sessions);
+             review.running ? "from the last snapshots, since it is running"
+                            : "from the stop at " + tw::to_text(review.stop),
+             kept.states, kept.migrated, kept.actions, kept.quarantined, kept.queued_messages,
+             kept.subscriber_messages, kept.sink_messages, kept.sessions);
 }
 
 nlohmann::ordered_json to_json(const Review& review) {
@@ -83,7 +85,8 @@ nlohmann::ordered_json to_json(const Review& review) {
   return {{"refused", review.refused()},
           {"made", review.made},
           {"generation", review.generation},
-          {"stop", tag_json(review.stop)},
+          {"running", review.running},
+          {"stop", review.running ? Json{} : Json(tag_json(review.stop))},
           {"edits", std::move(edits)},
           {"losses", std::move(losses)},
           {"unclean", review.unclean},

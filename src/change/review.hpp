@@ -48,6 +48,7 @@ struct Review {
   std::vector<std::string> obstacles;  // Whatever else forbids the change.
   Kept kept;
   bool made = false;
+  bool running = false;  // A dry run found the nodes at work, so there is no stop.
 
   [[nodiscard]] bool refused() const;
 };

@@ -77,9 +77,8 @@ void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& r
   std::erase_if(saved.unreadable, [](const Unreadable& each) { return each.reason.empty(); });
 }
 
-void read_federates(const ShardSpec& spec, storage::LogReader& log, const OldCode& code, Shelf& shelf,
+void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round, Shelf& shelf,
                     SavedShard& saved) {
-  const shard::Round round = last_round(log);
   const abi::Catalog catalog = stand_ins(spec.types);
   shard::Replayer replayer{spec, catalog, shelf, round};
   replay_to_end(replayer, log);
@@ -99,8 +98,6 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const OldCod
       if (order::goes_on_without(state, channel)) saved.overtakable.push_back(channel);
     }
   }
-  // Without a stop the change is refused anyway.
-  if (!saved.unreadable.empty() && saved.tables.stop) rerun(spec, log, round, code, shelf, saved);
 }
 
 /// Collects what links, durable subscribers and sinks have not confirmed.
@@ -146,17 +143,53 @@ void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& s
   }
 }
 
+/// What has been due for under a second is merely on its way, and a stop would see it handled.
+void drop_work_in_hand(SavedShard& saved, Time now) {
+  const auto in_hand = [now](Tag tag) { return tag.time <= now && tag.time > now - std::chrono::seconds{1}; };
+  const auto drop = [&](auto& events) {
+    std::erase_if(events, [&](const auto& event) { return in_hand(event.tag); });
+  };
+  for (history::Snapshot& federate : saved.federates) {
+    for (history::InputSnapshot& input : federate.inputs) drop(input.queue);
+    drop(federate.actions);
+    if (federate.open_tag && in_hand(federate.open_tag->tag)) federate.open_tag.reset();
+  }
+  std::ranges::for_each(saved.unacknowledged, drop);
+  std::erase_if(saved.owed, [&](const Owed& owed) { return in_hand(owed.message.tag); });
+}
+
 }  // namespace
 
 SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf) {
   if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
   SavedShard saved{spec.id, log.last_term(), log.last()};
   try {
-    read_federates(spec, log, code, shelf, saved);
-    if (saved.tables.stop) read_messages(spec, log, saved);
+    const shard::Round round = last_round(log);
+    read_federates(spec, log, round, shelf, saved);
+    if (!saved.tables.stop) return saved;  // The change is refused anyway.
+    if (!saved.unreadable.empty()) rerun(spec, log, round, code, shelf, saved);
+    read_messages(spec, log, saved);
   } catch (const std::exception& error) {
     return {spec.id, saved.term, saved.last, error.what()};
   }
+  return saved;
+}
+
+SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf) {
+  if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
+  SavedShard saved{spec.id, log.last_term(), log.last()};
+  try {
+    read_federates(spec, log, last_round(log), shelf, saved);
+    read_messages(spec, log, saved);
+    const storage::Entry last = entry_at(log, log.last());
+    ByteView batch = *last.payload;
+    drop_work_in_hand(saved, history::take_header(batch).sealed);
+  } catch (const std::exception& error) {
+    return {.id = spec.id, .trouble = error.what()};
+  }
+  saved.tables.stop = no_stop_yet;
+  saved.unreadable.clear();
+  saved.sent.clear();
   return saved;
 }
 

@@ -17,6 +17,9 @@ namespace tw::change {
 /// The `state_version` of a snapshot whose federate has never run, and so starts from its initial state.
 inline constexpr std::uint32_t never_ran = none;
 
+/// It is before every event, so nothing is short of it.
+inline constexpr Tag no_stop_yet{Time{-1}};
+
 /// A message that another shard may not have.
 struct Sent {
   Index entry = 0;
@@ -57,5 +60,8 @@ struct SavedShard {
 using OldCode = std::function<abi::Catalog()>;
 
 SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf);
+/// For a dry run while the shard is at work: its last snapshots, and the messages that a stop would probably
+/// leave. Its stop is `no_stop_yet`.
+SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf);
 
 }  // namespace tw::change

@@ -113,14 +113,20 @@ void find_repeats_to_come(const Plan& plan, const ShardSpec& spec, Standstill& s
   }
 }
 
-/// A quarantined federate cannot reach a stop, nor can those that wait for it, and a change may be its cure.
+/// A quarantined federate cannot reach a stop, nor can those that wait for it or for a silent client. They go
+/// on waiting after the change, which may be their cure.
 void find_unfinished(const Atlas& atlas, Standstill& still) {
-  std::vector<FederateId> quarantined;
+  std::vector<FederateId> silent;
+  for (FederateId id = 0; id < atlas.size(); ++id) {
+    const history::Snapshot& port = still.snapshot(atlas, id);
+    if (atlas.federate(id).ingress.client_tags && !port.ended && port.floor <= still.stop)
+      silent.push_back(id);
+  }
   for (const SavedShard& shard : still.shards) {
     for (const history::Quarantine& note : shard.tables.quarantined)
-      quarantined.push_back(atlas.plan().shards[shard.id].federates[note.federate].id);
+      silent.push_back(atlas.plan().shards[shard.id].federates[note.federate].id);
   }
-  const std::vector<bool> excused = atlas.descendants(std::move(quarantined));
+  const std::vector<bool> excused = atlas.descendants(std::move(silent));
   for (FederateId id = 0; id < atlas.size(); ++id) {
     const Tag event = next_event(still.snapshot(atlas, id));
     // Steps that were lost under a lease must be made again in the shards that know them for repeats.
@@ -152,9 +158,10 @@ Tag next_event(const history::Snapshot& snapshot) {
 }
 
 Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
-  Standstill still;
+  Standstill still{no_stop_yet};
   choose_copies(atlas.plan(), std::move(copies), still);
-  if (!still.obstacles.empty()) return still;
+  // Shards that are at work were each read at another moment, so their links cannot be compared.
+  if (!still.obstacles.empty() || still.stop == no_stop_yet) return still;
   for (const ShardSpec& shard : atlas.plan().shards) {
     receive_the_rest(atlas.plan(), shard, still);
     find_repeats_to_come(atlas.plan(), shard, still);

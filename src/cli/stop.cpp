@@ -22,17 +22,21 @@ void print(const client::StopResult& result) {
 }
 
 void stop(const StopCommandOptions& options) {
-  client::StopOptions request{
-      .timeout = options.connect.timeout(), .progress = remark, .identity = options.connect.identity()};
+  client::StopOptions request{.timeout = options.connect.timeout(),
+                              .await_exit = true,
+                              .progress = remark,
+                              .identity = options.connect.identity()};
   if (!options.at.empty()) request.at = config::parse_tag_text(options.at);
   const client::StopResult result = client::stop_federation(options.connect.addresses(), request);
   if (request.at && result.tag != *request.at) {
     remark(fmt::format("a shard had passed {}, or another stop chose a later tag", to_text(*request.at)));
   }
+  for (const std::string& node : result.remaining) remark(fmt::format("{} may still be running", node));
   if (options.json) {
     fmt::print("{}\n", json_line(nlohmann::ordered_json{{"result", result.complete ? "stopped" : "suspended"},
                                                         {"tag", tag_json(result.tag)},
-                                                        {"obstacles", result.obstacles}}));
+                                                        {"obstacles", result.obstacles},
+                                                        {"remaining", result.remaining}}));
   } else {
     print(result);
   }
@@ -50,7 +54,8 @@ void add_stop(CLI::App& app) {
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->connect.add_to(command, "10s", "Suspend if no shard comes nearer to the stop for this long");
   command.footer(
-      R"(The nodes that can be reached exit, whether it has stopped or is suspended. Nothing saved is lost.
+      R"(The nodes that can be reached exit, whether it has stopped or is suspended, and it waits for that. Nothing
+saved is lost. If this command is interrupted, the federation goes on by itself within a few seconds.
 To take one node away and leave the rest running, use `drain`.
 
 Example: tagwarden stop --cluster cluster.toml --timeout 30s

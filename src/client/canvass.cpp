@@ -8,7 +8,7 @@
 
 namespace tw::client {
 
-void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
+void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger) {
   if (errands.empty()) return;
   raise_open_file_limit();
   std::vector<std::unique_ptr<Connection>> connections(errands.size());
@@ -16,6 +16,7 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
   std::promise<void> finished;
   const std::future<void> all_finished = finished.get_future();
   std::atomic<Instant> moved_at = steady_now();
+  std::atomic<std::size_t> lingering = 0;
   timeout = std::min<Duration>(timeout, std::chrono::hours{24});
   std::optional<Turnstile> turnstile;
   const auto finish = [&](std::size_t errand) {
@@ -26,12 +27,17 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
 
   const auto start = [&](std::size_t i) {
     const auto on_frame = [&, i](ByteView frame) {
+      if (errands[i].answer) return;
       errands[i].answer = copy_of(frame);
       moved_at = steady_now();
-      finish(i);
+      if (linger == Duration{}) return finish(i);
+      ++lingering;
+      turnstile->finish(i);
     };
     const auto on_closed = [&, i](const std::string& cause) {
       errands[i].failure = cause;
+      errands[i].closed = true;
+      if (errands[i].answer) --lingering;
       finish(i);
     };
     connections[i] = std::make_unique<Connection>(hub.io(), hub.topology().address_of(errands[i].node),
@@ -50,6 +56,8 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout) {
   while (all_finished.wait_until(moved_at.load() + timeout) != std::future_status::ready &&
          steady_now() < moved_at.load() + timeout)
     continue;
+  while (lingering > 0 && steady_now() < moved_at.load() + linger)
+    all_finished.wait_for(std::chrono::milliseconds{10});
   hub.run([&] {
     turnstile.reset();
     connections.clear();

@@ -16,6 +16,7 @@ struct Errand {
 
   std::optional<Bytes> answer;  // The first frame back.
   std::string failure = "no answer";
+  bool closed = false;  // The call failed, or the node hung up.
 };
 
 template <class Message>
@@ -26,8 +27,8 @@ Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& mess
 }
 
 /// Runs the errands side by side, and returns when each is answered or has failed, or when all have begun and
-/// none has been answered for `timeout`.
-void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout);
+/// none has been answered for `timeout`. Nodes that have answered get `linger` more to hang up.
+void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger = {});
 
 /// With more handshakes under way, each could take so long that it was given up and begun again.
 inline constexpr std::size_t most_handshakes = 32;

@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration exit_wait = 2s;
 constexpr Duration exit_wait_per_node = 10ms;
+/// A node leaves a stuck worker or driver behind before this.
+constexpr Duration longest_exit = 20s;
+constexpr Duration holding_interval = 500ms;
 constexpr std::size_t most_requests = 64;
 
 /// Polling slows with the number of shards, so that it stays under 5,000 requests a second.
@@ -64,8 +67,12 @@ class Coordinator {
   /// tag and stand still, with others timing them out, while the last were still being called.
   void begin_if_all_called() {
     if (tally_ || finished_ || !calls_.idle()) return;
-    // The calls show how fast this process is, and a request is much less work than a call.
-    tally_.emplace(shards_.size(), options_.at, 50ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
+    if (options_.at_once) {
+      tally_.emplace(shards_.size(), StopTally::AtOnce{options_.at.value_or(Tag{})});
+    } else {
+      // The calls show how fast this process is, and a request is much less work than a call.
+      tally_.emplace(shards_.size(), options_.at, 50ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
+    }
     begun_at_ = moved_at_ = steady_now();
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
       std::optional<protocol::ShardStatus> status = std::exchange(shards_[shard].greeting, std::nullopt);
@@ -82,8 +89,9 @@ class Coordinator {
       calls_.finish(shard);
       return begin_if_all_called();
     }
-    tally_->connected(shard, status);
     shards_[shard].asked = false;
+    if (finished_) return;
+    tally_->connected(shard, status);
     ask(shard);
   }
 
@@ -93,7 +101,7 @@ class Coordinator {
     if (const auto* refused = std::get_if<protocol::Refused>(&reply))
       shards_[shard].refusal = refused->reason;
     const auto* status = std::get_if<protocol::ShardStatus>(&reply);
-    if (status == nullptr || !tally_) return;
+    if (status == nullptr || !tally_ || finished_) return;
     shards_[shard].refusal.clear();
     tally_->answered(shard, *status);
     if (tally_->complete()) return finish({*tally_->tag(), true});
@@ -114,12 +122,19 @@ class Coordinator {
   void send(ShardId shard) {
     Shard& target = shards_[shard];
     target.queued = false;
-    if (finished_ || target.link->leader() == nullptr) return requests_.finish(shard);
+    if (target.link->leader() == nullptr) return requests_.finish(shard);
     target.asked = true;
-    target.link->send(tally_->ask(shard));
+    target.link->send(finished_ ? StopTally::attendance() : tally_->ask(shard));
+  }
+
+  /// Until the nodes have heard that they are to exit, the shards must not take the stop for abandoned.
+  void hold_shards() {
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
+    alarm_.set(holding_interval);
   }
 
   void poll() {
+    if (finished_) return hold_shards();
     begin_if_all_called();
     const Instant now = steady_now();
     // The time that this process was held up is not the shards' fault.
@@ -166,7 +181,7 @@ class Coordinator {
 
   void finish(protocol::StopOutcome outcome) {
     if (std::exchange(finished_, true)) return;
-    alarm_.cancel();
+    tally_ ? alarm_.set(holding_interval) : alarm_.cancel();
     StopResult result{.complete = outcome.complete, .tag = outcome.tag};
     if (!outcome.complete) {
       result.obstacles = obstacles();
@@ -197,24 +212,50 @@ class Coordinator {
   Alarm alarm_;
 };
 
-StopResult coordinate(Hub& hub, const StopOptions& options) {
-  std::promise<StopResult> promise;
-  std::future<StopResult> future = promise.get_future();
-  std::optional<Coordinator> coordinator;
-  hub.run([&] { coordinator.emplace(hub, options, promise); });
-  StopResult result = future.get();
-  hub.run([&] { coordinator.reset(); });
-  return result;
-}
-
-void tell_nodes_to_exit(Hub& hub, const StopResult& result) {
+/// Returns the nodes that may still be running, each with whether it has heard.
+std::map<NodeId, bool> tell_nodes_to_exit(Hub& hub, const StopResult& result, Duration linger) {
   const protocol::Question exit = protocol::Exit{{result.tag, result.complete}};
   const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
   std::vector<Errand> errands;
   errands.reserve(nodes);
   for (NodeId node = 0; node < nodes; ++node)
     errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
-  canvass(hub, errands, exit_wait + exit_wait_per_node * nodes);
+  canvass(hub, errands, exit_wait + exit_wait_per_node * nodes, linger);
+  std::map<NodeId, bool> remaining;
+  for (const Errand& errand : errands) {
+    if (!errand.closed) remaining[errand.node] = errand.answer.has_value();
+  }
+  return remaining;
+}
+
+/// Nodes that have not heard give the stop up in the end, if they are enough to lead a shard.
+void note_remaining(const Topology& topology, const std::map<NodeId, bool>& remaining, StopResult& result) {
+  for (const auto& [node, heard] : remaining) result.remaining.push_back(topology.nodes[node].name);
+  if (!result.complete) return;
+  const auto has_not_heard = [&](NodeId node) { return remaining.contains(node) && !remaining.at(node); };
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    const std::vector<NodeId>& copies = topology.shards[shard].copies;
+    if (2 * std::ranges::count_if(copies, has_not_heard) <= std::ssize(copies)) continue;
+    result.complete = false;
+    result.obstacles.push_back(fmt::format(
+        "shard {} reached the stop, but may go on, since its nodes did not hear of the exit", shard));
+  }
+}
+
+StopResult coordinate(Hub& hub, const StopOptions& options) {
+  std::promise<StopResult> promise;
+  std::future<StopResult> future = promise.get_future();
+  const auto on_hub_thread = [&hub](Coordinator* ended) { hub.run([&] { delete ended; }); };
+  const std::unique_ptr<Coordinator, decltype(on_hub_thread)> coordinator{
+      hub.run([&] {
+        return new Coordinator{hub, options, promise};
+      }),
+      on_hub_thread};
+  StopResult result = future.get();
+  if (!options.exit_nodes) return result;
+  const auto remaining = tell_nodes_to_exit(hub, result, options.await_exit ? longest_exit : Duration{});
+  if (options.await_exit) hub.run([&] { note_remaining(hub.topology(), remaining, result); });
+  return result;
 }
 
 }  // namespace
@@ -229,9 +270,7 @@ StopResult stop_federation(const std::vector<std::string>& addresses, const Stop
             {.timeout = options.timeout, .on_trouble = options.progress, .identity = options.identity},
             options.give_up);
     hub.require_operator();
-    StopResult result = coordinate(hub, options);
-    if (options.exit_nodes) tell_nodes_to_exit(hub, result);
-    return result;
+    return coordinate(hub, options);
   } catch (const Unavailable&) {
     throw;
   } catch (const ClientError& error) {

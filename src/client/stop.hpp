@@ -14,11 +14,15 @@ namespace tw::client {
 struct StopOptions {
   /// By default, a moment from now. A later tag is used if a shard has passed this one.
   std::optional<Tag> at;
+  /// Each shard halts as soon as it hears, and the tag is the earliest from `at` on that none has passed.
+  bool at_once = false;
   /// It gives up when no shard has come any nearer to the stop for this long.
   Duration timeout = std::chrono::seconds{10};
   /// Or when this much has passed in all. Neither counts the first calls, or the wait for the tag itself.
   Duration limit = forever;
   bool exit_nodes = true;
+  /// Whether to return only once their processes have ended, and so let go of their folders and ports.
+  bool await_exit = false;
   /// Hears a line about what is awaited, about once a second.
   std::function<void(const std::string&)> progress;
   /// Ends the wait early, as the timeout would.
@@ -31,6 +35,7 @@ struct StopResult {
   bool complete = false;  // Otherwise the federation is suspended: nothing saved is lost, but work is left.
   Tag tag;
   std::vector<std::string> obstacles;  // If suspended: the unreachable shards, and who waits for whom.
+  std::vector<std::string> remaining;  // With `await_exit`: nodes that may still be running.
 };
 
 /// Brings every shard to one tag, waits until all are drained, and tells the nodes to exit. It blocks.

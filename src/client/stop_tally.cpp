@@ -26,9 +26,9 @@ protocol::Request StopTally::ask(ShardId shard) {
   const bool confirms = drained_ == shards_.size() && asked.confirmed_in != round_;
   asked.confirming_in = confirms ? round_ : 0;
   asked.proposed = asked.status.stop == tag_ ? std::nullopt : tag_;
-  if (asked.proposed) return protocol::StopAt{*tag_};
+  if (asked.proposed) return protocol::StopAt{*tag_, at_once_};
   if (confirms) return protocol::ConfirmStatus{};
-  return protocol::GetStatus{};
+  return protocol::GetStatus{.stopping = true};
 }
 
 void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
@@ -37,7 +37,7 @@ void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
   const bool passed = status.furthest > *tag_ || status.now >= tag_->time;
   if (status.stop > tag_) {
     raise(*status.stop);
-  } else if (shards_[shard].proposed == tag_ && status.stop != tag_ && passed) {
+  } else if (shards_[shard].proposed == tag_ && status.stop != tag_ && passed && !at_once_) {
     raise(std::max(ahead_of(status), tag_->next()));
     lead_ = std::min(lead_ * 2, longest_lead_);
   }

@@ -21,6 +21,14 @@ class StopTally {
  public:
   /// `lead` is how far ahead of a shard's clock a tag is proposed. It doubles each time that was too little.
   StopTally(std::size_t shards, std::optional<Tag> at, Duration lead);
+  /// Each shard halts where it is, or at `earliest`, and the furthest of them sets the tag.
+  struct AtOnce {
+    Tag earliest;
+  };
+  StopTally(std::size_t shards, AtOnce at_once) : shards_(shards), tag_(at_once.earliest), at_once_(true) {}
+
+  /// Tells a shard only that its stop has not been abandoned.
+  static protocol::Request attendance() { return protocol::GetStatus{.brief = true, .stopping = true}; }
 
   /// A leader was found and has given its status. It voids any request under way.
   void connected(ShardId shard, const protocol::ShardStatus& status);
@@ -65,8 +73,9 @@ class StopTally {
 
   std::vector<Shard> shards_;
   std::optional<Tag> tag_;
-  Duration lead_;
-  Duration longest_lead_;
+  bool at_once_ = false;
+  Duration lead_{};
+  Duration longest_lead_{};
   bool raised_ = false;
   std::uint64_t round_ = 1;  // Changes whenever what is known of any shard's drain does.
   std::size_t drained_ = 0;

@@ -89,7 +89,11 @@ class DataFolder::Lock {
  public:
   explicit Lock(const fs::path& folder)
       : descriptor_(::open((folder / lock_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-    if (descriptor_ && ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return;
+    // An flock cannot be seen without taking it, so a second kind of lock shows that it is held.
+    const struct flock sign { .l_type = F_RDLCK };
+    if (descriptor_ && ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 &&
+        ::fcntl(descriptor_.get(), F_OFD_SETLK, &sign) == 0)
+      return;
     if (errno == EWOULDBLOCK) throw Error("the data folder {} is in use by another process", folder.string());
     throw Error("cannot lock the data folder {}: {}", folder.string(), last_reason());
   }
@@ -97,6 +101,14 @@ class DataFolder::Lock {
  private:
   storage::Descriptor descriptor_;
 };
+
+bool is_in_use(const fs::path& path) {
+  const storage::Descriptor file{::open((path / lock_file).c_str(), O_RDONLY | O_CLOEXEC)};
+  struct flock rival {
+    .l_type = F_WRLCK
+  };
+  return file && ::fcntl(file.get(), F_OFD_GETLK, &rival) == 0 && rival.l_type != F_UNLCK;
+}
 
 void DataFolder::create(const fs::path& path, const Kit& kit, const Identity& identity) {
   make(path, kit, identity, Origin::created);

@@ -58,6 +58,8 @@ class FolderView {
 };
 
 [[nodiscard]] bool is_data_folder(const std::filesystem::path& path);
+/// Whether a node or a change holds that data folder. Asking keeps neither from it.
+[[nodiscard]] bool is_in_use(const std::filesystem::path& path);
 
 /// Where a node's folder keeps a generation that a change has ended. That is a data folder too.
 std::filesystem::path earlier_generation(const std::filesystem::path& folder, std::uint32_t generation);

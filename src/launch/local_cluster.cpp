@@ -9,6 +9,7 @@
 #include "config/limits.hpp"
 #include "config/load.hpp"
 #include "config/read_file.hpp"
+#include "folder/directory_turn.hpp"
 #include "folder/packed_file.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
@@ -92,7 +93,8 @@ void LocalCluster::lock() {
   if (folder::is_data_folder(options_.data)) {
     throw Error("{} is one node's folder; --data takes the folder that holds it", options_.data.string());
   }
-  lock_ = storage::lock_directory(options_.data, "another `tagwarden up`, or a change");
+  lock_ =
+      folder::take_turn_in(options_.data, [](const std::string& line) { fmt::print(stderr, "{}\n", line); });
 }
 
 /// Each run replaces the cluster file and deletes the folder of releases and the bookmarks.

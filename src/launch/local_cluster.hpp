@@ -4,7 +4,7 @@
 #include "launch/reserved_port.hpp"
 #include "launch/up.hpp"
 #include "node/fault.hpp"
-#include "storage/directory_lock.hpp"
+#include "storage/descriptor.hpp"
 
 namespace tw::launch {
 

@@ -1,5 +1,6 @@
 #include "net/connection.hpp"
 
+#include <fcntl.h>
 #include <netinet/tcp.h>
 
 #include "base/error.hpp"
@@ -72,6 +73,9 @@ void give_up_after(Tcp::socket& socket, Duration silence) {
   set_tcp_option(socket, TCP_USER_TIMEOUT,
                  static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(silence).count()));
 }
+
+// The second descriptor is left for the kernel to close.
+void Connection::outlive_owner() { ::fcntl(stream_.socket.native_handle(), F_DUPFD_CLOEXEC, 0); }
 
 void Connection::close() {
   closed_ = true;

@@ -69,6 +69,9 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
     return ration_ && ration_->gathering && ration_->gathering->is_spent(monotonic());
   }
 
+  /// The other side will see it close only when this process ends.
+  void outlive_owner();
+
   /// No handler is called after these two. `release` is for use in the frame handler.
   void close();
   Stream release();

@@ -61,6 +61,7 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
     const auto question = from_bytes<protocol::Question>(frame);
     if (!operates && !is_for_anyone(question)) throw Error("that needs an operator's certificate");
     if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
+      clients_.hold_until_exit(client);
       clients_.send_to_all(to_bytes(protocol::Answer{protocol::Exiting{exit->outcome}}));
       return on_exit_(exit->outcome);
     }

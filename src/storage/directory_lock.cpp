@@ -10,21 +10,21 @@
 namespace tw::storage {
 namespace {
 
-Descriptor lock(const std::filesystem::path& directory, int how, std::string_view rivals) {
+std::optional<Descriptor> lock(const std::filesystem::path& directory, int how) {
   Descriptor held{::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   if (held && ::flock(held.get(), how) == 0) return held;
-  if (errno == EWOULDBLOCK) throw Error("{} is in use by {}", directory.string(), rivals);
+  if (errno == EWOULDBLOCK) return std::nullopt;
   throw Error("cannot open {}: {}", directory.string(), std::strerror(errno));
 }
 
 }  // namespace
 
-Descriptor lock_directory(const std::filesystem::path& directory, std::string_view rivals) {
-  return lock(directory, LOCK_EX | LOCK_NB, rivals);
+std::optional<Descriptor> try_directory_lock(const std::filesystem::path& directory) {
+  return lock(directory, LOCK_EX | LOCK_NB);
 }
 
 Descriptor await_directory_lock(const std::filesystem::path& directory) {
-  return lock(directory, LOCK_EX, {});
+  return lock(directory, LOCK_EX).value();
 }
 
 }  // namespace tw::storage

@@ -257,6 +257,26 @@ TEST_F(Carried, MessagesBeyondTheStopReachOldAndNewReceiversEvenIfTheyHadNotLeft
   EXPECT_THAT(till("audit").started, ElementsAre(19s));
 }
 
+TEST_F(Carried, AFederateThatWaitsForAParkedClientGoesOnWaitingAndMissesNothing) {
+  const std::string file = tills(", complete = true", R"([ingress.parked]
+    tags = "client"
+    [[connect]]
+    from = "parked"
+    to = "till")");
+  start(file);
+  cluster_->run_until(1s);
+  pay("parked", {100ms}, 500ms);
+  pay("front", {200ms, 1s, 1'500ms}, 30s);
+  ASSERT_FALSE(cluster_->stop_at({2s}, 1s));
+  EXPECT_EQ(change_to(file, 5s).kept.queued_messages, 2U);
+  EXPECT_THAT(waits(*cluster_), HasSubstr("till holds 500ms for parked"));
+
+  pay("parked", {600ms}, 30s);
+  expect_clean_stop(*cluster_, 6s);
+  EXPECT_THAT(cluster_->records<history::Tardy>(cluster_->find("till").shard), IsEmpty());
+  EXPECT_EQ(till("till").total, 5U);
+}
+
 TEST_F(Carried, AMessageThatHadNotArrivedInTimeIsTardyOnce) {
   start(tills(", maxwait = \"5ms\""));
   cluster_->run_until(1s);

@@ -67,6 +67,7 @@ class Change : public ProcessTest {
     std::ranges::transform(names, nodes.begin(), [&](const std::string& name) { return &start(node(name)); });
     await("more sums", [&] { return sums_printed() > before + 20; });
     succeed({"stop", "--cluster=cluster.toml"});
+    for (const std::string& name : names) EXPECT_FALSE(folder::is_in_use(folder_ / ("host-" + name) / name));
     for (Program* each : nodes) EXPECT_EQ(each->exit_code(), 0);
   }
 
@@ -123,6 +124,40 @@ TEST_F(Change, AFederationThatRunsOrWasKilledIsRefused) {
   });
   EXPECT_THAT(programs_.back().out(), HasSubstr("let it catch up, and stop it"));
   up();
+}
+
+TEST_F(Change, ADryRunWorksWhileTheNodesDo) {
+  Program& running = start({"up", "counting.toml", "--data=data", "--nodes=3", "--no-realtime"});
+  await("some snapshots", [&] { return sums_printed() > 200; });
+  write_federation("timers.tick.period = \"5ms\"");
+  EXPECT_THAT(succeed({"change", "counting.toml", "--data=data", "--dry-run"}),
+              testing::AllOf(HasSubstr("counter: timers"), HasSubstr("since it is running")));
+
+  std::ofstream{folder_ / "less.toml"}
+      << fmt::format("module = '{}'\nfederate.counter.type = 'Counter'\n", COUNTING_MODULE);
+  Arguments combine{"change", "combine", "less.toml", "--dry-run", "--json"};
+  for (const std::string name : {"node0", "node1", "node2"}) {
+    succeed({"change", "export", "data/" + name, "--dry-run", "--out", name});
+    combine.push_back(name);
+  }
+  const auto review = nlohmann::json::parse(succeed(combine, 2));
+  EXPECT_EQ(review.at("running"), true);
+  EXPECT_EQ(review.at("losses").at(0).at("name"), "adder");
+  running.signal(SIGINT);
+  EXPECT_EQ(running.exit_code(), 0);
+}
+
+TEST_F(Change, ItWaitsForAnUpThatHasYetToEndAfterAStop) {
+  Program& running = start({"up", "counting.toml", "--data=data", "--nodes=3", "--no-realtime"});
+  running.await_text("sum ");
+  running.await_text("ready after");
+  running.signal(SIGSTOP);
+  succeed({"stop", "--cluster=data/cluster.toml"});
+  Program& change = start({"change", "counting.toml", "--data=data", "--nodes=2"});
+  await("a word from it", [&] { return !change.err().empty(); });
+  running.signal(SIGCONT);
+  EXPECT_EQ(change.exit_code(), 0);
+  EXPECT_EQ(running.exit_code(), 0);
 }
 
 TEST_F(Change, HostsExportAndInstallAloneAndAnOldDiskStaysOut) {
