@@ -55,6 +55,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The federation file](federation-file.md) | How do 20,000 federates fit on two pages? |
 | [Clients](clients.md), [MQTT](mqtt.md), [SQLite](exactly-once-outside.md) | How does data get in and out exactly once? |
 | [Operations](operations.md), [monitoring](monitoring.md) | How does an operator find the cause, and restart a node? |
+| [Health](health.md) | What work is owed, and when is a federation not doing it? |
 | [Incidents](incidents.md), [keeping them](incident-log.md) | How does one fault show as one incident, a week later? |
 | [Installing](install.md) | What is packaged, and when is a node ready? |
 
