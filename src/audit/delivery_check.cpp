@@ -91,6 +91,14 @@ Time DeliveryCheck::first_arrival(const history::Step& step, std::span<const Del
   return first;
 }
 
+const Delivery* DeliveryCheck::next(std::uint32_t federate) const {
+  const Delivery* earliest = nullptr;
+  for (const Heap& heap : inboxes_[federate]) {
+    if (!heap.empty() && (earliest == nullptr || heap.front().tag < earliest->tag)) earliest = &heap.front();
+  }
+  return earliest;
+}
+
 void DeliveryCheck::pop_before(std::uint32_t federate, Heap& heap, Tag tag) {
   while (!heap.empty() && heap.front().tag < tag) {
     const Delivery lost = pop(heap);

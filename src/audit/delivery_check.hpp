@@ -34,6 +34,8 @@ class DeliveryCheck {
 
   /// The federate should have done everything through `tag`.
   void expect_done(std::uint32_t federate, Tag tag);
+  /// The federate's earliest waiting message, or null.
+  [[nodiscard]] const Delivery* next(std::uint32_t federate) const;
   [[nodiscard]] std::size_t waiting(std::uint32_t federate) const {
     return inboxes_[federate][0].size() + inboxes_[federate][1].size();
   }

@@ -43,6 +43,10 @@ std::string to_text(const Findings& findings) {
                                                           : shortfall(findings.shards[id]));
   }
   const bool whole = text.empty();
+  for (ShardId id = 0; id < findings.shards.size(); ++id) {
+    if (const std::uint64_t count = findings.shards[id].overrunning; count > 0)
+      text += fmt::format("shard {}: overruns still going on where its history ends: {}\n", id, count);
+  }
   for (const Violation& violation : findings.violations.first) text += to_text(violation) + '\n';
   return text + fmt::format("{} violations in {} messages ({}); {} still pending\n",
                             findings.violations.count, findings.messages_checked(),
@@ -63,7 +67,8 @@ nlohmann::ordered_json to_json(const Findings& findings) {
                                    {"last_entry", shard.last},
                                    {"holes", shard.holes},
                                    {"messages_checked", shard.messages_checked},
-                                   {"messages_unchecked", shard.messages_unchecked}};
+                                   {"messages_unchecked", shard.messages_unchecked},
+                                   {"overrunning", shard.overrunning}};
     if (shard.checked_after != Time::min()) covered["checked_after_ns"] = shard.checked_after.count();
     json["shards"].push_back(std::move(covered));
   }

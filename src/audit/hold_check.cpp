@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace tw::audit {
+namespace {
+
+/// It takes a hold one such length to count as lasting, and the leader one more to look.
+constexpr Duration on_record_within = 2 * history::lasting_hold + history::hold_tolerance;
+
+}  // namespace
 
 HoldCheck::HoldCheck(Scene& scene) : scene_(scene) {
   for (const FederateSpec& federate : scene.wiring.spec().federates)
@@ -23,7 +29,8 @@ void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
   const std::optional<history::Overrun> overrun = std::exchange(overrun_, std::nullopt);
   const Time limit = later_by(step.tag.time, maxwait_of(step.federate, shift_.value_or(forever)));
   if (scene_.clock <= later_by(limit, history::hold_tolerance)) return;
-  if (overrun && overrun->federate == step.federate && overrun->tag == step.tag) return;
+  if (overrun && overrun->federate == step.federate && overrun->tag == step.tag)
+    return expect_on_record(step.federate, step.tag.time, std::max(waits.first_event, last_active));
   if (scene_.wiring.kind(step.federate) == abi::Kind::ingress) return;
 
   // An event that itself came late is held from its arrival, and one that a lower maxwait made late from
@@ -33,6 +40,42 @@ void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
   if (scene_.clock <= later_by(due, history::hold_tolerance)) return;
   scene_.flag(Promise::hold, "{} held {} for {} past its maxwait, and recorded no overrun",
               scene_.name(step.federate), to_text(step.tag), to_text(scene_.clock - due));
+}
+
+bool HoldCheck::is_on_record(std::uint32_t federate) const {
+  return std::ranges::binary_search(holding_, federate);
+}
+
+void HoldCheck::expect_on_record(std::uint32_t federate, Time tag, Time since) {
+  const Time due = std::max({later_by(tag, maxwait_of(federate, shift_.value_or(forever))), since,
+                             federates_[federate].haste.excuses_until(Tag{tag}), watched_since_});
+  if (sealed_ <= later_by(due, on_record_within) || is_on_record(federate)) return;
+  scene_.flag(Promise::hold, "{} had held {} for {} past its maxwait, with no overrun on record meanwhile",
+              scene_.name(federate), to_text(tag), to_text(sealed_ - due));
+}
+
+bool HoldCheck::finish(std::uint32_t federate, Time tag, Time since) {
+  const Waits& waits = federates_[federate];
+  expect_on_record(federate, tag, std::max(since, waits.last_active));
+  return is_on_record(federate) && later_by(tag, waits.maxwait) < sealed_;
+}
+
+void HoldCheck::on(const history::Holding& holding) {
+  watched_since_ = std::min(watched_since_, scene_.clock);
+  holding_.clear();
+  for (const history::Hold& hold : holding.holds)
+    holding_.push_back(Wiring::known(hold.overrun.federate, federates_.size()));
+}
+
+void HoldCheck::on(const history::Resume& /*resume*/) {
+  interrupt();
+  shift_ = Duration{};
+}
+
+void HoldCheck::interrupt() {
+  shift_.reset();
+  holding_.clear();
+  watched_since_ = forever;
 }
 
 void HoldCheck::on(const history::Timeout& timeout) {

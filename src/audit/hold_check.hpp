@@ -8,7 +8,8 @@
 
 namespace tw::audit {
 
-/// P3: no wait ends before t + min(A, W), and none outlasts t + W + 5 ms without a recorded overrun.
+/// P3: no wait ends before t + min(A, W), and none outlasts t + W + 5 ms without a recorded overrun. One that
+/// lasts is on record before it ends.
 class HoldCheck {
  public:
   explicit HoldCheck(Scene& scene);
@@ -20,10 +21,18 @@ class HoldCheck {
   void on(const history::Overrun& overrun) { overrun_ = overrun; }
   void on(const history::MaxwaitChange& change);
   void on(const history::Bearing& bearing);
-  void on(const history::Resume& /*resume*/) { shift_ = Duration{}; }
+  void on(const history::Holding& holding);
+  void on(const history::Resume& resume);
   /// Part of the history is missing.
-  void interrupt() { shift_.reset(); }
+  void interrupt();
   void on(const history::Stamp& stamp) { federates_[stamp.federate].last_active = scene_.clock; }
+  /// Events that a stop or a quarantine kept back are due from now.
+  void let_go() { watched_since_ = std::max(watched_since_, scene_.clock); }
+  void end_entry(Time sealed) { sealed_ = sealed; }
+
+  /// Where the history ends, the federate's next event is at `tag`, and came to be at `since`. Returns
+  /// whether it is on record as overrunning.
+  bool finish(std::uint32_t federate, Time tag, Time since);
 
  private:
   struct Waits {
@@ -36,10 +45,17 @@ class HoldCheck {
 
   [[nodiscard]] Duration maxwait_of(std::uint32_t federate, Duration shift) const;
 
+  [[nodiscard]] bool is_on_record(std::uint32_t federate) const;
+  /// The federate has done nothing since `since`, and had an event at `tag` all the while.
+  void expect_on_record(std::uint32_t federate, Time tag, Time since);
+
   Scene& scene_;
   std::optional<Duration> shift_ = Duration{};  // While it is unknown, any within the leeway will do.
   std::vector<Waits> federates_;
   std::optional<history::Overrun> overrun_;  // Since the last step.
+  std::vector<std::uint32_t> holding_;       // The federates in the last such record, in order.
+  Time watched_since_ = forever;             // Leaders of format 1 wrote none.
+  Time sealed_ = Time::min();                // The last entry.
 };
 
 }  // namespace tw::audit

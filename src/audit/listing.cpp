@@ -19,12 +19,17 @@ Listing::Json to_json(const history::Passage& passage) {
   return json;
 }
 
+Listing::Json to_json(const history::Overrun& overrun) {
+  return {
+      {"tag", tag_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}};
+}
+
 }  // namespace
 
 const std::set<std::string>& record_kinds() {
-  static const std::set<std::string> kinds{"step",    "message", "effect", "timeout",    "tardy",   "overrun",
-                                           "maxwait", "end",     "skip",   "quarantine", "release", "leader",
-                                           "stop",    "gap",     "shift",  "stall",      "lease"};
+  static const std::set<std::string> kinds{
+      "step",       "message", "effect", "timeout", "tardy", "overrun", "maxwait", "end",   "skip",
+      "quarantine", "release", "leader", "stop",    "gap",   "shift",   "stall",   "lease", "holding"};
   return kinds;
 }
 
@@ -151,10 +156,16 @@ void Listing::on(const history::Tardy& tardy) {
 }
 
 void Listing::on(const history::Overrun& overrun) {
-  if (!wanted("overrun", overrun.federate)) return;
-  list_late(
-      "overrun", overrun.federate,
-      {{"tag", tag_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}});
+  if (wanted("overrun", overrun.federate)) list_late("overrun", overrun.federate, to_json(overrun));
+}
+
+void Listing::on(const history::Holding& holding) {
+  for (const auto& [overrun, input] : holding.holds) {
+    if (!wanted("holding", overrun.federate)) continue;
+    Json details = to_json(overrun);
+    if (input != none) details.update(connection(overrun.federate, input));
+    list_late("holding", overrun.federate, details);
+  }
 }
 
 void Listing::on(const history::MaxwaitChange& change) {

@@ -45,6 +45,7 @@ class Listing {
   void on(const history::Timeout& timeout);
   void on(const history::Tardy& tardy);
   void on(const history::Overrun& overrun);
+  void on(const history::Holding& holding);
   void on(const history::MaxwaitChange& change);
   void on(const history::EndOfStream& end);
   void on(const history::Skip& skip);

@@ -143,6 +143,16 @@ Time OrderCheck::outside_gaps(Time tick, const TimerSpec& timer) const {
   return tick;
 }
 
+Tag OrderCheck::next_own_event(std::uint32_t federate) const {
+  const Progress& progress = federates_[federate];
+  if (progress.open) return *progress.open;
+  Tag next = progress.stamps.empty() ? Tag::never() : *progress.stamps.begin();
+  const std::vector<TimerSpec>& timers = scene_.wiring.federate(federate).timers;
+  for (std::size_t timer = 0; timer < timers.size(); ++timer)
+    next = std::min(next, Tag{outside_gaps(progress.next_ticks[timer], timers[timer])});
+  return next;
+}
+
 bool OrderCheck::passed(const Receiver& to, Tag tag) const {
   const Progress& progress = federates_[to.federate];
   return tag < progress.floor && !(to.reply && progress.open == tag);

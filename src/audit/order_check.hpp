@@ -33,6 +33,8 @@ class OrderCheck {
 
   /// Whether a message for this tag can no longer be processed in order.
   [[nodiscard]] bool passed(const Receiver& to, Tag tag) const;
+  /// Its open tag, or else its next tick or stamped action. The log does not show other actions.
+  [[nodiscard]] Tag next_own_event(std::uint32_t federate) const;
   [[nodiscard]] std::optional<Tag> stop() const { return stop_; }
 
  private:

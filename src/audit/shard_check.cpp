@@ -28,6 +28,7 @@ void ShardCheck::feed(const storage::Entry& entry) {
       coverage_.checked_after = scene_.clock = header.sealed;
     }
     history::scan_records(records, [this](const auto& record) -> decltype(this->on(record)) { on(record); });
+    hold_.end_entry(header.sealed);
   } catch (const DecodeError& error) {
     scene_.flag(Promise::delivery, "the entry cannot be read: {}", error.what());
   }
@@ -166,6 +167,16 @@ void ShardCheck::on(const history::Skip& skip) {
   if (judged(skip.federate)) order_.on(skip);
 }
 
+void ShardCheck::on(const history::StopAt& stop) {
+  order_.on(stop);
+  hold_.let_go();
+}
+
+void ShardCheck::on(const history::Gap& gap) {
+  order_.on(gap);
+  hold_.let_go();
+}
+
 void ShardCheck::on(const history::Quarantine& quarantine) {
   quarantined_[Wiring::known(quarantine.federate, quarantined_.size())] = true;
 }
@@ -173,6 +184,7 @@ void ShardCheck::on(const history::Quarantine& quarantine) {
 void ShardCheck::on(const history::Release& release) {
   settle();
   quarantined_[Wiring::known(release.federate, quarantined_.size())] = false;
+  hold_.let_go();
 }
 
 void ShardCheck::on(const history::Overtaken& overtaken) {
@@ -239,10 +251,19 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
       order_.expect_done(federate, *order_.stop());
       delivery_.expect_done(federate, *order_.stop());
     }
+    if (!quarantined_[federate]) finish_hold(federate);
     findings.pending += delivery_.waiting(federate);
   }
   findings.shards[scene_.wiring.spec().id] = coverage_;
   findings.violations.add(std::exchange(scene_.violations, {}));
+}
+
+void ShardCheck::finish_hold(std::uint32_t federate) {
+  Delivery next{.tag = order_.next_own_event(federate)};
+  if (const Delivery* message = delivery_.next(federate); message != nullptr && message->tag < next.tag)
+    next = *message;
+  if (next.tag > order_.stop().value_or(Tag::never())) return;
+  coverage_.overrunning += hold_.finish(federate, next.tag.time, next.arrived) ? 1 : 0;
 }
 
 void ShardCheck::expect(Channel import, Tag sent, bool stop_completed, Findings& findings) {

@@ -55,13 +55,14 @@ class ShardCheck {
   void on(const history::Tardy& verdict);
   void on(const history::Stamp& stamp);
   void on(const history::Overrun& overrun) { hold_.on(overrun); }
+  void on(const history::Holding& holding) { hold_.on(holding); }
   void on(const history::Bearing& bearing) { hold_.on(bearing); }
   void on(const history::Resume& resume) { hold_.on(resume); }
   void on(const history::MaxwaitChange& change);
   void on(const history::EndOfStream& end);
   void on(const history::Skip& skip);
-  void on(const history::StopAt& stop) { order_.on(stop); }
-  void on(const history::Gap& gap) { order_.on(gap); }
+  void on(const history::StopAt& stop);
+  void on(const history::Gap& gap);
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);
   void on(const history::LinkPosition& position);
@@ -70,6 +71,7 @@ class ShardCheck {
   void on(const history::Checkpoint& checkpoint);
 
   void settle();
+  void finish_hold(std::uint32_t federate);
   void deliver(const Receiver& to, Delivery message, bool overtaken);
   bool judged(std::uint32_t federate);
   void leave_unchecked(std::uint64_t messages);

@@ -51,7 +51,13 @@ FolderView::FolderView(const fs::path& path) : path_(path) {
 Plan FolderView::load_plan() const { return read_plan(path_, identity_.plan_fingerprint); }
 
 NodePlan FolderView::load_node_plan() const {
-  return load<NodePlan>(path_ / node_plan_file, seed_of(identity_, node_));
+  auto part = load<NodePlan>(path_ / node_plan_file, seed_of(identity_, node_));
+  // A part of format 1 has no edges, and it takes the whole plan to find them.
+  if (!part.shards.empty() && !part.shards.front().edges) {
+    const Plan whole = load_plan();
+    for (ShardSpec& shard : part.shards) shard.edges = whole.shards.at(shard.id).edges;
+  }
+  return part;
 }
 
 fs::path FolderView::log_path(ShardId shard) const {

@@ -94,11 +94,25 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
             survey.nodes[shard.copies[0].node].entry.name};
   if (const std::string node = first([](const auto& copy) { return !copy.status; }); !node.empty()) {
     std::string advice = fmt::format("Start {} again, or mend its network.", node);
-    if (const std::string waiting = with_role("recovering"); !waiting.empty()) {
+    if (shard.copies.size() > 1) {
       advice += fmt::format(
-          " If it is gone for good, replace it with an empty node of that name, or start {} with --vouch if "
-          "you are sure that its disk has lost nothing.",
-          waiting);
+          " If it is gone for good, make an empty one with `tagwarden init ... --name {} --replace TICKET`, "
+          "and "
+          "start that.",
+          node);
+    }
+    // With any other shard, no word of an operator's would let the rest go on.
+    const bool can_spare_it = shard.copies.size() > 2 && (!shard.pinned || shard.copies[0].status);
+    std::vector<std::string> waiting;
+    for (const client::CopyState& copy : shard.copies) {
+      if (copy.status && copy.status->role == "recovering")
+        waiting.push_back(survey.nodes[copy.node].entry.name);
+    }
+    if (can_spare_it && !waiting.empty()) {
+      advice += fmt::format(
+          " Or start {} again with `tagwarden node ... --vouch`, if you are sure that nothing on disk was "
+          "lost there.",
+          fmt::join(waiting, " and "));
     }
     return {"node_down", text, advice, node};
   }
@@ -237,7 +251,7 @@ Cause why_overran(const Sighting& seen) {
   const bool lasting =
       overrun.cause == history::OverrunCause::busy || overrun.cause == history::OverrunCause::frozen;
   return {"overrun",
-          fmt::format("{} started {} {} too late, because {}", seen.federate.name, to_text(overrun.tag),
+          fmt::format("{} has held {} for {} too long, because {}", seen.federate.name, to_text(overrun.tag),
                       rough(overrun.held), reasons.at(static_cast<std::size_t>(overrun.cause))),
           lasting ? lighten : "That passes by itself. `tagwarden incidents` lists such times.", seen.node};
 }

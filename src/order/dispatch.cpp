@@ -64,7 +64,7 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, const M
   for (const abi::Effects::Write& write : handlers_.effects().writes) {
     Bytes payload = copy_of(handlers_.effects().payload(write));
     recorder_.note(history::Stamp{federate, write.port, stamp, payload});
-    member.actions.emplace(stamp, Action{write.port, recorder_.now(), std::move(payload)});
+    member.schedule(stamp, {write.port, recorder_.now(), std::move(payload)});
   }
   return true;
 }

@@ -16,6 +16,8 @@ constexpr int most_draining_sweeps = 8;
 /// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
 /// failover.
 constexpr Duration ceiling_lease = 50ms;
+/// While the clock is behind a port's floor, its messages must not use up their readers' microsteps.
+constexpr std::uint32_t most_stamps_at_one_time = 100;
 
 }  // namespace
 
@@ -28,7 +30,10 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       waits_(state, recorder_, agenda_, wakes_, frontiers_),
       dispatch_(state, recorder_, agenda_, frontiers_),
       stepper_(state),
+      spinners_(state.members.size()),
       scout_(state, agenda_, wakes_, waits_.deadlines()) {
+  for (const std::uint32_t federate : state.spec.edges.value_or(std::vector<std::uint32_t>{}))
+    state.members[federate].at_edge = true;
   for (const auto& [federate, failure] : state.broken) {
     const Member& member = state.members[federate];
     if (!member.quarantined)
@@ -77,7 +82,10 @@ bool Engine::run(Time heard) {
     cursor_ = next;
     agenda_[next] = false;
     scout_.step_on(backlog_front() != forever);
-    stepped |= visit(federate);
+    if (!visit(federate)) continue;
+    // There may be no end to such steps, and a reader's deadline may pass in any of them.
+    if (stepper_.feeds_back()) return true;
+    stepped = true;
   }
   return true;
 }
@@ -109,6 +117,7 @@ bool Engine::begin_sweep(Time heard) {
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));
+  spinners_.begin_sweep(agenda_);
   if (agenda_.any()) return true;
   backlog_front_.clear();
   if (last_tick_ == forever) waits_.caught_up();
@@ -122,7 +131,8 @@ bool Engine::visit(std::uint32_t federate) {
     return false;
   }
   const Tag event = member.next_event();
-  const bool runs = is_due(federate, event) && waits_.satisfied(federate, event);
+  const bool runs =
+      is_due(federate, event) && waits_.satisfied(federate, event) && !spinners_.is_aside(federate);
   if (runs) {
     step(federate, event);
     if (is_due(federate, member.next_event())) agenda_[federate] = true;
@@ -144,12 +154,16 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
 void Engine::step(std::uint32_t federate, Tag tag) {
   Member& member = state_.members[federate];
   const std::uint32_t consumed = stepper_.gather(federate, tag);
-  if (const auto failure = state_.attempt(federate, [&] { stepper_.react(); })) [[unlikely]] {
+  const auto failure = state_.attempt(federate, [&] {
+    stepper_.react();
+    stepper_.check_limits();
+  });
+  if (failure) [[unlikely]]
     return quarantine(federate, tag, failure->reason);
-  }
   if (later_by(tag.time, member.patience()) < later_by(now(), state_.spec.hop)) [[unlikely]]
     judge_hold(federate, tag);
   history::Writer& batch = recorder_.timed(tag.time);
+  if (member.at_edge) batch.weigh(history::Weight::decision);
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
     for (const Input* input : stepper_.present()) {
@@ -163,11 +177,23 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   stepper_.finish(recorder_.logged_time());
   if (consumed > 0) backlog_front_.count_step(stepper_.present().front()->queue.next_tag(), now());
   record_effects(federate, tag, old_maxwait, had_ended);
+  if (stepper_.feeds_back()) [[unlikely]]
+    count_round(federate, tag);
+}
+
+void Engine::count_round(std::uint32_t federate, Tag tag) {
+  // One that works off a spinner's messages must be able to gain on it.
+  const Member& member = state_.members[federate];
+  const auto has_backlog = [&](const Input& input) {
+    return input.queue.next_tag().time < later_by(tag.time, instant) && member.is_from_outside(input);
+  };
+  if (spinners_.count_round(federate, tag.time, now()) && std::ranges::none_of(member.inputs, has_backlog))
+    spinners_.set_aside(federate);
 }
 
 void Engine::judge_hold(std::uint32_t federate, Tag tag) {
   if (tag.time + state_.members[federate].patience() + history::hold_tolerance < now()) {
-    waits_.account(federate, tag, stepper_.first_arrival());
+    waits_.account(federate, tag);
   } else if (later_by(tag.time, state_.spec.hop) < now()) {
     ++close_calls_;
   }
@@ -216,8 +242,9 @@ void Engine::visit_ingress(std::uint32_t federate) {
 Tag Engine::next_ingress_tag(std::uint32_t federate) const {
   const Member& member = state_.members[federate];
   if (member.ended) return Tag::never();
-  return state_.spec.federates[federate].ingress.client_tags ? member.floor
-                                                             : std::max(member.floor, Tag{now()});
+  if (state_.spec.federates[federate].ingress.client_tags) return member.floor;
+  const bool crowded = member.floor.microstep >= most_stamps_at_one_time;
+  return std::max(crowded ? Tag{member.floor.time + 1ns} : member.floor, Tag{now()});
 }
 
 void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
@@ -272,9 +299,9 @@ void Engine::resume(Time time) {
   agenda_.set();
 }
 
-void Engine::bind(Time bound) {
-  waits_.bind(bound);
-  furthest_ = std::max(furthest_, Tag{bound});
+void Engine::bind(const history::Lease& lease) {
+  waits_.bind(lease);
+  furthest_ = std::max(furthest_, Tag{lease.bound});
 }
 
 bool Engine::is_calm() const {

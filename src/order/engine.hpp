@@ -12,6 +12,7 @@
 #include "order/backlog_front.hpp"
 #include "order/dispatch.hpp"
 #include "order/scout.hpp"
+#include "order/spinners.hpp"
 #include "order/waits.hpp"
 
 namespace tw::order {
@@ -77,14 +78,17 @@ class Engine {
   /// Messages so far on the channels that clients read.
   [[nodiscard]] std::uint64_t subscribed_messages() const { return dispatch_.subscribed_messages(); }
 
-  /// An earlier leader may have run the tags before `bound`, with no timeout. They are to come out the same.
-  void bind(Time bound);
+  /// An earlier leader may have run the tags before the lease's bound, with no timeout. They are to come out
+  /// the same.
+  void bind(const history::Lease& lease);
   [[nodiscard]] bool has_passed_bound() const { return waits_.has_passed_bound(); }
   /// Every sender has been heard, and has made up for its timeouts, so no message can be tardy.
   [[nodiscard]] bool is_calm() const;
 
   /// The shard could not run for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
+  /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
+  std::vector<history::Hold> holds_over(Duration length) { return waits_.holds_over(length); }
   /// Runs no later tag until this is raised. Returns true if it was. For a shard in which nothing times out.
   bool pause_after(Tag tag);
   /// Where this host's clock stands from now on. A change of the shift is logged.
@@ -101,6 +105,7 @@ class Engine {
   void note(const Note& note) {
     recorder_.timed().note(note);
   }
+  void note_late(const history::Holding& holding) { recorder_.note_late(holding); }
 
  private:
   /// Returns whether there was a federate to visit ahead of the sweep.
@@ -114,6 +119,7 @@ class Engine {
   void step(std::uint32_t federate, Tag tag);
   /// For a step that is near the end of its maxwait, or past it.
   void judge_hold(std::uint32_t federate, Tag tag);
+  void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
   void skip_missed_ticks(Duration outage);
   [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
@@ -127,6 +133,7 @@ class Engine {
   Waits waits_;
   Dispatch dispatch_;
   Stepper stepper_;
+  Spinners spinners_;
   Scout scout_;
   BacklogFront backlog_front_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.

@@ -107,7 +107,9 @@ struct alignas(cache_line_bytes) Member {
   bool ended = false;
   bool open = false;           // It is between the two phases of `open_tag`.
   bool gives_results = false;  // It is a sink, or has a budget.
+  bool at_edge = false;        // No lease covers its steps. See model/edges.hpp.
   FederateId id = 0;
+  std::uint32_t spun = 0;  // How much of the allowance for microsteps it has used at the time of `floor`.
   std::multimap<Tag, Action> actions;
   /// Timeouts whose tags it has not passed yet. An input may have several: the tick that one was for can be
   /// dropped.
@@ -115,6 +117,7 @@ struct alignas(cache_line_bytes) Member {
   history::OpenTag open_tag;
   history::Haste haste;  // Under this leader.
   Time opened{};         // When the first event of the open tag arrived.
+  std::size_t action_bytes = 0;
 
   [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
 
@@ -126,6 +129,16 @@ struct alignas(cache_line_bytes) Member {
     if (fan_in) return earlier(next, fan_in->queued.earliest());
     for (const Input& input : inputs) next = earlier(next, input.queue.next_tag());
     return next;
+  }
+
+  void schedule(Tag tag, Action action) {
+    action_bytes += action.payload.size();
+    actions.emplace(tag, std::move(action));
+  }
+
+  void drop_actions_through(Tag tag) {
+    for (; !actions.empty() && actions.begin()->first <= tag; actions.erase(actions.begin()))
+      action_bytes -= actions.begin()->second.payload.size();
   }
 
   /// Visits in source order at least the inputs that have a message at `tag`, or have timed out.
@@ -156,9 +169,30 @@ struct alignas(cache_line_bytes) Member {
     for (Input& input : inputs) visit(input);
   }
 
+  /// When the first of its events at `tag`, which is its next, came to be.
+  [[nodiscard]] Time first_arrival(Tag tag) const {
+    if (open) return opened;
+    Time first = forever;
+    for (const Timer& timer : timers) {
+      if (Tag{timer.next} == tag) first = tag.time;
+    }
+    // A reply may be the event that starts the tag, so look past this phase's inputs.
+    each_input_at(tag, [&](const Input& input) {
+      if (input.queue.next_tag() == tag) first = std::min(first, input.queue.front().arrived);
+    });
+    const auto [begin, end] = actions.equal_range(tag);
+    for (auto action = begin; action != end; ++action) first = std::min(first, action->second.scheduled);
+    return first;
+  }
+
   /// What `input.known` must reach before the next phase of `event` can run.
   [[nodiscard]] Tag needed(const Input& input, Tag event) const {
     return input.reply == open ? event.next() : event;
+  }
+
+  /// The input does not close a cycle that goes through this federate.
+  [[nodiscard]] bool is_from_outside(const Input& input) const {
+    return input.loop == none || std::ranges::count(outputs, input.loop, &Output::loop) == 0;
   }
 
   /// It is past the tags before this one, as far as that output goes.

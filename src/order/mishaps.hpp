@@ -24,6 +24,7 @@ class Mishaps {
   struct Overran {
     Time at{};
     history::Overrun overrun;
+    bool going_on = false;
   };
 
   void add(const history::Timeout& timeout, Time now) {
@@ -44,10 +45,19 @@ class Mishaps {
   }
 
   void add(const history::Overrun& overrun, Time now) {
-    ++overruns;
     // Every step of a shard that is behind comes here, in the order of the federates.
     if (overrun.federate >= overran_.size()) overran_.resize(overrun.federate + 1);
-    overran_[overrun.federate] = {now, overrun};
+    std::optional<Overran>& last = overran_[overrun.federate];
+    overruns += last && last->overrun.tag == overrun.tag && last->going_on ? 0 : 1;
+    last = {now, overrun};
+  }
+
+  /// Each is counted now, and not again when it ends.
+  void add(const history::Holding& holding, Time now) {
+    for (const history::Hold& hold : holding.holds) {
+      add(hold.overrun, now);
+      overran_[hold.overrun.federate].value().going_on = true;
+    }
   }
 
   /// These two give null if nothing has happened there.

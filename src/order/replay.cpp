@@ -147,7 +147,7 @@ void Replay::operator()(const history::Tardy& tardy) {
 
 void Replay::operator()(const history::Stamp& stamp) {
   if (Member* member = awake(stamp.federate)) {
-    member->actions.emplace(stamp.tag, Action{stamp.action, now_, stamp.payload});
+    member->schedule(stamp.tag, {stamp.action, now_, stamp.payload});
   }
 }
 

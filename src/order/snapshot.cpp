@@ -19,7 +19,8 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
                              .maxwait = member.maxwait,
                              .ended = member.ended,
                              .next_ticks = std::move(spent.next_ticks),
-                             .state = std::move(spent.state)};
+                             .state = std::move(spent.state),
+                             .spun = member.spun};
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   for (const auto& [tag, action] : member.actions)
@@ -52,6 +53,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
   member.floor = snapshot.floor;
   member.maxwait = snapshot.maxwait;
   member.ended = snapshot.ended;
+  member.spun = snapshot.spun;
   member.open = snapshot.open_tag.has_value();
   if (member.open) member.open_tag = *snapshot.open_tag;
   for (std::size_t i = 0; i < member.timers.size(); ++i) {
@@ -59,7 +61,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
     state.advance_timer(member.timers[i], snapshot.next_ticks[i]);
   }
   for (const history::ScheduledAction& action : snapshot.actions) {
-    member.actions.emplace(action.tag, Action{action.action, {}, action.payload});
+    member.schedule(action.tag, {action.action, {}, action.payload});
   }
   for (const history::InputSnapshot& saved : snapshot.inputs) {
     if (saved.input >= member.inputs.size()) throw Error("a snapshot names an input that does not exist");

@@ -4,6 +4,20 @@
 #include "base/text.hpp"
 
 namespace tw::order {
+namespace {
+
+// What a federate may spend at one time on steps that feed back. The count is its own and follows from its
+// inputs, so it ends the same step on any host and with any placement.
+constexpr std::uint32_t spin_allowance = 1'000'000;
+constexpr std::uint32_t cost_with_outside_message = 1;  // Those end when the sender does.
+constexpr std::uint32_t cost_of_own_round = 10;
+constexpr std::uint32_t cost_of_cycle_round = 100;  // Each may take a commit in several shards.
+constexpr std::size_t bytes_per_cost = 256;
+
+constexpr std::size_t most_actions = 250'000;
+constexpr std::size_t most_action_mib = 32;
+
+}  // namespace
 
 std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
   federate_ = federate;
@@ -13,6 +27,8 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
   actions_.clear();
   present_.clear();
   effects_.clear();
+  spin_ = 0;
+  schedules_ = false;
 
   // This and the events are filled in place: a copy would stall on reading what had just been written in
   // smaller pieces.
@@ -54,8 +70,54 @@ void Stepper::react() {
   if (!member_->instance) return;
   member_->instance->react(turn_, effects_);
   ++turns_;
-  for (const abi::Effects::Write& write : effects_.writes) check(write);
+  for (const abi::Effects::Write& write : effects_.writes) {
+    check(write);
+    schedules_ |= write.action;
+    if (spin_ == 0 && comes_back(write)) spin_ = cost_of_round();
+  }
   if (effects_.maxwait) check_maxwait(*effects_.maxwait);
+}
+
+bool Stepper::comes_back(const abi::Effects::Write& write) const {
+  if (write.action) return write.delay < instant;
+  const std::uint32_t loop = member_->outputs[write.port].loop;
+  return loop != none && state_.spec.loops[loop].stride.after < instant;
+}
+
+std::uint32_t Stepper::cost_of_round() const {
+  const auto is_from_outside = [this](const Input* input) { return member_->is_from_outside(*input); };
+  const std::uint32_t cost = present_.empty()                                 ? cost_of_own_round
+                             : std::ranges::any_of(present_, is_from_outside) ? cost_with_outside_message
+                                                                              : cost_of_cycle_round;
+  return cost + static_cast<std::uint32_t>(effects_.payloads.size() / bytes_per_cost);
+}
+
+std::uint32_t Stepper::spun() const {
+  return (turn_.tag.time == member_->floor.time ? member_->spun : 0) + spin_;
+}
+
+void Stepper::check_spin_and_actions() const {
+  if (spin_ > 0 && spun() > spin_allowance) {
+    throw Error(
+        "its microsteps do not end: at one time the limit is {} rounds by its own actions or {} through a "
+        "cycle, and fewer with large values",
+        spin_allowance / cost_of_own_round, spin_allowance / cost_of_cycle_round);
+  }
+  if (schedules_) check_actions();
+}
+
+void Stepper::check_actions() const {
+  std::size_t count = member_->actions.size() - actions_.size();
+  std::size_t bytes = member_->action_bytes;
+  for (const abi::ActionEvent& fired : actions_) bytes -= fired.payload.size();
+  for (const abi::Effects::Write& write : effects_.writes) {
+    count += write.action ? 1 : 0;
+    bytes += write.action ? write.size : 0;
+  }
+  if (count > most_actions)
+    throw Error("it would have {} actions scheduled, and the limit is {}", count, most_actions);
+  if (bytes > most_action_mib << 20U)
+    throw Error("its scheduled actions would hold {} bytes, and the limit is {} MiB", bytes, most_action_mib);
 }
 
 void Stepper::check(const abi::Effects::Write& write) {
@@ -88,7 +150,8 @@ void Stepper::check_maxwait(Duration maxwait) const {
 void Stepper::finish(Time now) {
   Member& member = *member_;
   const Tag tag = turn_.tag;
-  if (member.type->reply_inputs != 0) member.opened = first_arrival();
+  if (member.type->reply_inputs != 0) member.opened = member.first_arrival(tag);
+  member.spun = spun();
   for (Input* input : present_) input->queue.pop();
   bool ends_stream = effects_.end_stream;
   if (member.open) {
@@ -99,7 +162,7 @@ void Stepper::finish(Time now) {
     for (Timer& timer : member.timers) {
       if (timer.next <= tag.time) state_.advance_timer(timer, tag.time + Duration{1});
     }
-    if (!actions_.empty()) member.actions.erase(member.actions.begin(), member.actions.upper_bound(tag));
+    if (!actions_.empty()) member.drop_actions_through(tag);
     if (member.type->reply_inputs != 0) {
       member.open = true;
       member.open_tag = {tag, turn_.fired.inputs, turn_.fired.timers, turn_.fired.actions,
@@ -109,7 +172,7 @@ void Stepper::finish(Time now) {
   for (const abi::Effects::Write& write : effects_.writes) {
     if (!write.action) continue;
     const Tag due = write.delay == Duration{} ? tag.next() : tag.after(write.delay);
-    member.actions.emplace(due, Action{write.port, now, copy_of(effects_.payload(write))});
+    member.schedule(due, {write.port, now, copy_of(effects_.payload(write))});
   }
   if (!member.timeouts.empty() && !member.open) {
     std::erase_if(member.timeouts, [&](const TimedOut& range) { return range.until <= member.floor; });
@@ -128,18 +191,7 @@ void Stepper::handle_tardy(std::uint32_t federate, const abi::TardyEvent& event)
     if (!write.action) throw Error("its tardy handler wrote an output");
     check(write);
   }
-}
-
-Time Stepper::first_arrival() const {
-  if (turn_.second_phase) return member_->opened;
-  Time first = turn_.fired.timers != 0 ? turn_.tag.time : forever;
-  // A reply may be the event that starts the tag, so look past this phase's inputs.
-  member_->each_input_at(turn_.tag, [&](const Input& input) {
-    if (input.queue.next_tag() == turn_.tag) first = std::min(first, input.queue.front().arrived);
-  });
-  const auto [begin, end] = member_->actions.equal_range(turn_.tag);
-  for (auto action = begin; action != end; ++action) first = std::min(first, action->second.scheduled);
-  return first;
+  if (!effects_.writes.empty()) check_actions();
 }
 
 }  // namespace tw::order

@@ -4,6 +4,9 @@
 
 namespace tw::order {
 
+/// A delay shorter than this gains nothing on the clock, since a step takes about as long.
+inline constexpr Duration instant = std::chrono::microseconds{1};
+
 /// Runs one phase of one federate's tag. Live work and replay share it, which is why they agree.
 /// A step is `gather`, then `react`, then `finish`; nothing but the user's state changes before `finish`.
 class Stepper {
@@ -14,6 +17,12 @@ class Stepper {
   std::uint32_t gather(std::uint32_t federate, Tag tag);
   /// Throws if the user's code does, or if it breaks a rule.
   void react();
+  /// Throws if the step would take the federate past the limits on microsteps or on scheduled actions. Steps
+  /// that are in the log have happened, so a replay does not ask.
+  void check_limits() const {
+    if (spin_ > 0 || schedules_) [[unlikely]]
+      check_spin_and_actions();
+  }
   /// Consumes the events and applies the effects, except the messages, which the caller routes.
   void finish(Time now);
 
@@ -26,12 +35,18 @@ class Stepper {
   [[nodiscard]] Channel channel_of(const abi::Effects::Write& write) const {
     return member_->outputs[write.port].first_channel + write.slot;
   }
-  /// When the first of the gathered events came to be.
-  [[nodiscard]] Time first_arrival() const;
+  /// The step has written an action, or into a cycle, that can come back to it within an instant.
+  [[nodiscard]] bool feeds_back() const { return spin_ > 0; }
 
  private:
   void check(const abi::Effects::Write& write);
   void check_maxwait(Duration maxwait) const;
+  void check_spin_and_actions() const;
+  void check_actions() const;
+  [[nodiscard]] bool comes_back(const abi::Effects::Write& write) const;
+  [[nodiscard]] std::uint32_t cost_of_round() const;
+  /// The federate's `spun` once this step is done.
+  [[nodiscard]] std::uint32_t spun() const;
 
   State& state_;
   std::uint32_t federate_ = 0;
@@ -41,6 +56,8 @@ class Stepper {
   std::vector<abi::InputEvent> inputs_;
   std::vector<abi::ActionEvent> actions_;
   std::vector<Input*> present_;
+  std::uint32_t spin_ = 0;  // What the step takes from the allowance for microsteps.
+  bool schedules_ = false;
   std::uint64_t turns_ = 0;
   std::vector<std::uint64_t> written_;  // For each channel, the last turn that wrote it.
 };

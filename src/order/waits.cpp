@@ -17,7 +17,7 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       loop_seen_in_(state.spec.loops.size()) {}
 
 Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
-  if (is_bound(input)) return forever;
+  if (is_bound(member, input)) return forever;
   const Duration wait = std::min(member.patience(), input.absent_after);
   const Time usual = later_by(std::max(event.time, recovered_), wait);
   // Senders on the same host were frozen too, and need a moment to catch up.
@@ -31,7 +31,7 @@ bool Waits::satisfied(std::uint32_t federate, Tag event) {
   member.each_input_open_at(event, [&](const Input& input) {
     if (input.settled_before(member.needed(input, event))) return;
     known = false;
-    if (is_bound(input) && std::min(member.maxwait, input.absent_after) != forever)
+    if (is_bound(member, input) && std::min(member.maxwait, input.absent_after) != forever)
       held_by_bound_ = std::max(held_by_bound_, event.time);
     earliest = std::min(earliest, deadline(member, input, event));
   });
@@ -131,18 +131,11 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
 }
 
 void Waits::excuse(history::OverrunCause cause, Duration outage) {
-  if (cause == history::OverrunCause::recovering) {
-    recovered_ = recorder_.now();
-  } else if (cause == history::OverrunCause::frozen) {
-    thawed_ = recorder_.now();
-    frozen_for_ = outage;
-  }
-  if (excused_until_ != forever) {
-    first_cause_ = cause;
-    first_ended_ = recorder_.now();
-  }
-  cause_ = cause;
-  excused_until_ = forever;
+  if (cause == history::OverrunCause::recovering) return excuses_.recover(recovered_ = recorder_.now());
+  excuses_.lose(cause, outage);
+  if (cause != history::OverrunCause::frozen) return;
+  thawed_ = recorder_.now();
+  frozen_for_ = outage;
 }
 
 void Waits::shift(Duration shift) {
@@ -164,34 +157,54 @@ bool Waits::has_passed_bound() const {
       return std::min(least, input.absent_after) != forever;
     };
     // What a quarantined federate has scheduled is known only once it is released and replayed.
-    if ((member.quarantined ? member.floor : member.next_event()).time < bound_ ||
+    if ((member.quarantined ? member.floor : member.next_event()).time < bound_of(member) ||
         (std::ranges::any_of(member.inputs, times_out) &&
-         std::ranges::any_of(member.inputs, [this](const Input& input) { return is_bound(input); })))
+         std::ranges::any_of(member.inputs, [&](const Input& input) { return is_bound(member, input); })))
       return false;
   }
   return true;
 }
 
-void Waits::caught_up() {
-  if (excused_until_ == forever) excused_until_ = recorder_.now();
+Duration Waits::held_for(const Member& member, Tag tag) const {
+  return recorder_.now() - std::max({later_by(tag.time, member.patience()), member.first_arrival(tag),
+                                     member.haste.excuses_until(tag)});
 }
 
-void Waits::account(std::uint32_t federate, Tag tag, Time first_arrival) {
-  const Member& member = state_.members[federate];
-  const Time due =
-      std::max({later_by(tag.time, member.patience()), first_arrival, member.haste.excuses_until(tag)});
-  const Duration held = recorder_.now() - due;
-  if (tag.time < bound_ || tag.time <= held_by_bound_) {
-    // The recovery lasts until the federate has made up for this wait.
-    cause_ = first_cause_ = history::OverrunCause::recovering;
-    excused_until_ = forever;
-  }
-  if (held <= history::hold_tolerance) return;
+history::OverrunCause Waits::cause_of(const Member& member, Tag tag, Duration held) {
+  if (member.lag > Duration{}) return history::OverrunCause::frozen;
+  if (was_bound(member, tag)) return history::OverrunCause::recovering;
+  return excuses_.cause_of(tag.time, held, member.patience());
+}
 
-  history::OverrunCause cause = tag.time <= excused_until_ ? cause_ : history::OverrunCause::busy;
-  if (tag.time <= first_ended_) cause = first_cause_;
-  if (member.lag > Duration{}) cause = history::OverrunCause::frozen;
-  recorder_.note_late(history::Overrun{federate, tag, held, cause});
+void Waits::account(std::uint32_t federate, Tag tag) {
+  const Member& member = state_.members[federate];
+  // The tags that have come due meanwhile have waited for this one.
+  if (was_bound(member, tag)) excuses_.recover(recorder_.now());
+  const Duration held = held_for(member, tag);
+  if (held > history::hold_tolerance)
+    recorder_.note_late(history::Overrun{federate, tag, held, cause_of(member, tag, held)});
+}
+
+std::vector<history::Hold> Waits::holds_over(Duration length) {
+  std::vector<history::Hold> holds;
+  const Time due_by = recorder_.now() - length;
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    const Member& member = state_.members[federate];
+    // This much is in one line of memory, and is all that a punctual federate costs.
+    if (later_by(member.floor.time, member.patience()) >= due_by) continue;
+    const Tag event = member.next_event();
+    if (member.quarantined || event.time >= due_by || (state_.stop && event > *state_.stop)) continue;
+    const Duration held = held_for(member, event);
+    if (held <= length) continue;
+    history::Hold& hold =
+        holds.emplace_back(history::Hold{{federate, event, held, cause_of(member, event, held)}});
+    member.each_input_open_at(event, [&](const Input& input) {
+      if (!input.settled_before(member.needed(input, event)) &&
+          (hold.input == none || input.known < member.inputs[hold.input].known))
+        hold.input = member.position_of(input);
+    });
+  }
+  return holds;
 }
 
 }  // namespace tw::order

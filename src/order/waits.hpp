@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "order/calendar.hpp"
+#include "order/excuses.hpp"
 #include "order/frontiers.hpp"
 #include "order/recorder.hpp"
 
@@ -31,25 +32,38 @@ class Waits {
   /// A federate that is at or near its deadline, and so goes ahead of the sweep; or `none`.
   std::uint32_t take_urgent();
 
-  /// The shard could not run for `outage`, until now. Overruns from that time get this cause. After a
+  /// The shard could not run for `outage`, until now. Overruns that this accounts for get its cause. After a
   /// recovery or a freeze, inputs get up to one more maxwait, so that saved messages are not made tardy for
   /// nothing.
   void excuse(history::OverrunCause cause, Duration outage);
-  /// No input is timed out for a tag before `bound`.
-  void bind(Time bound) { bound_ = bound; }
+  /// No input is timed out for a tag before the lease's bound.
+  void bind(const history::Lease& lease) { lease_ = lease; }
   /// No tag before the bound is left to run, or to be closed by a timeout.
   [[nodiscard]] bool has_passed_bound() const;
   /// Moves every maxwait that has leeway. The shift has just been logged.
   void shift(Duration shift);
   /// Nothing is left to run, so the last outage is made up for.
-  void caught_up();
+  void caught_up() { excuses_.rest(recorder_.now()); }
   /// Records an overrun if the step that is about to run was held too long.
-  void account(std::uint32_t federate, Tag tag, Time first_arrival);
+  void account(std::uint32_t federate, Tag tag);
+  /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
+  std::vector<history::Hold> holds_over(Duration length);
   [[nodiscard]] const Calendar& deadlines() const { return deadlines_; }
 
  private:
+  [[nodiscard]] Time bound_of(const Member& member) const {
+    return member.at_edge ? lease_.edge_bound : lease_.bound;
+  }
   /// A timeout closes every tag that is still open, however much later its own event is.
-  [[nodiscard]] bool is_bound(const Input& input) const { return input.known.time < bound_; }
+  [[nodiscard]] bool is_bound(const Member& member, const Input& input) const {
+    return input.known.time < bound_of(member);
+  }
+  /// Since the tag should have started.
+  [[nodiscard]] Duration held_for(const Member& member, Tag tag) const;
+  [[nodiscard]] bool was_bound(const Member& member, Tag tag) const {
+    return tag.time < bound_of(member) || tag.time <= held_by_bound_;
+  }
+  history::OverrunCause cause_of(const Member& member, Tag tag, Duration held);
 
   struct Expired {
     Tag event;
@@ -75,16 +89,12 @@ class Waits {
   std::deque<std::uint32_t> urgent_;
   Agenda is_urgent_;
 
-  Time bound_ = Time::min();
+  history::Lease lease_{.edge_bound = Time::min()};
   Time held_by_bound_ = Time::min();  // The latest event that has waited for such an input.
   Time recovered_ = Time::min();
   Time thawed_ = Time::min();
   Duration frozen_for_{};
-  history::OverrunCause cause_ = history::OverrunCause::busy;
-  Time excused_until_ = Time::min();
-  // When one outage runs into another, the first is blamed only for its own tags.
-  history::OverrunCause first_cause_ = history::OverrunCause::busy;
-  Time first_ended_ = Time::min();
+  Excuses excuses_;
 
   // The search for a runnable sender.
   std::vector<std::uint64_t> seen_in_;

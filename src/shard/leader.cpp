@@ -43,6 +43,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
              gate_,     seat.log,           seat.network,        seat.observer},
       lease_keeper_(parts_, seat.consensus.may_lack_held()),
       clock_log_(parts_, seat.clock),
+      hold_watch_(parts_),
       links_(parts_, seat.consensus.term(), epoch_, clock_log_, seat.counters,
              [this](std::string reason) { failure_ = std::move(reason); }),
       admission_(parts_, links_, seat.clock.source(),
@@ -174,7 +175,9 @@ void Leader::work(Time heard) {
 
 void Leader::seal() {
   const Duration now = monotonic();
-  if (!seat_.consensus.accepts_proposals() || now < pacer_.next_seal_at(has_work_)) return;
+  if (!seat_.consensus.accepts_proposals()) return;
+  if (!wants_replay_) hold_watch_.look(may_log());
+  if (now < pacer_.next_seal_at(has_work_)) return;
   // A released federate's tardy messages are still to come.
   if (!wants_replay_) lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever, is_far_behind());
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),

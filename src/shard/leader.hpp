@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "shard/admission.hpp"
+#include "shard/hold_watch.hpp"
 #include "shard/host_clock.hpp"
 #include "shard/lease_keeper.hpp"
 #include "shard/links.hpp"
@@ -114,6 +115,7 @@ class Leader {
   LeaderParts parts_;
   LeaseKeeper lease_keeper_;
   ClockLog clock_log_;
+  HoldWatch hold_watch_;
   Links links_;
   Admission admission_;
   Subscriptions subscriptions_;

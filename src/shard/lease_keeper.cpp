@@ -13,7 +13,9 @@ constexpr int renewals_per_lease = 4;
 LeaseKeeper::LeaseKeeper(const LeaderParts& parts, bool may_lack) : parts_(parts) {
   history::Lease& lease = parts.tables.lease;
   if (may_lack) lease.bound = std::max(lease.bound, lease.until);
-  parts.engine.bind(lease.bound);
+  // The first leader to find a lease of format 1 sets this, and no later lease raises it.
+  lease.edge_bound = std::min(lease.edge_bound, lease.bound);
+  parts.engine.bind(lease);
   if (lease.in_force()) write(Time::min());
 }
 
@@ -45,7 +47,7 @@ void LeaseKeeper::end_bound(Time now) {
   if (lease.bound == Time::min() || now < std::max(lease.bound, next_look_)) return;
   next_look_ = now + retry_delay;
   if (!parts_.engine.has_passed_bound()) return;
-  lease.bound = Time::min();
+  lease.bound = lease.edge_bound = Time::min();
   parts_.engine.note(lease);
 }
 

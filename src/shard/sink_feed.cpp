@@ -66,6 +66,18 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   return !failure;
 }
 
+/// An overrun that lasts is reported with its first record, and not again.
+void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
+  const auto reported = overrunning_.find(overrun.federate);
+  if (reported == overrunning_.end() || reported->second != overrun.tag)
+    parts_.observer.overran(parts_.spec, overrun);
+  if (goes_on) {
+    overrunning_[overrun.federate] = overrun.tag;
+  } else if (reported != overrunning_.end()) {
+    overrunning_.erase(reported);
+  }
+}
+
 void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
   const auto give = [&](const history::Effect& effect) {
     if (retries_.contains(effect.federate) || deliver(effect)) return;
@@ -88,7 +100,10 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
           },
           [&](const history::Timeout& timeout) { observer.timed_out(parts_.spec, timeout); },
           [&](const history::Tardy& tardy) { observer.tardy(parts_.spec, tardy); },
-          [&](const history::Overrun& overrun) { observer.overran(parts_.spec, overrun); },
+          [&](const history::Overrun& overrun) { report(overrun, false); },
+          [&](const history::Holding& holding) {
+            for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
+          },
           [&](const history::StopRequest& request) {
             observer.stop_requested(parts_.spec, request.federate);
             unrecorded_ = true;

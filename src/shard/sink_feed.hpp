@@ -31,6 +31,7 @@ class SinkFeed {
     std::optional<Time> failed_tag;
   };
 
+  void report(const history::Overrun& overrun, bool goes_on);
   void feed_all(const storage::Entry& entry, Duration now);
   /// Returns when to try again.
   Duration feed_one(std::uint32_t sink, Retry& retry, Duration now);
@@ -42,6 +43,7 @@ class SinkFeed {
   Clock& clock_;
   std::vector<std::unique_ptr<abi::Instance>> sinks_;
   std::vector<bool> reports_steps_;
+  std::map<std::uint32_t, Tag> overrunning_;  // By federate.
   Index next_;
   bool unrecorded_ = false;
   std::map<std::uint32_t, Retry> retries_;

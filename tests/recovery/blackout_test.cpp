@@ -36,7 +36,7 @@ struct Lookout : Federate {
   }
 };
 
-/// A lookout on node 0 reads a camera there, and a counter on node 1. All nodes have just been dead for 4 s.
+/// A lookout on node 0 reads a camera there, and a counter elsewhere. All nodes have just been dead for 4 s.
 class Blackout : public Relay {
  public:
   Blackout()
@@ -50,7 +50,8 @@ maxwait = "20ms"
 pin = 0
 [federate.counter]
 type = "Counter"
-pin = 1
+[[apart]]
+federates = ["counter", "lookout"]
 [[connect]]
 from = "camera.frame"
 to = "lookout.frame"

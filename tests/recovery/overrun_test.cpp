@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "audit/listing.hpp"
 #include "order/engine.hpp"
 #include "recovery/relay.hpp"
 
@@ -90,6 +91,53 @@ TEST(Overrun, AnOutageThatRunsIntoAnotherIsBlamedOnlyForItsOwnTags) {
                         [&](const history::Overrun& overrun) { causes.push_back(overrun.cause); });
   using enum history::OverrunCause;
   EXPECT_EQ(causes, (std::vector{recovering, recovering, capped, capped}));
+}
+
+/// Runs a counter whose 10 ms ticks take `work` each, and whose host stands still once, at tick `lost_at`.
+/// Returns the causes of its overruns, each run of one cause as "CAUSE:COUNT".
+std::string causes_of_overruns(Duration work, Time started, int lost_at, Duration lost) {
+  const abi::Catalog catalog = catalog_of<Counter>();
+  const sim::Cluster cluster{"[federate.counter]\ntype = \"Counter\"\nmaxwait = \"0ms\"\n", catalog, 1, 1};
+  storage::SimShelf shelf;
+  order::State state{cluster.plan().shards[0], catalog, shelf};
+  history::Writer batch;
+  order::Engine engine{state, batch, started};
+  for (int tick = 0; tick < 120;) {
+    const std::uint64_t before = engine.activity();
+    const bool more = engine.run(engine.now());
+    if (engine.activity() == before) {
+      if (!more) engine.set_time(engine.next_wake());
+      continue;
+    }
+    engine.set_time(engine.now() + work);
+    if (++tick != lost_at) continue;
+    engine.set_time(engine.now() + lost);
+    engine.excuse(history::OverrunCause::frozen, lost);
+  }
+  std::vector<std::pair<std::string_view, int>> runs;
+  history::scan_records(batch.view(), [&](const history::Overrun& overrun) {
+    if (runs.empty() || runs.back().first != audit::to_text(overrun.cause))
+      runs.emplace_back(audit::to_text(overrun.cause), 0);
+    ++runs.back().second;
+  });
+  std::string text;
+  for (const auto& [cause, count] : runs)
+    text += fmt::format("{}{}:{}", text.empty() ? "" : " ", cause, count);
+  return text;
+}
+
+TEST(Overrun, AFreezeExcusesOnlyTheTimeThatItTook) {
+  EXPECT_EQ(causes_of_overruns(12ms, -10ms, 1, 8ms), "frozen:2 busy:117");
+  EXPECT_EQ(causes_of_overruns(12ms, -10ms, 6, 3ms), "busy:117");
+}
+
+TEST(Overrun, ARecoveryExcusesOnlyTheTimeThatItTook) {
+  EXPECT_EQ(causes_of_overruns(12ms, 35ms, 0, 0ms), "recovering:6 busy:114");
+}
+
+TEST(Overrun, AllThatQueuesBehindAnOutageIsPutDownToIt) {
+  EXPECT_EQ(causes_of_overruns(5ms, -10ms, 6, 200ms), "frozen:38");
+  EXPECT_EQ(causes_of_overruns(5ms, 200ms, 3, 2ms), "recovering:40");
 }
 
 struct Listener : Federate {

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <boost/circular_buffer.hpp>
+
+#include "history/notes.hpp"
+
+namespace tw::order {
+
+/// The time that a shard has lost to outages. An overrun is put down to those only if they account for it.
+class Excuses {
+ public:
+  /// The shard was frozen or capped for that long.
+  void lose(history::OverrunCause cause, Duration outage) { lost_.at(place_of(cause)) += outage; }
+  /// The tags through `now` could not run before. How long they waited shows only as they run.
+  void recover(Time now) { recovered_ = now; }
+  /// The shard has nothing left to run, so what it has lost so far delays no later tag.
+  void rest(Time now);
+
+  /// For a tag that has been `held` past a maxwait of that length.
+  history::OverrunCause cause_of(Time tag, Duration held, Duration maxwait);
+
+ private:
+  using Lost = std::array<Duration, 3>;  // By cause.
+
+  struct Rest {
+    Time at{};
+    Lost lost{};
+  };
+
+  static std::size_t place_of(history::OverrunCause cause) { return static_cast<std::size_t>(cause); }
+  /// Since the last rest before that tag.
+  [[nodiscard]] Lost lost_for(Time tag) const;
+
+  Lost lost_{};
+  Time recovered_ = Time::min();
+  boost::circular_buffer<Rest> rests_{256, 1, Rest{Time::min()}};  // The first after each loss.
+};
+
+}  // namespace tw::order

@@ -1,0 +1,157 @@
+// Every node loses power, and one does not come back.
+
+#include <gmock/gmock.h>
+
+#include "audit/verifier.hpp"
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+/// Passes on at each tick the sum of what it has had in time.
+struct Fuser : Federate {
+  struct State {
+    std::uint64_t sum = 0;
+  };
+  Timer tick{this, "tick", {.period = 10ms}};
+  Input<std::uint64_t> count{this, "count"};
+  Output<std::uint64_t> sum{this, "sum"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).run([](State& state, Event<std::uint64_t> value) { state.sum += *value; });
+    react.on(tick).writes(sum).run([](State& state, Writer<std::uint64_t> out) { out.set(state.sum); });
+  }
+};
+
+/// lidar -> relay -> guard -> brake -> recorder, each on a node of its own. The relay waits without limit.
+class Chain : public sim::Cluster {
+ public:
+  explicit Chain(const std::string& lidar_settings)
+      : sim::Cluster(file(lidar_settings), catalog_of<Counter, Adder, Fuser, Recorder>(), 7, 3) {
+    outside = {};
+    start_all();
+    run_until(505ms);
+  }
+
+  const ShardSpec& shard_of(std::string_view federate) { return plan().shards[find(federate).shard]; }
+
+  void set_syncs(Duration length, std::string_view federate) {
+    for (const WorkerAddress copy : shard_of(federate).copies)
+      host(copy.node).fastest_sync = host(copy.node).slowest_sync = length;
+  }
+
+  /// An operator vouches for the disks of every shard but `left_waiting`.
+  void cut_power_for_good(NodeId absent, ShardId left_waiting = none) {
+    for (NodeId node = 0; node < 7; ++node) lose_power(node);
+    run_for(300ms);
+    for (NodeId node = 0; node < 7; ++node) {
+      host(node).fastest_sync = host(node).slowest_sync = 300us;
+      if (node == absent) continue;
+      for (auto& [shard, volume] : host(node).volumes()) {
+        if (shard != left_waiting) volume.origin = replication::Origin::vouched;
+      }
+      start(node);
+    }
+  }
+
+  template <class Record>
+  std::vector<Record> records_of(std::string_view federate) {
+    std::vector<Record> found = records<Record>(find(federate).shard);
+    std::erase_if(found, [&](const Record& record) { return record.federate != find(federate).federate; });
+    return found;
+  }
+
+  NodeId home_of(std::string_view federate) { return shard_of(federate).copies[0].node; }
+  static Time last_decision() { return outside.sums.rbegin()->first.time; }
+
+ private:
+  static std::string file(const std::string& lidar_settings) {
+    return fmt::format(R"(
+      federate.lidar = {{ type = "Counter"{} }}
+      federate.relay = {{ type = "Adder" }}
+      federate.guard = {{ type = "Fuser", maxwait = "20ms" }}
+      federate.brake = {{ type = "Fuser", maxwait = "40ms" }}
+      federate.recorder = {{ type = "Recorder", deadline = "1s" }}
+      connect = [{{ from = "lidar.count", to = "relay.count" }}, {{ from = "relay.sum", to = "guard.count" }},
+                 {{ from = "guard.sum", to = "brake.count" }}, {{ from = "brake.sum", to = "recorder.sum" }}]
+      apart = [{{ federates = ["lidar", "relay", "guard", "brake", "recorder"] }}]
+    )",
+                       lidar_settings);
+  }
+};
+
+TEST(Absence, AGuardDecidesOnTimeWithoutASenderThatOneMachineKeepsAway) {
+  for (const char* settings : {", pin = 0", ", copies = 1", ", copies = 2"}) {
+    SCOPED_TRACE(settings);
+    Chain chain{settings};
+    for (const char* federate : {"guard", "brake"}) chain.set_syncs(30ms, federate);
+    chain.run_for(200ms);
+    const NodeId absent = chain.home_of("lidar");
+    chain.cut_power_for_good(absent);
+    chain.run_until(3s);
+    EXPECT_GE(Chain::last_decision(), 2970ms);
+    for (const history::Overrun& overrun : chain.records_of<history::Overrun>("guard"))
+      EXPECT_LT(overrun.tag.time, 1500ms);
+
+    chain.start(absent);
+    ASSERT_TRUE(chain.stop_at({4s}));
+    EXPECT_EQ(outside.sums.size(), 401U);
+    EXPECT_EQ(outside.contradictions, 0U);
+    EXPECT_EQ(chain.verify(true).violations.count, 0U);
+  }
+}
+
+TEST(Absence, OnlyTheEdgeWaitsForItsDisks) {
+  Chain chain{", pin = 0"};
+  const auto stall = [&](std::string_view federate, Duration length) {
+    for (const WorkerAddress copy : chain.shard_of(federate).copies) {
+      if (federate == "guard" ||
+          std::ranges::count(chain.shard_of("guard").copies, copy.node, &WorkerAddress::node) == 0)
+        chain.host(copy.node).fastest_sync = chain.host(copy.node).slowest_sync = length;
+    }
+  };
+  for (const char* federate : {"lidar", "relay", "brake", "recorder"}) stall(federate, 400ms);
+  chain.run_for(200ms);
+  EXPECT_EQ(Chain::last_decision(), 700ms);
+  stall("guard", 400ms);
+  chain.run_for(200ms);
+  EXPECT_EQ(Chain::last_decision(), 700ms);
+}
+
+TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
+  Chain chain{""};
+  const ShardSpec& lidar = chain.shard_of("lidar");
+  const NodeId absent = lidar.copies[0].node;
+  chain.cut_power_for_good(absent, lidar.id);
+  chain.run_until(4s);
+  ASSERT_LT(Chain::last_decision(), 1s);
+
+  const auto [shard, guard] = chain.find("guard");
+  ASSERT_THAT(chain.records<history::Holding>(shard), Not(IsEmpty()));
+  const std::vector<history::Hold> holds = chain.records<history::Holding>(shard).back().holds;
+  ASSERT_EQ(holds.size(), 1U);
+  EXPECT_EQ(holds[0].overrun.federate, guard);
+  EXPECT_EQ(holds[0].overrun.cause, history::OverrunCause::recovering);
+  EXPECT_GT(holds[0].overrun.held, 2s);
+  EXPECT_EQ(holds[0].input, 0U);
+  const auto status = std::get<protocol::ShardStatus>(chain.ask(shard, protocol::GetStatus{}).value());
+  EXPECT_EQ(status.overruns, 1U);
+  audit::Verifier verifier{chain.plan()};
+  for (const storage::Entry& entry : chain.history(shard)) verifier.feed(shard, entry);
+  const audit::Findings findings = verifier.finish_alone(shard, false);
+  EXPECT_EQ(findings.shards[shard].overrunning, 1U);
+  EXPECT_EQ(findings.violations.count, 0U);
+
+  chain.start(absent);
+  chain.run_until(6s);
+  EXPECT_GE(Chain::last_decision(), 5970ms);
+  EXPECT_THAT(chain.records<history::Holding>(shard).back().holds, IsEmpty());
+  EXPECT_EQ(chain.verify(false).shards[shard].overrunning, 0U);
+  EXPECT_EQ(outside.contradictions, 0U);
+}
+
+}  // namespace
+}  // namespace tw::recovery
