@@ -56,8 +56,17 @@ void add_to(Json& all, const audit::IncidentHistory& history,
   }
 }
 
-void print_incidents(const Json& all, bool as_json) {
-  if (as_json) return fmt::print("{}\n", json_line(Json{{"incidents", all}}));
+void add_long_holds(Json& all, const Plan& plan, const audit::Graph& graph,
+                    const std::vector<report::Tally>& tallies) {
+  for (const ShardSpec& shard : plan.shards) {
+    for (const report::LongHold& stretch : tallies[shard.id].long_holds.stretches)
+      all.push_back(report::to_json(graph, shard, stretch));
+  }
+}
+
+void print_incidents(const Json& all, const Json& long_holds, bool as_json) {
+  if (as_json) return fmt::print("{}\n", json_line(Json{{"incidents", all}, {"overruns", long_holds}}));
+  for (const Json& stretch : long_holds) fmt::print("overrun: {}\n", report::describe_long_hold(stretch));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
   for (const Json& incident : all) {
     fmt::print("{}. {}\n", incident["number"].dump(), report::describe_incident(incident));
@@ -124,6 +133,7 @@ void print_one(const Options& options, const Plan& plan, const audit::Graph& gra
 void show_incidents(const Options& options) {
   const std::size_t number = std::max(options.list, options.trace);
   Json all = Json::array();
+  Json long_holds = Json::array();
   for (const auto& folders : folder::find_generations(options.folders)) {
     audit::IncidentHistory history{folders};
     const audit::Graph graph{history.plan()};
@@ -135,9 +145,10 @@ void show_incidents(const Options& options) {
                        incidents[number - all.size() - 1]);
     }
     add_to(all, history, incidents);
+    add_long_holds(long_holds, history.plan(), graph, tallies);
   }
   if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
-  print_incidents(all, options.json);
+  print_incidents(all, long_holds, options.json);
 }
 
 }  // namespace

@@ -73,6 +73,9 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
   const Time first_slice = slice_of(measured.first);
   Totals counted = totals(tallies, first_slice, forever);
   counted.lateness.add(past.lateness);
+  for (const Tally& tally : tallies) {
+    for (const auto& [federate, overrun] : tally.long_holds.unended) counted.holds.add(overrun);
+  }
   past.budgets.count(tallies, run, measured);
   std::vector<Incident> incidents = past.incidents;
   std::ranges::move(find_incidents(plan, tallies, first_slice, run.absences), std::back_inserter(incidents));

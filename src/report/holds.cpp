@@ -18,6 +18,11 @@ void Holds::add(const Holds& more) {
   }
 }
 
+void Holds::add(const history::Overrun& overrun) {
+  Overruns& some = overruns[overrun.cause];
+  some = {some.count + 1, std::max(some.longest, overrun.held)};
+}
+
 std::uint64_t Holds::overrun_count() const {
   std::uint64_t count = 0;
   for (const auto& [cause, some] : overruns) count += some.count;
@@ -61,8 +66,7 @@ void HoldMeter::set_maxwait(std::uint32_t federate, Duration maxwait) {
 }
 
 void HoldMeter::count(const history::Overrun& overrun, Holds& holds) {
-  Holds::Overruns& some = holds.overruns[overrun.cause];
-  some = {some.count + 1, std::max(some.longest, overrun.held)};
+  holds.add(overrun);
   ++holds.past_maxwait[to_code(overrun.held)];
   overran_ = true;
 }

@@ -25,6 +25,7 @@ struct Holds {
   std::map<history::OverrunCause, Overruns> overruns;
 
   void add(const Holds& more);
+  void add(const history::Overrun& overrun);
   [[nodiscard]] std::uint64_t overrun_count() const;
 };
 

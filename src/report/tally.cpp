@@ -68,7 +68,11 @@ void TallyReader::feed(const storage::Entry& entry) {
                 tally_.takeovers.empty() ? wiring_.spec().copies.front().node : tally_.takeovers.back().node;
             tally_.stalls.emplace_back(node, Span{stall.from, stall.until});
           },
-          [&](const history::Overrun& overrun) { holds_.count(overrun, slice(overrun.tag.time).holds); },
+          [&](const history::Overrun& overrun) {
+            holds_.count(overrun, slice(overrun.tag.time).holds);
+            tally_.long_holds.unended.erase(overrun.federate);
+          },
+          [&](const history::Holding& holding) { tally_.long_holds.add(holding, sealed); },
           [&](const history::EndOfStream& end) {
             tally_.ended[wiring_.federate(end.federate).id] = last_step_;
           },

@@ -9,6 +9,7 @@
 #include "audit/wiring.hpp"
 #include "history/batch.hpp"
 #include "report/holds.hpp"
+#include "report/long_holds.hpp"
 #include "report/paths.hpp"
 #include "report/trail.hpp"
 #include "storage/log.hpp"
@@ -88,6 +89,7 @@ struct Tally {
   Time unbroken_since = forever;
   Time last_sealed{};
   Footprints footprints;
+  LongHolds long_holds;
 };
 
 class TallyReader {

@@ -237,6 +237,19 @@ struct Player : tw::Federate {
   }
 };
 
+/// A source that never gets past its first tick.
+struct Spinner : tw::Federate {
+  struct State {};
+  tw::Timer tick{this, "tick", {.period = 100ms}};
+  tw::Action<Number> again{this, "again"};
+  tw::Output<Number> out{this, "out"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(tick).writes(out).run([](tw::Writer<Number> number) { number.set(1); });
+    react.on_any(tick, again).writes(again).run([](tw::Writer<Number> next) { next.set(0); });
+  }
+};
+
 /// Appends "SLOT TIME MICROSTEP LAG TEXT" to the file that has its name, for cases/sightings.hpp to read.
 struct Probe : tw::Sink {
   struct Params {
@@ -259,4 +272,4 @@ struct Probe : tw::Sink {
 };
 
 TAGWARDEN_MODULE(Source, Worker, Collector, Monitor, Stage, Actuator, Fusion, Account, Estimator, Hub, Player,
-                 Probe)
+                 Spinner, Probe)

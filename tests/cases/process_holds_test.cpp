@@ -1,0 +1,100 @@
+// Senders that never come, on real nodes.
+
+#include "cases/processes.hpp"
+
+namespace tw::cases {
+namespace {
+
+using testing::HasSubstr;
+
+class ProcessHold : public Processes {
+ protected:
+  /// Of five nodes, the guard and its probe have no copy on node 0, which leads the lidar.
+  void kill_all_under_a_lease(std::string_view lidar_settings) {
+    copies_ = 3;
+    prepare(fmt::format(R"(
+      federate.lidar = {{ type = "Source", {} }}
+      federate.anchor = {{ type = "Source", pin = 0, copies = 1 }}
+      federate.guard = {{ type = "Monitor", pin = 2, maxwait = "1s" }}
+      federate.probe = {{ type = "Probe", pin = 2 }}
+      connect = [{{ from = "lidar", to = "guard" }}, {{ from = "guard", to = "probe" }}]
+      together = [{{ federates = ["lidar", "anchor"] }}]
+    )",
+                        lidar_settings),
+            5);
+    run_all();
+    await("a lease", [&] {
+      test::Program& history = start({"history", "tagwarden-data", "--kind", "lease"});
+      history.exit_code();
+      const std::vector<json> steps = records_of("guard", "step");
+      json last;
+      for (const json& lease : test::json_lines(history.out())) {
+        if (!steps.empty() && lease["shard"] == steps[0]["shard"]) last = lease["until_ns"];
+      }
+      return !last.is_null();
+    });
+    for (test::Program* node : nodes_) node->signal(SIGKILL);
+    for (test::Program* node : nodes_) node->exit_code();
+  }
+
+  std::string output(const test::Arguments& arguments) {
+    test::Program& program = start(arguments);
+    EXPECT_EQ(program.exit_code(), 0) << program.out() << program.err();
+    return program.out();
+  }
+};
+
+TEST_F(ProcessHold, AGuardDecidesWithoutAPinnedSenderThatDoesNotComeBack) {
+  kill_all_under_a_lease("pin = 0");
+  const std::size_t before = seen().size();
+  run_nodes({1, 2, 3, 4});
+  EXPECT_EQ(first(before + 30).back().text, "?");
+  run_node(0);
+  finish();
+}
+
+TEST_F(ProcessHold, AWaitUnderTheRestartRuleIsOnRecordAndTheAdvisedCommandEndsIt) {
+  kill_all_under_a_lease("copies = 3");
+  run_nodes({1, 2, 3, 4});
+  await("the record", [&] { return !records_of("guard", "holding").empty(); });
+  const json hold = records_of("guard", "holding").back();
+  EXPECT_EQ(hold["cause"], "recovering");
+  EXPECT_EQ(hold["sender"], "lidar");
+  const json stretch = json::parse(output({"incidents", "tagwarden-data", "--json"}))["overruns"].back();
+  EXPECT_EQ(stretch["federate"], "guard");
+  EXPECT_EQ(stretch["going_on"], true);
+  EXPECT_THAT(output({"incidents", "tagwarden-data"}), HasSubstr("waiting for lidar: recovering"));
+  EXPECT_THAT(output({"verify", "tagwarden-data"}),
+              HasSubstr("overruns still going on where its history ends: 1"));
+
+  test::Program& status = command({"status"});
+  status.exit_code();
+  ASSERT_THAT(status.out(),
+              testing::ContainsRegex("start node[14] and node[14] again with `tagwarden node ... --vouch`"));
+  const std::size_t before = seen().size();
+  for (const NodeId node : {1U, 4U}) {
+    kill_node(node);
+    nodes_[node] = &start({"node", "books.toml", "--cluster=cluster.toml", fmt::format("--name=node{}", node),
+                           "--no-realtime", "--vouch"});
+  }
+  first(before + 30);
+  run_node(0);
+  finish();
+}
+
+TEST_F(ProcessHold, EndlessMicrostepsAreQuarantinedAndTheirReaderGoesOn) {
+  prepare(R"(
+    federate.spinner = { type = "Spinner", pin = 0 }
+    federate.guard = { type = "Monitor", pin = 0, maxwait = "20ms" }
+    federate.probe = { type = "Probe", pin = 0 }
+    connect = [{ from = "spinner", to = "guard" }, { from = "guard", to = "probe" }]
+  )",
+          1);
+  run_node(0);
+  EXPECT_THAT(texts(first(5)), testing::ElementsAre("1", "?", "?", "?", "?"));
+  await_status("QUARANTINED: spinner at 0s+100000: its microsteps do not end");
+  output({"verify", "tagwarden-data"});
+}
+
+}  // namespace
+}  // namespace tw::cases
