@@ -60,13 +60,14 @@ void Chronicle::was_read(NodeId node, ShardId shard, const storage::Entry& entry
 }
 
 History Chronicle::history_of(const ShardSpec& shard) {
-  std::vector<bool> is_ingress;
-  is_ingress.reserve(shard.federates.size());
+  std::vector<bool> steps_decide;
+  steps_decide.reserve(shard.federates.size());
   for (const FederateSpec& federate : shard.federates)
-    is_ingress.push_back(shard.types[federate.type].kind == abi::Kind::ingress);
+    steps_decide.push_back(shard.types[federate.type].kind == abi::Kind::ingress);
+  for (const std::uint32_t edge : shard.edges.value()) steps_decide[edge] = true;
   for (std::list<Written>& versions : versions_[shard.id]) {
     for (Written& version : versions) {
-      if (shard.lease > Duration{}) version.clearance = Clearance::of(version, version.before, is_ingress);
+      if (shard.lease > Duration{}) version.clearance = Clearance::of(version, version.before, steps_decide);
       version.may_leave_at = may_leave_at(version);
     }
   }

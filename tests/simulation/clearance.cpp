@@ -6,7 +6,8 @@
 
 namespace tw::simulation {
 
-Clearance Clearance::of(const Written& written, const Written* before, const std::vector<bool>& is_ingress) {
+Clearance Clearance::of(const Written& written, const Written* before,
+                        const std::vector<bool>& steps_decide) {
   using namespace history;
   using Decisions = boost::mp11::mp_list<Resume, Timeout, Tardy, Stamp, EndOfStream, Progress, Ceiling, Skip,
                                          StopAt, Gap, Quarantine, Release>;
@@ -14,7 +15,7 @@ Clearance Clearance::of(const Written& written, const Written* before, const std
   if (before != nullptr) own = {false, before->clearance.furthest, before->clearance.leases};
   scan_batch(*written.entry.payload, Overloaded{[&](const Step& step) {
                                                   own.furthest = std::max(own.furthest, step.tag.time);
-                                                  own.decides |= is_ingress[step.federate];
+                                                  own.decides |= steps_decide[step.federate];
                                                 },
                                                 [&](const history::Lease& lease) {
                                                   // A later leader is bound by the last lease alone.

@@ -15,8 +15,8 @@ struct Clearance {
     const Written* entry = nullptr;
   };
 
-  /// `before` is null for the first entry.
-  static Clearance of(const Written& written, const Written* before, const std::vector<bool>& is_ingress);
+  /// `before` is null for the first entry. `steps_decide` marks ingress ports and federates at the edge.
+  static Clearance of(const Written& written, const Written* before, const std::vector<bool>& steps_decide);
 
   bool decides = false;
   Time furthest = Time::min();  // Of all steps so far.

@@ -1,5 +1,6 @@
 #include "simulation/faults.hpp"
 
+#include "simulation/absence.hpp"
 #include "simulation/operator.hpp"
 
 namespace tw::simulation {
@@ -239,6 +240,29 @@ void Faults::long_outage() {
   }
   world_.cluster.run_for(world_.dice.pick({1500ms, 1500ms, 4000ms, 12000ms}));
   world_.cluster.out_of_reach.reset();
+}
+
+void Faults::long_absence() {
+  first_fault_ = std::min(first_fault_, world_.now());
+  mend_all();
+  // Long enough for leases, under which slow disks then leave work to be lost.
+  world_.cluster.run_for(400ms);
+  disks_.review();
+  for (NodeId node = 0; node < world_.nodes(); ++node)
+    host(node).slowest_sync = world_.dice.pick({500us, 30000us});
+  world_.cluster.run_for(world_.cluster.timeline.between(0ms, 60ms));
+  const NodeId absent = any_node();
+  const bool vouched = !world_.dice.one_in(3);
+  world_.say("power loss everywhere, and node {} stays away", absent);
+  world_.count("faults: long absence after a power loss");
+  for (NodeId node = 0; node < world_.nodes(); ++node) lose_power(node);
+  for (NodeId node = 0; node < world_.nodes(); ++node) {
+    if (node == absent) continue;
+    if (vouched) disks_.vouch(node);
+    mend(node);
+  }
+  world_.cluster.run_for(3s);
+  check_absence(world_);
 }
 
 void Faults::stop_and_restart() {

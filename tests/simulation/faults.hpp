@@ -27,6 +27,8 @@ class Faults {
   void mend_all();
   /// Takes a receiver or one copy away for seconds, so that backlogs build up.
   void long_outage();
+  /// Cuts the power of every node, and leaves one away for seconds.
+  void long_absence();
   /// Stops the federation, or tries to while faults go on, and starts it again later.
   void stop_and_restart();
   /// Fails the run if a copy has halted with no fault to explain it.

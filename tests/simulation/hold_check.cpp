@@ -13,6 +13,7 @@ using history::OverrunCause;
 constexpr Duration longest_handover = std::chrono::milliseconds{45};
 /// While earlier batches are uncommitted.
 constexpr Duration commit_spacing = std::chrono::milliseconds{1};
+constexpr Duration on_record_within = std::chrono::milliseconds{500};
 
 class HoldCheck {
  public:
@@ -23,7 +24,8 @@ class HoldCheck {
         shard_(shard),
         waits_(shard.federates.size()),
         unbound_(shard.federates.size(), Time::min()),
-        last_steps_(unbound_) {
+        last_steps_(unbound_),
+        stepped_at_(unbound_) {
     for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
   }
 
@@ -86,14 +88,16 @@ class HoldCheck {
 
   void operator()(const history::Timeout& timeout) {
     timed_out_since_lease_ = true;
-    if (timeout.from.time < lease_.bound)
-      fail(timeout.federate, timeout.event, "closing a tag that is bound");
+    if (timeout.from.time >= lease_.bound) return;
+    if (is_at_edge(timeout.federate)) return world_.count("reached: timeouts at the edge of a bound shard");
+    fail(timeout.federate, timeout.event, "closing a tag that is bound");
   }
 
   void operator()(const history::Step& step) {
     note_if_bound(step.federate);
     last_steps_[step.federate] = step.tag.time;
-    if (step.tag.time < passed_bound_ && maxwaits_[step.federate] != forever)
+    stepped_at_[step.federate] = clock_;
+    if (step.tag.time < passed_bound_ && maxwaits_[step.federate] != forever && !is_at_edge(step.federate))
       fail(step.federate, step.tag, "after its shard had ended the bound for that tag");
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
     const FederateSpec& federate = shard_.federates[step.federate];
@@ -101,6 +105,12 @@ class HoldCheck {
     if (has_code ? really_ran_then(federate.id, step.tag) : waited_in_open_batch()) return;
     fail(step.federate, step.tag,
          fmt::format("when its clock really read {}", to_text(written_->local_time)));
+  }
+
+  void operator()(const history::Holding& holding) {
+    holding_.clear();
+    for (const history::Hold& hold : holding.holds) holding_.insert(hold.overrun.federate);
+    world_.count("overruns: on record while they lasted", holding_.size());
   }
 
   void operator()(const history::Overrun& overrun) {
@@ -111,6 +121,10 @@ class HoldCheck {
     for (const Alibis::Freeze& freeze : alibis.freezes) {
       if (freeze.time <= written_->time) thawed = std::max(thawed, freeze.local_time);
     }
+    const Time unrecorded_since =
+        std::max({clock_ - overrun.held, recovered_, thawed, stepped_at_[overrun.federate]});
+    if (clock_ > unrecorded_since + on_record_within && !holding_.contains(overrun.federate))
+      fail(overrun.federate, overrun.tag, "and nothing was on record while it was held");
     // A leader that is still here after a handover has logged nothing for the whole of it.
     const bool may_hand_over =
         can_hand_over() && later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
@@ -150,7 +164,11 @@ class HoldCheck {
 
   /// Its inputs may be short of the bound until it has run a tag past it.
   void note_if_bound(std::uint32_t federate) {
-    if (last_steps_[federate] < lease_.bound) unbound_[federate] = clock_;
+    if (last_steps_[federate] < lease_.bound && !is_at_edge(federate)) unbound_[federate] = clock_;
+  }
+
+  [[nodiscard]] bool is_at_edge(std::uint32_t federate) const {
+    return std::ranges::binary_search(shard_.edges.value(), federate);
   }
 
   /// The local time by which nothing outside the shard held that tag up any more, or `forever`.
@@ -237,6 +255,8 @@ class HoldCheck {
   bool timed_out_since_lease_ = false;
   std::vector<Time> unbound_;  // When each federate last ran a tag that a lease had bound.
   std::vector<Time> last_steps_;
+  std::vector<Time> stepped_at_;
+  std::set<std::uint32_t> holding_;
   Time passed_bound_ = Time::min();
   const Written* written_ = nullptr;
   const Written* previous_ = nullptr;

@@ -1,6 +1,7 @@
 #include "simulation/run.hpp"
 
 #include "simulation/client.hpp"
+#include "simulation/endless.hpp"
 #include "simulation/history_checks.hpp"
 #include "simulation/hold_check.hpp"
 #include "simulation/incident_check.hpp"
@@ -66,6 +67,7 @@ class Run {
     const bool bulk_sender = std::ranges::any_of(
         world_.shards(), [](const ShardSpec& shard) { return !shard.realtime && !shard.outbound.empty(); });
     bool long_outage = dice.one_in(bulk_sender ? 3 : 20);
+    bool long_absence = world_.nodes() > 2 && dice.one_in(10);
     pass(dice.pick({0ms, 3ms, 120ms, 120ms, 120ms, 200ms}));
     for (std::uint64_t burst = 0; burst < 8 * scale && chronicle_.entries_written() < 800 * scale; ++burst) {
       if (dice.one_in(16)) faults_.stop_and_restart();
@@ -76,6 +78,7 @@ class Run {
       }
       pass(dice.pick({0ms, 10ms, 60ms, 60ms, 150ms, 300ms, 700ms}));
       if (std::exchange(long_outage, false)) faults_.long_outage();
+      if (std::exchange(long_absence, false)) faults_.long_absence();
       if (!dice.one_in(4)) faults_.mend_all();
       if (dice.one_in(2)) tend(world_);
       pass(dice.pick({1ms, 5ms, 30ms, 80ms, 150ms, 300ms}));
@@ -156,6 +159,7 @@ class Run {
 
 Outcome run_seed(std::uint64_t seed, Detail detail, Disks disks) {
   try {
+    if (seed % 100 == 50 && disks != Disks::lying) return run_endless(seed);
     return Run{seed, detail, disks}.run();
   } catch (const std::exception& error) {
     return {.failures = {{"exception", error.what()}}};
