@@ -32,6 +32,44 @@ is exact there. A refused message is replaced by an empty item, not removed, so 
 At first two live publishers under one name were only partly caught. If the older was disconnected with messages in flight while the newer saved fewer than those, it took
 the newer's for its own. So the session's record names its holder, and a publisher that comes back is refused if another has held the session since.
 
+## What a session counts and compares
+
+A shard counted items, and a declaration of progress is one. After one `publish` and three `advance`, `saved_earlier` was 4, and a program that went on from there skipped three messages. Now it counts both kinds.
+A message that was skipped as refused still counts, or the program would send the one after it twice. Format 1 kept only the sum. For a tagged port that cannot be taken apart, since the log that could tell is trimmed.
+Refusing to answer would stop every old program that never calls `advance`, so those items count as messages, and `on_trouble` says so.
+
+A replay was compared by a sum of hashes, which is blind to order. Hashing each item with its position on its port keeps the sum, so records still add up, and format 1's items are simply those that were hashed without one.
+Their order shows only where tags fail to rise. For the order between ports I weighed three ways on paper:
+
+| Mix in | Trouble |
+|---|---|
+| The place in the shard's session | The verdict would depend on placement, and a `change` would void it. |
+| The publisher's number | One shard refuses line 2 while another saves lines 3 and 4. The user deletes line 2, and the session could never be resumed. |
+| The number, in a second sum that counts only if no line is missing (chosen) | The whole session has to judge, and not one shard's part. |
+
+Each number n adds h(n) - h(n-1), so the ports' sums add up to h(count) exactly when the saved lines are 1 to count. Comparing the count with the highest number is not enough: after a line is deleted, two runs can use one number twice and miss another.
+
+A publisher without a name that crashed left its session behind, and 65,536 of those closed a shard to all new ones. At that limit the shard now forgets one that has no connection. Its publisher, if it lives, fails and does not start from 1.
+
+## Tags that are far ahead
+
+One tag in Unix time closed a port for good. The limit has to be under the least difference between time zones, 15 minutes, and the longer it is, the more periodic sensors can give their next tick as progress. Hence 10 minutes,
+and a setting for each port. Progress has the same limit, since it closes the port just as well. Taking progress back was not tried: receivers have acted on it. A port that is already spoilt is replaced by `change`.
+
+## The client's clock
+
+With its clock 60 s behind, a vehicle took commands that were seconds old for fresh ones, since a negative lag counted as zero. A ping's answer has the leader's clock, which was read between the question and the answer.
+Only the upper bound is safe for an age. The midpoint, or the nearest bound, would hide just the delay that made the command old.
+
+Programs make tags of `now()` and also judge commands by it, and the two want different things: the upper bound would misdate every reading by the way to the node, though the host's clock is right. So `age` always takes the upper bound,
+and `now()` takes it only while the host's clock is outside the bounds by over 5 ms. A program that still subtracts from `now()` can be wrong by that much and a round trip, and no longer by a minute.
+Samples are turned into the cluster's time, or one node that is off would make `now()` jump between shards. A link's first timer was a fifth of its patience, so with a long patience it never sampled; a test with a stepping node found that.
+
+## After a fork
+
+The child has the publisher's memory and not its thread, so numbers came back and nothing was sent. Starting the thread again would give one session two holders, on sockets that the parent also reads. So every call throws, before it takes a lock.
+Destructors do nothing there, since even closing would alter the parent's epoll set. The watchdog is the same case: a child would set the parent's timer, and Python's stopped the parent's devices when it was closed.
+
 ## Stopping
 
 The tally is a pure class, so that two coordinators and 3,000 shards can be interleaved at random in a unit test. That test passed while the real thing was slow:
@@ -50,7 +88,7 @@ It pays a loopback crossing, and its node loads the whole plan to answer the loo
 ## The fail-safe
 
 The owed command is due at the last fresh command's *tag* plus period plus deadline, moved onto the boot clock. Counting from its arrival would let a command that is 39 ms late
-buy 39 ms more. A negative lag counts as zero, so a wall clock that steps back buys nothing either.
+buy 39 ms more. A small negative lag counts as zero, and one of over a deadline is stale.
 
 A shard makes a sink at its first delivery and drops it with leadership, which is exactly when the fail-safe is needed. So the node owns watched sinks, and lends them to the shard.
 The fail-safe takes no lock that a delivery holds, since a stuck delivery must not block it. That leaves a race: a command judged fresh, a pause, the fail-safe, and then the command

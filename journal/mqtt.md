@@ -6,13 +6,37 @@ libmosquitto 2.0.11 has no manual acknowledgement. In `lib/handle_publish.c` it 
 saved, the obvious design, protects nothing in a plain loop. (Later source calls back first, but that would still be one commit for each message.)
 
 `packet__queue` writes at once only if the client is not marked as threaded. So the bridge marks it, never starts the library's thread, and calls read and write itself: read a burst, wait until it is saved, write.
-A burst shares one commit. The cost is that pings wait too, so a long outage of the federation ends the broker's connection. The test pauses the node and reads the broker's own log for PUBACKs, then kills both.
+A burst shares one commit. The library's pings wait too, so a long outage of the federation ended the connection, and what was under way was saved twice. Meanwhile a second thread now writes pings straight to the socket. The test pauses the node and reads the broker's own log for PUBACKs, then kills both.
 Without the mark it fails: the broker had 24 acknowledgements, and messages were lost.
 
 QoS 2 would not give exactly once: the library keeps its half of that handshake in memory. Packet ids cannot tell a repeat either, since they are reused and the library hides the DUP flag.
 A tag chosen by the device can, so that is the way to exactly once. The bridge compares it with the port's progress itself, because a refusal by the node costs a reconnection.
 
 A node's refusal ends the bridge with the message unacknowledged. Skipping it would let a wrong certificate drain the broker's queue into nothing.
+
+## Whose clock
+
+The bridge rejected tags over a day ahead of its own clock. One that was an hour ahead passed, and the right ones after it were dropped as repeats; with its own clock two days behind, it dropped them all.
+It now keeps the node's word on the latest tag, and asks again before it rejects one. Behind a progress that is itself past that limit nothing is a repeat, so the bridge exits with the message unacknowledged.
+
+## A broker that is killed
+
+Mosquitto 2.0.11, one device that waits for each confirmation, the subscriber away, on a loaded machine:
+
+| Settings | Killed | Kept | Messages a second |
+|---|---|---|---|
+| `persistence true` alone | 100 ms after the last | 0 of 100 | 12,900 |
+| Saving at each change | 100 ms after the last | 100 of 100 in three runs; 5,000 of 5,000 | 120-660 |
+| The same | At once | 99 of 100 in five runs | 140-1,700 |
+
+It confirms before it saves, and I found no setting for that. A forgotten session went unreported unless the bridge had saved a message before, so its first subscription now saves an empty promise.
+A broker that goes back to an older state of the session is not noticed. A marker on a topic of the bridge's own would need rights that sites have not granted, and would miss a loss after the marker.
+
+## Events that are too large
+
+One such event ended the bridge at every start. Dropping it breaks "at least once", and holding its route fills the shard's quota, so it goes to a synced file and the route goes on.
+With `max_packet_size` the limit is known ahead. With `message_size_limit` Mosquitto refuses the message, and then often hangs up. My first version lost the refusal with the connection, passed its test once by luck, and in the next run resent for ever.
+Now answers outlive the connection, and after a break the rest of the burst goes one at a time.
 
 ## Commands
 

@@ -1,1 +1,1 @@
-tagwarden_library(mqtt USES tw_client tw_config tw_module tw_storage ${MOSQUITTO_LIBRARY} ${XXHASH_LIBRARY})
+tagwarden_library(mqtt USES tw_client tw_config tw_module tw_storage OpenSSL::SSL ${MOSQUITTO_LIBRARY} ${XXHASH_LIBRARY})

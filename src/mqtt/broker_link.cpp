@@ -50,7 +50,7 @@ void expect_accepted(int reason, std::string_view what) {
   throw Error("the broker refused {}: {}", what, mosquitto_reason_string(reason));
 }
 
-/// libmosquitto's own count is a few bytes short, and the broker hangs up on what that lets through.
+/// The broker hangs up on a packet that is even one byte over its limit.
 std::size_t packet_bytes(const BrokerLink::Publication& publication) {
   const auto with_length = [](std::size_t bytes) { return bytes + (std::bit_width(bytes | 1U) + 6) / 7; };
   std::size_t properties = publication.expiry ? 5 : 0;
@@ -72,8 +72,14 @@ void BrokerLink::called(void* link, Work work) {
   }
 }
 
+template <class Work>
+void BrokerLink::patiently(Work work) {
+  if (!pinger_ || half_written_) return work();
+  pinger_->during(work);
+}
+
 BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_id, Handlers handlers)
-    : handlers_(std::move(handlers)) {
+    : handlers_(std::move(handlers)), keepalive_(broker.keepalive) {
   static const int started = mosquitto_lib_init();
   require(started, "start libmosquitto");
   const bool keeps_session = handlers_.message != nullptr;
@@ -151,7 +157,7 @@ void BrokerLink::set_callbacks() {
           self.burst_bytes_ += payload.size();
           const char* topic = message->topic == nullptr ? "" : message->topic;
           if (self.handlers_.message && !self.is_second_copy(topic, properties))
-            self.handlers_.message(topic, payload);
+            self.patiently([&] { self.handlers_.message(topic, payload); });
         });
       });
 }
@@ -161,6 +167,10 @@ void BrokerLink::take_terms(const mosquitto_property* terms) {
   mosquitto_property_read_int32(terms, MQTT_PROP_SESSION_EXPIRY_INTERVAL, &expiry, false);
   if (expiry != never_expires) session_limit_ = std::chrono::seconds{expiry};
   mosquitto_property_read_int32(terms, MQTT_PROP_MAXIMUM_PACKET_SIZE, &most_packet_bytes_, false);
+  std::uint16_t keepalive = 0;
+  mosquitto_property_read_int16(terms, MQTT_PROP_SERVER_KEEP_ALIVE, &keepalive, false);
+  if (keepalive > 0) keepalive_ = keepalive * 1s;
+  if (handlers_.message) pinger_.emplace(client_.get(), keepalive_ / 4);
   std::uint8_t available = 1;
   mosquitto_property_read_byte(terms, MQTT_PROP_SUBSCRIPTION_ID_AVAILABLE, &available, false);
   numbers_subscriptions_ = available != 0;
@@ -241,7 +251,7 @@ void BrokerLink::exchange(Duration wait) {
                 .events = static_cast<short>(POLLIN | (writes ? POLLOUT : 0))};
   if (!more_to_read_) ::poll(&socket, 1, static_cast<int>(wait / 1ms));
   read_burst();
-  if (handlers_.before_write) handlers_.before_write();
+  if (handlers_.before_write) patiently(std::ref(handlers_.before_write));
   write();
   check(mosquitto_loop_misc(client_.get()));
   if (mosquitto_socket(client_.get()) < 0) throw BrokerLost("it fell silent");
@@ -282,6 +292,7 @@ void BrokerLink::write() {
   cork(1);
   check(mosquitto_loop_write(client_.get(), 1));
   cork(0);
+  half_written_ = mosquitto_want_write(client_.get());
 }
 
 }  // namespace tw::mqtt

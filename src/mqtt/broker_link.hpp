@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "mqtt/pinger.hpp"
 #include "mqtt/settings.hpp"
 #include "tagwarden/bytes.hpp"
 
@@ -80,10 +81,15 @@ class BrokerLink {
   /// Runs a callback's work, whose exception must not pass through C.
   template <class Work>
   static void called(void* link, Work work);
+  /// Runs a handler, which may wait for as long as the federation is out.
+  template <class Work>
+  void patiently(Work work);
   void check(int code);
 
   std::unique_ptr<mosquitto, decltype(&mosquitto_destroy)> client_{nullptr, mosquitto_destroy};
   Handlers handlers_;
+  std::optional<Pinger> pinger_;  // For a link with a message handler, once it is connected.
+  bool half_written_ = false;
   std::exception_ptr failure_;
   std::string logged_error_;
   bool connected_ = false;
@@ -91,6 +97,7 @@ class BrokerLink {
   bool subscribed_ = false;
   bool numbers_subscriptions_ = true;
   std::optional<std::chrono::seconds> session_limit_;
+  Duration keepalive_;
   std::unordered_map<std::string, std::uint32_t> subscription_of_;  // By topic.
   std::string filter_;
   std::uint32_t most_packet_bytes_ = 268'435'455;  // MQTT's own limit.

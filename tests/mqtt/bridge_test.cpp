@@ -119,6 +119,24 @@ TEST_F(Bridge, AcknowledgesNothingThatIsNotSaved) {
   await("the acknowledgements", [&] { return in_broker_log("Received PUBACK from quay-in") == 51; });
 }
 
+TEST_F(Bridge, KeepsItsConnectionThroughAnOutageSoThatNothingComesTwice) {
+  launch(1);
+  start_broker();
+  Device device(port_, "none");
+  start_bridge(gate_in, "keepalive = '5s'");
+  nodes_[0]->signal(SIGSTOP);
+  device.publish("gates/north/charge", amount(1));
+  const std::size_t before = in_broker_log("Received PINGREQ from quay-in");
+  await("pings or a hang-up", [&] {
+    return in_broker_log("Received PINGREQ from quay-in") >= before + 2 ||
+           in_broker_log("exceeded timeout") > 0;
+  });
+  EXPECT_EQ(in_broker_log("Received PUBACK from quay-in"), 0);
+  nodes_[0]->signal(SIGCONT);
+  device.publish("gates/north/charge", amount(2));
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 2);
+}
+
 TEST_F(Bridge, KilledNodesMakeNoGapOrDuplicate) {
   launch(3);
   start_broker();
