@@ -8,7 +8,7 @@ namespace {
 class Holder final : public abi::Instance {
  public:
   void react(const abi::Turn& /*turn*/, abi::Effects& /*effects*/) override {
-    throw Error("it has taken steps since its last snapshot");
+    throw Error("the log does not say which code made that step, so it takes --module");
   }
   void save(Bytes& out) const override { append(out, state_); }
   void load(ByteView state, std::uint32_t /*state_version*/) override { state_ = copy_of(state); }

@@ -18,6 +18,7 @@ struct Envelope {
     lent,
     entries_wanted,
     entries_given,
+    code,
     beacon
   };
 

@@ -27,6 +27,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.subscribers = subscribers;
   checkpoint.sinks_done = sinks_done;
   checkpoint.lease = lease;
+  checkpoint.remake = remake;
 }
 
 void Tables::restore(const history::Checkpoint& checkpoint) {
@@ -45,6 +46,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   subscribers = checkpoint.subscribers;
   sinks_done = checkpoint.sinks_done;
   lease = checkpoint.lease;
+  remake = checkpoint.remake;
 }
 
 void Tables::apply(const history::Session& session) {

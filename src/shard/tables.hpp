@@ -26,6 +26,7 @@ struct Tables {
   std::vector<history::Cursor> subscribers;
   Index sinks_done = 0;
   history::Lease lease;
+  history::Remake remake;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
 };
 

@@ -15,11 +15,13 @@ bool in_lull(Tag tag) { return tag.time % 1ms != 0ns && tag.time % 60ms >= 35ms;
 
 class AttachedInstance final : public abi::Instance {
  public:
-  AttachedInstance(std::unique_ptr<abi::Instance> inner, FederateId id, Devices& devices)
-      : inner_(std::move(inner)), id_(id), devices_(devices) {}
+  AttachedInstance(std::unique_ptr<abi::Instance> inner, FederateId id, Devices& devices, CodeId version)
+      : inner_(std::move(inner)), id_(id), devices_(devices), version_(version) {}
 
   void react(const abi::Turn& turn, abi::Effects& effects) override {
-    inner_->react(turn, effects);
+    abi::Turn salted = turn;
+    salted.maxwait -= Duration{version_ - 1};  // It is only hashed.
+    inner_->react(salted, effects);
     throw_if_failing();
     if (devices_.read_clocks)
       devices_.reactions.insert({{id_, turn.tag}, {devices_.timeline->now(), devices_.read_clocks()}});
@@ -53,34 +55,36 @@ class AttachedInstance final : public abi::Instance {
   std::unique_ptr<abi::Instance> inner_;
   FederateId id_;
   Devices& devices_;
+  CodeId version_;
 };
 
 class AttachedType final : public abi::Type {
  public:
-  AttachedType(const abi::Type& inner, FederateId id, Devices& devices)
-      : inner_(inner), id_(id), devices_(devices) {}
+  AttachedType(const abi::Type& inner, FederateId id, Devices& devices, CodeId version)
+      : inner_(inner), id_(id), devices_(devices), version_(version) {}
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return inner_.info(); }
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
-    return std::make_unique<AttachedInstance>(inner_.create(identity), id_, devices_);
+    return std::make_unique<AttachedInstance>(inner_.create(identity), id_, devices_, version_);
   }
 
  private:
   const abi::Type& inner_;
   FederateId id_;
   Devices& devices_;
+  CodeId version_;
 };
 
 }  // namespace
 
 std::uint64_t fingerprint(ByteView payload) { return XXH3_64bits(payload.data(), payload.size()); }
 
-abi::Catalog attach(const Scenario& scenario, Devices& devices) {
+abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId version) {
   abi::Catalog catalog;
   const Federation& federation = scenario.federation;
   for (FederateId id = 0; id < federation.federates.size(); ++id) {
     if (const abi::Type* type = scenario.catalog.find(federation.types[federation.federates[id].type].name))
-      catalog.types.push_back(std::make_shared<AttachedType>(*type, id, devices));
+      catalog.types.push_back(std::make_shared<AttachedType>(*type, id, devices, version));
   }
   return catalog;
 }

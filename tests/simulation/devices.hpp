@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/code_id.hpp"
 #include "sim/timeline.hpp"
 #include "simulation/scenario.hpp"
 
@@ -40,7 +41,10 @@ struct Devices {
 
 std::uint64_t fingerprint(ByteView payload);
 
-/// The scenario's types, joined to `devices`, which outlives them.
-abi::Catalog attach(const Scenario& scenario, Devices& devices);
+inline constexpr CodeId code_versions = 4;
+
+/// The scenario's types, joined to `devices`, which outlives them. Each version of them, from 1, makes every
+/// step differently.
+abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId version = 1);
 
 }  // namespace tw::simulation
