@@ -26,6 +26,7 @@ struct Slots {
   std::vector<std::uint32_t> input_widths;
   std::vector<std::vector<std::uint64_t>> written_in;  // By output and slot: the last turn that wrote it.
   std::uint64_t turn = 0;
+  std::vector<abi::InputEvent> sorted_events;  // For WideReading.
 };
 
 /// One turn, as its handlers see it.
@@ -191,7 +192,8 @@ class WideReading {
     if (slot >= size()) throw ReactionError("a handler read past the last slot of a wide input");
     if (slot < last_slot_) cursor_ = 0;
     last_slot_ = slot;
-    const std::span<const abi::InputEvent> events = by_slot();
+    if (events_.empty()) events_ = by_slot();
+    const std::span<const abi::InputEvent> events = events_;
     while (cursor_ < events.size() && (events[cursor_].port != port_ || events[cursor_].slot < slot))
       ++cursor_;
     return Reading<T>{cursor_ < events.size() && events[cursor_].slot == slot ? &events[cursor_] : nullptr};
@@ -200,17 +202,17 @@ class WideReading {
  private:
   /// Events come in source order. After a change that may be another than that of their slots.
   [[nodiscard]] std::span<const abi::InputEvent> by_slot() const {
-    if (!std::exchange(order_checked_, true)) {
-      std::uint32_t last = 0;
-      const auto falls = [&](const abi::InputEvent& event) {
-        return event.port == port_ && event.slot < std::exchange(last, event.slot);
-      };
-      if (std::ranges::any_of(frame_.turn.inputs, falls)) {
-        sorted_.assign(frame_.turn.inputs.begin(), frame_.turn.inputs.end());
-        std::ranges::sort(sorted_, {}, &abi::InputEvent::slot);
-      }
-    }
-    return sorted_.empty() ? frame_.turn.inputs : sorted_;
+    const std::span<const abi::InputEvent> events = frame_.turn.inputs;
+    std::uint32_t last = 0;
+    const auto falls = [&](const abi::InputEvent& event) {
+      return event.port == port_ && event.slot < std::exchange(last, event.slot);
+    };
+    if (std::ranges::none_of(events, falls)) return events;
+    // Every reading of this turn arrives at the same list, so they can share it.
+    std::vector<abi::InputEvent>& sorted = frame_.slots->sorted_events;
+    sorted.assign(events.begin(), events.end());
+    std::ranges::sort(sorted, {}, &abi::InputEvent::slot);
+    return sorted;
   }
 
   [[nodiscard]] std::uint32_t count(bool timed_out) const {
@@ -225,8 +227,7 @@ class WideReading {
   std::uint16_t port_;
   mutable std::uint32_t last_slot_ = 0;
   mutable std::size_t cursor_ = 0;
-  mutable bool order_checked_ = false;
-  mutable std::vector<abi::InputEvent> sorted_;
+  mutable std::span<const abi::InputEvent> events_;
 };
 
 /// The federate's own controls.

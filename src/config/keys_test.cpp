@@ -20,6 +20,7 @@ class Keys : public Loading {
   std::vector<std::string> wires(const std::string& text) {
     const Federation federation = load(text);
     std::vector<std::string> all;
+    all.reserve(federation.connections.size());
     for (const Connection& wire : federation.connections)
       all.push_back(federation.federates[wire.from].name + ">" + federation.federates[wire.to].name);
     return all;
