@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "config/load.hpp"
+#include "change/successor.hpp"
 #include "folder/directory_turn.hpp"
 #include "module/load.hpp"
 #include "storage/file_shelf.hpp"
@@ -143,7 +143,8 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   }
   const Plan before = folders.front().load_plan();
   options.progress("planning " + options.federation.string());
-  const config::Prepared after = config::prepare(options.federation, new_cluster(options, before.cluster));
+  const config::Prepared after =
+      prepare_successor(before, options.federation, new_cluster(options, before.cluster));
   options.progress(fmt::format("reading the folders of {} nodes", folders.size()));
   std::vector<Export> exports = read_folders(folders, old_code(options, &after.catalog), running);
   Carried carried = carry_exports(before, exports, after, options);
@@ -212,7 +213,8 @@ Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const
   }
   if (!before) throw Error("the exports of some nodes are missing: none of these has a copy of shard 0");
   options.progress("planning " + options.federation.string());
-  const config::Prepared after = config::prepare(options.federation, new_cluster(options, before->cluster));
+  const config::Prepared after =
+      prepare_successor(*before, options.federation, new_cluster(options, before->cluster));
   Carried carried = carry_exports(*before, exports, after, options);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;

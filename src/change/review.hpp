@@ -53,9 +53,6 @@ struct Review {
   [[nodiscard]] bool refused() const;
 };
 
-/// How two plans differ.
-std::vector<Edit> compare(const Atlas& before, const Atlas& after);
-
 /// Long lists are cut short in the text, and whole in the JSON.
 std::string to_text(const Review& review);
 nlohmann::ordered_json to_json(const Review& review);

@@ -12,7 +12,7 @@
 
 namespace tw::mqtt {
 
-/// In a topic, it stands for a member's index in its bank.
+/// In a topic, it stands for a member's key, or else its index.
 inline constexpr std::string_view index_mark = "{}";
 
 enum class Format : std::uint8_t { json, envelope, raw, encoded };
@@ -56,7 +56,8 @@ struct Settings {
 Settings parse_settings(std::string_view text, const std::filesystem::path& file);
 Settings read_settings(const std::filesystem::path& file);
 
-/// `topic`, with the index of a port such as "meter[7]" in place of the mark. Throws Error if it has none.
+/// `topic`, with the key or index of a port such as "meter[7]" in place of the mark. Throws Error if it has
+/// none.
 std::string topic_for(std::string topic, const std::string& port);
 
 }  // namespace tw::mqtt
