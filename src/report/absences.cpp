@@ -39,6 +39,22 @@ Absences find_absences(std::span<const LogEnd> ends) {
     const Time last = of_nodes[end.node];
     if (last + calm < of_shards[end.shard]) absences[end.node] = {last, last};
   }
+
+  std::set<ShardId> weakened;
+  std::map<ShardId, std::vector<NodeId>> suspects;
+  Time latest{};
+  for (const auto& [shard, node, sealed] : ends) {
+    latest = std::max(latest, sealed);
+    if (absences.contains(node)) {
+      weakened.insert(shard);
+    } else if (of_nodes[node] <= of_shards[shard] + calm) {
+      suspects[shard].push_back(node);
+    }
+  }
+  for (const auto& [shard, nodes] : suspects) {
+    if (nodes.size() == 1 && weakened.contains(shard) && of_shards[shard] + calm < latest)
+      absences[nodes.front()] = {of_nodes[nodes.front()], of_nodes[nodes.front()]};
+  }
   return absences;
 }
 

@@ -22,7 +22,8 @@ struct LogEnd {
   Time sealed{};
 };
 
-/// A node has gone if all its logs end, while some shard of its goes on.
+/// A node has gone if all its logs end, while some shard of its goes on. It has also gone if it alone could
+/// have carried on a shard that has lost another copy, and has stood still since.
 Absences find_absences(std::span<const LogEnd> ends);
 /// The same for nodes' folders. The nodes may be running.
 Absences read_absences(const std::vector<std::filesystem::path>& folders);

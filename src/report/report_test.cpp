@@ -299,6 +299,16 @@ TEST_F(Report, BlamesTheOldLeaderForAFailover) {
   EXPECT_THAT(report()["incidents"].dump(), HasSubstr(R"([{"cause":"unreachable","node":0,)"));
 }
 
+TEST(Absences, AreToldFromWhereLogsEnd) {
+  // Shard 0 goes on without node 2. Shard 1 stands still, though node 1 is at work.
+  std::vector<LogEnd> ends{{0, 0, 9s}, {0, 1, 9s}, {0, 2, 5s}, {1, 1, 6s}, {1, 2, 5s}, {1, 3, 6s}};
+  EXPECT_EQ(find_absences(ends), (Absences{{2, {5s, 5s}}, {3, {6s, 6s}}}));
+  ends[3].node = 4;  // Either of two may be the one.
+  EXPECT_EQ(find_absences(ends), (Absences{{2, {5s, 5s}}}));
+  ends[2].sealed = 9s;  // Shard 1 may just be idle.
+  EXPECT_EQ(find_absences(ends), Absences{});
+}
+
 TEST_F(Report, FailsAVerificationThatMissedPartOfTheRun) {
   audit::Findings findings{
       .shards = {{.first = 1, .last = 4}, {.first = 3, .last = 5, .checked_after = 27ms}}};
