@@ -9,7 +9,7 @@ scrape_configs:
     scrape_interval: 5s
     authorization:
       credentials_file: web-token
-    scheme: https # Nodes that listen on loopback, as under `tagwarden up`, speak http.
+    scheme: https # On loopback too, so that only a node is ever shown the token.
     tls_config:
       ca_file: trusted.pem
       server_name: tagwarden-node

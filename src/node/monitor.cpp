@@ -20,8 +20,11 @@ void Monitor::serve(const Options& options) {
                 self.name, options.cluster.string());
   }
   const net::Station& station = setup_.station;
+  const std::uint64_t process = controls_.without_copies().process;
   dashboard_.emplace(
       web::Site{.node = station.node,
+                .address = {self.host, self.port},
+                .process = process,
                 .topology = {{}, station.federation, station.plan, station.origin, station.credentials},
                 .identity = identity_of(options),
                 .load_plan = [this] { return setup_.load_plan(); },
@@ -36,6 +39,7 @@ void Monitor::serve(const Options& options) {
                                        .port = self.web_port,
                                        .keys = identity_of(options).parent_path(),
                                        .node = self.name,
+                                       .door = web::Door::of(self, process),
                                        .open = web::page_file,
                                        .guarded = guarded,
                                        .warn = setup_.station.warn});

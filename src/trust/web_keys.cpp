@@ -1,6 +1,7 @@
 #include "trust/web_keys.hpp"
 
 #include <fmt/format.h>
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <array>
@@ -22,6 +23,13 @@ std::string read_token(const fs::path& file) {
   if (token.size() < least_letters)
     throw Error("the token in {} has under {} characters", file.string(), least_letters);
   return token;
+}
+
+std::string sign_with_token(std::string_view token, std::string_view text) {
+  std::array<unsigned char, 32> signature{};
+  must(HMAC(EVP_sha256(), token.data(), static_cast<int>(token.size()),
+            reinterpret_cast<const unsigned char*>(text.data()), text.size(), signature.data(), nullptr));
+  return fmt::format("{:02x}", fmt::join(signature, ""));
 }
 
 bool same_token(std::string_view shown, std::string_view token) {

@@ -24,6 +24,8 @@ inline fs::path web_identity_file(const fs::path& keys, const std::string& node)
 std::string make_token();
 /// Throws Error if the file is missing, can be read by any user, or holds too short a token.
 std::string read_token(const fs::path& file);
+/// The hexadecimal HMAC-SHA256 of `text` under the token. It does not give the token away.
+std::string sign_with_token(std::string_view token, std::string_view text);
 /// The time that it takes says nothing about the token.
 bool same_token(std::string_view shown, std::string_view token);
 

@@ -59,8 +59,9 @@ void Archive::drop_oldest() {
   dropped_ = true;
 }
 
-void Archive::regroup() {
-  if (changed_.empty()) return;
+void Archive::regroup(const report::Absences& absences) {
+  if (changed_.empty() && absences == absences_) return;
+  absences_ = absences;
   for (const ShardId shard : std::exchange(changed_, {})) {
     audit::KeptIncidents kept;
     for (const auto& [index, excerpt] : excerpts_[shard]) kept.add(excerpt);
@@ -69,7 +70,7 @@ void Archive::regroup() {
     tallies_[shard] = reader.take();
     tallies_[shard].timed_out.clear();  // It is large, and only a run's report needs it.
   }
-  incidents_ = report::find_incidents(plan_, tallies_, Time::min());
+  incidents_ = report::find_incidents(plan_, tallies_, Time::min(), absences_);
   std::ranges::stable_sort(incidents_, std::greater{},
                            [](const report::Incident& incident) { return incident.lateness.tags.last; });
   listed_ = Json::array();
@@ -91,13 +92,14 @@ const report::Incident* Archive::find(const std::string& key) const {
 }
 
 void Archive::visit(const report::Incident& incident, const report::IncidentRecords& records,
-                    std::size_t most, const std::function<void(const Json&)>& take) const {
+                    std::string_view input, std::size_t most,
+                    const std::function<void(const Json&)>& take) const {
   // No record is made before its tag, on the clock that seals it, unless that clock is behind a sender's.
   const Time earliest = incident.lateness.tags.first - std::chrono::seconds{5};
   for (const ShardId shard : records.receivers()) {
     std::size_t taken = 0;
     audit::Listing listing = records.listing(plan_.shards[shard], [&](const Json& record) {
-      if (taken++ < most) take(record);
+      if (record.at("input").get_ref<const std::string&>().starts_with(input) && taken++ < most) take(record);
     });
     for (const auto& [index, excerpt] : excerpts_[shard]) {
       if (taken >= most) break;
@@ -112,8 +114,10 @@ std::optional<Json> Archive::details(const std::string& key, const Search& searc
   if (incident == nullptr) return std::nullopt;
   audit::Listing::Filter filter = report::IncidentRecords::everything(graph_);
   std::erase_if(filter.kinds, [&](const std::string& kind) { return !kind.starts_with(search.kind); });
-  for (FederateId id = 0; id < graph_.size(); ++id)
-    filter.federates[id] = graph_.federate(id).name.starts_with(search.receiver);
+  for (FederateId id = 0; id < graph_.size(); ++id) {
+    const std::string& name = graph_.federate(id).name;
+    filter.federates[id] = name.starts_with(search.receiver) || search.receiver.starts_with(name);
+  }
 
   const report::IncidentRecords records{graph_, *incident, filter};
   const auto class_of = [&](FederateId id) {
@@ -121,7 +125,7 @@ std::optional<Json> Archive::details(const std::string& key, const Search& searc
   };
   std::multimap<Time::rep, Json> first;
   std::set<std::pair<std::uint32_t, std::uint32_t>> edges;
-  visit(*incident, records, records_listed, [&](const Json& record) {
+  visit(*incident, records, search.receiver, records_listed, [&](const Json& record) {
     const FederateId receiver = records.named(record, "federate");
     edges.emplace(class_of(records.named(record, "sender")), class_of(receiver));
     Json& kept = first.emplace(record.at("cluster_ns").get<Time::rep>(), record)->second;
@@ -147,7 +151,7 @@ std::optional<std::string> Archive::trace(const std::string& key) const {
   const bool fits = incident->lateness.timeouts + incident->lateness.tardy <= records_traced;
   report::Trace trace{plan_, tallies_, *incident};
   std::vector<std::string> events;
-  visit(*incident, records, fits ? records_traced : records_traced / records.receivers().size() + 1,
+  visit(*incident, records, {}, fits ? records_traced : records_traced / records.receivers().size() + 1,
         [&](const Json& record) { events.push_back(trace.events_of(record)); });
   return trace.finish(events);
 }

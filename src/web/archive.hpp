@@ -13,7 +13,7 @@ class Archive {
  public:
   struct Search {
     std::string kind;      // Empty for both.
-    std::string receiver;  // How its name begins.
+    std::string receiver;  // How its name begins, with or without its input: "guard[7].track".
   };
 
   /// All three outlive this.
@@ -23,7 +23,7 @@ class Archive {
   /// In any order, and any number of times.
   void add(ShardId shard, std::vector<history::Excerpt> excerpts);
   /// Takes in what was added. Throws DecodeError.
-  void regroup();
+  void regroup(const report::Absences& absences);
 
   /// The newest few hundred. Each has a `key` that goes on naming it as it grows.
   [[nodiscard]] const Json& incidents() const { return listed_; }
@@ -40,9 +40,9 @@ class Archive {
   void drop_oldest();
   [[nodiscard]] Json summary(const report::Incident& incident) const;
   [[nodiscard]] const report::Incident* find(const std::string& key) const;
-  /// Gives `take` the first `most` of each receiving shard's records.
-  void visit(const report::Incident& incident, const report::IncidentRecords& records, std::size_t most,
-             const std::function<void(const Json&)>& take) const;
+  /// Gives `take` the first `most` of each receiving shard's records whose input's name so begins.
+  void visit(const report::Incident& incident, const report::IncidentRecords& records, std::string_view input,
+             std::size_t most, const std::function<void(const Json&)>& take) const;
 
   const Plan& plan_;
   const audit::Graph& graph_;
@@ -53,6 +53,7 @@ class Archive {
   std::vector<Excerpts> excerpts_;  // By shard.
   std::set<ShardId> changed_;
   std::vector<report::Tally> tallies_;
+  report::Absences absences_;
   std::vector<report::Incident> incidents_;  // The newest first.
   Json listed_ = Json::array();
 };

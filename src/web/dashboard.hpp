@@ -1,32 +1,32 @@
 #pragma once
 
-#include <thread>
-
-#include "web/watch.hpp"
+#include "web/desk.hpp"
 
 namespace tw::web {
 
-/// Answers the page's questions on a thread of its own, so that a slow one never delays a scrape. While
-/// nobody looks it holds no plan and asks no node.
+/// Answers the page's questions, away from the server's thread so that a slow one never delays a scrape.
+/// While nobody looks it holds no plan and asks no node.
 class Dashboard {
  public:
-  explicit Dashboard(Site site);
-  ~Dashboard() { io_.stop(); }
-  Dashboard(const Dashboard&) = delete;
-  Dashboard& operator=(const Dashboard&) = delete;
+  explicit Dashboard(Site site) : site_(std::move(site)) {}
 
   /// Any thread may call it.
   void answer(Request request, Respond respond);
 
  private:
-  Response answer_now(const Request& request);
+  /// Runs `why`, which waits for seconds if it has to ask a frozen node.
+  class Inquirer {
+   public:
+    Inquirer(boost::asio::io_context& io, const Site& site);
+    Response answer(const Request& request);
+
+   private:
+    client::Operator federation_;
+  };
 
   Site site_;
-  boost::asio::io_context io_{1};
-  std::optional<Watch> watch_;
-  client::Alarm forget_;
-  std::atomic<std::size_t> waiting_ = 0;
-  std::jthread thread_;
+  Desk<Watch> watch_{site_, "page"};
+  Desk<Inquirer> inquirer_{site_, "why"};
 };
 
 }  // namespace tw::web

@@ -29,6 +29,8 @@ enum class Status : std::uint16_t {
   unavailable = 503,
 };
 
+inline constexpr const char* json_type = "application/json";
+
 struct Response {
   Status status = Status::ok;
   std::string body;

@@ -4,13 +4,11 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 #include <boost/url/parse.hpp>
 
 #include "base/error.hpp"
 #include "trust/web_keys.hpp"
 #include "web/background.hpp"
-#include "web/gate.hpp"
 
 namespace tw::web {
 namespace {
@@ -56,13 +54,13 @@ class Session : public std::enable_shared_from_this<Session> {
     socket_.expires_after(time_for_a_stranger);
   }
 
-  void start_plain() { read(); }
-  void start_encrypted(const std::shared_ptr<SSL_CTX>& shared) {
-    SSL_CTX_up_ref(shared.get());
-    asio::ssl::context context{shared.get()};
-    tls_.emplace(socket_, context)
-        .async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](error_code error) {
-          if (!error) self->read();
+  void start(std::shared_ptr<SSL_CTX> context, bool only_tls) {
+    beast::async_detect_ssl(
+        socket_, buffer_,
+        [self = shared_from_this(), context = std::move(context), only_tls](error_code error, bool is_tls) {
+          if (error) return;
+          if (is_tls) return self->shake_hands(context.get());
+          if (!only_tls) self->read();
         });
   }
 
@@ -70,6 +68,18 @@ class Session : public std::enable_shared_from_this<Session> {
   [[nodiscard]] bool admitted() const { return admitted_; }
 
  private:
+  void shake_hands(SSL_CTX* shared) {
+    SSL_CTX_up_ref(shared);
+    asio::ssl::context context{shared};
+    tls_.emplace(socket_, context)
+        .async_handshake(asio::ssl::stream_base::server, buffer_.data(),
+                         [self = shared_from_this()](error_code error, std::size_t used) {
+                           if (error) return;
+                           self->buffer_.consume(used);
+                           self->read();
+                         });
+  }
+
   template <class Operation>
   void on_stream(Operation operation) {
     tls_ ? operation(*tls_) : operation(socket_);
@@ -100,14 +110,15 @@ class Session : public std::enable_shared_from_this<Session> {
   /// Nothing if the answer comes later.
   std::optional<Response> answer(const http::request<http::empty_body>& message) {
     const Caller caller{message[http::field::host], message[http::field::origin],
-                        message[http::field::authorization]};
-    if (auto refusal = gate_.refuse_foreign(caller)) return refusal;
+                        message[http::field::authorization], tls_.has_value()};
+    if (auto refusal = Gate::refuse_foreign(caller)) return refusal;
     if (message.method() != http::verb::get)
       return Response{Status::method_not_allowed, "Only GET is answered here.\n"};
     const auto target = boost::urls::parse_origin_form(message.target());
     if (!target) return Response{Status::bad_request, "That is not a path.\n"};
     Request request{target->path()};
     for (const auto& parameter : target->params()) request.query[parameter.key] = parameter.value;
+    if (request.path == "/door") return gate_.describe_door();
     if (auto response = options_.open(request)) return response;
     if (auto refusal = gate_.refuse_stranger(caller)) return refusal;
 
@@ -134,7 +145,7 @@ class Session : public std::enable_shared_from_this<Session> {
   const Server::Options& options_;
   const Gate& gate_;
   beast::tcp_stream socket_;
-  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_;
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::empty_body>> parser_;  // It takes 8 KiB of headers, and no body.
   http::response<http::string_body> response_;
@@ -149,9 +160,9 @@ class Server::Body {
       : options_(std::move(options)),
         acceptor_(listen()),
         endpoint_(acceptor_.local_endpoint()),
-        tls_(!endpoint_.address().is_loopback() || exists(site_identity()) ? load_tls() : nullptr),
-        encrypted_(tls_ != nullptr) {
-    gate_.emplace(trust::token_file(options_.keys), encrypted_);
+        tls_(load_tls()),
+        only_tls_(!endpoint_.address().is_loopback() || exists(site_identity())),
+        gate_(trust::token_file(options_.keys), options_.door) {
     accept();
     thread_ = run_in_background(io_, "web", options_.warn);
   }
@@ -166,7 +177,7 @@ class Server::Body {
 
   [[nodiscard]] std::string address() const {
     std::ostringstream text;
-    text << (encrypted_ ? "https://" : "http://") << endpoint_;
+    text << (only_tls_ ? "https://" : "http://") << endpoint_;
     return text.str();
   }
 
@@ -215,11 +226,10 @@ class Server::Body {
   void greet(tcp::socket socket) {
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     make_room();
-    const auto session = std::make_shared<Session>(std::move(socket), options_, gate_.value());
+    const auto session = std::make_shared<Session>(std::move(socket), options_, gate_);
     sessions_.push_back(session);
-    if (!encrypted_) return session->start_plain();
     refresh_tls();
-    session->start_encrypted(tls_);
+    session->start(tls_, only_tls_);
   }
 
   /// The oldest stranger goes first, so callers who only hold connections open shut nobody out.
@@ -237,12 +247,12 @@ class Server::Body {
   }
 
   Options options_;
-  std::optional<Gate> gate_;
   asio::io_context io_{1};
   tcp::acceptor acceptor_;
   tcp::endpoint endpoint_;
   std::shared_ptr<SSL_CTX> tls_;
-  bool encrypted_;
+  bool only_tls_;
+  Gate gate_;
   std::chrono::steady_clock::time_point refresh_at_;
   asio::steady_timer pause_{io_};
   std::vector<std::weak_ptr<Session>> sessions_;

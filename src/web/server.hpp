@@ -4,11 +4,12 @@
 #include <memory>
 #include <optional>
 
-#include "web/http.hpp"
+#include "web/gate.hpp"
 
 namespace tw::web {
 
-/// Answers HTTP on a thread of its own, at low priority. Beyond loopback it speaks only TLS.
+/// Answers HTTP on a thread of its own, at low priority. It speaks TLS. On loopback it also speaks plain
+/// HTTP, unless the site has given it a certificate.
 class Server {
  public:
   struct Options {
@@ -16,6 +17,7 @@ class Server {
     std::uint16_t port = 0;
     std::filesystem::path keys;
     std::string node;
+    Door door;
     /// What anyone may have. These three are called on the server's thread.
     std::function<std::optional<Response>(const Request&)> open;
     /// What needs the token. It may throw.

@@ -3,28 +3,25 @@
 #include "base/json.hpp"
 #include "base/units.hpp"
 #include "health/schedule.hpp"
-#include "operate/why.hpp"
+#include "trust/web_keys.hpp"
+#include "web/gate.hpp"
 #include "web/live.hpp"
 #include "web/outline.hpp"
 
 namespace tw::web {
 namespace {
 
-constexpr const char* json_type = "application/json";
+constexpr std::size_t most_links = 8;
 /// Besides the round. A node that does not answer is given up on well within this.
 constexpr Duration oldest_reading = std::chrono::seconds{4};
 
 Response reply(const Json& json) { return {.body = json_line(json), .type = json_type}; }
-
-std::string address_of(const NodeSpec& node) { return client::Address{node.host, node.port}.text(); }
 
 }  // namespace
 
 Watch::Watch(boost::asio::io_context& io, const Site& site)
     : site_(site),
       plan_(site.load_plan()),
-      federation_({address_of(plan_.cluster.nodes[site.node])},
-                  {.timeout = std::chrono::seconds{3}, .identity = site.identity}),
       next_pages_(survey_.nodes.size()),
       trend_(survey_.nodes.size(), site.now()),
       poller_(io, topology(), *this) {
@@ -41,6 +38,7 @@ client::Topology Watch::topology() const {
 
 /// Every copy keeps a shard's incidents. The leader is asked, or without one the first copy in reach.
 protocol::GetReading Watch::question_for(NodeId node) {
+  asked_at_[node] = client::steady_now();
   protocol::GetReading question;
   for (const auto& [id, page] : next_pages_[node]) {
     const client::ShardState& shard = survey_.shards[id];
@@ -65,12 +63,17 @@ bool Watch::on_reading(NodeId node, protocol::Reading reading) {
     more = more || news.more;
   }
   answers_[node] = std::move(reading.status);
-  heard_of_[node] = client::steady_now();
+  heard_of_[node] = asked_at_[node];  // The answer may have lain in the socket while this host was frozen.
+  last_seen_[node] = site_.now();
+  absences_.erase(node);
   return more;
 }
 
 void Watch::on_failure(NodeId node, const std::string& cause) {
   answers_[node] = cause;
+  const auto seen = last_seen_.find(node);
+  absences_.try_emplace(node,
+                        report::Span{seen == last_seen_.end() ? Time::min() : seen->second, site_.now()});
   heard_of_[node] = client::steady_now();
 }
 
@@ -97,8 +100,23 @@ void Watch::update_survey() { client::take_answers(survey_, std::exchange(answer
 void Watch::regroup() {
   const client::Instant start = client::steady_now();
   if (start < regroup_at_) return;
-  archive_.regroup();
+  archive_.regroup(absences_);
   regroup_at_ = start + 20 * (client::steady_now() - start);
+}
+
+/// Where the page can go on if this node fails. The nodes that follow it come first, so that viewers spread
+/// out.
+Json Watch::elsewhere() const {
+  const std::string token = trust::read_token(trust::token_file(site_.identity.parent_path()));
+  const std::vector<NodeSpec>& nodes = plan_.cluster.nodes;
+  Json links = Json::array();
+  for (std::size_t step = 1; step < nodes.size() && links.size() < most_links; ++step) {
+    const std::size_t node = (site_.node + step) % nodes.size();
+    if (nodes[node].web_port == 0 || survey_.nodes[node].failure) continue;
+    const Door door = Door::of(nodes[node], survey_.nodes[node].process);
+    links.push_back({{"node", node}, {"address", door.address}, {"pass", door.pass(token)}});
+  }
+  return links;
 }
 
 Json Watch::live() {
@@ -119,20 +137,23 @@ Json Watch::live() {
           {"budgets", budgets_json(trend_, verdict)},
           {"classes", classes_json(trend_)},
           {"nodes", nodes_json(survey_, trend_, verdict)},
+          {"elsewhere", elsewhere()},
           {"incidents", archive_.incidents()},
           {"incident_count", archive_.incident_count()},
           {"has_older", skipped_records_ || archive_.has_dropped()}};
 }
 
 Response Watch::answer(const Request& request) {
-  if (request.path == "/api/live") return reply(live());
+  if (request.path == "/api/live") {
+    Json json = live();
+    json["process"] = std::to_string(site_.process);
+    return reply(json);
+  }
   if (request.path == "/api/outline") {
     Json json = outline(plan_, graph_, legend_);
     json.update({{"served_by", site_.node}, {"origin_s", in_seconds(site_.topology.origin)}});
     return reply(json);
   }
-  if (request.path == "/api/why")
-    return reply(operate::to_json(operate::why(federation_, request.parameter("federate"))));
 
   const std::string key = request.parameter("key");
   if (request.path == "/api/incident") {

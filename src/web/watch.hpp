@@ -11,11 +11,17 @@ namespace tw::web {
 /// The node that serves the page.
 struct Site {
   NodeId node = 0;
+  client::Address address;
+  std::uint64_t process = 0;
   client::Topology topology;  // Its nodes and shards need not be filled in.
   std::filesystem::path identity;
   std::function<Plan()> load_plan;
   std::function<Time()> now;
   std::function<void(const std::string&)> warn;
+
+  [[nodiscard]] ClientOptions client_options() const {
+    return {.timeout = std::chrono::seconds{3}, .identity = identity};
+  }
 };
 
 /// All that a node knows of the whole federation, for as long as somebody looks at its page.
@@ -36,16 +42,19 @@ class Watch final : Poller::Listener {
   [[nodiscard]] std::size_t nodes_lately_heard_of() const;
   void update_survey();
   void regroup();
+  [[nodiscard]] Json elsewhere() const;
   Json live();
 
   const Site& site_;
   Plan plan_;
   audit::Graph graph_{plan_};
   Legend legend_ = make_legend(plan_);
-  client::Operator federation_;
-  client::Survey survey_ = federation_.outline();
-  std::map<NodeId, client::NodeAnswer> answers_;      // Not in the survey yet.
-  std::map<NodeId, client::Instant> heard_of_;        // When each last answered, or failed to.
+  client::Survey survey_ = client::Operator{{site_.address.text()}, site_.client_options()}.outline();
+  std::map<NodeId, client::NodeAnswer> answers_;  // Not in the survey yet.
+  std::map<NodeId, client::Instant> asked_at_;
+  std::map<NodeId, client::Instant> heard_of_;  // What is known of each is no older than this.
+  std::map<NodeId, Time> last_seen_;
+  report::Absences absences_;
   std::vector<std::map<ShardId, Index>> next_pages_;  // For each node's copies.
   Trend trend_;
   Archive archive_{plan_, graph_, legend_};

@@ -40,6 +40,11 @@ class GuardTest(Rig):
         for method in ("POST", "OPTIONS"):
             self.assertEqual(self.status("/metrics", self.bearer(), method=method), 405)
 
+        # So that a scraper can know whom it shows the token to.
+        tls = ssl.create_default_context(cafile=self.keys / "trusted.pem")
+        self.assertEqual(self.status("/metrics", tls=tls), 401)
+        self.assertEqual(self.status("/metrics", self.bearer(), tls=tls), 200)
+
         old = self.bearer()
         (self.keys / "web-token").write_text("n" * 32 + "\r\n")
         self.assertEqual([self.status("/metrics", old), self.status("/metrics", self.bearer())], [401, 200])

@@ -2,13 +2,16 @@
 
 import collections
 import json
+import subprocess
 import unittest
 
 from browser import MARKUP, BrowserRig
-from rig import LATE, eventually
+from rig import LATE, TAGWARDEN, eventually
 
 
 class PageTest(BrowserRig):
+    tls = True
+
     def check_trace(self, trace, incident):
         """Every slice ends, after it began and inside the one around it, on a node that has a name."""
         events = trace["traceEvents"]
@@ -30,6 +33,10 @@ class PageTest(BrowserRig):
     def incidents(self):
         return json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
 
+    def filter_receivers(self, text):
+        self.element("#receiver").clear()
+        self.element("#receiver").send_keys(text)
+
     def make_an_incident(self):
         """In a run of its own, which lasts as long as that takes."""
         up = self.up("--nodes=3", f"{LATE},at=0s", name=MARKUP)
@@ -38,13 +45,15 @@ class PageTest(BrowserRig):
         self.assertEqual(up.wait(), 0)
 
     def test_from_the_token_down_to_a_tardy_message(self):
+        for node in range(3):
+            self.give_site_certificate(f"node{node}")
         self.make_an_incident()
         up = self.up(name=MARKUP)
-        self.browser.get(f"http://127.0.0.1:{self.ports[2]}/")
+        self.browser.get(self.address(2))
         self.element("#token").send_keys("wrong\n")
         eventually("a refusal", self.element("#refused").is_displayed)
         self.browser.get_log("browser")
-        self.browser.get(f"http://127.0.0.1:{self.ports[1]}/#token={self.token()}")
+        self.sign_in(1)
 
         self.await_text("#node-count", "3 up")
         self.assertNotIn(self.token(), self.browser.current_url)
@@ -75,6 +84,13 @@ class PageTest(BrowserRig):
                          [third["intended"]["time_ns"], third["delivered"]["time_ns"]])
         self.assertEqual(verdict, third["verdict"])
         self.assertIn("late to merger: 1 connection", self.texts(".edge.blamed"))
+        row = self.texts("#records .row span:nth-child(2)")[2]
+        self.assertEqual(row, "late → merger.left")
+        for typed in ("merger.left", row, "mer"):
+            self.filter_receivers("merger.nothing")
+            eventually("no record", lambda: not self.texts("#records .row"))
+            self.filter_receivers(typed)
+            self.await_text("#records .row", row)
 
         self.element("#export").click()
         # The browser makes an empty file of that name, and then moves the whole download over it.
@@ -86,7 +102,27 @@ class PageTest(BrowserRig):
 
         up.terminate()
         self.assertEqual(up.wait(), 0)
-        self.await_text("#health", "No news from this node")
+        self.await_text("#health", "No news")
+
+    def test_stalled_federates_turn_the_verdict_and_leave_no_green_share(self):
+        self.run_nodes(1)
+        self.sign_in(0)
+        eventually("all well", lambda: self.texts("#health.good, #budgets b.good") == ["Healthy", "100%"])
+        self.assertFalse(self.element("#troubles").is_displayed())
+
+        # Nothing is released late, and no node has a fault. The work just stops coming.
+        self.kill(0)
+        self.run_node(0, "--fault=at=0s,federates=drain,delay=1h")
+        self.await_text("#troubles li", "drain")
+        eventually("a red share", lambda: self.texts("#budgets .figures b.bad") == ["0%"])
+        self.assertEqual(self.texts("#health.bad"), ["Not healthy"])
+        self.assertEqual(self.texts(".good"), [])
+        self.assertIn("overdue", self.element("#budgets").text)
+        status = subprocess.run([TAGWARDEN, "status", "--cluster", self.cluster, "--json"],
+                                stdout=subprocess.PIPE, check=False)
+        self.await_text("#troubles li", json.loads(status.stdout)["troubles"][0]["advice"])
+        self.element("#troubles button:not([hidden])").click()
+        self.await_text("#why h3", "drain: ")
 
 
 if __name__ == "__main__":

@@ -129,9 +129,9 @@ class Rig(unittest.TestCase):
         self.tagwarden("init", self.write_federation(), "--cluster", self.cluster, "--data", self.data,
                        "--start-in=1s")
 
-    def run_node(self, node):
+    def run_node(self, node, *options):
         self.nodes[node] = self.start(TAGWARDEN, "node", "federation.toml", f"--name=node{node}",
-                                      "--data", self.data, "--no-realtime")
+                                      "--data", self.data, "--no-realtime", *options)
 
     def kill(self, node):
         self.nodes[node].kill()

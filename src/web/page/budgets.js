@@ -1,7 +1,7 @@
 // One card for each budget: the share on time, and the lag in each round against the limit.
 
 import { byId, html, svg } from "./dom.js";
-import { duration, share, short } from "./format.js";
+import { duration, several, share, short } from "./format.js";
 
 const plot = { top: 8, bottom: 78, right: 92 };
 
@@ -34,24 +34,31 @@ function draw(chart, budget, limit, live) {
     line(1, "quiet"),
     line(2, "accent"),
     svg("g", { class: "axis" },
-      labels.map(([ms, text, tone]) => {
-        free = Math.min(free, y(ms) + 4) - 12;
-        return svg("text", { class: tone, x: width + 8, y: Math.max(free + 12, 9) }, text);
+      labels.map(([ms, text, tone], place) => {
+        const above = labels.length - 1 - place;
+        free = Math.max(Math.min(free, y(ms) + 4), 9 + 12 * above) - 12;
+        return svg("text", { class: tone, x: width + 8, y: free + 12 }, text);
       }),
       svg("text", { y: 93 }, `${duration(1000 * Math.round(span))} ago`),
       svg("text", { x: width, y: 93, "text-anchor": "end" }, "now")));
 }
 
+/** The node judges. A share is green only if nothing at all is wrong. */
+function toneOf(budget, live) {
+  if (budget.missed || budget.overdue > 0) return "bad";
+  return live.healthy && budget.on_time >= budget.owed ? "good" : "";
+}
+
 function card(budget, { name, within_ms }, live) {
   const figure = (value, label, tone = "") => html("div", {}, html("b", { class: tone }, value), html("small", {}, label));
-  const onTime = budget.released === 0
-    ? figure("–", live.measured ? `nothing released in ${live.recent_s} s` : "measuring")
-    : figure(share(budget.on_time, budget.released), `on time, last ${live.recent_s} s`,
-      budget.on_time >= 0.999 * budget.released ? "good" : "bad");
+  const onTime = budget.owed === 0
+    ? figure("–", live.measured ? `nothing owed in ${live.recent_s} s` : "measuring")
+    : figure(share(budget.on_time, budget.owed), `of owed work on time, last ${live.recent_s} s`, toneOf(budget, live));
   return html("article", { class: "panel" },
     html("div", { class: "heading" },
       html("div", {}, html("h2", {}, name),
-        html("span", { class: "quiet" }, `${short(budget.per_second)} a second, within ${duration(within_ms)}`)),
+        html("span", { class: "quiet" }, `${short(budget.per_second)} a second, within ${duration(within_ms)}`),
+        budget.overdue > 0 && html("b", { class: "bad" }, ` · ${several(budget.overdue, "federate")} overdue`)),
       html("div", { class: "figures" },
         figure(about(budget.p50_ms), "median lag"), figure(about(budget.p999_ms), "p99.9"), onTime)),
     svg("svg", { class: "chart", role: "img", "aria-label": `Lag of ${name}` }));

@@ -34,3 +34,28 @@ export function sync(parent, items, keyOf, make, update) {
     else parent.insertBefore(child, next);
   }
 }
+
+/** Leaves `parent` alone if it already has that content, so that focus and selected text outlive a refresh. */
+export function replace(parent, ...children) {
+  const wanted = children.flat().filter((child) => child);
+  const same = wanted.length === parent.children.length &&
+    wanted.every((child, place) => child.isEqualNode(parent.children[place]));
+  if (!same) parent.replaceChildren(...wanted);
+}
+
+/** Makes the buttons in `list` one tab stop, in which the arrow keys move. Call it whenever they change. */
+export function oneTabStop(list) {
+  const buttons = [...list.querySelectorAll("button, [role=button]")];
+  const stopAt = (stop) => buttons.forEach((button) => button.setAttribute("tabindex", button === stop ? 0 : -1));
+  stopAt(buttons.find((button) => button === document.activeElement) ??
+    list.querySelector("[aria-pressed=true]") ?? list.querySelector("[tabindex='0']") ?? buttons[0]);
+  list.onkeydown = (event) => {
+    const step = { ArrowUp: -1, ArrowLeft: -1, ArrowDown: 1, ArrowRight: 1, PageUp: -10, PageDown: 10,
+      Home: -Infinity, End: Infinity }[event.key];
+    if (!step || event.altKey) return;
+    event.preventDefault();
+    const next = buttons[Math.max(0, Math.min(buttons.length - 1, buttons.indexOf(event.target) + step))];
+    stopAt(next);
+    next?.focus();
+  };
+}

@@ -21,7 +21,7 @@ export function duration(ms) {
 }
 
 /** Rounded down, so that a single miss never shows as 100%. */
-export const share = (part, all) => `${Math.floor((1e5 * part) / all) / 1e3}%`;
+export const share = (part, all) => `${Math.floor((1e5 * Math.min(part, all)) / all) / 1e3}%`;
 
 export const tag = ({ time_ns, microstep }) =>
   `${(time_ns / 1e9).toFixed(6).replace(/000$/, "")} s${microstep ? ` + ${several(microstep, "microstep")}` : ""}`;

@@ -1,6 +1,6 @@
 // The federation's graph, with one box for each class.
 
-import { byId, svg } from "./dom.js";
+import { byId, oneTabStop, svg } from "./dom.js";
 import { clip, count, duration, several, short } from "./format.js";
 import { box, layOut } from "./layout.js";
 
@@ -54,6 +54,7 @@ export class Graph {
     graph.setAttribute("viewBox", `0 0 ${width} ${height}`);
     Object.assign(graph.style, { maxWidth: `${width}px`, minWidth: `${0.75 * width}px` });
     graph.replaceChildren(...this.edges, ...this.boxes);
+    oneTabStop(graph);
   }
 
   drawEdge(edge, places, route) {
@@ -69,9 +70,14 @@ export class Graph {
     const budgets = group.budgets.map((id) => this.outline.budgets[id])
       .map(({ name, within_ms }) => `${name} within ${duration(within_ms)}`).join(", ");
     const choose = () => onChoose(group.example);
+    const onkeydown = (event) => {
+      if (event.key !== "Enter" && event.key !== " ") return;
+      event.preventDefault();
+      choose();
+    };
     return svg("g", {
       class: "class", transform: `translate(${x - half} ${y - box.height / 2})`,
-      tabindex: 0, role: "button", onclick: choose, onkeydown: (event) => void (event.key === "Enter" && choose()),
+      role: "button", onclick: choose, onkeydown,
     },
     svg("title", {}, `${group.name}: ${several(group.federates, "federate")}. ${budgets}`),
     svg("rect", { width: box.width, height: box.height, rx: 8 }),
@@ -84,8 +90,8 @@ export class Graph {
     svg("text", { class: "warn", x: 10, y: 47 }));
   }
 
-  show(live) {
-    const counts = new Map(live.classes.map((group) => [group.id, group]));
+  showLateness(classes) {
+    const counts = new Map(classes.map((group) => [group.id, group]));
     this.boxes.forEach((element, id) => {
       const late = ["timeouts", "tardy", "overruns"].filter((kind) => counts.get(id)?.[kind] > 0)
         .map((kind) => `${short(counts.get(id)[kind])} ${kind}`).slice(0, 2).join(", ");

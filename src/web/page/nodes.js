@@ -4,10 +4,11 @@ import { byId, html, sync } from "./dom.js";
 import { count, duration, short } from "./format.js";
 
 const rowsShown = 12;
+const labels = [...document.querySelectorAll("th")].slice(2, -2).map((heading) => heading.textContent);
 const worstFirst = ["down", "troubled", "drained", "up"];
 
 function cells(node) {
-  if (node.state === "down") return ["", "", "", "", "", "", ""];
+  if (node.state === "down") return labels.map(() => "");
   return [
     `${node.leads} of ${node.copies}`, count(node.federates), duration(node.lag_ms), `${count(node.backlog)} entries`,
     `${(100 * node.quota_used).toFixed(1)}%`, `${node.skew_ms >= 0.005 ? "+" : ""}${duration(node.skew_ms)}`,
@@ -20,8 +21,9 @@ function row(node) {
   return html("tr", {},
     html("td", {}, html("b", {}, node.name)),
     html("td", {}, html("span", { class: `pill ${node.state}` }, node.state === "down" ? "out of reach" : node.state)),
-    cells(node).map((text) => html("td", {}, text)),
-    html("td", { class: node.note ? node.state : "quiet" }, node.note || restart));
+    cells(node).map((text, place) => html("td", { "data-label": labels[place] }, text)),
+    html("td", { class: node.restart_risk ? "warn" : "quiet" }, node.state !== "down" && restart),
+    html("td", { class: node.state }, node.note));
 }
 
 export class Nodes {

@@ -1,29 +1,63 @@
-// `tagwarden why`, for one federate.
+// `tagwarden why`, for one federate. It is asked again for as long as its answer is open.
 
-import { askJson } from "./api.js";
-import { byId, html } from "./dom.js";
+import { Asker } from "./api.js";
+import { byId, html, replace } from "./dom.js";
+import { duration } from "./format.js";
 
-let asked = 0;
+const askEveryMs = 2000;
+const oldAfterMs = 5000;
 
-function describe({ federate, state, chain, cause }) {
+let answeredAt = null;
+
+function describe({ error, federate, state, chain, cause }) {
+  if (error) return [html("p", { class: "bad" }, error.message)];
   return [
     html("h3", {}, `${federate}: ${state.replace("_", " ")}`),
     html("ol", {}, chain.map((link) => html("li", {}, html("b", {}, link.federate), ` ${link.node ? `on ${link.node} ` : ""}${link.text}`))),
     cause && html("p", { class: "warn" }, `Cause: ${cause.text}.`),
     cause && html("p", {}, `To do: ${cause.advice}`),
-  ].filter((part) => part);
+  ];
 }
 
-export async function explain(federate) {
-  const turn = ++asked;
+const asker = new Asker("why", (answer) => {
+  answeredAt = Date.now();
+  replace(byId("why-answer"), describe(answer));
+  showAge();
+});
+
+function showAge() {
+  const age = Date.now() - answeredAt;
+  const old = answeredAt !== null && age > oldAfterMs;
+  byId("why-answer").classList.toggle("old", old);
+  byId("why-age").textContent = answeredAt === null ? "Asking…"
+    : old ? `This answer is ${duration(1000 * Math.round(age / 1000))} old. Asking again…` : "Kept up to date";
+}
+
+export function forgetWhy() {
+  answeredAt = null;
+  replace(byId("why-answer"));
+  showAge();
+}
+
+export function refreshWhy() {
+  if (!asker.busy && Date.now() - answeredAt >= askEveryMs) asker.ask(asker.query);
+  showAge();
+}
+
+export function explain(federate) {
   byId("why-name").value = federate;
   byId("why").hidden = false;
-  byId("why").replaceChildren(html("p", { class: "quiet" }, "Asking…"));
-  const parts = await askJson("why", { federate })
-    .then(describe, (error) => [html("p", { class: "bad" }, error.message)]);
-  if (turn === asked) byId("why").replaceChildren(...parts);
+  forgetWhy();
+  asker.ask({ federate });
 }
 
+export function closeWhy() {
+  if (byId("why").contains(document.activeElement)) byId("why-name").focus();
+  byId("why").hidden = true;
+  asker.ask(null);
+}
+
+byId("why-close").onclick = closeWhy;
 byId("why-form").onsubmit = (event) => {
   event.preventDefault();
   explain(byId("why-name").value.trim());
