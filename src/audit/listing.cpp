@@ -27,9 +27,10 @@ Listing::Json to_json(const history::Overrun& overrun) {
 }  // namespace
 
 const std::set<std::string>& record_kinds() {
-  static const std::set<std::string> kinds{
-      "step",       "message", "effect", "timeout", "tardy", "overrun", "maxwait", "end",   "skip",
-      "quarantine", "release", "leader", "stop",    "gap",   "shift",   "stall",   "lease", "holding"};
+  static const std::set<std::string> kinds{"step",    "message", "effect", "timeout", "tardy",
+                                           "overrun", "maxwait", "end",    "skip",    "quarantine",
+                                           "release", "leader",  "stop",   "gap",     "shift",
+                                           "stall",   "lease",   "code",   "holding"};
   return kinds;
 }
 
@@ -185,6 +186,10 @@ void Listing::on(const history::Quarantine& quarantine) {
 }
 
 void Listing::on(const history::Release& release) { list("release", release.federate, Json::object()); }
+
+void Listing::on(const history::NewCode& note) {
+  list("code", note.federate, {{"code", code_name(note.code)}});
+}
 
 void Listing::on(const history::Resume& resume) {
   bearing_ = {};

@@ -51,6 +51,7 @@ class Listing {
   void on(const history::Skip& skip);
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);
+  void on(const history::NewCode& note);
   void on(const history::Resume& resume);
   void on(const history::StopAt& stop);
   void on(const history::Gap& gap);

@@ -22,7 +22,7 @@ void list_history(const Options& options) {
                                 choose_federates(history.plan(), options.federates)};
   if (filter.kinds.empty()) {
     filter.kinds.insert(audit::record_kinds().begin(), audit::record_kinds().end());
-    for (const char* routine : {"step", "message", "effect"}) filter.kinds.erase(routine);
+    for (const char* routine : {"step", "message", "effect", "code"}) filter.kinds.erase(routine);
   }
 
   for (const ShardSpec& shard : history.plan().shards) {

@@ -10,7 +10,7 @@ Clearance Clearance::of(const Written& written, const Written* before,
                         const std::vector<bool>& steps_decide) {
   using namespace history;
   using Decisions = boost::mp11::mp_list<Resume, Timeout, Tardy, Stamp, EndOfStream, Progress, Ceiling, Skip,
-                                         StopAt, Gap, Quarantine, Release>;
+                                         StopAt, Gap, Quarantine, Release, NewCode>;
   Clearance own;
   if (before != nullptr) own = {false, before->clearance.furthest, before->clearance.leases};
   scan_batch(*written.entry.payload, Overloaded{[&](const Step& step) {
