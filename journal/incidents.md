@@ -26,6 +26,18 @@ explains is blamed by its verdicts. Following each timeout up the graph was not 
 | The port, scale 0.05, 8 nodes | 300 ms pause | 12 | 1, `stalled` |
 | | Killed for 2 s | 0 | none: the failover made nothing late |
 
+## Two dead nodes
+
+With two of five nodes killed, the page and `incidents` said `late sender`. A shard that has lost its majority records nothing, and with no tardy message the commonest verdict was the first of five zeros.
+
+A record of silent peers in the log would be direct evidence, but is new stored data from every leader. It was not tried. The evidence comes from outside the history instead: the page knows who does not answer, and
+`incidents` and the reports compare where each node's logs end. A log that ends proves nothing alone, since a shard may be idle. A node has gone if another copy of one of its shards went on.
+
+That missed a dead node all of whose shards stood still. The simulated test of all ten pairs passed, and the browser test, with another placement, did not. Such a node now counts if it alone could have carried on a shard that has lost another copy.
+
+Once the nodes are back, the stopped shard shows a long gap and an election, which was a sign against its leader, though that may have been alive. A gap over 500 ms now goes to the copies that other signs show to have been away.
+Where there is no evidence at all, the cause is `silent sender`. At first that needed an incident with no tardy message, but those that victims passed on still made it `late sender`.
+
 ## Storms
 
 The port at scale 0.25 on 8 nodes, logs in memory, with one node paused for 300 ms. The plain set-up is its file with 25 ms for every fusion, zone and guard, and 60 ms for every yard stage.

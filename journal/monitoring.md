@@ -29,6 +29,20 @@ hence the fall back to types past 100. The port has 188 series on a node, in 19 
 So it is a bearer token, which Prometheus reads from a file, and which the page keeps in the tab's storage. A link carries it in the fragment, which is never sent.
 Node certificates had no alternative name, and Go's TLS accepts none without. One name for all nodes keeps the scraper's settings to one job.
 
+### A dead node's port
+
+The page sent the token once a second to a port that any user of the host could take once the node had died. A test that took the port got a credential that opened the other nodes.
+
+| Option | Why not |
+|---|---|
+| TLS always | A browser warns about the node's certificate, and a person who clicks through has checked nothing |
+| Trade the token for a random pass, and forget it | Every restart of the node would ask for the token again |
+| The node proves itself first, and the token stays in the tab's storage | A reload runs the impostor's code, which reads that storage |
+| A pass for the node's name and a nonce | `up` moves a node whose port is taken, so the impostor could relay the real node's nonce |
+
+So the token stays in memory, and the page shows an HMAC of the address that it was first told and the node's process. Links to other nodes carry such passes too.
+A scraper can only show the token, so loopback now also speaks TLS. Nothing stops a person from typing the token into an impostor's form.
+
 Debian starts Prometheus as a service on every address when it is installed. `./dev` unpacks the package instead.
 
 ## The whole federation from one node
@@ -46,6 +60,18 @@ the code of `incidents` on them. It tallies a changed shard afresh, because borr
 | Chromium without a GPU, on made-up answers for 1,000 nodes and 300 incidents | 25 to 38 ms a refresh; 7 ms for the port |
 
 A page has not been run against 1,000 live nodes.
+
+## When the serving node fails
+
+The page used to dim itself and change one label, and a frozen node took 10 s to notice, since only a failed request did that. Dimmed or not, "4 up" and "Safe to restart" were still there to be read.
+Now a timer, apart from any request, takes the figures away when the newest reading was asked for over 4 s ago. The first version left the budgets up, because their id outranked the rule that hid them. The test reads the rendered text, and caught it.
+The node dates each reading from its question, since an answer may lie in the socket while the host is frozen.
+
+Fetching from another node in the background was not tried: nodes would have to answer other origins, and a certificate warning cannot be shown for a fetch. A link needs neither.
+
+`why` ran on the thread that polls, and waits 3 s for a frozen node. It has its own now. The page asks one question at a time, so that quick clicks do not queue behind that node.
+
+The browser tests trust a test authority through a database in their own home folder, and one shows that a node's own certificate is refused. With the home folder as the folder for downloads, the trace never arrived.
 
 ## What watching costs
 

@@ -29,3 +29,14 @@ After those cures, 21 more runs of the tests that use real processes, at one and
 | A node's entry in `/proc` was gone | It exited between the listing and the reading. | It is passed over. |
 
 So rare failures are fewer, and surely not all found.
+
+## Cures that made a test weaker
+
+| The cure | What could no longer fail | Now |
+|---|---|---|
+| The port's driver excused a subscriber that the stop left behind | Any statement of the last second | It must be in the ledger's log, and is checked from there. |
+| The last of three nodes might hear of the stop before it was ready | Its joining | A federate is pinned to it, so there is no stop without it. |
+| A wipe was put off, and the test skipped if the run ended first | The wipe | The test runs until the wipe is over. `up` fails if a wipe never came. |
+| The simulator let a handover follow a bound | A `capped` overrun under a bound whose inputs' arrival it had not seen | That allowance counts from the federate's last step, or from when the inputs are seen to be known. |
+
+The gateways that got no command were a race in the driver, which made their certificates after the run had begun. It makes them first.

@@ -78,3 +78,24 @@ Like the window, a bookmark gives way at three quarters of the quota, so a stuck
 The test stops `up` for 500 ticks under a window of 1 ms.
 
 Some of those failures had no trimming in them. A run that was suspended while it caught up ended with ranges of overtaken messages open, and the sums of such a link cannot be compared. That still fails the run, but now says so.
+
+## What a report counts as owed
+
+The report took the ticks of the nearest timers as the work that was owed, and ignored a release at any other tag. With no timer it counted only what was released, so it could miss nothing.
+
+| Federation | The sinks | The old report | Now |
+|---|---|---|---|
+| A sensor whose one reaction runs on a tick and on an action, and writes only on the action | 100 of 100 | 0 of 101 | 100 of 100 |
+| The benchmark `silent` at size 20, where most ticks write nothing | 3,471 of 3,471 | 3,489 of 4,020 | 3,489 of 3,489 |
+| The benchmark `jitter` at size 20, with no timer on its path | 21,558 of 21,558 | The same | The same |
+
+The first guess was that `jitter` would show the fault, and it did not. The report's span has one more tick than the benchmark's.
+
+| Option | Why not |
+|---|---|
+| Count only releases | Work that never comes is no miss |
+| Excuse a tick if the member was informed at it | An alarm behind one sensor that always times out would owe every tick |
+| Keep every step and message of every federate | The port has two million a second |
+
+So the logs decide, but only along the paths to budgets, which end at the nearest timers. An event that its federate never ran is owed, and one that it ran is owed only through what it wrote. Tags are kept as evenly spaced runs, so regular
+traffic takes no room, and jittered traffic takes 12 bytes a tag until the run is summed up. A guard that wrongly writes nothing would now pass, so a sink with a `command_period` is still owed a command in each.
