@@ -233,6 +233,17 @@ TEST_F(Verify, CatchesALongHoldUnlessItsOverrunIsRecorded) {
   expect_clean();
 }
 
+TEST_F(Verify, CatchesAHoldThatLastsUnlessItIsOnRecordMeanwhile) {
+  const Overrun overrun{fusion, {30ms}, 955ms, OverrunCause::recovering};
+  receiver.at<ClockReading>(4).now = 1s;
+  receiver.insert_after<LinkPosition>(2, {Seal{}, overrun});
+  expect_clean();  // No leader of format 1 logged such holds.
+  receiver.insert_after<Resume>(0, {Holding{}});
+  expect_caught("P3", "with no overrun on record meanwhile");
+  receiver.insert_after<LinkPosition>(2, {Holding{{{overrun}}}});
+  expect_clean();
+}
+
 TEST_F(Verify, CountsAHoldFromALateArrival) {
   plan.shards[1].federates[drive].maxwait = {0ms, 0ms, 0ms};
   expect_clean();

@@ -1,11 +1,15 @@
 #include "order/excuses.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 namespace tw::order {
 
 using history::OverrunCause;
+
+void Excuses::lose(OverrunCause cause, Duration outage) {
+  (cause == OverrunCause::frozen ? lost_.frozen : lost_.capped) += outage;
+  lost_.freezes += cause == OverrunCause::frozen ? 1 : 0;
+}
 
 void Excuses::rest(Time now) {
   if (rests_.back().lost != lost_) rests_.push_back({now, lost_});
@@ -13,22 +17,24 @@ void Excuses::rest(Time now) {
 
 Excuses::Lost Excuses::lost_for(Time tag) const {
   const auto later = std::ranges::upper_bound(rests_.begin() + 1, rests_.end(), tag, {}, &Rest::at);
-  Lost since;
-  std::ranges::transform(lost_, std::prev(later)->lost, since.begin(), std::minus{});
-  return since;
+  const Lost& before = std::prev(later)->lost;
+  return {lost_.recovering - before.recovering, lost_.frozen - before.frozen, lost_.capped - before.capped,
+          lost_.freezes - before.freezes};
 }
 
-OverrunCause Excuses::cause_of(Time tag, Duration held, Duration maxwait) {
+OverrunCause Excuses::cause_of(Time tag, Duration held, Duration longest_wait) {
   const Lost lost = lost_for(tag);
-  const Duration total = std::accumulate(lost.begin(), lost.end(), Duration{});
+  const Duration left = held - lost.frozen - lost.capped;
   if (tag <= recovered_) {
-    lose(OverrunCause::recovering, std::max(held - total, Duration{}));
+    lost_.recovering += std::max(left - lost.recovering, Duration{});
     return OverrunCause::recovering;
   }
-  // After a freeze, inputs are given that much longer.
-  const Duration grace = std::min(maxwait, lost.at(place_of(OverrunCause::frozen)) / 2);
-  if (held > total + grace + history::hold_tolerance) return OverrunCause::busy;
-  return static_cast<OverrunCause>(std::ranges::max_element(lost) - lost.begin());
+  // After each freeze, inputs are given half its length more, up to a maxwait.
+  const Duration grace = std::min(lost.frozen / 2, std::min(longest_wait, lost.frozen) * lost.freezes);
+  if (left <= grace + history::hold_tolerance)
+    return lost.frozen > lost.capped ? OverrunCause::frozen : OverrunCause::capped;
+  return left <= lost.recovering + grace + history::hold_tolerance ? OverrunCause::recovering
+                                                                   : OverrunCause::busy;
 }
 
 }  // namespace tw::order

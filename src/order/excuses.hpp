@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/circular_buffer.hpp>
 
 #include "history/notes.hpp"
@@ -11,24 +10,29 @@ namespace tw::order {
 class Excuses {
  public:
   /// The shard was frozen or capped for that long.
-  void lose(history::OverrunCause cause, Duration outage) { lost_.at(place_of(cause)) += outage; }
+  void lose(history::OverrunCause cause, Duration outage);
   /// The tags through `now` could not run before. How long they waited shows only as they run.
   void recover(Time now) { recovered_ = now; }
   /// The shard has nothing left to run, so what it has lost so far delays no later tag.
   void rest(Time now);
 
-  /// For a tag that has been `held` past a maxwait of that length.
-  history::OverrunCause cause_of(Time tag, Duration held, Duration maxwait);
+  /// For a tag that has been `held` past its maxwait, which can be as long as `longest_wait`.
+  history::OverrunCause cause_of(Time tag, Duration held, Duration longest_wait);
 
  private:
-  using Lost = std::array<Duration, 3>;  // By cause.
+  struct Lost {
+    Duration recovering{};
+    Duration frozen{};
+    Duration capped{};
+    std::int64_t freezes = 0;
+    friend bool operator==(const Lost&, const Lost&) = default;
+  };
 
   struct Rest {
     Time at{};
     Lost lost{};
   };
 
-  static std::size_t place_of(history::OverrunCause cause) { return static_cast<std::size_t>(cause); }
   /// Since the last rest before that tag.
   [[nodiscard]] Lost lost_for(Time tag) const;
 

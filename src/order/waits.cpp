@@ -170,10 +170,12 @@ Duration Waits::held_for(const Member& member, Tag tag) const {
                                      member.haste.excuses_until(tag)});
 }
 
-history::OverrunCause Waits::cause_of(const Member& member, Tag tag, Duration held) {
+history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration held) {
+  const Member& member = state_.members[federate];
   if (member.lag > Duration{}) return history::OverrunCause::frozen;
   if (was_bound(member, tag)) return history::OverrunCause::recovering;
-  return excuses_.cause_of(tag.time, held, member.patience());
+  return excuses_.cause_of(tag.time, held,
+                           shifted(state_.spec.federates[federate].maxwait.most, member.shift));
 }
 
 void Waits::account(std::uint32_t federate, Tag tag) {
@@ -182,7 +184,7 @@ void Waits::account(std::uint32_t federate, Tag tag) {
   if (was_bound(member, tag)) excuses_.recover(recorder_.now());
   const Duration held = held_for(member, tag);
   if (held > history::hold_tolerance)
-    recorder_.note_late(history::Overrun{federate, tag, held, cause_of(member, tag, held)});
+    recorder_.note_late(history::Overrun{federate, tag, held, cause_of(federate, tag, held)});
 }
 
 std::vector<history::Hold> Waits::holds_over(Duration length) {
@@ -197,7 +199,7 @@ std::vector<history::Hold> Waits::holds_over(Duration length) {
     const Duration held = held_for(member, event);
     if (held <= length) continue;
     history::Hold& hold =
-        holds.emplace_back(history::Hold{{federate, event, held, cause_of(member, event, held)}});
+        holds.emplace_back(history::Hold{{federate, event, held, cause_of(federate, event, held)}});
     member.each_input_open_at(event, [&](const Input& input) {
       if (!input.settled_before(member.needed(input, event)) &&
           (hold.input == none || input.known < member.inputs[hold.input].known))

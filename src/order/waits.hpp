@@ -63,7 +63,7 @@ class Waits {
   [[nodiscard]] bool was_bound(const Member& member, Tag tag) const {
     return tag.time < bound_of(member) || tag.time <= held_by_bound_;
   }
-  history::OverrunCause cause_of(const Member& member, Tag tag, Duration held);
+  history::OverrunCause cause_of(std::uint32_t federate, Tag tag, Duration held);
 
   struct Expired {
     Tag event;

@@ -121,6 +121,38 @@ TEST(Absence, OnlyTheEdgeWaitsForItsDisks) {
   EXPECT_EQ(Chain::last_decision(), 700ms);
 }
 
+TEST(Absence, ALeaseOfFormatOneBindsTheEdgeToo) {
+  Chain chain{", pin = 0"};
+  chain.run_until(525ms);
+  const NodeId absent = chain.home_of("lidar");
+  for (NodeId node = 0; node < 7; ++node) chain.kill(node);
+  // Its last entry is one that 0.1.0 could have written.
+  for (const WorkerAddress copy : chain.shard_of("guard").copies) {
+    storage::SimRunner runner;
+    const auto log = storage::open_log(chain.host(copy.node).volumes().at(chain.find("guard").shard).disk,
+                                       runner, storage::small_log_options());
+    std::optional<storage::Entry> last;
+    while (!(last = log->read(log->last()))) runner.run_all(), log->poll();
+    ByteView records = *last->payload;
+    history::Writer batch;
+    batch.note(history::Lease{.until = 1s});
+    log->append({.index = last->index + 1,
+                 .term = last->term,
+                 .payload = std::make_shared<const Bytes>(batch.seal(history::take_header(records)))});
+    while (log->synced() < log->last()) runner.run_all(), log->poll();
+  }
+  chain.cut_power_for_good(absent);
+  chain.run_until(3s);
+  EXPECT_THAT(chain.records_of<history::Timeout>("guard"), IsEmpty());
+
+  chain.start(absent);
+  chain.run_until(5s);
+  chain.cut_power_for_good(absent);
+  chain.run_until(7s);
+  EXPECT_GE(Chain::last_decision(), 6970ms);
+  EXPECT_EQ(outside.contradictions, 0U);
+}
+
 TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
   Chain chain{""};
   const ShardSpec& lidar = chain.shard_of("lidar");

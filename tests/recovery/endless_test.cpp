@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "order/engine.hpp"
 #include "sim/spinning.hpp"
 
 namespace tw::recovery {
@@ -121,6 +122,17 @@ TEST(Endless, RoundsUpToTheLimitsAreNobodysFault) {
     EXPECT_THAT(cluster.quarantines(), IsEmpty());
     EXPECT_EQ(cluster.verify(true).violations.count, 0U);
   }
+}
+
+TEST(Endless, AStampedPortKeepsItsMicrostepsFewWhileTheClockStands) {
+  const abi::TypeInfo port{.kind = abi::Kind::ingress, .outputs = {{"out"}}};
+  const ShardSpec shard{.types = {port}, .federates = {{.outputs = {{}}}}};
+  storage::SimShelf shelf;
+  order::State state{shard, {}, shelf};
+  history::Writer batch;
+  order::Engine engine{state, batch, 1s};
+  for (int message = 0; message < 1050; ++message) engine.publish(0, engine.next_ingress_tag(0), {});
+  EXPECT_EQ(engine.next_ingress_tag(0), (Tag{1s + 10ns, 50}));
 }
 
 TEST(Endless, AFewRoundsAreWaitedForAfterAPause) {

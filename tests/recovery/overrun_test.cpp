@@ -137,7 +137,7 @@ TEST(Overrun, ARecoveryExcusesOnlyTheTimeThatItTook) {
 
 TEST(Overrun, AllThatQueuesBehindAnOutageIsPutDownToIt) {
   EXPECT_EQ(causes_of_overruns(5ms, -10ms, 6, 200ms), "frozen:38");
-  EXPECT_EQ(causes_of_overruns(5ms, 200ms, 3, 2ms), "recovering:40");
+  EXPECT_EQ(causes_of_overruns(5ms, 200ms, 3, 2ms), "recovering:39 frozen:1");
 }
 
 struct Listener : Federate {
