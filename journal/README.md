@@ -9,7 +9,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Ordering](ordering.md) | How does one thread run 20,000 federates that share no current tag? |
 | [Frontiers](frontiers.md) | How does silence travel without a null message on each edge, or round a loop? |
 | [Budgets](budgets.md) | How do maxwaits follow from a deadline, without stacking? |
-| [Holds](holds.md) | How does a timeout fire on time in the middle of a sweep? |
+| [Holds](holds.md) | How does a timeout fire on time in the middle of a sweep? When is an overrun recorded, and excused? |
+| [Endless microsteps](microsteps.md) | How do readers go on, and who is the culprit? |
 | [Skew](skew.md) | How are clocks' offsets measured, and used? |
 | [Placement](placement.md) | Which federates go on which node? |
 

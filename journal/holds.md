@@ -30,3 +30,21 @@ With no commits every remote input times out, and a profile of that storm has no
 
 One write could block all the same. Lag samples went straight into a mapped file, which waits for the file system's journal. That hardly showed on one box, since no commits mean no samples, but a node whose
 own disk is slow goes on committing on the other two. The samples now pass through a queue to another thread. They used to outlive SIGKILL to the last one; now the last moment's are lost, and count as misses.
+
+## On record while it lasts
+
+An overrun was logged with its step, so a guard that never ran again had none. An alarm for each held federate would add work to every tick of the port. Instead a leader looks at its federates every 100 ms. For a punctual one
+that is one line of memory. It logs the whole set of lasting holds when that changes, and once a second while there are any, so the last record says what is going on and an empty one ends it.
+A leader's first batch has an empty one. That also tells `verify` from where on to demand them, since 0.1.0 wrote none.
+
+## What an outage excuses
+
+An outage used to excuse every overrun until the shard had nothing left to run. A federate that needs 12 ms of every 10 never gets there, so one sleep of 3 ms took the blame for 111 of 117 overruns. `recovering` had the same fault.
+
+The time lost is now summed by cause, and noted whenever the shard is idle. A hold is excused if what was lost since the last idle moment before its tag accounts for it. A recovery has no known length, so that is
+learnt from how long the tags of its gap were held.
+
+The first version allowed one maxwait of grace in all, and named the longest outage. In 5,400 seeds it called four overruns `busy` that came with a pause, and blamed one on a recovery that was over.
+Now each freeze has its own grace, up to the longest maxwait that the federate may have, and a recovery is named only if freezes and caps are not enough.
+
+A reaction that sleeps still counts as lost time: the thread's own clocks cannot tell that from a paused host.

@@ -115,3 +115,22 @@ to save packets. And each hop waits for three threads to end a slice of work: th
 | Five, and slices of 0.4 ms instead of 1 | 100 | 100 | 8.7 | 64 |
 
 So one at a time was kept only on a host with one or two cores, and [later removed](small-machines.md#one-batch-on-its-way-removed). A slice under a lease is 0.5 ms.
+
+## A sender that never comes back
+
+All nodes were killed, and all but the one with a pinned lidar were started. A guard with three copies and a 20 ms maxwait made none of 1,000 decisions. The price that was accepted above,
+that a bound shard waits for its senders, is too high where one machine is enough to keep a sender away. The simulator had never seen it, because it mended every fault before it looked.
+
+| Option | Worked through on paper |
+|---|---|
+| No lease for a shard that can time out such a sender, as for clients | With `--pinned` every shard of fusions loses its lease, and the twelve hops of a yard chain, which share those shards, each wait for a commit. |
+| Log those inputs' frontiers, and commit them first | A new record at every tick, also for channels inside the shard that pass the silence on. |
+| **Commit the steps of the federates that can time it out** | No new record: such a step weighs as a decision, like a client's message. |
+
+Nothing that has left can then rest on a lost step of such a federate, so it needs no bound. Its promises of silence are not logged, but neither are those of a shard with no lease. One that has a tick each second ends the
+silence, so those behind it can be bound as before. A loop's frontiers all wait for its slowest member, so there the silence passes to every member without ticks. A federate with one input and no other event times nothing out, and is left alone.
+
+The plan lists these federates. Letting senders say so on the link was dropped, since a new leader must know while the sender is away. A plan of format 1 gets the list when it is loaded, which costs a node one reading of the whole plan.
+A lease that 0.1.0 left did cover those steps, so it binds everybody once more: a lease has a second bound, for the edge, which only the first leader to find such a lease sets.
+
+A sender with three copies and no pin is still waited for, and after a full restart it waits for all three. `why` had advised to vouch for one of the two that remain. On real nodes that ended nothing: the other still waited. It now names both.
