@@ -140,6 +140,17 @@ TEST(Overrun, AllThatQueuesBehindAnOutageIsPutDownToIt) {
   EXPECT_EQ(causes_of_overruns(5ms, 200ms, 3, 2ms), "recovering:39 frozen:1");
 }
 
+TEST(Overrun, EachFreezeHasItsOwnGrace) {
+  order::Excuses excuses;
+  excuses.lose(history::OverrunCause::frozen, 40ms);
+  EXPECT_EQ(excuses.cause_of(0ms, 55ms, 10ms), history::OverrunCause::frozen);
+  EXPECT_EQ(excuses.cause_of(0ms, 56ms, 10ms), history::OverrunCause::busy);
+  excuses.lose(history::OverrunCause::frozen, 40ms);
+  EXPECT_EQ(excuses.cause_of(0ms, 105ms, 10ms), history::OverrunCause::frozen);
+  excuses.rest(200ms);
+  EXPECT_EQ(excuses.cause_of(200ms, 6ms, 10ms), history::OverrunCause::busy);
+}
+
 struct Listener : Federate {
   struct State {};
   Input<std::uint64_t> count{this, "count"};

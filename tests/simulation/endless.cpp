@@ -41,7 +41,7 @@ Outcome run_endless(std::uint64_t seed) {
     outcome.fail("endless", "expected \"{}\", and got: {}", ends, fmt::join(all, "; "));
   }
   // From another shard the rounds can come faster than the guard takes them.
-  const bool may_queue = spin.guard_apart && spin.kind == Spin::action && spin.path != Spin::its_ticks;
+  const bool may_queue = spin.guard_apart && !spin.partner_apart && spin.path != Spin::its_ticks;
   if (const std::string trouble = cluster.guard_trouble(may_queue); !trouble.empty())
     outcome.fail("P3 true time", "the guard of an endless sender: {}", trouble);
   for (const audit::Violation& violation : cluster.verify(false).violations.first)
