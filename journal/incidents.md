@@ -33,7 +33,7 @@ With two of five nodes killed, the page and `incidents` said `late sender`. A sh
 A record of silent peers in the log would be direct evidence, but is new stored data from every leader. It was not tried. The evidence comes from outside the history instead: the page knows who does not answer, and
 `incidents` and the reports compare where each node's logs end. A log that ends proves nothing alone, since a shard may be idle. A node has gone if another copy of one of its shards went on.
 
-That missed a dead node all of whose shards stood still. The simulated test of all ten pairs passed, and the browser test, with another placement, did not. Such a node now counts if it alone could have carried on a shard that has lost another copy.
+That missed a dead node all of whose shards stood still. The simulated test of all ten pairs passed, and the browser test, with another placement, did not. Such a node now counts if it alone could have carried on a shard that has lost another copy. The first version of that rule forgot pinned shards, and the simulated test showed it blaming a live node between two dead ones.
 
 Once the nodes are back, the stopped shard shows a long gap and an election, which was a sign against its leader, though that may have been alive. A gap over 500 ms now goes to the copies that other signs show to have been away.
 Where there is no evidence at all, the cause is `silent sender`. At first that needed an incident with no tardy message, but those that victims passed on still made it `late sender`.

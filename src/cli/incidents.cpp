@@ -138,8 +138,8 @@ void show_incidents(const Options& options) {
     audit::IncidentHistory history{folders};
     const audit::Graph graph{history.plan()};
     const std::vector<report::Tally> tallies = read_tallies(history, graph);
-    const std::vector<report::Incident> incidents =
-        report::find_incidents(history.plan(), tallies, Time::min(), report::read_absences(folders));
+    const std::vector<report::Incident> incidents = report::find_incidents(
+        history.plan(), tallies, Time::min(), report::read_absences(history.plan(), folders));
     if (number > 0 && number <= all.size() + incidents.size()) {
       return print_one({folders, options.json, options.list, options.trace}, history.plan(), graph, tallies,
                        incidents[number - all.size() - 1]);

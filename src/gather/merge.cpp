@@ -23,7 +23,8 @@ void check_and_sort(const Plan& plan, std::vector<Summary>& summaries) {
     throw Error("there are two summaries of {}", plan.cluster.nodes.at(twice->node).name);
 }
 
-report::RunRecord record_run(const std::vector<Summary>& summaries, const MergeOptions& options) {
+report::RunRecord record_run(const Plan& plan, const std::vector<Summary>& summaries,
+                             const MergeOptions& options) {
   Reading last{.time = Time::min()};
   const auto rank = [](const Reading& reading) {
     return std::pair{reading.stopped != forever, reading.time};
@@ -50,7 +51,7 @@ report::RunRecord record_run(const std::vector<Summary>& summaries, const MergeO
     run.progress_bytes += usage.used.progress_bytes;
     run.copy_bytes += usage.used.copy_bytes;
   }
-  run.absences = report::find_absences(ends);
+  run.absences = report::find_absences(plan, ends);
   return run;
 }
 
@@ -117,7 +118,7 @@ Json machines(const Plan& plan, const std::vector<Summary>& summaries, const rep
 
 Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions& options) {
   check_and_sort(plan, summaries);
-  report::RunRecord run = record_run(summaries, options);
+  report::RunRecord run = record_run(plan, summaries, options);
 
   audit::Findings findings{.shards = std::vector<audit::Coverage>(plan.shards.size())};
   std::vector<report::Tally> tallies(plan.shards.size());

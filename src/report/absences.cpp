@@ -27,7 +27,7 @@ std::vector<LogEnd> read_ends(const std::vector<folder::FolderView>& folders) {
 
 }  // namespace
 
-Absences find_absences(std::span<const LogEnd> ends) {
+Absences find_absences(const Plan& plan, std::span<const LogEnd> ends) {
   std::map<NodeId, Time> of_nodes;
   std::map<ShardId, Time> of_shards;
   for (const auto& [shard, node, sealed] : ends) {
@@ -40,27 +40,30 @@ Absences find_absences(std::span<const LogEnd> ends) {
     if (last + calm < of_shards[end.shard]) absences[end.node] = {last, last};
   }
 
-  std::set<ShardId> weakened;
+  std::map<ShardId, std::vector<NodeId>> lost;
   std::map<ShardId, std::vector<NodeId>> suspects;
   Time latest{};
   for (const auto& [shard, node, sealed] : ends) {
     latest = std::max(latest, sealed);
     if (absences.contains(node)) {
-      weakened.insert(shard);
+      lost[shard].push_back(node);
     } else if (of_nodes[node] <= of_shards[shard] + calm) {
       suspects[shard].push_back(node);
     }
   }
   for (const auto& [shard, nodes] : suspects) {
-    if (nodes.size() == 1 && weakened.contains(shard) && of_shards[shard] + calm < latest)
+    const ShardSpec& spec = plan.shards.at(shard);
+    const bool could_go_on =
+        lost[shard].size() == 1 && !(spec.pinned && lost[shard].front() == spec.copies.front().node);
+    if (nodes.size() == 1 && could_go_on && of_shards[shard] + calm < latest)
       absences[nodes.front()] = {of_nodes[nodes.front()], of_nodes[nodes.front()]};
   }
   return absences;
 }
 
-Absences read_absences(const std::vector<std::filesystem::path>& folders) {
+Absences read_absences(const Plan& plan, const std::vector<std::filesystem::path>& folders) {
   const std::vector<folder::FolderView> views = folder::find_folders(folders);
-  Absences absences = find_absences(read_ends(views));
+  Absences absences = find_absences(plan, read_ends(views));
   if (absences.empty()) return absences;
   // A running node only seems to have gone if its logs were read long before the others'.
   for (const LogEnd& end : read_ends(views)) {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "model/plan.hpp"
 #include "report/spans.hpp"
 
 namespace tw::report {
@@ -24,8 +24,8 @@ struct LogEnd {
 
 /// A node has gone if all its logs end, while some shard of its goes on. It has also gone if it alone could
 /// have carried on a shard that has lost another copy, and has stood still since.
-Absences find_absences(std::span<const LogEnd> ends);
+Absences find_absences(const Plan& plan, std::span<const LogEnd> ends);
 /// The same for nodes' folders. The nodes may be running.
-Absences read_absences(const std::vector<std::filesystem::path>& folders);
+Absences read_absences(const Plan& plan, const std::vector<std::filesystem::path>& folders);
 
 }  // namespace tw::report

@@ -109,7 +109,7 @@ nlohmann::ordered_json Watcher::finish(RunRecord run) {
   std::vector<Tally> tallies;
   tallies.reserve(state_->readers.size());
   for (TallyReader& reader : state_->readers) tallies.push_back(reader.take());
-  run.absences = read_absences({state_->folder});
+  run.absences = read_absences(state_->history.plan(), {state_->folder});
   return build(state_->history.plan(), state_->graph, tallies, run, std::move(findings), state_->past);
 }
 

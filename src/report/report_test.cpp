@@ -300,13 +300,17 @@ TEST_F(Report, BlamesTheOldLeaderForAFailover) {
 }
 
 TEST(Absences, AreToldFromWhereLogsEnd) {
+  Plan plan{.shards = {{}, {.copies = {{2, 0}, {1, 0}, {3, 0}}}}};
   // Shard 0 goes on without node 2. Shard 1 stands still, though node 1 is at work.
   std::vector<LogEnd> ends{{0, 0, 9s}, {0, 1, 9s}, {0, 2, 5s}, {1, 1, 6s}, {1, 2, 5s}, {1, 3, 6s}};
-  EXPECT_EQ(find_absences(ends), (Absences{{2, {5s, 5s}}, {3, {6s, 6s}}}));
+  EXPECT_EQ(find_absences(plan, ends), (Absences{{2, {5s, 5s}}, {3, {6s, 6s}}}));
+  plan.shards[1].pinned = true;  // Node 2 alone has stopped it.
+  EXPECT_EQ(find_absences(plan, ends), (Absences{{2, {5s, 5s}}}));
+  plan.shards[1].pinned = false;
   ends[3].node = 4;  // Either of two may be the one.
-  EXPECT_EQ(find_absences(ends), (Absences{{2, {5s, 5s}}}));
+  EXPECT_EQ(find_absences(plan, ends), (Absences{{2, {5s, 5s}}}));
   ends[2].sealed = 9s;  // Shard 1 may just be idle.
-  EXPECT_EQ(find_absences(ends), Absences{});
+  EXPECT_EQ(find_absences(plan, ends), Absences{});
 }
 
 TEST_F(Report, FailsAVerificationThatMissedPartOfTheRun) {

@@ -67,9 +67,9 @@ class Lateness : public Simulation {
       }
     }
     Lines all;
-    std::ranges::transform(
-        report::find_incidents(cluster_->plan(), tallies, Time::min(), report::find_absences(ends)),
-        std::back_inserter(all), title_of);
+    std::ranges::transform(report::find_incidents(cluster_->plan(), tallies, Time::min(),
+                                                  report::find_absences(cluster_->plan(), ends)),
+                           std::back_inserter(all), title_of);
     return all;
   }
 

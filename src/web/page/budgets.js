@@ -51,9 +51,10 @@ function toneOf(budget, live) {
 
 function card(budget, { name, within_ms }, live) {
   const figure = (value, label, tone = "") => html("div", {}, html("b", { class: tone }, value), html("small", {}, label));
-  const onTime = budget.owed === 0
+  const owed = Math.max(budget.owed, budget.overdue); // Work is still owed when it is older than the span.
+  const onTime = owed === 0
     ? figure("–", live.measured ? `nothing owed in ${live.recent_s} s` : "measuring")
-    : figure(share(budget.on_time, budget.owed), `of owed work on time, last ${live.recent_s} s`, toneOf(budget, live));
+    : figure(share(budget.on_time, owed), `of owed work on time, last ${live.recent_s} s`, toneOf(budget, live));
   return html("article", { class: "panel" },
     html("div", { class: "heading" },
       html("div", {}, html("h2", {}, name),
