@@ -368,7 +368,7 @@ class SessionPublisher final : public Publisher {
   }
 
   template <class Work>
-  void post(Work work) {
+  void post(const Work& work) {
     boost::asio::post(hub_->io(), [work, alive = std::weak_ptr(alive_)] {
       if (!alive.expired()) work();
     });
