@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -157,6 +158,7 @@ struct DriverContext {
   const RawPort* port = nullptr;
   std::chrono::system_clock::time_point origin;
   std::stop_token stop;
+  std::function<Time()> now;
 };
 
 /// One federate, sink or driver. Any call may throw. Each kind gets only its own calls.

@@ -52,8 +52,8 @@ class Feed {
     return patiently([&](Publisher& publisher) { return publisher.saved_earlier(port_); });
   }
 
-  /// This host's clock, counted from the federation's origin.
-  [[nodiscard]] Time now() const { return std::chrono::system_clock::now() - context_.origin; }
+  /// The node's time, counted from the federation's origin.
+  [[nodiscard]] Time now() const { return context_.now(); }
 
   [[nodiscard]] bool stopping() const { return context_.stop.stop_requested(); }
   [[nodiscard]] const std::stop_token& stop_token() const { return context_.stop; }

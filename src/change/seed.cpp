@@ -76,6 +76,7 @@ Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop) {
   tables.subscribers = unused.subscribers;
   tables.sinks_done = first_index - 1;
   tables.stop = stop;
+  tables.stop_made = Time::min();  // The next start ends it, whatever its clock says.
 
   Sower sower{stop.time};
   sow_messages(spec, inheritance, sower);

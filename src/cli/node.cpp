@@ -29,6 +29,8 @@ void add_node(CLI::App& app) {
                       "After a stop, timers tick again from this tag; give every node the same");
   add_duration_option(command, "--stopped-at", options->stopped_at,
                       "With --resume-at, after a suspended stop: its tag, for the shards that missed it");
+  add_duration_option(command, "--ahead", options->ahead,
+                      "Go by a time that is this far ahead of the clock; give every node the same");
   add_no_realtime_flag(command, options->realtime);
   command.add_flag("--quiet", options->quiet, "Log only warnings and errors");
   CLI::Option* measure = command.add_flag("--measure", options->measure,

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "base/text.hpp"
@@ -11,6 +12,7 @@
 #include "config/read_file.hpp"
 #include "folder/directory_turn.hpp"
 #include "folder/packed_file.hpp"
+#include "history/batch.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
 #include "os/system_clock.hpp"
@@ -49,6 +51,30 @@ void await_free(const fs::path& path) {
     }
     std::this_thread::sleep_for(20ms);
   }
+}
+
+/// The last time at which anything was logged. A log that cannot be read is left to its node.
+Time end_of_logs(const std::vector<folder::FolderView>& folders) {
+  Time end = Time::min();
+  std::set<ShardId> read;
+  for (const folder::FolderView& folder : folders) {
+    for (const ShardId shard : folder.shard_ids()) {
+      try {
+        if (read.contains(shard)) continue;
+        storage::LogReader log = folder.read_log(shard);
+        if (log.last() < log.first()) continue;
+        log.seek(log.last());
+        const std::optional<storage::Entry> last = log.next();
+        if (!last) continue;
+        ByteView batch = *last->payload;
+        end = std::max(end, history::take_header(batch).sealed);
+        read.insert(shard);
+      } catch (const std::runtime_error&) {
+        continue;
+      }
+    }
+  }
+  return end;
 }
 
 void write_file(const fs::path& path, const std::string& text) {
@@ -129,6 +155,9 @@ void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders)
     }
     await_free(folder_of(node));
   }
+  // The nodes would make up for this by themselves, but the run's start, stop and faults must move with them.
+  const Time now = os::wall_time() - origin();
+  ahead_ = std::chrono::ceil<std::chrono::milliseconds>(std::max(end_of_logs(folders), now) - now);
 }
 
 /// The ports of the last run if they are free, so that clients that waited find the nodes again.
@@ -173,6 +202,7 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
                                      "--data=" + options_.data.string(), "--releases=" + releases().string()};
   if (options_.verify) arguments.push_back("--bookmarks=" + bookmarks().string());
   if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
+  if (ahead_ > Duration{}) arguments.push_back("--ahead=" + to_text(ahead_));
   if (!suspended_at_.empty()) arguments.push_back("--stopped-at=" + suspended_at_);
   if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
   if (!options_.realtime) arguments.emplace_back("--no-realtime");

@@ -15,7 +15,9 @@ class LocalCluster {
   explicit LocalCluster(const Options& options);
 
   [[nodiscard]] const Plan& plan() const { return plan_; }
-  [[nodiscard]] Duration origin() const { return Duration{identity_.origin_ns}; }
+  /// What this run takes from the wall clock to tell the time.
+  [[nodiscard]] Duration origin() const { return Duration{identity_.origin_ns} - ahead_; }
+  [[nodiscard]] Duration ahead() const { return ahead_; }
   [[nodiscard]] bool is_new() const { return is_new_; }
   /// When this run's timers start: far enough ahead for the nodes to be ready.
   [[nodiscard]] Time start() const { return start_; }
@@ -51,6 +53,7 @@ class LocalCluster {
   Plan plan_;
   folder::Identity identity_;
   bool is_new_ = true;
+  Duration ahead_{};  // Of the wall clock, since the logs are.
   Time start_{};
   std::string suspended_at_;
   std::vector<node::Fault> faults_;

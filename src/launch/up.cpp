@@ -17,6 +17,9 @@ void introduce(const LocalCluster& cluster, const Options& options) {
   fmt::print(stderr, "{} {} in {}: federates {}, shards {}, nodes {}\n",
              cluster.is_new() ? "Created" : "Resuming", plan.name, options.data.string(),
              plan.placements.size(), plan.shards.size(), plan.cluster.nodes.size());
+  if (cluster.ahead() == Duration{}) return;
+  fmt::print(stderr, "Its logs are {} ahead of this machine's clock, and its time goes on from them.\n",
+             to_text(cluster.ahead()));
 }
 
 /// The token is shown only on a terminal, since a log may have other readers.

@@ -202,8 +202,11 @@ std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
   // It read its clock between our two readings, however long the exchange took.
   const Duration limit = most_clock_error + station_.cluster.max_skew;
   const Time now = station_.now();
-  if (welcome.now > now + limit || welcome.now < greeted_at_ - limit) {
-    const double apart = in_seconds(welcome.now) - in_seconds(now);
+  const Time wall = std::clamp(welcome.now, -forever / 2, forever / 2) -
+                    std::clamp(welcome.correction, -forever / 4, forever / 4);
+  if (wall > now + limit || wall < greeted_at_ - limit) {
+    const double apart = in_seconds(wall) - in_seconds(now);
+    if (apart < 0) station_.met_clock_far_behind();
     return fmt::format("its clock is {:.0f} s {} this host's, and {} is the most allowed; set both clocks",
                        std::abs(apart), apart > 0 ? "ahead of" : "behind", to_text(limit));
   }

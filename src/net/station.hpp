@@ -23,8 +23,10 @@ struct Station {
   Cluster cluster;
   Arithmetic arithmetic;
   std::set<NodeId> computing_alike;  // The nodes that must, since they make the same steps as this one.
-  std::function<Time()> now;
+  std::function<Time()> now;         // By the wall clock.
+  std::function<Duration()> correction = [] { return Duration{}; };
   std::function<void(const std::string&)> warn;
+  std::function<void()> met_clock_far_behind = [] {};
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.
   std::shared_ptr<Dialer> dialer;
 
@@ -32,7 +34,8 @@ struct Station {
   void secure_with(std::shared_ptr<trust::Credentials> own);
 
   [[nodiscard]] protocol::Welcome welcome() const {
-    return {federation, plan, node, origin, now(), generation};
+    const Duration ahead = correction();
+    return {federation, plan, node, origin, now() + ahead, generation, ahead};
   }
   /// "node berth (10.0.0.2:7400)"
   [[nodiscard]] std::string describe(NodeId other) const;

@@ -18,9 +18,13 @@ constexpr Duration restart_delay = 1s;
 }  // namespace
 
 Drivers::Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
-                 std::string address, std::filesystem::path identity, containment::Legacy& legacy,
-                 Overseer& overseer)
-    : address_(std::move(address)), identity_(std::move(identity)), legacy_(legacy), overseer_(overseer) {
+                 std::string address, std::filesystem::path identity, std::function<Time()> now,
+                 containment::Legacy& legacy, Overseer& overseer)
+    : address_(std::move(address)),
+      identity_(std::move(identity)),
+      now_(std::move(now)),
+      legacy_(legacy),
+      overseer_(overseer) {
   for (const ShardSpec& shard : shards) {
     if (!shard.pinned || shard.copies.front().node != self) continue;
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
@@ -76,7 +80,7 @@ void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi
     }
   }
   order::instantiate(shard, federate, type)
-      ->drive({publisher.get(), &port, client().origin(), stop_.get_token()});
+      ->drive({publisher.get(), &port, client().origin(), stop_.get_token(), now_});
 }
 
 Client& Drivers::client() {

@@ -18,7 +18,8 @@ class Drivers {
  public:
   /// `address` and `identity` are this node's. `shards` and `catalog` outlive the drivers.
   Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self, std::string address,
-          std::filesystem::path identity, containment::Legacy& legacy, Overseer& overseer);
+          std::filesystem::path identity, std::function<Time()> now, containment::Legacy& legacy,
+          Overseer& overseer);
   ~Drivers() { request_stop(); }
   Drivers(const Drivers&) = delete;
   Drivers& operator=(const Drivers&) = delete;
@@ -40,6 +41,7 @@ class Drivers {
 
   std::string address_;
   std::filesystem::path identity_;
+  std::function<Time()> now_;
   containment::Legacy& legacy_;
   Overseer& overseer_;
   std::stop_source stop_;

@@ -134,6 +134,8 @@ Fault read_fault(Fields fields, Time start, const Plan& plan) {
     }
   }
   if (fields.has(length_key)) fault.until = fault.from + take_duration(fields, length_key);
+  // The clock is then wrong before the node first reads it, which is another thing than a step.
+  if (fault.kind == Kind::skew && fault.from == start) fault.from = start - longest;
   fields.expect_no_more();
   return fault;
 }

@@ -49,7 +49,8 @@ class Node final : Overseer {
   void tick();
   void tell(const Bulletin& bulletin);
   void tell_counters();
-  void coordinate_stop(std::optional<Tag> at);
+  void tell_of_correction();
+  void coordinate_stop(Tag at);
   void on_halted(ShardId shard, const std::string& reason);
   void retire();
   void restart(std::string_view reason);
@@ -62,7 +63,7 @@ class Node final : Overseer {
   void worker_ended(std::optional<std::string> failure) override;
   void shard_serving(ShardId shard, bool serving) override;
   void shard_halted(ShardId shard, std::string reason) override;
-  void stop_requested() override;
+  void see_stop_through(Tag earliest) override;
   void memory_suspect(Duration delay) override;
 
   const Options& options_;
@@ -89,6 +90,7 @@ class Node final : Overseer {
   std::size_t running_workers_ = 0;
   std::set<ShardId> halted_;
   bool leads_first_shard_ = false;
+  bool corrected_ = false;
   bool leaving_ = false;
   bool restarting_ = false;
   bool failed_ = false;
@@ -129,9 +131,10 @@ std::optional<int> Node::run() {
   for (auto& [number, worker] : workers_) worker.start();
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
-  drivers_.emplace(setup_.shards, setup_.catalog, setup_.station.node,
-                   client::Address{self_.host, self_.port}.text(), identity_of(options_),
-                   containment_.legacy(), static_cast<Overseer&>(*this));
+  drivers_.emplace(
+      setup_.shards, setup_.catalog, setup_.station.node, client::Address{self_.host, self_.port}.text(),
+      identity_of(options_), [this] { return setup_.now(); }, containment_.legacy(),
+      static_cast<Overseer&>(*this));
   await_signal();
   tick();
 
@@ -150,8 +153,9 @@ std::optional<int> Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
-                                  setup_.folder, *this,          containment_,          setup_.legend};
+  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(),
+                                  setup_.faults, setup_.folder,  *this,
+                                  containment_,  setup_.legend,  setup_.clock};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
@@ -232,9 +236,9 @@ void Node::tick() {
       std::ranges::all_of(workers_, [](auto& worker) { return worker.second.recovered(); });
   service_.reach(recovered && !failed_ ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
   tell_counters();
+  tell_of_correction();
   // One node sees an agreed stop through, unless the process that started the nodes does.
-  if (options_.stop_at && !options_.status_fd && leads_first_shard_ &&
-      setup_.station.now() > *options_.stop_at) {
+  if (options_.stop_at && !options_.status_fd && leads_first_shard_ && setup_.now() > *options_.stop_at) {
     coordinate_stop(Tag{*options_.stop_at});
   }
   after(100ms, [this] { tick(); });
@@ -254,13 +258,25 @@ void Node::tell_counters() {
   if (meter_) meter_->tick(total);
 }
 
-void Node::coordinate_stop(std::optional<Tag> at) {
+void Node::tell_of_correction() {
+  const Duration correction = std::chrono::round<std::chrono::milliseconds>(setup_.clock.correction());
+  if (correction == Duration{} && std::exchange(corrected_, false))
+    spdlog::info("this node's time is that of its host's clock again");
+  if (std::chrono::abs(correction) <= setup_.station.cluster.max_skew || std::exchange(corrected_, true))
+    return;
+  spdlog::warn("this node's time is {} {} its host's clock, which has stepped or is behind the logs",
+               to_text(std::chrono::abs(correction)), correction > Duration{} ? "ahead of" : "behind");
+}
+
+void Node::coordinate_stop(Tag at) {
   if (leaving_ || (coordinator_.valid() && coordinator_.wait_for(0s) == std::future_status::timeout)) return;
   coordinator_ = std::async(std::launch::async, [this, at] {
     try {
       const client::StopResult result = client::stop_federation(
-          {client::Address{self_.host, self_.port}.text()},
-          {.at = at, .give_up = give_up_stop_.get_token(), .identity = identity_of(options_)});
+          {client::Address{self_.host, self_.port}.text()}, {.at = at,
+                                                             .at_once = true,
+                                                             .give_up = give_up_stop_.get_token(),
+                                                             .identity = identity_of(options_)});
       for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
     } catch (const std::exception& error) {
       spdlog::warn("cannot stop the federation: {}", error.what());
@@ -321,8 +337,8 @@ void Node::shard_halted(ShardId shard, std::string reason) {
   loop_.post([this, shard, reason = std::move(reason)] { on_halted(shard, reason); });
 }
 
-void Node::stop_requested() {
-  loop_.post([this] { coordinate_stop(std::nullopt); });
+void Node::see_stop_through(Tag earliest) {
+  loop_.post([this, earliest] { coordinate_stop(earliest); });
 }
 
 void prepare_process(const Options& options) {

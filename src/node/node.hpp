@@ -25,6 +25,7 @@ struct Options {
   std::optional<Time> stop_at;
   std::optional<Time> resume_at;
   std::optional<Time> stopped_at;
+  Duration ahead{};                 // Added to the wall clock.
   std::vector<std::string> faults;  // Their times count from `resume_at`, or else from the origin.
   std::filesystem::path releases;   // Where to record release times, if anywhere.
   std::filesystem::path bookmarks;  // Of a checker that follows the logs, if there is one.

@@ -100,8 +100,10 @@ Setup::Setup(const Options& options)
       storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
   station.generation = identity.generation;
   station.origin = Duration{identity.origin_ns};
-  station.now = [this] {
-    const Time now = os::wall_time() - station.origin;
+  station.correction = [this] { return clock.correction(); };
+  station.met_clock_far_behind = [this] { clock.hear_of_clock_far_behind(os::read_clock(CLOCK_MONOTONIC)); };
+  station.now = [this, ahead = options.ahead] {
+    const Time now = os::wall_time() - station.origin + ahead;
     return now + conditions_at(faults, station.node, now).skew.step;
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };

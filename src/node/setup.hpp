@@ -4,6 +4,8 @@
 #include "net/station.hpp"
 #include "node/fault.hpp"
 #include "node/node.hpp"
+#include "os/system_clock.hpp"
+#include "skew/node_clock.hpp"
 
 namespace tw::node {
 
@@ -17,6 +19,13 @@ struct Setup {
   /// The stored plan, with today's addresses.
   [[nodiscard]] Plan load_plan() const;
 
+  /// The node's time. Any thread may call it.
+  [[nodiscard]] Time now() const {
+    return clock.correction() == Duration{} ? station.now()
+                                            : os::read_clock(CLOCK_MONOTONIC) + clock.setting();
+  }
+
+  skew::NodeClock clock;
   net::Station station;
   folder::DataFolder folder;
   std::string listen_host;

@@ -6,6 +6,7 @@
 #include "net/transport.hpp"
 #include "node/fault.hpp"
 #include "node/node.hpp"
+#include "skew/node_clock.hpp"
 
 namespace tw::node {
 
@@ -18,7 +19,7 @@ class Overseer {
   virtual void worker_ended(std::optional<std::string> failure) = 0;
   virtual void shard_serving(ShardId shard, bool serving) = 0;
   virtual void shard_halted(ShardId shard, std::string reason) = 0;
-  virtual void stop_requested() = 0;
+  virtual void see_stop_through(Tag earliest) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;
 };
@@ -33,6 +34,7 @@ struct Surroundings {
   Overseer& overseer;
   containment::Containment& containment;
   const Legend& legend;
+  skew::NodeClock& clock;
 };
 
 }  // namespace tw::node

@@ -11,7 +11,8 @@ void Witness::start() {
 }
 
 void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag) {
-  const Time now = clock_.unskewed();
+  // Under a rehearsed skew the correction only makes up for that.
+  const Time now = clock_.unskewed() + (clock_.is_skewed() ? Duration{} : around_.clock.correction());
   recorder_.released(shard, federate, tag.time, now - tag.time);
   if (!releases_) return;
   try {
@@ -42,7 +43,12 @@ void Witness::serving(const ShardSpec& shard, bool serving) {
 
 void Witness::stop_requested(const ShardSpec& shard, std::uint32_t federate) {
   spdlog::info("{} asks the federation to stop", shard.federates[federate].name);
-  around_.overseer.stop_requested();
+  around_.overseer.see_stop_through({});
+}
+
+void Witness::stop_unattended(const ShardSpec& shard, Tag stop) {
+  spdlog::info("nobody else sees the stop of shard {} through, so this node does", shard.id);
+  around_.overseer.see_stop_through(stop);
 }
 
 void Witness::quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) {

@@ -22,9 +22,10 @@ WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t numbe
     : around_(surroundings),
       self_{around_.station.node, number},
       transport_(loop_, around_.station, number, *this, net::flow_of),
-      clock_(around_.station.origin),
+      clock_(around_.station.origin - around_.options.ahead),
       shelf_(storage::open_shelf(around_.folder.path())),
-      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, rehearsal_.network(), witness_) {
+      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, around_.clock, rehearsal_.network(),
+              witness_) {
   if (!around_.options.bookmarks.empty()) bookmarks_.emplace(around_.options.bookmarks);
 }
 

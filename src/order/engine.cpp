@@ -212,7 +212,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
   if (member.maxwait < old_maxwait) member.haste.lower(tag, old_maxwait, recorder_.logged_time());
   if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
   if (member.ended != had_ended) note(history::EndOfStream{federate});
-  if (effects.request_stop) note(history::StopRequest{federate});
+  if (effects.request_stop && !state_.stop_requested) request_stop(federate);
 }
 
 void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
@@ -276,13 +276,23 @@ void Engine::promise(std::uint32_t federate, Tag tag) {
 
 bool Engine::stop_at(Tag tag) {
   if (tag < furthest_) return false;
-  if (state_.stop == tag) return true;
+  if (state_.stop != tag) set_stop(tag, state_.stop_requested);
+  return true;
+}
+
+void Engine::request_stop(std::uint32_t federate) {
+  note(history::StopRequest{federate});
+  // A stop that is due may have been agreed already.
+  set_stop(state_.stop && state_.stop->time <= now() ? *state_.stop : furthest_, true);
+}
+
+void Engine::set_stop(Tag tag, bool requested) {
   if (state_.stop && state_.stop->time < now()) waits_.excuse(history::OverrunCause::recovering, forever);
-  note(history::StopAt{tag});
-  state_.stop = tag;
+  const history::StopAt stop{tag, now(), requested};
+  note(stop);
+  state_.set_stop(stop);
   stop_checked_at_.reset();
   agenda_.set();
-  return true;
 }
 
 bool Engine::pause_after(Tag tag) {
@@ -294,6 +304,7 @@ bool Engine::pause_after(Tag tag) {
 void Engine::resume(Time time) {
   const history::Gap gap{state_.stop->time, std::max(time, state_.stop->time)};
   note(gap);
+  if (gap.stopped < now()) waits_.excuse(history::OverrunCause::recovering, forever);
   state_.add_gap(gap);
   skip_missed_ticks(forever);
   agenda_.set();

@@ -121,6 +121,9 @@ class Engine {
   void judge_hold(std::uint32_t federate, Tag tag);
   void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
+  /// The shard halts where it is, until the stop has been agreed with the others.
+  void request_stop(std::uint32_t federate);
+  void set_stop(Tag tag, bool requested);
   void skip_missed_ticks(Duration outage);
   [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
   void count_activity(Tag tag) { activity_ += is_past_stop(tag) ? 0 : 1; }

@@ -35,7 +35,7 @@ class Replay {
   /// Wakes a dormant federate, or checks the state of one that is awake.
   void operator()(const history::Snapshot& snapshot);
   void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
-  void operator()(const history::StopAt& stop) { state_.stop = stop.tag; }
+  void operator()(const history::StopAt& stop) { state_.set_stop(stop); }
   void operator()(const history::Gap& gap) { state_.add_gap(gap); }
   void operator()(const history::Quarantine& note) { state_.quarantine(note); }
   void operator()(const history::Release& release) { state_.release(release.federate); }

@@ -84,6 +84,8 @@ void restore(State& state, const history::Snapshot& snapshot) {
 void save_tables(const State& state, history::Checkpoint& checkpoint) {
   checkpoint.ceiling = state.ceiling;
   checkpoint.stop = state.stop;
+  checkpoint.stop_made = state.stop_made;
+  checkpoint.stop_requested = state.stop_requested;
   checkpoint.gaps = state.gaps;
   for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);
   if (state.spec.loops.empty()) return;
@@ -96,6 +98,8 @@ void restore_tables(State& state, const history::Checkpoint& checkpoint) {
   for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
   state.ceiling = checkpoint.ceiling;
   state.stop = checkpoint.stop;
+  state.stop_made = checkpoint.stop_made;
+  state.stop_requested = checkpoint.stop_requested;
   while (!state.quarantined.empty()) state.release(state.quarantined.begin()->first);
   for (const history::Quarantine& note : checkpoint.quarantined) state.quarantine(note);
   if (state.spec.loops.empty()) return;

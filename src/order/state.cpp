@@ -165,8 +165,15 @@ void State::advance_timer(Timer& timer, Time until) const {
   }
 }
 
+void State::set_stop(const history::StopAt& note) {
+  stop = note.tag;
+  stop_made = note.made;
+  stop_requested = note.requested;
+}
+
 void State::add_gap(const history::Gap& gap) {
   stop.reset();
+  stop_requested = false;
   // A replay may meet a gap twice: in a checkpoint, and where it was logged.
   if (gap.resumed <= (gaps.empty() ? gap.stopped : std::max(gap.stopped, gaps.back().resumed))) return;
   gaps.push_back(gap);

@@ -53,6 +53,7 @@ class State {
 
   /// Moves a timer to its first tick at or after `until` that is in no gap.
   void advance_timer(Timer& timer, Time until) const;
+  void set_stop(const history::StopAt& note);
   void add_gap(const history::Gap& gap);
   void end_stream(Member& member);
   /// Marks its state as lost, for the engine to quarantine.
@@ -67,6 +68,8 @@ class State {
   std::vector<ChannelState> channels;
   Time ceiling{};
   std::optional<Tag> stop;
+  Time stop_made = forever;  // These two are as in history::StopAt.
+  bool stop_requested = false;
   std::vector<history::Gap> gaps;
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;

@@ -33,6 +33,7 @@ class SystemClock final : public Clock {
   Duration busy() override { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
   [[nodiscard]] Time unskewed() const { return wall_time() - origin_; }
+  [[nodiscard]] bool is_skewed() const { return skew_.step != Duration{}; }
   void set_skew(const Skew& skew) { skew_ = skew; }
 
  private:

@@ -56,6 +56,7 @@ struct Welcome {
   Duration origin{};             // Since the Unix epoch.
   Time now{};                    // The node's local time.
   std::uint32_t generation = 0;  // How many changes the federation has been through.
+  Duration correction{};         // How far `now` is ahead of its wall clock.
 };
 
 /// The node closes the connection after this.

@@ -8,71 +8,51 @@
 
 namespace tw::shard {
 
-/// A worker's clock. It notices when local time moves on while the thread neither runs nor means to sleep:
-/// the host was paused or starved, or its clock jumped.
-class HostClock {
+/// The node's time, as one worker reads it. It notices when that moves on while the thread neither runs nor
+/// means to sleep: the host was paused or starved, or the time leapt.
+class HostClock final : public Clock {
  public:
-  HostClock(Clock& clock, WorkerAddress self)
-      : clock_(clock),
-        started_(clock.local()),
-        monotonic_at_start_(clock.monotonic()),
-        read_(started_),
-        mark_(read_),
-        busy_at_mark_(clock.busy()),
-        watch_(self, clock.monotonic(), clock.local()) {}
+  HostClock(Clock& clock, skew::NodeClock& node, WorkerAddress self);
 
-  Time local() {
-    const Time now = clock_.local();
-    if (now - read_ > noticeable || may_sleep_ > Duration{}) [[unlikely]]
-      take_stock(now);
-    return read_ = now;
+  Time local() override {
+    const Time wall = clock_.local();
+    if (std::chrono::abs(wall - read_) > noticeable || may_sleep_ > Duration{}) [[unlikely]]
+      return take_stock(wall);
+    read_ = wall;
+    return wall + correction_;
   }
+  Duration monotonic() override { return clock_.monotonic(); }
+  Duration busy() override { return clock_.busy(); }
 
   /// The thread is about to sleep for up to that long. Returns the time.
-  Time will_sleep(Duration duration) {
-    take_stock(read_ = clock_.local());
-    may_sleep_ = duration;
-    wound_watch().will_sleep(duration);
-    return read_;
-  }
+  Time will_sleep(Duration duration);
 
   /// All the time that has been lost so far.
   [[nodiscard]] Duration lost() const { return lost_; }
-  /// When the worker started. A clock that has been set back since then was ahead at the time.
-  [[nodiscard]] Time started() const {
-    return std::min(started_, clock_.local() - (clock_.monotonic() - monotonic_at_start_));
-  }
+  [[nodiscard]] Time started() const { return node_.started(); }
+  /// For the steady clock. Its `local` is the bare wall clock.
   Clock& source() { return clock_; }
+  skew::NodeClock& node() { return node_; }
 
   [[nodiscard]] const skew::ClockWatch& watch() const { return watch_; }
   /// The same, once it has been told the time.
-  skew::ClockWatch& wound_watch() {
-    const Duration before = clock_.monotonic();
-    const Time local = clock_.local();
-    const Duration after = clock_.monotonic();
-    watch_.set_time(after);
-    // If the thread was interrupted between the readings, their difference means nothing.
-    if (after - before < simultaneous) watch_.set_setting(local - after);
-    return watch_;
-  }
+  skew::ClockWatch& wound_watch();
+  /// Call at each poll. `leads` says whether this worker leads any shard.
+  std::vector<skew::Alarm> review(bool leads);
+  /// A shard that has got as far as `logged` is about to be led here.
+  void keep_up_with(Time logged);
 
  private:
   static constexpr Duration noticeable = std::chrono::milliseconds{1};
-  static constexpr Duration simultaneous = std::chrono::microseconds{10};
 
-  void take_stock(Time now) {
-    const Duration busy = clock_.busy();
-    const Duration lost = now - mark_ - (busy - busy_at_mark_) - may_sleep_;
-    if (lost > noticeable) lost_ += lost;
-    mark_ = now;
-    busy_at_mark_ = busy;
-    may_sleep_ = {};
-  }
+  Time take_stock(Time wall);
+  void steer(Duration now, bool leads = false);
 
   Clock& clock_;
-  Time started_;
-  Duration monotonic_at_start_;
-  Time read_;
+  skew::NodeClock& node_;
+  Time read_;         // From the wall clock.
+  Duration setting_;  // The wall clock less the steady one.
+  Duration correction_{};
   Time mark_;
   Duration busy_at_mark_;
   Duration may_sleep_{};

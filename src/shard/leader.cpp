@@ -51,31 +51,12 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       subscriptions_(parts_, seat.node, seat.trimmer),
       pacer_(parts_, subscriptions_),
       ticks_(parts_, links_),
-      sinks_(parts_, seat.clock.source()),
+      sinks_(parts_, seat.clock),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
-      planned_stop_(seat.options.stop_at),
+      stops_(parts_, seat.options, seat.started, seat.is_first_leader),
       lost_(seat.clock.lost()),
       last_active_(epoch_) {
-  end_earlier_stop();
   seal();
-}
-
-void Leader::end_earlier_stop() {
-  const ReplicaOptions& options = seat_.options;
-  const order::State& state = parts_.state;
-  const bool missed_one = options.stopped_at && options.resume_at && !state.stop &&
-                          engine_.furthest().time < *options.resume_at &&
-                          (state.gaps.empty() || state.gaps.back().resumed < *options.resume_at);
-  if (missed_one) engine_.stop_at(std::max(Tag{*options.stopped_at}, engine_.furthest()));
-  // A stop from before this process started is over. A later one is still going on.
-  if (missed_one || (state.stop && state.stop->time < seat_.started && state.stop != planned_stop_)) {
-    engine_.resume(options.resume_at.value_or(engine_.now()));
-  }
-}
-
-void Leader::stop_at(Tag tag) {
-  // An idle shard would otherwise look drained before the stop itself is committed.
-  if (parts_.state.stop != tag && engine_.stop_at(tag)) last_active_ = gate_.open_index();
 }
 
 Time Leader::read_clock() {
@@ -85,11 +66,8 @@ Time Leader::read_clock() {
     engine_.excuse(history::OverrunCause::frozen, seat_.clock.lost() - lost_);
     lost_ = seat_.clock.lost();
   }
-  // Logged only once it is reached, so that a run that is killed earlier leaves no stop behind.
-  if (planned_stop_ && now >= planned_stop_->time) [[unlikely]] {
-    if (!parts_.state.stop) stop_at(*planned_stop_);
-    planned_stop_.reset();
-  }
+  if (now >= stops_.planned_for()) [[unlikely]]
+    stops_.make_planned_stop();
   return now;
 }
 
@@ -169,7 +147,8 @@ void Leader::work(Time heard) {
   } else if (!held_since_) {
     held_since_ = start;
   }
-  snapshot_at_ = may_log() ? snapshotter_.poll(engine_.reached_stop(), monotonic()) : forever;
+  snapshot_at_ =
+      may_log() ? snapshotter_.poll(engine_.reached_stop() || stops_.is_overdue(), monotonic()) : forever;
   seal();
 }
 
@@ -179,11 +158,13 @@ void Leader::seal() {
   if (!wants_replay_) hold_watch_.look(may_log());
   if (now < pacer_.next_seal_at(has_work_)) return;
   // A released federate's tardy messages are still to come.
-  if (!wants_replay_) lease_keeper_.update(planned_stop_ ? planned_stop_->time : forever, is_far_behind());
+  if (!wants_replay_) lease_keeper_.update(stops_.planned_for(), is_far_behind());
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
                                        engine_.furthest().time, pacer_.has_news_for_subscribers());
   pacer_.sealed(bytes, now);
-  if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity())
+  // An idle shard would otherwise look drained before the stop itself is committed.
+  const bool stop_moved = std::exchange(sealed_stop_, parts_.state.stop) != parts_.state.stop;
+  if (std::exchange(sealed_activity_, engine_.activity()) != engine_.activity() || stop_moved)
     last_active_ = gate_.sealed();
   links_.sealed(gate_.sealed());
   snapshotter_.count_logged(bytes);
@@ -213,8 +194,7 @@ Duration Leader::release() {
   if (held_by_quota_ || (is_far_behind() && !held_since_)) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
 
-  Time next = engine_.next_wake();
-  if (planned_stop_) next = std::min(next, planned_stop_->time);
+  Time next = std::min(engine_.next_wake(), stops_.planned_for());
   if (parts_.state.stop && parts_.state.stop->time >= engine_.now())
     next = std::min(next, parts_.state.stop->time + 1ns);
 
@@ -252,10 +232,13 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
                  [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
                  [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
                  [&](const protocol::StopAt& stop) {
-                   stop_at(stop.tag);
+                   stops_.propose(stop);
                    gate_.after_commit(std::move(answer));
                  },
-                 [&](const protocol::ConfirmStatus&) { parts_.after_fresh_commit(std::move(answer)); },
+                 [&](const protocol::ConfirmStatus&) {
+                   stops_.attend();
+                   parts_.after_fresh_commit(std::move(answer));
+                 },
                  [&](const protocol::Release& release) {
                    release_federate(client, release.federate, std::move(answer));
                  }},
@@ -282,7 +265,8 @@ void Leader::on_client_closed(ClientId client) {
 }
 
 bool Leader::sealed_through_stop() const {
-  return sealed_activity_ == engine_.activity() && engine_.reached_stop();
+  return sealed_activity_ == engine_.activity() && sealed_stop_ == parts_.state.stop &&
+         engine_.reached_stop();
 }
 
 protocol::Hold Leader::hold() const {

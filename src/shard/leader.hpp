@@ -11,6 +11,7 @@
 #include "shard/seal_pacer.hpp"
 #include "shard/sink_feed.hpp"
 #include "shard/snapshotter.hpp"
+#include "shard/stop_keeper.hpp"
 #include "shard/subscriptions.hpp"
 #include "shard/throttle.hpp"
 #include "shard/tick_pacer.hpp"
@@ -32,6 +33,7 @@ struct Seat {
   Network& network;
   Observer& observer;
   Counters& counters;
+  bool is_first_leader = false;  // That this process has known the shard to have.
 };
 
 /// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all
@@ -71,6 +73,10 @@ class Leader {
   /// refuse.
   void apply_quota();
 
+  /// Call four times a second too.
+  void review_stop() { has_work_ = stops_.review() || has_work_; }
+  void attend_stop() { stops_.attend(); }
+
   /// Starts no more work, so that the process can leave.
   void wind_down() { winding_down_ = true; }
   [[nodiscard]] bool settled() const { return gate_.released() == gate_.sealed(); }
@@ -91,8 +97,6 @@ class Leader {
 
   Duration monotonic() { return seat_.clock.source().monotonic(); }
   Time read_clock();
-  void end_earlier_stop();
-  void stop_at(Tag tag);
   [[nodiscard]] bool may_log() const;
   [[nodiscard]] std::optional<std::string> no_room(const protocol::Publish& request) const;
   [[nodiscard]] bool sealed_through_stop() const;
@@ -123,13 +127,14 @@ class Leader {
   TickPacer ticks_;
   SinkFeed sinks_;
   Snapshotter snapshotter_;
+  StopKeeper stops_;
 
-  std::optional<Tag> planned_stop_;
   Duration lost_;
   std::optional<Time> held_since_;
   bool has_work_ = true;
   Duration snapshot_at_ = forever;
   std::uint64_t sealed_activity_ = 0;
+  std::optional<Tag> sealed_stop_;
   std::uint64_t close_calls_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
   Index released_at_last_check_ = 0;

@@ -83,7 +83,10 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   }
   const Duration now = monotonic();
   consensus_->receive(copy, message, now);
-  if (consensus_->leader() == copy) standby_.on_leader_heard(now);
+  if (consensus_->leader() == copy) {
+    standby_.on_leader_heard(now);
+    has_had_leader_ = true;
+  }
   step_down_if_deposed();
 }
 
@@ -108,8 +111,10 @@ void Replica::on_client_frame(ClientId client, ByteView frame, const protocol::P
   }
   if (auto objection = permit.objection_to(request, spec_))
     return reply(network_, client, protocol::Refused{.reason = std::move(*objection)});
-  if (const auto* asked = std::get_if<protocol::GetStatus>(&request))
+  if (const auto* asked = std::get_if<protocol::GetStatus>(&request)) {
+    if (asked->stopping && permit.operates && leader_) leader_->attend_stop();
     return reply(network_, client, permit.censor(status(asked->brief || !permit.operates)));
+  }
   const auto answer = [this, client] { reply(network_, client, status()); };
   if (!serving_) return reply(network_, client, protocol::NotLeader{status(true).leader});
   if (const auto* asked = std::get_if<protocol::Explain>(&request)) {
@@ -137,7 +142,8 @@ Duration Replica::poll(Time heard) {
   if (halted_) return forever;
   Duration wake = poll_consensus();
   Duration wait = forever;
-  if (!leader_ && consensus_->accepts_proposals() && take_over()) wait = {};
+  if (!leader_ && consensus_->accepts_proposals() && clock_check_.passes() && take_over()) wait = {};
+  if (clock_check_.is_waiting()) wait = 10ms;
   const Duration began = leader_ ? monotonic() : forever;
   if (leader_) {
     // What is already committed goes out before new work is started.
@@ -158,7 +164,10 @@ Duration Replica::poll(Time heard) {
   if (halted_) return forever;
   const Duration now = monotonic();
   if (now > began) allow_for_slow_call(now - began);
-  if (now >= housekeeper_.due_at()) keep_house(now);
+  if (now >= housekeeper_.due_at()) {
+    keep_house(now);
+    if (leader_) wait = std::min(wait, leader_->release());  // That may have let it go on.
+  }
   housekeeper_.trim(incidents_, rebuilder_);
   wake = std::min(wake, mender_.poll(now, housekeeper_.needed_from()));
   if (!leader_ && standby_.suspects_leader_at() > now) wake = std::min(wake, standby_.suspects_leader_at());
@@ -214,8 +223,20 @@ bool Replica::take_over() {
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
-  const Seat seat{spec_,       self_.node, options_,  clock_.started(), log_,      housekeeper_.trimmer(),
-                  *consensus_, clock_,     pressure_, network_,         observer_, counters_};
+  clock_check_.keep_up_with(rebuilt->replayer->state());
+  const Seat seat{spec_,
+                  self_.node,
+                  options_,
+                  clock_.started(),
+                  log_,
+                  housekeeper_.trimmer(),
+                  *consensus_,
+                  clock_,
+                  pressure_,
+                  network_,
+                  observer_,
+                  counters_,
+                  !std::exchange(has_had_leader_, true)};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
@@ -261,7 +282,9 @@ void Replica::keep_house(Duration now) {
     if (spec_.copies.size() == 1) return halt(copy.detail);
     observer_.warn(spec_, copy.detail);
   }
-  if (serving_) leader_->apply_quota();
+  if (!serving_) return;
+  leader_->apply_quota();
+  leader_->review_stop();
 }
 
 protocol::ShardStatus Replica::status(bool brief) const {
@@ -276,6 +299,8 @@ protocol::ShardStatus Replica::status(bool brief) const {
                                .current_copies = copy.current_copies,
                                .stored_bytes = log_.stored_bytes()};
   status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
+  if (clock_check_.is_waiting())
+    status.detail = "its clock is far ahead of its log, and no peer bears that out";
   status.serving = leader_ && leader_->serving();
   status.quota_bytes = housekeeper_.trimmer().quota();
   status.disk_full = log_.disk_full();

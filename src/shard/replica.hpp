@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "shard/clock_check.hpp"
 #include "shard/housekeeper.hpp"
 #include "shard/incident_keeper.hpp"
 #include "shard/leader.hpp"
@@ -37,6 +38,7 @@ class Replica {
   }
   /// Sends some old entries to copies that no commit waits for. Returns whether it did.
   bool feed_lagging_copies();
+  [[nodiscard]] bool leads() const { return leader_ != nullptr; }
   /// It leads in place of the planned leader.
   [[nodiscard]] bool is_guest() const { return leader_ && self_ != spec_.copies.front(); }
   [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
@@ -87,11 +89,13 @@ class Replica {
   Housekeeper housekeeper_;
   Mender mender_;
   IncidentKeeper incidents_;
+  ClockCheck clock_check_{spec_, self_.node, log_, clock_, network_};
   std::unique_ptr<Leader> leader_;
   Index last_round_ = 0;  // Known from the log alone to be committed.
   Term leader_term_ = 0;
   bool serving_ = false;
   bool retiring_ = false;
+  bool has_had_leader_ = false;
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
   bool stalled_ = false;

@@ -105,8 +105,7 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
             for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
           },
           [&](const history::StopRequest& request) {
-            observer.stop_requested(parts_.spec, request.federate);
-            unrecorded_ = true;
+            if (parts_.state.stop_requested) observer.stop_requested(parts_.spec, request.federate);
           },
           [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
 }

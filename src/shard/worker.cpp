@@ -1,15 +1,16 @@
 #include "shard/worker.hpp"
 
+#include "shard/clock_check.hpp"
 #include "shard/replica.hpp"
 
 namespace tw::shard {
 
-Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock, Network& network,
-               Observer& observer)
+Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock,
+               skew::NodeClock& node_clock, Network& network, Observer& observer)
     : self_(self),
       catalog_(catalog),
       shelf_(shelf),
-      clock_(clock, self),
+      clock_(clock, node_clock, self),
       network_(network, clock_),
       observer_(observer) {}
 
@@ -18,6 +19,7 @@ Worker::~Worker() = default;
 void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
   order::check_types(spec, catalog_);
   clock_.wound_watch().declare(spec.max_skew);
+  clock_.node().declare(spec.max_skew, !clock_witnesses(spec, self_.node).empty());
   replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_,
                                                  pressure_, network_, observer_);
 }
@@ -26,6 +28,9 @@ void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
   const Envelope envelope = Envelope::unpack(frame);
   skew::ClockWatch& watch = clock_.wound_watch();
   if (envelope.beacon) watch.hear(from, *envelope.beacon);
+  // A peer that asks so has yet to check its clock.
+  if (envelope.kind == Envelope::Kind::beacon && envelope.beacon && !envelope.beacon->least_lead)
+    network_.send(from, {}, nullptr);
   if (far_off_ || envelope.kind == Envelope::Kind::beacon) return;
   const auto found = replicas_.find(envelope.to);
   if (found == replicas_.end()) throw DecodeError("the frame is for a shard that has no copy here");
@@ -49,7 +54,8 @@ void Worker::on_client_closed(ClientId client, ShardId shard) {
 }
 
 void Worker::review_clocks() {
-  for (const skew::Alarm& alarm : clock_.wound_watch().review()) observer_.clock_alarm(alarm);
+  const bool leads = std::ranges::any_of(replicas_, [](const auto& each) { return each.second->leads(); });
+  for (const skew::Alarm& alarm : clock_.review(leads)) observer_.clock_alarm(alarm);
   if (std::exchange(far_off_, clock_.watch().is_far_off()) == far_off_) return;
   observer_.clock_far_off(far_off_);
   if (!far_off_) return;

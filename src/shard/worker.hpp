@@ -47,8 +47,8 @@ struct ReplicaOptions {
 /// long as `poll` allows or until a frame comes or a log wakes it.
 class Worker {
  public:
-  Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock, Network& network,
-         Observer& observer);
+  Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock,
+         skew::NodeClock& node_clock, Network& network, Observer& observer);
   ~Worker();
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;

@@ -30,8 +30,8 @@ void pack(Bytes& out, const Beacon& beacon) {
   const Timeline& timeline = beacon.timeline;
   history::append_varint(out, timeline.keeper.node);
   history::append_varint(out, std::uint64_t{timeline.keeper.worker} * 2 + (beacon.least_lead ? 1 : 0));
-  for (const Duration time :
-       {beacon.steady, beacon.setting, timeline.base - beacon.setting, timeline.bound, timeline.age}) {
+  for (const Duration time : {beacon.steady, beacon.setting, timeline.base - beacon.setting, timeline.bound,
+                              timeline.age, beacon.correction}) {
     pack(out, time);
   }
   if (beacon.least_lead) pack(out, *beacon.least_lead);
@@ -43,7 +43,8 @@ Beacon unpack_beacon(ByteView& in) {
   timeline.keeper.node = static_cast<NodeId>(history::take_varint(in));
   const std::uint64_t worker = history::take_varint(in);
   timeline.keeper.worker = static_cast<std::uint32_t>(worker / 2);
-  for (Duration* time : {&beacon.steady, &beacon.setting, &timeline.base, &timeline.bound, &timeline.age}) {
+  for (Duration* time : {&beacon.steady, &beacon.setting, &timeline.base, &timeline.bound, &timeline.age,
+                         &beacon.correction}) {
     *time = unpack_time(in);
   }
   if (timeline.bound < Duration{} || timeline.age < Duration{}) throw DecodeError("a beacon is malformed");

@@ -19,10 +19,11 @@ struct Timeline {
 /// What a worker tells a peer about its clocks. It rides now and then on a frame that is going there anyway.
 struct Beacon {
   Duration steady{};   // The sender's monotonic clock.
-  Duration setting{};  // Its wall clock is that plus this.
+  Duration setting{};  // Its time is that plus this.
   /// By the frames that the sender has had, the receiver's steady clock leads its own by at least this.
   std::optional<Duration> least_lead;
   Timeline timeline;
+  Duration correction{};  // Its time less its wall clock.
 };
 
 /// To the microsecond, in about 25 bytes.

@@ -11,8 +11,6 @@ using std::chrono::abs;
 constexpr Duration beacon_period = 50ms;
 /// A wall clock that moves less than this against the steady clock has not stepped. Bounds allow for it.
 constexpr Duration least_step = 50us;
-/// What a peer or the keeper said this long ago no longer counts.
-constexpr Duration stale = 3s;
 /// The cluster time runs steadily until it is this far from the median clock.
 constexpr Duration timeline_slack = 1ms;
 /// Each change of the shift is logged and resets every deadline, so small ones are not made.
@@ -39,6 +37,7 @@ ClockWatch::ClockWatch(WorkerAddress self, Duration steady, Time local)
       setting_(local - steady),
       reviewed_at_(steady),
       reviewed_setting_(setting_),
+      reviewed_wall_(setting_),
       timeline_{candidate_, setting_} {}
 
 void ClockWatch::set_time(Duration steady) {
@@ -60,13 +59,14 @@ std::optional<Beacon> ClockWatch::beacon_for(WorkerAddress to) {
   Peer& peer = peers_[to];
   const std::optional<Duration> least_lead = peer.clock.least_lead(now_);
   if (now_ < peer.tell_at && abs(setting_ - peer.told_setting) < least_step / 2 &&
-      peer.told_lead == least_lead.has_value()) {
+      abs(correction_ - peer.told_correction) < least_step / 2 && peer.told_lead == least_lead.has_value()) {
     return std::nullopt;
   }
   peer.tell_at = now_ + beacon_period;
   peer.told_setting = setting_;
+  peer.told_correction = correction_;
   peer.told_lead = least_lead.has_value();
-  return Beacon{now_, setting_, least_lead, timeline()};
+  return Beacon{now_, setting_, least_lead, timeline(), correction_};
 }
 
 history::Offset ClockWatch::lead_of(WorkerAddress address, const Peer& peer) const {
@@ -81,25 +81,37 @@ history::Offset ClockWatch::offset_to(WorkerAddress peer) const {
   const PeerClock& clock = found->second.clock;
   const history::Offset lead = clock.lead(now_);
   if (lead.bound == forever) return {};
-  return {lead.value + clock.latest().setting - setting_, lead.bound + least_step};
+  const Duration slewed =
+      clock.latest().correction > Duration{} ? slew_in(now_ - clock.heard_at()) : Duration{};
+  return {lead.value + clock.latest().setting - setting_, lead.bound + least_step + slewed};
 }
 
-ClockWatch::Offsets ClockWatch::measure() const {
-  Offsets offsets;
+ClockWatch::Survey ClockWatch::measure() {
+  Survey survey;
+  sightings_.clear();
   for (const auto& [address, peer] : peers_) {
     const history::Offset offset = offset_to(address);
     if (address.node == self_.node || offset.bound == forever || now_ - peer.clock.heard_at() > stale)
       continue;
-    history::Offset& best = offsets[address.node];
-    if (offset.bound < best.bound) best = offset;
+    const Duration correction = peer.clock.latest().correction;
+    const history::Offset apart{offset.value - correction + correction_,
+                                peer.clock.lead(now_).bound + least_step};
+    sightings_.push_back(
+        {address.node, {wall() + apart.value, apart.bound}, correction, peer.clock.heard_at()});
+    if (offset.bound >= survey.times[address.node].bound) continue;
+    survey.times[address.node] = offset;
+    survey.walls[address.node] = apart;
   }
-  return offsets;
+  return survey;
 }
 
 std::vector<Alarm> ClockWatch::review() {
-  if (now_ < reviewed_at_ + beacon_period && abs(setting_ - reviewed_setting_) < least_reshift) return {};
-  const Offsets offsets = measure();
-  judge_own_clock(offsets);
+  if (now_ < reviewed_at_ + beacon_period && abs(setting_ - reviewed_setting_) < least_reshift &&
+      abs(wall() - reviewed_wall_) < least_reshift)
+    return {};
+  const auto [offsets, walls] = measure();
+  judge_own_clock(walls);
+  reviewed_wall_ = wall();
   reviewed_at_ = now_;
   reviewed_setting_ = setting_;
   candidate_.worker = self_.worker + (offsets.empty() ? last_resort : 0);
@@ -109,7 +121,7 @@ std::vector<Alarm> ClockWatch::review() {
   const bool trusted = timeline_.bound <= 2 * max_skew_;
   const Duration shift = trusted ? std::clamp(setting_ - timeline_.base, -max_skew_, max_skew_) : Duration{};
   if (abs(shift - shift_) >= least_reshift) shift_ = abs(shift) < least_reshift ? Duration{} : shift;
-  return update_alarms(offsets);
+  return update_alarms(walls);
 }
 
 bool ClockWatch::is_self(WorkerAddress keeper) const {
@@ -144,7 +156,7 @@ void ClockWatch::keep_timeline(const Offsets& offsets) {
     timeline_.base += median;
   } else if (abs(median) > timeline_slack) {
     // The median moves whenever a peer comes or goes. Others hear of a jump one by one, so this slews.
-    const Duration slew = drift_in(beacon_period) / 2;
+    const Duration slew = correction_ > Duration{} ? slew_in(beacon_period) : drift_in(beacon_period) / 2;
     timeline_.base += median > Duration{} ? slew : -slew;
   }
 }
@@ -153,7 +165,7 @@ void ClockWatch::judge_own_clock(const Offsets& offsets) {
   const auto distant = static_cast<std::size_t>(std::ranges::count_if(
       offsets, [this](const auto& peer) { return abs(at_least(peer.second)) > far_off + max_skew_; }));
   // With one peer there is no majority. Then the host whose clock jumped is taken to be wrong.
-  const bool suspect = far_off_ || offsets.size() > 1 || abs(setting_ - reviewed_setting_) > far_off;
+  const bool suspect = far_off_ || offsets.size() > 1 || abs(wall() - reviewed_wall_) > far_off;
   if (!offsets.empty()) far_off_ = suspect && 2 * distant > offsets.size();
 }
 

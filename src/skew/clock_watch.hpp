@@ -9,12 +9,10 @@
 #include <map>
 #include <vector>
 
+#include "skew/node_clock.hpp"
 #include "skew/peer_clock.hpp"
 
 namespace tw::skew {
-
-/// A clock that is off by this much more than the declared skew is not just drifting: it is set wrong.
-inline constexpr Duration far_off = std::chrono::seconds{5};
 
 struct PeerOffset {
   NodeId node = 0;
@@ -35,8 +33,11 @@ class ClockWatch {
 
   /// Tells the time. The thread has been busy or frozen since the last call, unless it slept.
   void set_time(Duration steady);
-  /// The wall clock is the steady clock plus this.
-  void set_setting(Duration setting) { setting_ = setting; }
+  /// The wall clock is the steady clock plus `wall`, and the node's time is that plus `correction`.
+  void set_setting(Duration wall, Duration correction = {}) {
+    setting_ = wall + correction;
+    correction_ = correction;
+  }
   void will_sleep(Duration duration) { attentive_until_ = later_by(now_, duration); }
   [[nodiscard]] Time local() const { return now_ + setting_; }
 
@@ -46,6 +47,10 @@ class ClockWatch {
   /// Call often. A few times a second it works out the cluster time afresh, and may find alarms.
   std::vector<Alarm> review();
 
+  /// What the last review found, once.
+  std::vector<Sighting> take_sightings() { return std::exchange(sightings_, {}); }
+
+  /// Between the two nodes' times. Alarms are about their wall clocks.
   [[nodiscard]] history::Offset offset_to(WorkerAddress peer) const;
   [[nodiscard]] history::Bearing bearing() const;
   [[nodiscard]] std::vector<PeerOffset> alarms() const;
@@ -63,13 +68,19 @@ class ClockWatch {
     PeerClock clock;
     Duration tell_at = Duration::min();
     Duration told_setting{};
+    Duration told_correction{};
     bool told_lead = false;
   };
   using Offsets = std::map<NodeId, history::Offset>;
 
   [[nodiscard]] history::Offset lead_of(WorkerAddress address, const Peer& peer) const;
+  struct Survey {
+    Offsets times;
+    Offsets walls;
+  };
   /// To each other node that has been heard lately.
-  [[nodiscard]] Offsets measure() const;
+  Survey measure();
+  [[nodiscard]] Duration wall() const { return setting_ - correction_; }
   [[nodiscard]] bool is_self(WorkerAddress keeper) const;
   void follow_best_timeline();
   void keep_timeline(const Offsets& offsets);
@@ -85,10 +96,13 @@ class ClockWatch {
   Duration max_skew_{};
   Duration now_;
   Duration setting_;
+  Duration correction_{};
   std::map<WorkerAddress, Peer> peers_;
 
   Duration reviewed_at_;
   Duration reviewed_setting_;
+  Duration reviewed_wall_;
+  std::vector<Sighting> sightings_;
   Timeline timeline_;  // As of the review.
   Duration shift_{};
   Offsets alarms_;

@@ -24,6 +24,16 @@ class Verdicts : public Lateness {
     return *cluster_;
   }
 
+  /// By steps within the declared skew, since a node does not follow a larger one. It ends before the next
+  /// tick.
+  void slide(sim::Host& host, Duration offset) {
+    while (host.clock_offset != offset) {
+      host.clock_offset += std::clamp<Duration>(offset - host.clock_offset, -4ms, 4ms);
+      host.post_to_all([](shard::Worker&) {});
+      cluster_->run_for(100us);
+    }
+  }
+
   void expect(const std::string& verdict, const std::string& incident) {
     finish(cluster_->now() + 1s);
     EXPECT_THAT(values("tardy", "verdict"), ElementsAre(verdict));
@@ -71,13 +81,13 @@ TEST_P(Verdicts, AStalledReceiverWhoseFramesWereDropped) {
   expect("stalled receiver", "node0: stalled");
 }
 
-TEST_P(Verdicts, ASenderWhoseClockStepsBack) {
-  settle().host(1).clock_offset = -30ms;
+TEST_P(Verdicts, ASenderWhoseClockFallsBehind) {
+  slide(settle().host(1), -30ms);
   expect("clock", "node1: clock");
 }
 
-TEST_P(Verdicts, AReceiverWhoseClockStepsAhead) {
-  settle().host(0).clock_offset = 30ms;
+TEST_P(Verdicts, AReceiverWhoseClockRunsAhead) {
+  slide(settle().host(0), 30ms);
   expect("clock", "node0: clock");
 }
 
@@ -209,7 +219,7 @@ TEST_P(Skew, OffsetsAreReportedTagsNeverGoBackAndAFarHostIsRefused) {
 
   cluster.host(2).clock_offset -= 1s;
   cluster.run_until(3s);
-  expect_offset("behind", -1005ms);
+  EXPECT_LE(abs(clock_of("behind").bearing.offset.value), 6ms) << "its time has not followed the step";
   expect_offset("both", 0ms);
   EXPECT_EQ(clock_of("both").alarms.size(), 1U);
 

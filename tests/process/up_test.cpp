@@ -82,7 +82,7 @@ TEST_F(Up, StopsCleanlyAtCtrlC) {
 TEST_F(Up, StopsWhenAFederateAsks) {
   write_federation("params.stop_after = 20");
   EXPECT_EQ(up({"--nodes=3"}).exit_code(), 0);
-  EXPECT_GE(sums_printed(), 20);
+  EXPECT_EQ(sums_printed(), 20) << "no other shard can pass the asker";
 }
 
 TEST_F(Up, NodesDieWithItAndTheNextRunLosesNothing) {

@@ -39,6 +39,9 @@ class Cluster::Witness final : public shard::Observer {
     cluster_.happenings.stop_requests.push_back(
         {cluster_.now(), node_, shard.id, shard.federates[federate].name});
   }
+  void stop_unattended(const ShardSpec& shard, Tag /*stop*/) override {
+    cluster_.happenings.unattended_stops.push_back({cluster_.now(), node_, shard.id});
+  }
   void warn(const ShardSpec& shard, const std::string& text) override {
     cluster_.happenings.warnings.push_back({cluster_.now(), node_, shard.id, text});
   }
@@ -234,7 +237,25 @@ std::optional<protocol::Reply> Cluster::ask(ShardId shard, NodeId node, const pr
   return *answer;
 }
 
+void Cluster::attend_stops() {
+  if (!std::exchange(attending_, true)) tell_of_attendance();
+}
+
+void Cluster::tell_of_attendance() {
+  timeline.after(1s, [this] {
+    for (const auto& [shard, nodes] : serving_) {
+      for (const NodeId node : nodes) {
+        const shard::ClientId client = connect(shard, node, [](const auto&) {});
+        request(client, protocol::GetStatus{.brief = true, .stopping = true});
+        timeline.after(3 * client_delay, [this, client] { disconnect(client); });
+      }
+    }
+    tell_of_attendance();
+  });
+}
+
 bool Cluster::stop_at(Tag tag, Duration patience) {
+  attend_stops();
   std::vector<std::uint64_t> previous;
   for (const Time limit = std::max(now(), tag.time) + patience; now() < limit; run_for(20ms)) {
     std::vector<std::uint64_t> activity;

@@ -42,6 +42,7 @@ struct Happenings {
   std::vector<Entry> halts;
   std::vector<Entry> takeovers;
   std::vector<Entry> stop_requests;
+  std::vector<Entry> unattended_stops;
   std::vector<Release> releases;
 };
 
@@ -88,8 +89,10 @@ class Cluster : private Surroundings {
   std::optional<protocol::Reply> ask(ShardId shard, NodeId node, const protocol::Request& request,
                                      Duration patience);
   /// Stops every shard at `tag`, and runs until all have drained. Returns false if they do not within
-  /// `patience`.
+  /// `patience`. Either way it goes on attending the stop.
   bool stop_at(Tag tag, Duration patience = std::chrono::seconds{5});
+  /// From now on, a coordinator keeps every shard from giving up its stop.
+  void attend_stops();
 
   /// The entries that the shard's leader still holds.
   std::vector<storage::Entry> history(ShardId shard);
@@ -130,6 +133,7 @@ class Cluster : private Surroundings {
   shard::Observer& observer(NodeId node) override;
   void tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress));
   void forget_process(NodeId node);
+  void tell_of_attendance();
 
   Plan plan_;
   abi::Catalog catalog_;
@@ -138,6 +142,7 @@ class Cluster : private Surroundings {
   std::map<ShardId, std::vector<NodeId>> serving_;
   std::map<shard::ClientId, Connection> connections_;
   shard::ClientId last_client_ = 0;
+  bool attending_ = false;
 };
 
 }  // namespace tw::sim

@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Even where work is free, a thread that never rests must still let time pass.
+constexpr Duration booted_before = 1h;
 constexpr Duration turn = 2us;
 constexpr Duration full_disk_retry = 20ms;
 constexpr Duration longest_lie = 40ms;
@@ -29,7 +30,8 @@ class Host::Thread final : public Clock, public shard::Network {
   Thread(Host& host, std::uint32_t number)
       : host_(host),
         self_{host.id_, number},
-        worker(self_, host.catalog_, host.shelf, *this, *this, host.around_.observer(host.id_)) {}
+        worker(self_, host.catalog_, host.shelf, *this, *host.node_clock_, *this,
+               host.around_.observer(host.id_)) {}
 
   Time local() override {
     if (in_turn) {
@@ -38,7 +40,7 @@ class Host::Thread final : public Clock, public shard::Network {
     }
     return now() + host_.clock_offset;
   }
-  Duration monotonic() override { return now() + 1h; }
+  Duration monotonic() override { return now() + booted_before; }
   Duration busy() override { return worked_in_all_; }
   [[nodiscard]] Time now() const { return std::max(free_at, host_.timeline_.now()); }
 
@@ -136,6 +138,7 @@ Host::~Host() = default;
 
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
+  node_clock_.emplace();
   process_ = std::make_unique<Process>();
   options_ = options;
   try {
@@ -278,6 +281,10 @@ bool Host::retired() const {
                                           [](const auto& thread) { return thread.second.worker.retired(); });
 }
 
+Duration Host::time_offset() const {
+  return running() && node_clock_->has_started() ? booted_before + node_clock_->setting() : clock_offset;
+}
+
 Time Host::all_awake_by() const {
   Time time = timeline_.now();
   if (!process_) return time;
@@ -303,6 +310,7 @@ void Host::take_turn(Thread& thread) {
   thread.in_turn = false;
   thread.flush();
   wake(thread, later_by(thread.now(), rest));
+  if (after_turn) after_turn();
   for (auto& [shard, copy] : process_->copies) {
     drive_disk(copy.jobs);
     drive_disk(copy.incidents->jobs);

@@ -67,12 +67,15 @@ class Host {
   [[nodiscard]] shard::Counters counters() const;
   [[nodiscard]] bool retired() const;
   [[nodiscard]] Time all_awake_by() const;
+  /// How far the time that its node goes by is from true time.
+  [[nodiscard]] Duration time_offset() const;
   /// As a node does, it replaces a damaged log with an empty one if other copies can refill it.
   void repair_if_damaged(ShardId shard);
 
   storage::SimShelf shelf;
   LogProbe* probe = nullptr;
-  Duration clock_offset{};
+  Duration clock_offset{};  // Of its wall clock.
+  std::function<void()> after_turn;
   /// Makes work take time. A worker reads its clock before each step that has a maxwait.
   Duration work_per_reading{};
   Duration fastest_sync = std::chrono::microseconds{150};
@@ -105,6 +108,7 @@ class Host {
   Surroundings& around_;
   Volumes volumes_;
   shard::ReplicaOptions options_;
+  std::optional<skew::NodeClock> node_clock_;
   std::unique_ptr<Process> process_;
   std::uint64_t life_ = 0;
   bool paused_ = false;

@@ -76,6 +76,21 @@ std::vector<Faults::Kind> Faults::all_kinds() {
        [](Faults& f, NodeId node) {
          f.set_clock(node, f.world_.dice.pick({-200ms, -30ms, -4ms, 4ms, 30ms, 200ms}));
        }},
+      {"long clock step",
+       [](Faults& f, NodeId node) {
+         f.set_clock(node, f.world_.dice.pick({-7000ms, -1500ms, 1500ms, 7000ms}));
+       }},
+      {"start with a wrong clock",
+       [](Faults& f, NodeId node) {
+         f.kill(node), f.set_clock(node, f.world_.dice.pick({-7000ms, -1500ms, 1500ms, 7000ms})),
+             f.start(node);
+       }},
+      {"step of every clock",
+       [](Faults& f, NodeId /*node*/) {
+         const Duration step = f.world_.dice.pick({-1000ms, 1000ms, 6000ms});
+         for (NodeId node = 0; node < f.world_.nodes(); ++node) f.set_clock(node, f.skews_[node] + step);
+       }},
+      {"abandoned stop", [](Faults& f, NodeId /*node*/) { abandon_stop(f.world_); }},
       {"failing code",
        [](Faults& f, NodeId /*node*/) {
          f.world_.devices.failing.insert(f.world_.dice.below(f.world_.cluster.plan().placements.size()));
@@ -91,8 +106,9 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
   }
   const Duration skew = world.dice.pick({0us, 2500us});
   for (NodeId node = 0; node < world.nodes(); ++node) {
-    host(node).clock_offset = skews_.emplace_back(world.cluster.timeline.between(-skew, skew));
-    alibis_[node].clock.set(world.now(), skews_[node]);
+    set_clock(node, skews_.emplace_back(world.cluster.timeline.between(-skew, skew)));
+    alibis_[node].clock.set(world.now(), alibis_[node].offset = skews_[node]);
+    host(node).after_turn = [this, node] { note_time_of(node); };
     host(node).log_options = world.scenario.log_options;
   }
   world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
@@ -180,11 +196,24 @@ void Faults::resume(NodeId node) {
 }
 
 void Faults::set_clock(NodeId node, Duration offset) {
-  const Time latest = alibis_[node].clock.highest_reading_by(world_.now());
-  alibis_[node].clock.set(world_.now(), offset);
-  if (std::exchange(host(node).clock_offset, offset) >= offset) return;
+  host(node).clock_offset = offset;
+  earliest_clock_ = std::min(earliest_clock_, offset);
+  latest_clock_ = std::max(latest_clock_, offset);
+}
+
+void Faults::note_time_of(NodeId node) {
+  const Duration offset = host(node).time_offset();
+  Alibis& alibis = alibis_[node];
+  // A time that is slewing changes at every turn.
+  if (offset <= alibis.offset && offset > alibis.offset - 50us) return;
+  if (offset > latest_clock_ + 1us || offset < earliest_clock_ - 1us)
+    world_.outcome.fail("clock", "the time of node {} is off by {}, as no clock ever was", node,
+                        to_text(offset));
+  const Time latest = alibis.clock.highest_reading_by(world_.now());
+  alibis.clock.set(world_.now(), offset);
+  if (std::exchange(alibis.offset, offset) >= offset) return;
   // A thread that is asleep learns of it only when it wakes.
-  alibis_[node].freezes.push_back({world_.now(), std::max(latest, host(node).all_awake_by() + offset)});
+  alibis.freezes.push_back({world_.now(), std::max(latest, host(node).all_awake_by() + offset)});
 }
 
 sim::Weather Faults::foul_weather() {

@@ -12,7 +12,8 @@ struct Alibis {
     Time local_time{};  // The host's clock then.
   };
   std::vector<Freeze> freezes;
-  ClockSettings clock;
+  ClockSettings clock;                // Of the time that its node goes by.
+  Duration offset{};                  // The last of those.
   Time may_hand_over_from = forever;  // It was told to leave, or its disk filled.
 };
 
@@ -56,6 +57,7 @@ class Faults {
   void leave(NodeId node);
   void resume(NodeId node);
   void set_clock(NodeId node, Duration offset);
+  void note_time_of(NodeId node);
   sim::Weather foul_weather();
   void mend_network();
   void mend(NodeId node);
@@ -65,6 +67,8 @@ class Faults {
   std::vector<Kind> kinds_;
   std::vector<Alibis> alibis_;
   std::vector<Duration> skews_;
+  Duration earliest_clock_ = forever;
+  Duration latest_clock_ = -forever;
   std::set<std::pair<NodeId, ShardId>> failing_syncs_;
   std::set<std::pair<NodeId, ShardId>> filled_;
   std::size_t halts_checked_ = 0;

@@ -62,7 +62,9 @@ class HoldCheck {
     if (stop_ < clock_) recovered_ = clock_;
     stop_ = stop.tag.time;
   }
-  void operator()(const history::Gap& /*gap*/) { stop_ = forever; }
+  void operator()(const history::Gap& /*gap*/) {
+    if (std::exchange(stop_, forever) < clock_) recovered_ = clock_;
+  }
 
   /// Only the lease that the last leader left can bind the next.
   void operator()(const history::Lease& lease) {

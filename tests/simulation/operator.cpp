@@ -55,6 +55,15 @@ Stop stop(World& world, const std::function<bool()>& meanwhile) {
   return {tally.tag(), tally.complete()};
 }
 
+void abandon_stop(World& world) {
+  const protocol::StopAt stop{{world.now() + world.dice.pick({0ms, 30ms, 400ms, 5000ms})},
+                              world.dice.one_in(2)};
+  const bool all_hear = world.dice.one_in(2);
+  for (const ShardSpec& shard : world.shards()) {
+    if (all_hear || world.dice.one_in(2)) ask_leader(world, shard.id, stop);
+  }
+}
+
 std::string survey(World& world) {
   std::string text;
   for (const ShardSpec& shard : world.shards()) {

@@ -22,6 +22,9 @@ struct Stop {
 /// Runs the shipped stop logic, with `meanwhile` between its polls, for as long as that returns true.
 Stop stop(World& world, const std::function<bool()>& meanwhile);
 
+/// Begins a stop that some shards hear of, and dies.
+void abandon_stop(World& world);
+
 /// Every copy's state, for a failure's message.
 std::string survey(World& world);
 

@@ -112,6 +112,7 @@ class Run {
         !await("not every client was served", [&] { return tend(world_), clients_satisfied(); }))
       return false;
 
+    world_.cluster.attend_stops();
     StopPatience stop_patience{world_};
     const Stop made = stop(world_, [&] {
       // A copy whose replay met the failing code quarantines the federate whenever it comes to lead.

@@ -26,7 +26,7 @@ struct World {
   [[nodiscard]] const std::vector<ShardSpec>& shards() const { return cluster.plan().shards; }
   [[nodiscard]] NodeId nodes() const { return static_cast<NodeId>(cluster.plan().cluster.nodes.size()); }
   [[nodiscard]] Time now() const { return cluster.now(); }
-  Time local_time(NodeId node) { return now() + cluster.host(node).clock_offset; }
+  Time local_time(NodeId node) { return now() + cluster.host(node).time_offset(); }
   void count(const std::string& what, std::uint64_t more = 1) { outcome.counts[what] += more; }
 
   template <class... Arguments>

@@ -1,0 +1,156 @@
+#include "skew/node_clock.hpp"
+
+#include <algorithm>
+
+namespace tw::skew {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::abs;
+
+/// More than any time zone. Timers catch up over a leap, so a node with peers takes no larger one.
+constexpr Duration longest_leap = 27h;
+/// A node that has led nothing for this long has made no tag of its present time.
+constexpr Duration idle_after = 1s;
+/// How long peers get to speak up, if they are silent: a hundredth of the leap, within these.
+constexpr Duration least_wait = 1s;
+constexpr Duration longest_wait = 30s;
+
+/// The peer's time, which may have slewed since it was heard.
+history::Offset time_of(const Sighting& peer, Duration now) {
+  const Duration slewed = std::clamp(peer.correction, Duration{}, slew_in(now - peer.heard_at));
+  return {peer.wall.value + peer.correction - slewed / 2, peer.wall.bound + slewed / 2};
+}
+
+}  // namespace
+
+void NodeClock::declare(Duration max_skew, bool has_peers) {
+  const std::scoped_lock lock{mutex_};
+  tolerance_ = std::max(tolerance_, max_skew);
+  has_peers_ = has_peers_ || has_peers;
+}
+
+void NodeClock::hear(std::span<const Sighting> sightings) {
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  if (!lock) return;
+  for (const Sighting& sighting : sightings) {
+    Sighting& known = peers_.try_emplace(sighting.node, sighting).first->second;
+    if (sighting.heard_at >= known.heard_at) known = sighting;
+    a_peer_leads_ = a_peer_leads_ || sighting.correction > Duration{};
+  }
+}
+
+void NodeClock::start(Duration now, Duration setting) {
+  setting_ = first_setting_ = setting;
+  started_ = now;
+}
+
+// Between two middle clocks any time will do, so one host of two cannot drag the other along.
+Duration NodeClock::goal(Duration wall) {
+  const Duration setting = setting_;
+  if (abs(wall - setting) <= tolerance_) return wall;
+  votes_.assign(1, wall);
+  for (const auto& [node, peer] : peers_)
+    votes_.push_back(
+        std::clamp(setting, peer.wall.value - peer.wall.bound, peer.wall.value + peer.wall.bound));
+  std::ranges::sort(votes_);
+  const Duration median = std::clamp(setting, votes_[(votes_.size() - 1) / 2], votes_[votes_.size() / 2]);
+  return std::clamp(median, std::min(setting, wall), std::max(setting, wall));
+}
+
+/// A time above this is certainly ahead of most peers'.
+Duration NodeClock::level_of_peers(Duration now) {
+  votes_.clear();
+  for (const auto& [node, peer] : peers_) {
+    const history::Offset time = time_of(peer, now);
+    votes_.push_back(time.value + time.bound);
+  }
+  std::ranges::sort(votes_);
+  return votes_[votes_.size() / 2];
+}
+
+// A peer that is ahead only because its wall clock is has no following. A small lead needs most peers, since
+// a lone one soon gives it up. A large one comes from a log, and would hold that log's shard still for as
+// long.
+Duration NodeClock::lead_to_follow(Duration goal, Duration now) {
+  Duration lead = goal;
+  votes_.clear();
+  for (const auto& [node, peer] : peers_) {
+    const history::Offset time = time_of(peer, now);
+    const Duration offer = std::min(time.value - time.bound, goal + peer.correction);
+    const bool within_reach = offer <= setting_.load() + longest_leap;
+    votes_.push_back(within_reach ? offer : goal);
+    if (within_reach && offer > goal + far_off) lead = std::max(lead, offer);
+  }
+  std::ranges::sort(votes_);
+  return std::max(lead, votes_[(votes_.size() - 1) / 2]);
+}
+
+Duration NodeClock::next_setting(Duration now, Duration wall) {
+  const Duration setting = setting_;
+  const Duration elapsed = std::max(now - steered_at_, Duration{});
+  const bool idle = led_at_.load() < now - idle_after;
+  if (peers_.empty()) return idle ? wall : std::max(wall, setting - slew_in(elapsed));
+
+  const Duration target = goal(wall);
+  Duration next = setting - slew_in(elapsed);
+  // Ahead of its peers it times out all that they send, so it closes that gap quickly.
+  if (const Duration level = level_of_peers(now); setting > level + tolerance_)
+    next = idle ? level : std::max(level, setting - elapsed / 2);
+  next = std::max(next, target);
+  const Duration lead = lead_to_follow(target, now);
+  if (lead > setting + far_off && led_at_.load() == Duration::min()) start(now, lead);
+  return lead > setting + tolerance_ ? lead : std::max(next, std::min(lead, setting));
+}
+
+Duration NodeClock::steer(Duration now, Duration wall, bool leads) {
+  if (leads) led_at_ = now;
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  if (!lock) {
+    const bool stepped = abs(wall - setting_.load()) > 1ms;
+    return has_started() && (stepped || correction() != Duration{}) ? setting_.load() - wall : Duration{};
+  }
+  if (!has_started()) start(now, wall);
+  // A step within the declared skew is taken as it comes.
+  if (correction() == Duration{} && abs(wall - setting_.load()) <= tolerance_) setting_ = wall;
+  if (setting_.load() != wall || a_peer_leads_) {
+    std::erase_if(peers_, [now](const auto& peer) { return peer.second.heard_at < now - stale; });
+    a_peer_leads_ =
+        std::ranges::any_of(peers_, [](const auto& peer) { return peer.second.correction > Duration{}; });
+    setting_ = next_setting(now, wall);
+  }
+  steered_at_ = std::max(steered_at_, now);
+  return correction_ = setting_.load() - wall;
+}
+
+void NodeClock::keep_up_with(Time logged, Duration now) {
+  const std::scoped_lock lock{mutex_};
+  led_at_ = now;
+  if (logged <= now + setting_.load() + tolerance_) return;
+  const Duration leap = logged - (now + setting_.load());
+  // After a leader whose clock was a little ahead, that one shard waits rather than all that are here leap.
+  const bool in_company =
+      std::ranges::any_of(peers_, [now](const auto& peer) { return peer.second.heard_at >= now - stale; });
+  if ((in_company && leap <= far_off) || (has_peers_ && leap > longest_leap)) return;
+  start(now, setting_.load() + leap + 1ns);
+  correction_ = correction() + leap + 1ns;
+  steered_at_ = now;
+}
+
+// A clock that is behind can be put right later, and one that is ahead cannot. So of two, the later one
+// waits.
+bool NodeClock::is_trusted(Duration leap, Duration waited, Duration now) {
+  const std::scoped_lock lock{mutex_};
+  if (leap <= far_off) return true;
+  const Duration wall = setting_.load() - correction();
+  int behind = refuted_at_.load() >= now - stale ? 1 : 0;
+  int others = 0;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.heard_at >= now - stale)
+      ++(peer.wall.value + peer.wall.bound < wall - far_off ? behind : others);
+  }
+  if (behind + others > 0) return others >= behind;
+  return waited >= std::clamp(leap / 100, least_wait, longest_wait);
+}
+
+}  // namespace tw::skew

@@ -1,0 +1,90 @@
+#pragma once
+
+// A node's time is its host's wall clock plus a *correction*, which is nearly always zero. Tags cannot go
+// back, so a time that simply followed the wall clock would stand still after each step back, and for as long
+// as a clock had once been ahead.
+//
+// So the time runs on with the steady clock across a step. It then makes for the wall clock, as far as the
+// peers' wall clocks bear that out: forwards at once, and backwards by running a little slow. Nor does it
+// stay behind a log, or behind peers that are ahead for such a reason.
+//
+// All that is called a setting here is a clock less the steady clock.
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "history/clocks.hpp"
+
+namespace tw::skew {
+
+/// A clock that is off by this much more than the declared skew is not just drifting: it is set wrong.
+inline constexpr Duration far_off = std::chrono::seconds{5};
+/// What a peer or the keeper said this long ago no longer counts.
+inline constexpr Duration stale = std::chrono::seconds{3};
+
+/// What a time that is ahead of its wall clock gives up meanwhile. It is too little for a fail-safe to
+/// notice.
+constexpr Duration slew_in(Duration time) { return std::max(time, Duration{}) / 200; }
+
+/// Another node's clocks, against our steady clock.
+struct Sighting {
+  NodeId node = 0;
+  history::Offset wall;  // Its setting.
+  Duration correction{};
+  Duration heard_at{};
+};
+
+/// All of a node's threads share one. It reads no clock: each `now` is from the steady one, and each `wall`
+/// is the wall clock's setting.
+class NodeClock {
+ public:
+  void declare(Duration max_skew, bool has_peers);
+  void hear(std::span<const Sighting> sightings);
+  /// A peer could not be talked to, because its wall clock is far behind ours.
+  void hear_of_clock_far_behind(Duration now) { refuted_at_ = now; }
+
+  /// Call often, and as soon as the wall clock has stepped. `leads` says that the caller turns time into
+  /// tags. Returns the correction. It never waits for another thread.
+  Duration steer(Duration now, Duration wall, bool leads);
+  /// A shard that is to be led here has got as far as `logged`.
+  void keep_up_with(Time logged, Duration now);
+  /// Whether a shard that has no other copy may go on, `leap` after its log ends, having waited so long to
+  /// hear.
+  [[nodiscard]] bool is_trusted(Duration leap, Duration waited, Duration now);
+
+  [[nodiscard]] bool has_started() const { return started_.load() != Duration::min(); }
+  /// As of the last steering.
+  [[nodiscard]] Duration correction() const { return correction_; }
+  [[nodiscard]] Duration setting() const { return setting_; }
+  /// When the process started, or last leapt to a log. A time that has been set back since was ahead then.
+  [[nodiscard]] Time started() const {
+    return started_.load() + std::min(setting_.load(), first_setting_.load());
+  }
+
+ private:
+  void start(Duration now, Duration setting);
+  [[nodiscard]] Duration goal(Duration wall);
+  [[nodiscard]] Duration level_of_peers(Duration now);
+  [[nodiscard]] Duration lead_to_follow(Duration goal, Duration now);
+  [[nodiscard]] Duration next_setting(Duration now, Duration wall);
+
+  std::atomic<Duration> setting_{};
+  std::atomic<Duration> correction_{};
+  std::atomic<Duration> started_{Duration::min()};
+  std::atomic<Duration> first_setting_{};
+  std::atomic<Duration> refuted_at_{Duration::min()};
+  std::atomic<Duration> led_at_{Duration::min()};
+
+  std::mutex mutex_;  // For all that follows, and for changing the first four.
+  Duration tolerance_ = std::chrono::milliseconds{1};
+  bool has_peers_ = false;
+  Duration steered_at_{};
+  std::map<NodeId, Sighting> peers_;
+  bool a_peer_leads_ = false;  // Its time may be ahead of its wall clock.
+  std::vector<Duration> votes_;
+};
+
+}  // namespace tw::skew

@@ -1,0 +1,63 @@
+#include "skew/node_clock.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tw::skew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The steady clock starts at zero, and so does the wall clock's setting.
+class Alone : public testing::Test {
+ protected:
+  Alone() { clock.steer(0s, 0s, true); }
+
+  void see(NodeId node, Duration wall, Duration correction, Duration now) {
+    clock.hear(std::array{Sighting{node, {wall, 0s}, correction, now}});
+  }
+
+  NodeClock clock;
+};
+using WithPeers = Alone;
+
+TEST_F(Alone, ItRunsOnAcrossAStepBackAndSlewsUntilItMeetsTheWallClock) {
+  EXPECT_EQ(clock.steer(0s, -1s, true), 1s);
+  EXPECT_EQ(clock.steer(100s, -1s, true), 500ms);
+  EXPECT_EQ(clock.steer(201s, -1s, true), 0s);
+}
+
+TEST_F(Alone, ItFollowsAStepAheadAtOnce) { EXPECT_EQ(clock.steer(1s, 1h, true), 0s); }
+
+TEST_F(Alone, ItGoesOnFromALogHoweverFarAheadThatIs) {
+  clock.keep_up_with(1000h, 1s);
+  EXPECT_GT(1s + clock.steer(1s, 0s, true), 1000h);
+  EXPECT_GT(clock.started(), 1000h);
+}
+
+TEST_F(WithPeers, NeitherALogNorAPeerTakesItDaysAhead) {
+  clock.declare(5ms, true);
+  clock.keep_up_with(1000h, 1s);
+  see(1, 0s, 1000h, 1s);
+  EXPECT_EQ(clock.steer(1s, 0s, true), 0s);
+  see(1, 0s, 1h, 1s);
+  EXPECT_EQ(clock.steer(1s, 0s, true), 1h);
+}
+
+TEST_F(WithPeers, ItFollowsAStepOnlyOnceMostHaveMadeIt) {
+  see(1, 0s, 0s, 0s);
+  see(2, 0s, 0s, 0s);
+  EXPECT_EQ(clock.steer(0s, 2s, true), -2s);
+  see(1, 2s, -2s, 1s);
+  EXPECT_EQ(clock.steer(1s, 2s, true), 0s);
+}
+
+TEST_F(WithPeers, OfTwoClocksFarApartTheLaterIsNotTrustedAfterALeap) {
+  clock.hear_of_clock_far_behind(1min);
+  EXPECT_FALSE(clock.is_trusted(1h, 1min, 1min));
+  EXPECT_TRUE(clock.is_trusted(1s, 0s, 1min));
+  see(1, 1h, 0s, 2min);
+  EXPECT_TRUE(clock.is_trusted(1h, 0s, 2min));
+}
+
+}  // namespace
+}  // namespace tw::skew
