@@ -28,6 +28,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
 | [Arithmetic](arithmetic.md) | How do hosts with other processors compute the same bytes? |
+| [Stops](stops.md) | What ends a stop that nobody finishes, and where does a requested one fall? |
+| [A node's time](node-time.md) | How does work go on when a clock steps, or was ahead? |
 | [Change](change.md) | How is saved data carried over to another plan? |
 | [Keys](keys.md) | Who is a table's row after the table was edited, and how does a start know that the files changed? |
 | [The stored format](stored-format.md) | What keeps old folders readable? |
