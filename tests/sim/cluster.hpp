@@ -44,6 +44,7 @@ struct Happenings {
   std::vector<Entry> stop_requests;
   std::vector<Entry> unattended_stops;
   std::vector<Release> releases;
+  std::map<ShardId, std::vector<protocol::Owing>> behind;  // At each shard's last full status.
 };
 
 class Cluster : private Surroundings {
