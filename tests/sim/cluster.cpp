@@ -29,6 +29,9 @@ class Cluster::Witness final : public shard::Observer {
   void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override {
     cluster_.happenings.releases.push_back({cluster_.now(), shard.federates[federate].id, tag});
   }
+  void reviewed(const ShardSpec& shard, Time /*now*/, std::span<const protocol::Owing> behind) override {
+    cluster_.happenings.behind[shard.id].assign(behind.begin(), behind.end());
+  }
   void serving(const ShardSpec& shard, bool serving) override {
     std::erase(cluster_.serving_[shard.id], node_);
     if (!serving) return;
