@@ -22,13 +22,18 @@ Excuses::Lost Excuses::lost_for(Time tag) const {
           lost_.freezes - before.freezes};
 }
 
-OverrunCause Excuses::cause_of(Time tag, Duration held, Duration longest_wait) {
+void Excuses::charge_recovery(Time tag, Duration held) {
   const Lost lost = lost_for(tag);
-  const Duration left = held - lost.frozen - lost.capped;
+  lost_.recovering += std::max(held - lost.frozen - lost.capped - lost.recovering, Duration{});
+}
+
+OverrunCause Excuses::cause_of(Time tag, Duration held, Duration longest_wait) {
   if (tag <= recovered_) {
-    lost_.recovering += std::max(left - lost.recovering, Duration{});
+    charge_recovery(tag, held);
     return OverrunCause::recovering;
   }
+  const Lost lost = lost_for(tag);
+  const Duration left = held - lost.frozen - lost.capped;
   // After each freeze, inputs are given half its length more, up to a maxwait.
   const Duration grace = std::min(lost.frozen / 2, std::min(longest_wait, lost.frozen) * lost.freezes);
   if (left <= grace + history::hold_tolerance)

@@ -13,6 +13,8 @@ class Excuses {
   void lose(history::OverrunCause cause, Duration outage);
   /// The tags through `now` could not run before. How long they waited shows only as they run.
   void recover(Time now) { recovered_ = now; }
+  /// That tag was held for so long by a recovery, which has therefore delayed what comes after it.
+  void charge_recovery(Time tag, Duration held);
   /// The shard has nothing left to run, so what it has lost so far delays no later tag.
   void rest(Time now);
 

@@ -173,18 +173,18 @@ Duration Waits::held_for(const Member& member, Tag tag) const {
 history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration held) {
   const Member& member = state_.members[federate];
   if (member.lag > Duration{}) return history::OverrunCause::frozen;
-  if (was_bound(member, tag)) return history::OverrunCause::recovering;
+  if (followed_bound(member, tag)) return history::OverrunCause::recovering;
   return excuses_.cause_of(tag.time, held,
                            shifted(state_.spec.federates[federate].maxwait.most, member.shift));
 }
 
 void Waits::account(std::uint32_t federate, Tag tag) {
   const Member& member = state_.members[federate];
-  // The tags that have come due meanwhile have waited for this one.
-  if (was_bound(member, tag)) excuses_.recover(recorder_.now());
+  if (was_bound(member, tag)) last_bound_step_ = recorder_.now();
   const Duration held = held_for(member, tag);
-  if (held > history::hold_tolerance)
-    recorder_.note_late(history::Overrun{federate, tag, held, cause_of(federate, tag, held)});
+  if (held <= history::hold_tolerance) return;
+  if (followed_bound(member, tag)) excuses_.charge_recovery(tag.time, held);
+  recorder_.note_late(history::Overrun{federate, tag, held, cause_of(federate, tag, held)});
 }
 
 std::vector<history::Hold> Waits::holds_over(Duration length) {

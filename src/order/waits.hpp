@@ -61,7 +61,11 @@ class Waits {
   /// Since the tag should have started.
   [[nodiscard]] Duration held_for(const Member& member, Tag tag) const;
   [[nodiscard]] bool was_bound(const Member& member, Tag tag) const {
-    return tag.time < bound_of(member) || tag.time <= held_by_bound_;
+    return tag.time < bound_of(member) || (bound_of(member) != Time::min() && tag.time <= held_by_bound_);
+  }
+  /// Or it came due while such a tag was waiting.
+  [[nodiscard]] bool followed_bound(const Member& member, Tag tag) const {
+    return was_bound(member, tag) || (bound_of(member) != Time::min() && tag.time <= last_bound_step_);
   }
   history::OverrunCause cause_of(std::uint32_t federate, Tag tag, Duration held);
 
@@ -91,6 +95,7 @@ class Waits {
 
   history::Lease lease_{.edge_bound = Time::min()};
   Time held_by_bound_ = Time::min();  // The latest event that has waited for such an input.
+  Time last_bound_step_ = Time::min();
   Time recovered_ = Time::min();
   Time thawed_ = Time::min();
   Duration frozen_for_{};

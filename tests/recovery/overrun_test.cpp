@@ -151,6 +151,27 @@ TEST(Overrun, EachFreezeHasItsOwnGrace) {
   EXPECT_EQ(excuses.cause_of(200ms, 6ms, 10ms), history::OverrunCause::busy);
 }
 
+TEST(Overrun, ABoundExcusesNothingAtTheEdge) {
+  const abi::Catalog catalog = catalog_of<Counter>();
+  const sim::Cluster cluster{R"(federate.counter = { type = "Counter", count = 2, maxwait = "0ms" })",
+                             catalog, 1, 1};
+  ShardSpec shard = cluster.plan().shards[0];
+  shard.edges = std::vector{1U};
+  storage::SimShelf shelf;
+  order::State state{shard, catalog, shelf};
+  history::Writer batch;
+  order::Engine engine{state, batch, -10ms};
+  engine.bind({.bound = 1s, .edge_bound = Time::min()});
+  engine.set_time(9ms);
+  engine.excuse(history::OverrunCause::frozen, 19ms);
+  while (engine.run(9ms)) {
+  }
+  std::vector<history::OverrunCause> causes;
+  history::scan_records(batch.view(),
+                        [&](const history::Overrun& overrun) { causes.push_back(overrun.cause); });
+  EXPECT_EQ(causes, (std::vector{history::OverrunCause::recovering, history::OverrunCause::frozen}));
+}
+
 struct Listener : Federate {
   struct State {};
   Input<std::uint64_t> count{this, "count"};
