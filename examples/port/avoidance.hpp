@@ -17,7 +17,7 @@ inline constexpr tw::Duration echo_life = 40ms;
 inline constexpr tw::Duration track_life = 30ms;
 
 /// Joins the latest readings into a track. Without lidar it goes on by radar, and the other way round.
-struct Fusion : tw::Federate {
+struct Joiner : tw::Federate {
   struct State {
     Track track{.fixed_at = long_ago, .scanned_at = long_ago, .echoed_at = long_ago};
     std::int32_t lidar_gap = 0;
@@ -27,7 +27,6 @@ struct Fusion : tw::Federate {
   tw::Input<Scan> lidar{this, "lidar"};
   tw::Input<Echoes> radar{this, "radar"};
   tw::Input<Fix> pose{this, "pose"};
-  tw::Timer fuse{this, "fuse", {.period = tick}};
   tw::Output<Track> track{this, "track"};
 
   static State initial(const tw::Self& self) {
@@ -36,11 +35,9 @@ struct Fusion : tw::Federate {
     return state;
   }
 
-  void declare(tw::Reactions<State>& react) const {
+  void take_readings(tw::Reactions<State>& react) const {
     react.on(lidar).run([](State& state, const tw::Event<Scan>& scan) {
-      std::int16_t nearest = std::numeric_limits<std::int16_t>::max();
-      for (const std::int16_t range : scan->ranges) nearest = std::min(nearest, range);
-      state.lidar_gap = nearest;
+      state.lidar_gap = nearest_in(*scan);
       state.track.scanned_at = scan->taken;
     });
     react.on(radar).run([](State& state, const tw::Event<Echoes>& found) {
@@ -56,19 +53,37 @@ struct Fusion : tw::Federate {
       state.track.speed = fix->speed;
       state.track.heading_mrad = fix->heading_mrad;
     });
-    react.on(fuse).writes(track).run([](State& state, tw::Tag now, tw::Writer<Track> out) {
-      Track& fused = state.track;
-      const std::int32_t by_lidar = advance(state.lidar_gap, fused.closing, now.time - fused.scanned_at);
-      const std::int32_t by_radar = advance(state.radar_gap, fused.closing, now.time - fused.echoed_at);
-      fused.gap = now.time - fused.scanned_at <= scan_life ? by_lidar : by_radar;
-      fused.disagreement = by_lidar - by_radar;
-      out.set(fused);
-    });
+  }
+
+  static std::int32_t nearest_in(const Scan& scan) {
+    std::int16_t nearest = std::numeric_limits<std::int16_t>::max();
+    for (const std::int16_t range : scan.ranges) nearest = std::min(nearest, range);
+    return nearest;
+  }
+
+  static const Track& join(State& state, tw::Time now) {
+    Track& fused = state.track;
+    const std::int32_t by_lidar = advance(state.lidar_gap, fused.closing, now - fused.scanned_at);
+    const std::int32_t by_radar = advance(state.radar_gap, fused.closing, now - fused.echoed_at);
+    fused.gap = now - fused.scanned_at <= scan_life ? by_lidar : by_radar;
+    fused.disagreement = by_lidar - by_radar;
+    return fused;
   }
 
   /// What a gap measured `age` ago has become.
   static std::int32_t advance(std::int32_t gap, std::int32_t closing, tw::Duration age) {
     return gap - static_cast<std::int32_t>(closing * std::min(age, scan_life) / 1s);
+  }
+};
+
+/// Gives a track at every tick.
+struct Fusion : Joiner {
+  tw::Timer fuse{this, "fuse", {.period = tick}};
+
+  void declare(tw::Reactions<State>& react) const {
+    take_readings(react);
+    react.on(fuse).writes(track).run(
+        [](State& state, tw::Tag now, tw::Writer<Track> out) { out.set(join(state, now.time)); });
   }
 };
 

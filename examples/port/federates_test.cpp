@@ -5,6 +5,7 @@
 
 #include "avoidance.hpp"
 #include "billing.hpp"
+#include "field.hpp"
 #include "sensors.hpp"
 #include "traffic.hpp"
 
@@ -88,6 +89,34 @@ TEST(Avoidance, ADriveBrakesFullyOnAStaleCommand) {
   EXPECT_EQ(drive->force_permille, 0);
   drive.deliver(drive->brake, {}, {.stale = true});
   EXPECT_EQ(drive->force_permille, 1'000);
+}
+
+TEST(Field, AReadingStraysByUpToTheJitterAndAShipMultipliesThem) {
+  Rig<FieldPose> pose{{.params = {.jitter = 1ms, .surge = 3}}};
+  pose.step(14s - 1ns);
+  std::vector<int> each_second(14);
+  std::set<tw::Duration> strays;
+  for (const auto& [fix, tag, slot] : pose.written(pose->fix)) {
+    ++each_second.at(tag.time / 1s);
+    if (tag.time < 4s) strays.insert(tag.time % tick);
+  }
+  EXPECT_THAT(each_second, ElementsAre(100, 100, 100, 100, 300, 300, 300, 100, 100, 100, 100, 100, 100, 100));
+  EXPECT_GT(strays.size(), 390);
+  EXPECT_THAT(strays, testing::Each(testing::Lt(1ms)));
+  EXPECT_EQ(pose.written(pose->move).size(), 7);
+}
+
+TEST(Field, AFreeFusionAnswersEachPoseAndNothingElse) {
+  const View view{Shuttle::of(0, 0), Shuttle::of(0, 1)};
+  Rig<FreeFusion> fusion;
+  const Scan layer = Lidar::measure(view, 3ms, 0);
+  fusion.send(fusion->dense, {{layer, layer, layer, layer}});
+  fusion.step(3ms);
+  fusion.send(fusion->pose, {.taken = 27ms});
+  fusion.step(27ms);
+  ASSERT_EQ(fusion.written(fusion->track).size(), 1);
+  EXPECT_EQ(fusion.output(fusion->track)->scanned_at, 3ms);
+  EXPECT_NEAR(fusion.output(fusion->track)->gap, view.gap_at(3ms).offset, 100);
 }
 
 TEST(Traffic, CrowdingLowersAZonesSpeedLimit) {

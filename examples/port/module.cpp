@@ -2,8 +2,10 @@
 
 #include "avoidance.hpp"
 #include "billing.hpp"
+#include "field.hpp"
 #include "sensors.hpp"
 #include "traffic.hpp"
 
 TAGWARDEN_MODULE(port::Lidar, port::Radar, port::Pose, port::Fusion, port::Guard, port::Drive, port::Zone,
-                 port::Yard, port::Tally, port::Account, port::Ledger)
+                 port::Yard, port::Tally, port::Account, port::Ledger, port::FieldLidar, port::FieldRadar,
+                 port::FieldPose, port::SurgeFusion, port::FreeFusion)

@@ -134,8 +134,9 @@ struct Pose : tw::Federate {
   }
 
   /// It depends on the seed, the machine and the tick alone, so the ledger's right totals do too.
-  static std::optional<Move> move_at(std::uint64_t key, std::uint32_t machine, const Fix& here) {
-    const std::uint64_t count = here.taken / tick;
+  static std::optional<Move> move_at(std::uint64_t key, std::uint32_t machine, const Fix& here,
+                                     tw::Duration period = tick) {
+    const std::uint64_t count = here.taken / period;
     const std::uint64_t container = mix(key, count / ticks_per_move);
     if (container % ticks_per_move != count % ticks_per_move) return std::nullopt;
     const std::uint64_t details = mix(container, 0);

@@ -8,7 +8,7 @@ import heapq
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .layout import TALLY_FAN_IN, TICK_NS, Layout
+from .layout import TALLY_FAN_IN, Layout
 
 SECOND_NS = 1_000_000_000
 TICKS_PER_MOVE = 200
@@ -48,16 +48,16 @@ def price_cents(container: int) -> int:
     return lift + power + (2200 + details % 28000) // 20
 
 
-def machine_moves(layout: Layout, machine: int, phase_ns: int,
-                  spans: list[Span]) -> Iterator[tuple[int, int, int]]:
+def machine_moves(layout: Layout, machine: int, spans: list[Span]) -> Iterator[tuple[int, int, int]]:
     """The time, account and price of each move, in order."""
     key = splitmix(layout.seed, machine)
     tally = layout.tallies[machine // TALLY_FAN_IN]
-    window_ns = TICKS_PER_MOVE * TICK_NS
+    pose = layout.machines[machine].sensors["pose"]
+    window_ns = TICKS_PER_MOVE * pose.period_ns
     for span in spans:
         for window in range(span.started_ns // window_ns, span.stopped_ns // window_ns + 1):
             container = splitmix(key, window)
-            time_ns = window * window_ns + container % TICKS_PER_MOVE * TICK_NS + phase_ns
+            time_ns = window * window_ns + container % TICKS_PER_MOVE * pose.period_ns + pose.phase_ns
             if span.started_ns <= time_ns <= span.stopped_ns:
                 slot = bisect.bisect_left(tally.last_bookings, container >> 32)
                 yield time_ns, tally.accounts[slot], price_cents(container)
@@ -76,8 +76,8 @@ class Books:
         self.gate_events = 0
         self.balances = [0] * layout.accounts
         self._layout = layout
-        self._moves = iter(heapq.merge(*(machine_moves(layout, machine, zone.phase_ns, spans)
-                                         for zone in layout.zones for machine in zone.machines)))
+        self._moves = iter(heapq.merge(*(machine_moves(layout, machine, spans)
+                                         for machine in range(len(layout.machines)))))
         self._next_move = next(self._moves, None)
 
     def advance(self, time_ns: int, gate_events: int) -> None:

@@ -43,6 +43,10 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         help="of each node, for shards with deadlines [1]")
     add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
     add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
+    add("--free-running", action="store_true", default=None,
+        help="give each sensor its own phase, period and jitter, and each zone and guard its own phase")
+    add("--surge", type=number_from(int, 2, 1000), nargs="?", const=3, metavar="N",
+        help="for 3 s in every 10, the five largest zones send N times the readings, and larger scans [3]")
     add("--pinned", action="store_true", default=None, help="pin sensors and drives to their nodes")
     add("--gateways", type=number_from(int, 0, 1000), metavar="N",
         help="move sensors and drives out into N client processes [0]")
@@ -82,7 +86,8 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     """Returns the exit code and the report, which is empty if the run did not get that far."""
     asked = {field.name: getattr(options, field.name) for field in dataclasses.fields(Settings)}
     settings = home.settle({name: value for name, value in asked.items() if value is not None})
-    layout = lay_out(settings.scale, settings.seed, settings.unaligned)
+    layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
+                     settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
                                   min(settings.copies, settings.nodes), settings.gateways > 0)
     gateways = Gateways(home, layout, settings.gateways, options.fault)

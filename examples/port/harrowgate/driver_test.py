@@ -7,6 +7,9 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+from .layout import lay_out
+from .processes import TAGWARDEN
+
 RUN = Path(__file__).resolve().parent.parent / "run"
 
 
@@ -40,6 +43,45 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(code, 1)
         self.assertIn("ledger: statement 1 at 1 s", errors)
         self.assertGreater(report["verify"]["violations"], 0)
+
+    def emitted(self, federate: str) -> list[dict[str, Any]]:
+        return [json.loads(line) for line in subprocess.check_output(
+            [TAGWARDEN, "history", self.data, f"--federate={federate}", "--kind=message"],
+            text=True).splitlines()]
+
+    def test_free_running_sensors_share_no_tags_and_keep_the_ledger_exact_across_a_rerun(self) -> None:
+        code, errors, _ = self.run_port("--scale", "0.004", "--nodes", "3", "--free-running", "--pinned",
+                                        "--for", "2500ms", "--fault", "at=1s,node=1,kill=500ms")
+        self.assertEqual(code, 0, errors)
+        readings = [line["tag"]["time_ns"] for sensor in ("lidar[0]", "lidar[1]", "radar[0]", "pose[0]")
+                    for line in self.emitted(sensor)]
+        self.assertAlmostEqual(len(readings), 2.5 * (25 + 25 + 50 + 100), delta=8)
+        self.assertEqual(len(set(readings)), len(readings))
+
+        code, errors, report = self.run_port("--for", "2s")
+        self.assertEqual(code, 0, errors)
+        self.assertGreaterEqual(report["ledger"]["checked"], 3)
+        self.assertGreater(report["ledger"]["moves"], 0)
+
+    def test_a_surge_multiplies_the_readings_of_the_largest_zones_alone(self) -> None:
+        code, errors, report = self.run_port("--scale", "0.002", "--nodes", "2", "--surge", "5",
+                                             "--for", "4400ms")
+        self.assertEqual(code, 0, errors)
+        quiet, busy = sorted(lay_out(0.002, 1, False, surge=5).zones, key=lambda zone: zone.surge)
+        for zone, scans, dense in ((quiet, 10, False), (busy, 50, True)):
+            lidar = self.emitted(f"lidar[{zone.machines[0]}]")
+            start = lidar[100]["tag"]["time_ns"]
+            self.assertEqual(start // 40_000_000, 100)
+            surged = [line for line in lidar[100:] if line["tag"]["time_ns"] < start + 320_000_000]
+            self.assertEqual(["layers" in line["value"] for line in surged], [dense] * (scans * 8 // 10))
+        self.assertEqual(report["budgets"]["outside"]["owed"] * (len(quiet.machines) + len(busy.machines)),
+                         report["budgets"]["avoid"]["owed"] * len(quiet.machines))
+
+    def test_gateways_are_refused_with_other_sensors(self) -> None:
+        for flag in ("--free-running", "--surge"):
+            code, errors, _ = self.run_port("--gateways", "2", flag)
+            self.assertEqual(code, 1)
+            self.assertIn(f"{flag} changes the sensors in the nodes", errors)
 
     def test_gateways_keep_the_ledger_exact_across_a_kill_and_a_rerun(self) -> None:
         code, errors, report = self.run_port(

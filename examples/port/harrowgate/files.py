@@ -6,11 +6,13 @@ import string
 from collections.abc import Iterator
 from pathlib import Path
 
-from .layout import CHAIN_LENGTH, TALLY_FAN_IN, TICK_NS, Layout
+from .layout import CHAIN_LENGTH, JITTER_NS, TALLY_FAN_IN, TICK_NS, Layout
 
 TEMPLATE = Path(__file__).resolve().parent.parent / "federation.toml.in"
 
 Row = dict[str, object]
+
+SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
 DEFAULT_WINDOW_S = 60
 LOG_BYTES_A_SECOND_FOR_A_MACHINE = 65_000
@@ -38,12 +40,37 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, cop
     write_table(folder / "customers.csv", [
         {"tally": number, "slot": slot, "account": account}
         for number, tally in enumerate(layout.tallies) for slot, account in enumerate(tally.accounts)])
+    parts = ["in_gateways.toml" if gateways else "in_nodes.toml"]
+    if layout.surges:
+        parts.append("surge.toml")
+        write_table(folder / "surging.csv", [
+            {"machine": machine} for zone in layout.zones if zone.surge > 1 for machine in zone.machines])
+    vehicles = string.Template("\n".join((TEMPLATE.parent / "vehicles" / part).read_text() for part in parts))
+    outside = ", ".join(f"{zone.machines[0]}..{zone.machines[-1]}"
+                        for zone in layout.zones if zone.surge == 1)
     path = folder / "federation.toml"
-    vehicles = TEMPLATE.parent / "vehicles" / ("in_gateways.toml" if gateways else "in_nodes.toml")
     path.write_text(string.Template(TEMPLATE.read_text()).substitute(
         seed=layout.seed, yard_stages=len(layout.zones) // 2 * CHAIN_LENGTH, accounts=layout.accounts,
-        window=replay_window_s(layout, copies), vehicles=vehicles.read_text()))
+        window=replay_window_s(layout, copies), fusion=fusion_keys(layout),
+        vehicles=vehicles.substitute(
+            {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
+            outside=outside)))
     return path
+
+
+def sensor_keys(layout: Layout, sensor: str, timer: str) -> str:
+    if not (layout.free_running or layout.surges):
+        return f'type = "{sensor.title()}"'
+    period = f'{{ column = "{sensor}_period" }}'
+    return "\n".join([f'type = "Field{sensor.title()}"', f"timers.{timer}.period = {period}",
+                      f"params.period = {period}", 'params.surge = { column = "surge" }',
+                      f'params.jitter = "{JITTER_NS if layout.free_running else 0}ns"'])
+
+
+def fusion_keys(layout: Layout) -> str:
+    timer, dense = 'timers.fuse.offset = { column = "phase" }', 'optional = ["dense"]'
+    return "\n".join(['type = "FreeFusion"', dense] if layout.free_running else
+                     ['type = "SurgeFusion"', dense, timer] if layout.surges else ['type = "Fusion"', timer])
 
 
 def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:
@@ -55,13 +82,16 @@ def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:
             home = (zone.machines.start + len(zone.machines) // 2) * pinned_nodes // len(layout.ahead)
             node, lidar_node = home, (home + 1) % pinned_nodes
         for machine in zone.machines:
+            sensors = layout.machines[machine].sensors
             yield {"machine": machine,
                    "zone": number,
                    "ahead": layout.ahead[machine],
                    "tally": machine // TALLY_FAN_IN,
                    "phase": f"{zone.phase_ns}ns",
-                   "lidar_phase": f"{zone.phase_ns + machine % 4 * TICK_NS}ns",
-                   "radar_phase": f"{zone.phase_ns + machine % 2 * TICK_NS}ns",
+                   "guard_phase": f"{layout.machines[machine].guard_phase_ns}ns",
+                   **{f"{sensor}_phase": f"{beat.phase_ns}ns" for sensor, beat in sensors.items()},
+                   **{f"{sensor}_period": f"{beat.period_ns}ns" for sensor, beat in sensors.items()},
+                   "surge": zone.surge,
                    "command_period": f"{TICK_NS}ns" if pinned_nodes else "",
                    "node": node,
                    "lidar_node": lidar_node}

@@ -26,6 +26,13 @@ class Settings:
     unaligned: bool = False
     pinned: bool = False
     gateways: int = 0
+    free_running: bool = False
+    surge: int = 0  # Its factor.
+
+    def __post_init__(self) -> None:
+        for flag, given in (("--free-running", self.free_running), ("--surge", self.surge)):
+            if given and self.gateways:
+                raise Refusal(f"{flag} changes the sensors in the nodes, and --gateways moves them out")
 
 
 class Home:
@@ -53,8 +60,9 @@ class Home:
         stored = dataclasses.asdict(Settings(**json.loads(self._settings.read_text())))
         for name, value in asked.items():
             if value != stored[name]:
-                raise Refusal(f"{self.data} holds a port with {name} {stored[name]}, not {value}: "
-                              f"leave out --{name}, or give another --data")
+                flag = name.replace("_", "-")
+                raise Refusal(f"{self.data} holds a port with {flag} {stored[name]}, not {value}: "
+                              f"leave out --{flag}, or give another --data")
         return Settings(**stored)
 
     def next_report(self) -> Path:

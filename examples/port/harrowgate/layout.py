@@ -12,12 +12,29 @@ SMALLEST_ZONE = 2
 TALLY_FAN_IN = 200
 CHAIN_LENGTH = 12
 BOOKINGS = 1 << 32
+SENSOR_TICKS = {"lidar": 4, "radar": 2, "pose": 1}
+MOST_DRIFT = 0.005
+JITTER_NS = 1_000_000
+SURGING_ZONES = 5
+
+
+@dataclass(frozen=True)
+class Beat:
+    phase_ns: int
+    period_ns: int
+
+
+@dataclass(frozen=True)
+class Machine:
+    sensors: dict[str, Beat]
+    guard_phase_ns: int
 
 
 @dataclass(frozen=True)
 class Zone:
     machines: range
     phase_ns: int
+    surge: int  # How many times the readings its machines send while a ship is in.
 
 
 @dataclass(frozen=True)
@@ -33,20 +50,44 @@ class Layout:
     ahead: list[int]  # By machine: the one that it must not run into.
     tallies: list[Tally]
     accounts: int
+    machines: list[Machine]
+    free_running: bool
+
+    @property
+    def surges(self) -> bool:
+        return any(zone.surge > 1 for zone in self.zones)
 
 
-def lay_out(scale: float, seed: int, unaligned: bool) -> Layout:
+def lay_out(scale: float, seed: int, unaligned: bool, free_running: bool = False, surge: int = 1) -> Layout:
     chance = random.Random(seed)
     zone_count = 2 * max(1, round(100 * scale))
     machines = max(SMALLEST_ZONE * zone_count, round(3000 * scale))
     sizes = zone_sizes(machines, zone_count, chance)
     # Phases are drawn either way, so that being unaligned changes nothing else.
     phases = [chance.randrange(TICK_NS // 1000) * 1000 for _ in sizes]
-    zones = [Zone(range(end - size, end), phase if unaligned else 0)
-             for size, end, phase in zip(sizes, itertools.accumulate(sizes), phases)]
+    # A small port keeps half of its zones outside the surge.
+    busy = heapq.nlargest(min(SURGING_ZONES, zone_count // 2), range(zone_count), key=sizes.__getitem__)
+    zones = [Zone(range(end - size, end), phase if unaligned or free_running else 0,
+                  surge if number in busy else 1)
+             for number, (size, end, phase) in enumerate(zip(sizes, itertools.accumulate(sizes), phases))]
     accounts = max(1, round(584 * scale))
     tallies = share_customers(accounts, math.ceil(machines / TALLY_FAN_IN), chance)
-    return Layout(seed, zones, neighbours(zones, chance), tallies, accounts)
+    ahead = neighbours(zones, chance)
+    fleet = [free_machine(chance) if free_running else machine_in_step(number, zone.phase_ns)
+             for zone in zones for number in zone.machines]
+    return Layout(seed, zones, ahead, tallies, accounts, fleet, free_running)
+
+
+def machine_in_step(number: int, phase_ns: int) -> Machine:
+    return Machine({sensor: Beat(phase_ns + number % ticks * TICK_NS, ticks * TICK_NS)
+                    for sensor, ticks in SENSOR_TICKS.items()}, phase_ns)
+
+
+def free_machine(chance: random.Random) -> Machine:
+    periods = {sensor: round(ticks * TICK_NS * (1 + chance.uniform(-MOST_DRIFT, MOST_DRIFT)))
+               for sensor, ticks in SENSOR_TICKS.items()}
+    return Machine({sensor: Beat(chance.randrange(period), period) for sensor, period in periods.items()},
+                   chance.randrange(TICK_NS))
 
 
 def zipf(count: int, chance: random.Random) -> list[float]:

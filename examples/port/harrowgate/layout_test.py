@@ -15,6 +15,17 @@ class LayoutTest(unittest.TestCase):
             crossings = sum(zone_of[one] != zone_of[other] for one, other in enumerate(layout.ahead))
             self.assertEqual(crossings, 300)
 
+    def test_the_field_changes_only_the_beats_and_the_five_largest_zones(self) -> None:
+        plain, field = lay_out(1, 4, False), lay_out(1, 4, False, free_running=True, surge=3)
+        self.assertEqual((field.ahead, field.tallies), (plain.ahead, plain.tallies))
+        sizes = sorted((len(zone.machines), zone.surge) for zone in field.zones)
+        self.assertEqual([surge for _, surge in sizes], [1] * 195 + [3] * 5)
+        poses = [machine.sensors["pose"] for machine in field.machines]
+        self.assertTrue(all(9_950_000 <= pose.period_ns <= 10_050_000 for pose in poses))
+        for drawn in ({pose.period_ns for pose in poses}, {pose.phase_ns for pose in poses},
+                      {machine.guard_phase_ns for machine in field.machines}):
+            self.assertGreater(len(drawn), 2900)
+
     def test_every_scale_is_fully_wired(self) -> None:
         for scale in (0.001, 0.013, 0.25, 10):
             layout = lay_out(scale, 3, unaligned=True)
