@@ -6,6 +6,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/system_timer.hpp>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "base/text.hpp"
@@ -51,6 +52,7 @@ class Supervisor {
   void await_signal();
 
   void schedule_wipes();
+  void check_that_wipes_came();
   void schedule(const node::Fault& fault, NodeId node, Duration put_off);
   void begin_fault(Kind kind, NodeId node);
   void end_fault(Kind kind, NodeId node);
@@ -79,6 +81,7 @@ class Supervisor {
   std::deque<Member> members_;
   Phase phase_ = Phase::running;
   Outcome outcome_;
+  std::set<const node::Fault*> begun_;
   std::optional<CpuReading> first_cpu_;
   std::optional<CpuReading> last_cpu_;
   std::jthread coordinator_;
@@ -108,6 +111,7 @@ Outcome Supervisor::run() {
   phase_ = Phase::dismissing;
   coordinator_ = {};
   io_.poll();
+  check_that_wipes_came();
   return std::move(outcome_);
 }
 
@@ -164,11 +168,24 @@ void Supervisor::schedule_wipes() {
   }
 }
 
+/// A rehearsal must not pass without its fault.
+void Supervisor::check_that_wipes_came() {
+  const std::optional<Time> stop = cluster_.stop();
+  if (!stop || outcome_.record.stopped < *stop) return;
+  for (const node::Fault& fault : cluster_.faults()) {
+    if (fault.kind == Kind::wipe && fault.from < *stop && !begun_.contains(&fault)) {
+      outcome_.failures.emplace_back(
+          "the nodes were ready so late that the run ended before its wipe. Give it a longer --for");
+    }
+  }
+}
+
 void Supervisor::schedule(const node::Fault& fault, NodeId node, Duration put_off) {
   const Time from = later_by(fault.from, put_off);
   const Time until = later_by(fault.until, put_off);
-  at(from, [this, kind = fault.kind, node, from, until] {
+  at(from, [this, &fault, kind = fault.kind, node, from, until] {
     if (phase_ != Phase::running) return;
+    begun_.insert(&fault);
     outcome_.record.faults.push_back({node, from, until});
     begin_fault(kind, node);
     at(until, [this, kind, node] { end_fault(kind, node); });

@@ -45,7 +45,7 @@ class PortTest(unittest.TestCase):
         self.assertEqual(done.returncode, code, done.stdout + done.stderr)
         return done.stdout
 
-    def run_port(self, *arguments, meanwhile=lambda: None):
+    def run_port(self, *arguments, meanwhile=lambda: None, until=None):
         report = self.folder / "report.json"
         with subprocess.Popen([TAGWARDEN, "up", self.file, "--data", self.data, "--verify",
                                "--report", report, "--no-realtime", "--stop-timeout", "90s", *arguments],
@@ -55,6 +55,8 @@ class PortTest(unittest.TestCase):
                 said += line
                 if line.startswith("ready"):
                     meanwhile()
+                if until and until in line:
+                    up.terminate()
         self.assertEqual(up.returncode, 0, said)
         figures = json.loads(report.read_text())
         self.assertEqual(figures["verify"]["violations"], 0)
@@ -89,7 +91,7 @@ class PortTest(unittest.TestCase):
         self.run_port("--for", "500ms")
 
         self.assertIn(("node added", "node3"), self.change("--nodes", "4"))
-        self.run_port("--for", "1s", "--fault", "at=200ms,node=3,wipe=100ms")
+        self.run_port("--fault", "at=200ms,node=3,wipe=100ms", until="node3 starts again")
         # Moves are rare, and which ticks a run covers depends on how long its start took.
         while len(self.spans) < 30 and not self.crane_has_moved(small, large, self.spans[-1].stopped_ns):
             self.run_port("--for", "1s")

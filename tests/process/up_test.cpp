@@ -138,6 +138,30 @@ TEST_F(Up, RefusesWhatDoesNotFit) {
   expect_refusal(command({}), "counter has a change in its timers");
 }
 
+/// A wipe waits until the nodes are ready, so no fixed length of run is sure to hold it.
+TEST_F(Up, GivesEverySumAndBreaksNoPromiseThroughAWipe) {
+  Program& run = up({"--nodes=3", "--verify", "--fault=at=500ms,node=2,wipe=300ms"});
+  run.await_text("node2 is killed and loses its disk");
+  run.await_text("node2 starts again");
+  const std::uint64_t before = sums_printed();
+  await("more sums", [&] { return sums_printed() > before + 120; });
+  run.signal(SIGINT);
+  ASSERT_EQ(run.exit_code(), 0);
+  EXPECT_EQ(sums_printed(), report()["stopped_ns"].get<std::int64_t>() / 10'000'000 + 1);
+  EXPECT_EQ(report()["verify"]["violations"], 0);
+}
+
+TEST_F(Up, DoesNotPassARehearsalWithoutItsWipe) {
+  Program& run = up({"--nodes=3", "--for=200ms", "--fault=at=100ms,node=2,wipe=10ms"});
+  run.await_text("Watch it at");
+  run.signal(SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::seconds{2});
+  run.signal(SIGCONT);
+  const int code = run.exit_code();
+  const bool wiped = run.err().find("loses its disk") != std::string::npos;
+  EXPECT_TRUE(wiped || (code == 1 && run.err().find("ended before its wipe") != std::string::npos));
+}
+
 struct Rehearsal {
   std::string name;
   Arguments options;
@@ -150,12 +174,9 @@ class UpWithFaults : public Up, public testing::WithParamInterface<Rehearsal> {}
 TEST_P(UpWithFaults, GivesEverySumAndBreaksNoPromise) {
   Arguments options = GetParam().options;
   options.insert(options.end(), {"--nodes=3", "--for=2s", "--verify"});
-  Program& run = up(options);
-  ASSERT_EQ(run.exit_code(), 0);
+  ASSERT_EQ(up(options).exit_code(), 0);
   EXPECT_EQ(sums_printed(), 201);
   EXPECT_EQ(report()["verify"]["violations"], 0);
-  if (GetParam().name == "wipe" && run.err().find("loses its disk") == std::string::npos)
-    GTEST_SKIP() << "the nodes were ready so late that the run ended before the wipe";
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -165,7 +186,6 @@ INSTANTIATE_TEST_SUITE_P(
         Rehearsal{"kill", {"--fault=at=500ms,node=1,kill=300ms"}},
         Rehearsal{"kill_all", {"--fault=at=500ms,node=all,kill=100ms"}},
         Rehearsal{"kill_only_copy", {"--copies=1", "--fault=at=500ms,node=1,kill=300ms"}},
-        Rehearsal{"wipe", {"--fault=at=500ms,node=2,wipe=300ms"}},
         Rehearsal{"cut", {"--fault=at=500ms,node=0,cut=1s"}},
         Rehearsal{"cut_only_copy", {"--copies=1", "--fault=at=500ms,node=0,cut=1s"}},
         Rehearsal{"bad_network", {"--fault=at=0s,node=all,loss=5%", "--fault=at=0s,node=all,delay=2ms"}},
