@@ -11,16 +11,16 @@ using protocol::Owing;
 
 Tally::Tally(const Legend& legend, const ShardSpec& shard)
     : legend_(legend), shard_(shard), debtor_of_(shard.federates.size(), none) {
-  begin({});
+  begin();
 }
 
-void Tally::begin(Time now) {
-  began_ = now;
+void Tally::begin() {
+  began_.reset();
   overdue_.clear();
   unheard_since_.clear();
   books_.clear();
   for (const auto& [budget, rate] : scheduled_per_second(shard_))
-    books_.push_back({.budget = budget, .scheduled_per_second = rate, .open = {now}});
+    books_.push_back({.budget = budget, .scheduled_per_second = rate});
   debtors_.clear();
   for (std::uint32_t federate = 0; federate < shard_.federates.size(); ++federate) {
     const FederateSpec& spec = shard_.federates[federate];
@@ -36,6 +36,10 @@ void Tally::begin(Time now) {
 }
 
 void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_missed) {
+  if (!began_) {
+    began_ = now;
+    for (Book& book : books_) book.open.began = now;
+  }
   overdue_.clear();
   for (Book& book : books_) book.overdue = 0;
   for (const Owing& owing : behind) {
@@ -58,7 +62,7 @@ std::optional<Duration> Tally::charge(const Owing& owing, Time now, const OnMiss
   Debtor& debtor = debtors_[debtor_of_[owing.federate]];
   Time first = debtor.account.first_owed(owing, now);
   // Frontiers are not logged, so a new leader may only not have heard yet how far a sender had got.
-  if (owing.held_since == forever) first = std::max(first, began_);
+  if (owing.held_since == forever) first = std::max(first, began_.value_or(now));
   const Time deadline = later_by(first, debtor.account.within());
   if (deadline >= now) return std::nullopt;
   Book& book = books_[debtor.book];
@@ -131,18 +135,18 @@ protocol::BudgetStanding Tally::standing_of(const Book& book) const {
   return standing;
 }
 
-std::vector<ShardId> Tally::long_unheard(const std::vector<ShardId>& unheard, Time now) {
-  const std::map<ShardId, Time> before = std::exchange(unheard_since_, {});
+std::vector<ShardId> Tally::long_unheard(const std::vector<ShardId>& unheard, Duration now) {
+  const std::map<ShardId, Duration> before = std::exchange(unheard_since_, {});
   std::vector<ShardId> cut_off;
   for (const ShardId sender : unheard) {
     const auto found = before.find(sender);
-    const Time since = unheard_since_[sender] = found == before.end() ? now : found->second;
+    const Duration since = unheard_since_[sender] = found == before.end() ? now : found->second;
     if (now - since > patience_with_shard(shard_.realtime)) cut_off.push_back(sender);
   }
   return cut_off;
 }
 
-void Tally::describe(protocol::ShardStatus& status, NodeId node, Time now) {
+void Tally::describe(protocol::ShardStatus& status, NodeId node, Duration now) {
   protocol::Standing& standing = status.standing;
   if (lacks_leader(status, node)) {
     if (!leaderless_since_) leaderless_since_ = now;

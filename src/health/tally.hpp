@@ -10,7 +10,8 @@
 
 namespace tw::health {
 
-/// Compares the work that one copy of a shard owes with what it releases. All times are the shard's own.
+/// Compares the work that one copy of a shard owes with what it releases. A `Time` is the shard's own, and a
+/// `Duration now` is monotonic.
 class Tally {
  public:
   using OnMissed = std::function<void(std::uint32_t budget, std::uint64_t count)>;
@@ -19,7 +20,7 @@ class Tally {
   Tally(const Legend& legend, const ShardSpec& shard);
 
   /// The copy begins to serve as leader. What it knew as an earlier leader no longer holds.
-  void begin(Time now);
+  void begin();
 
   /// The federate has a budget. Returns false if that work was already counted as missed.
   bool released(std::uint32_t federate, Time tag, Duration lag) {
@@ -35,7 +36,7 @@ class Tally {
   void review(Time now, std::span<const protocol::Owing> behind, const OnMissed& on_missed);
 
   /// Fills in the standing of the copy on `node`. Call it about once a second too.
-  void describe(protocol::ShardStatus& status, NodeId node, Time now);
+  void describe(protocol::ShardStatus& status, NodeId node, Duration now);
 
  private:
   struct Second {
@@ -68,17 +69,17 @@ class Tally {
   static void turn_page(Book& book, Time now);
   void find_lasting_misses(Time now);
   [[nodiscard]] protocol::BudgetStanding standing_of(const Book& book) const;
-  std::vector<ShardId> long_unheard(const std::vector<ShardId>& unheard, Time now);
+  std::vector<ShardId> long_unheard(const std::vector<ShardId>& unheard, Duration now);
 
   const Legend& legend_;
   const ShardSpec& shard_;
   std::vector<Book> books_;
   std::vector<Debtor> debtors_;
   std::vector<std::uint32_t> debtor_of_;  // By federate; `none` without a budget.
-  Time began_{};
+  std::optional<Time> began_;             // The first review under this leader.
   std::map<std::pair<std::uint32_t, protocol::Obstacle>, protocol::Overdue> overdue_;  // By class.
-  std::map<ShardId, Time> unheard_since_;
-  std::optional<Time> leaderless_since_;
+  std::map<ShardId, Duration> unheard_since_;
+  std::optional<Duration> leaderless_since_;
 };
 
 }  // namespace tw::health

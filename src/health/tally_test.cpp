@@ -19,6 +19,8 @@ constexpr std::uint32_t billing = 2;
 
 class TallyTest : public testing::Test {
  protected:
+  TallyTest() { review(0s); }
+
   void review(Time now, const std::vector<Owing>& behind = {}) {
     tally_.review(now, behind, [this](std::uint32_t /*budget*/, std::uint64_t count) { owed_ += count; });
     status_ = {.role = "leader", .serving = true};
@@ -93,7 +95,8 @@ TEST_F(TallyTest, AFederateWithNoBeatOwesAtItsUsualPace) {
 
 TEST_F(TallyTest, SilenceThatNoClientCanCauseIsAMiss) {
   legend_.ancestries = {{}, {1s, false}, {}};
-  tally_.begin(0s);
+  tally_.begin();
+  review(0s);
   for (const Time tag : {0ms, 30ms, 370ms, 380ms}) tally_.released(driven, tag, 1ms);
   const Owing silent{.federate = driven, .obstacle = Obstacle::input, .since = 400ms, .awaited = 0};
   review(3400ms, {silent});
@@ -104,7 +107,8 @@ TEST_F(TallyTest, SilenceThatNoClientCanCauseIsAMiss) {
 }
 
 TEST_F(TallyTest, ANewLeaderDoesNotBlameASenderForWhatCameBeforeIt) {
-  tally_.begin(100s);
+  tally_.begin();
+  review(100s, {{timed, Obstacle::input, 1s, true}});
   review(100s + 30ms, {{timed, Obstacle::input, 1s, true}});
   EXPECT_EQ(owed_, 0U);
   EXPECT_THAT(troubles(), IsEmpty());

@@ -21,7 +21,7 @@ void Recorder::reviewed(const ShardSpec& shard, Time now, std::span<const protoc
   });
 }
 
-protocol::ShardStatus Recorder::complete(ShardId shard, protocol::ShardStatus status, Time now) {
+protocol::ShardStatus Recorder::complete(ShardId shard, protocol::ShardStatus status, Duration now) {
   shards_.at(shard).tally.describe(status, node_, now);
   return status;
 }

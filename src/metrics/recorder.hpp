@@ -35,7 +35,7 @@ class Recorder {
   /// Before anything is counted. `shard` outlives this.
   void add(const ShardSpec& shard);
 
-  void began_to_serve(const ShardSpec& shard, Time now) { shards_.at(shard.id).tally.begin(now); }
+  void began_to_serve(const ShardSpec& shard) { shards_.at(shard.id).tally.begin(); }
   void released(const ShardSpec& shard, std::uint32_t federate, Time tag, Duration lag) {
     Shard& kept = shards_.find(shard.id)->second;
     const std::uint32_t budget = kept.rows[federate].budget;
@@ -49,7 +49,7 @@ class Recorder {
   /// Counts the work that is past its budget, and not released, as missed.
   void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind);
   /// Adds the copy's standing.
-  protocol::ShardStatus complete(ShardId shard, protocol::ShardStatus status, Time now);
+  protocol::ShardStatus complete(ShardId shard, protocol::ShardStatus status, Duration now);
   ClassCounts& of_class(const ShardSpec& shard, std::uint32_t federate) {
     return row(counts_.classes, shards_.find(shard.id)->second.rows[federate].federate_class);
   }

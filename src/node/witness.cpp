@@ -37,7 +37,7 @@ void Witness::overran(const ShardSpec& shard, const history::Overrun& overrun) {
 
 void Witness::serving(const ShardSpec& shard, bool serving) {
   spdlog::info("{} shard {}", serving ? "leads" : "no longer leads", shard.id);
-  if (serving) recorder_.began_to_serve(shard, clock_.local());
+  if (serving) recorder_.began_to_serve(shard);
   around_.overseer.shard_serving(shard.id, serving);
 }
 

@@ -107,6 +107,7 @@ void look_ahead(const LeaderParts& parts, protocol::ShardStatus& status) {
 }  // namespace
 
 void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol::ShardStatus& status) {
+  if (!status.serving) return;
   look_ahead(parts, status);
   status.unreleased_for = status.now - std::min(status.now, parts.gate.waiting_since());
   const Review review{parts, status};
