@@ -15,6 +15,19 @@ using namespace std::chrono_literals;
 constexpr Duration client_timeout = 250ms;
 constexpr Duration restart_delay = 1s;
 
+/// A driver that has failed may be unable to read those messages again.
+void save_what_is_left(Publisher& publisher, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    try {
+      return publisher.flush();
+    } catch (const Unavailable& error) {
+      spdlog::debug("a driver that has failed waits for its shard: {}", error.what());
+    } catch (const ClientError&) {
+      return;  // All that could be saved is.
+    }
+  }
+}
+
 }  // namespace
 
 Drivers::Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
@@ -79,8 +92,13 @@ void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi
       spdlog::debug("the driver of {} waits for its node: {}", name, error.what());
     }
   }
-  order::instantiate(shard, federate, type)
-      ->drive({publisher.get(), &port, client().origin(), stop_.get_token(), now_});
+  try {
+    order::instantiate(shard, federate, type)
+        ->drive({publisher.get(), &port, client().origin(), stop_.get_token(), now_});
+  } catch (...) {
+    save_what_is_left(*publisher, stop_.get_token());
+    throw;
+  }
 }
 
 Client& Drivers::client() {

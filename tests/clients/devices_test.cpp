@@ -56,6 +56,14 @@ TEST_F(Devices, ADriverGoesOnAfterAnExceptionAndAfterAKill) {
   EXPECT_EQ(nodes_[0]->exit_code(), 0);
 }
 
+TEST_F(Devices, WhatADriverPublishedBeforeItThrewIsSaved) {
+  launch(1, R"(ingress.gate = { driver = "Burster", pin = 0 }
+               federate.ledger.type = "Ledger"
+               subscriber.books.from = "ledger.balance"
+               connect = [{ from = "gate", to = "ledger" }])");
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 10'001);
+}
+
 TEST_F(Devices, ADriverThatWaitsForItsShardDoesNotHoldUpItsNode) {
   create(3, till);
   run_node(0);

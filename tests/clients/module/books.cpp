@@ -85,6 +85,16 @@ struct SlippedMeter : tw::Driver<Charge> {
   }
 };
 
+/// Throws straight after a burst that it could not make again.
+struct Burster : tw::Driver<Charge> {
+  static void run(tw::Feed<Charge>& feed) {
+    static bool has_failed = false;
+    if (std::exchange(has_failed, true)) return feed.publish({10'001});
+    for (std::int64_t amount = 1; amount <= 10'000; ++amount) feed.publish({amount});
+    throw std::runtime_error("the device is gone");
+  }
+};
+
 struct Valve : tw::Sink {
   tw::Input<std::int64_t> command{this, "command"};
 
@@ -95,4 +105,4 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Clerk, Till, SlippedMeter, Valve)
+TAGWARDEN_MODULE(Ledger, Clerk, Till, SlippedMeter, Burster, Valve)
