@@ -41,7 +41,10 @@ bool ends_in_time(std::packaged_task<void()> writing) {
 Logging::Logging(const std::string& node_name, bool quiet)
     : writer_(std::make_shared<spdlog::details::thread_pool>(1024, 1)) {
   const auto filter = std::make_shared<RepeatFilter>();
-  filter->add_sink(std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  // Not `stderr` itself, whose lock a blocked write would hold against every other thread.
+  static FILE* const stream = ::fdopen(STDERR_FILENO, "w");
+  filter->add_sink(std::make_shared<spdlog::sinks::stdout_sink_base<spdlog::details::console_nullmutex>>(
+      stream != nullptr ? stream : stderr));
   const auto logger = std::make_shared<spdlog::async_logger>(node_name, filter, writer_,
                                                              spdlog::async_overflow_policy::overrun_oldest);
   logger->set_pattern("%T.%e %n %l: %v");
