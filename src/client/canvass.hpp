@@ -21,7 +21,7 @@ struct Errand {
 
 template <class Message>
 Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& message) {
-  Errand errand{.node = node, .purpose = purpose};
+  Errand errand{.node = node, .purpose = std::move(purpose)};
   framing::append_frame(errand.frames, message);
   return errand;
 }

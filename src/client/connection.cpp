@@ -200,7 +200,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 Connection::Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
                        const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
                        Handlers handlers) {
-  protocol::Hello hello{.purpose = purpose};
+  protocol::Hello hello{.purpose = std::move(purpose)};
   if (expected != nullptr) hello.federation = expected->federation;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);

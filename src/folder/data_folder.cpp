@@ -9,6 +9,7 @@
 
 #include "folder/files.hpp"
 #include "storage/descriptor.hpp"
+#include "storage/fresh_mount.hpp"
 
 namespace tw::folder {
 namespace {
@@ -67,8 +68,7 @@ void check_unused(const fs::path& path) {
     throw Error("{} already holds the data of node {} of federation {}", path.string(), folder.node_name(),
                 folder.identity().text());
   }
-  std::vector<std::string> names = storage::open_disk(path)->list();
-  std::erase(names, "lost+found");  // The root of a fresh file system.
+  std::vector<std::string> names = storage::contents_of(path);
   const bool ours = std::erase(names, lock_file) > 0;
   for (const std::string& name : names) {
     // An attempt that was cut short is simply repeated; but a log that has been opened may hold anything.

@@ -47,7 +47,8 @@ Tcp::socket moved_to(EventLoop& loop, Tcp::socket socket) {
 
 Connection::Connection(EventLoop& loop, Stream stream, Handlers handlers)
     : loop_(loop),
-      stream_{moved_to(loop, std::move(stream.socket)), std::move(stream.reader), std::move(stream.session)},
+      stream_{moved_to(loop, std::move(stream.socket)), std::move(stream.reader), std::move(stream.session),
+              std::move(stream.seat)},
       handlers_(std::move(handlers)),
       pause_(loop.io()),
       write_pause_(loop.io()) {}

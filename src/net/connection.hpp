@@ -8,6 +8,7 @@
 #include "framing/inlet.hpp"
 #include "net/allowance.hpp"
 #include "net/event_loop.hpp"
+#include "net/seats.hpp"
 #include "net/send_queue.hpp"
 
 namespace tw::net {
@@ -22,6 +23,7 @@ struct Stream {
   Tcp::socket socket;
   framing::FrameReader reader;
   std::unique_ptr<trust::Session> session;  // Null on a node without certificates.
+  Seat seat;                                // Of a call that the node has taken.
 
   /// Who is at the other end, if that has been proved.
   [[nodiscard]] const trust::Peer* peer() const { return session ? session->peer().get() : nullptr; }
@@ -55,6 +57,8 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   bool send(ByteView head, const SharedBytes& body = nullptr);
   [[nodiscard]] std::size_t unsent() const { return queue_.size() + sealed_bytes(); }
   [[nodiscard]] bool is_secured() const { return stream_.peer() != nullptr; }
+  /// The other side has begun a TLS handshake, which is not complete.
+  [[nodiscard]] bool is_shaking_hands() const { return heard_ && !is_secured(); }
   [[nodiscard]] bool has_lapsed() const { return stream_.session && stream_.session->lapsed(); }
   [[nodiscard]] bool needs_renewal() const {
     return has_lapsed() || (stream_.session && stream_.session->outdated());

@@ -106,7 +106,7 @@ void Listener::take_call(Tcp::socket socket, const std::string& from) {
   const auto on_closed = [this, call](const std::string& reason, bool fault) {
     if (fault)
       return turn_away(call, station_.credentials ? reason : "it does not speak Tagwarden's protocol");
-    if (station_.credentials && !call->connection->is_secured()) ++failures_[call->from];
+    if (call->connection->is_shaking_hands()) ++failures_[call->from];
     forget(call);
   };
   const auto on_unencrypted = [this, call] {
@@ -125,6 +125,7 @@ void Listener::make_room() {
   const auto most = std::ranges::max_element(calls_from_, {}, [](const auto& entry) { return entry.second; });
   const auto oldest = std::ranges::find(calls_, most->first, &Call::from);
   // A silent call has cost no work, and counting it would shut out the others at its address.
+  if (oldest->connection->is_shaking_hands()) ++failures_[oldest->from];
   report(oldest, "too many calls are under way");
   forget(oldest);
 }
@@ -140,6 +141,13 @@ void Listener::on_hello(Calls::iterator call, ByteView frame) {
   }
   if (!objection) {
     const auto hello = from_bytes<protocol::Hello>(frame);
+    stream.seat = seat_for(hello, stream.peer());
+    if (!stream.seat) {
+      const std::string reason = "the node's limit of open files leaves no room for another such connection";
+      reject(std::move(stream), reason);
+      report(call, reason);
+      return forget(call);
+    }
     objection = route_(hello, stream);
   }
   if (!objection) return forget(call);

@@ -18,7 +18,10 @@ void Transport::add_neighbour(Transport& neighbour) {
 void Transport::keep_connected(WorkerAddress peer) { link_to(peer).keep_connected(); }
 
 void Transport::answer_peer(WorkerAddress from, Stream stream) {
-  loop_.post([this, from, stream = std::move(stream)]() mutable { link_to(from).answer(std::move(stream)); });
+  loop_.post([this, from, stream = std::move(stream)]() mutable {
+    stream.seat = {};  // From here on it is among the node's own descriptors.
+    link_to(from).answer(std::move(stream));
+  });
 }
 
 void Transport::answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit) {

@@ -103,11 +103,12 @@ class Security : public BooksTest {
   tcp::socket dial(NodeId node = 0) {
     tcp::socket socket{io_};
     socket.connect({boost::asio::ip::address_v4::loopback(), ports_[node].number()});
+    ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);  // Or a node that starts later would keep it open.
     return socket;
   }
 
   Caller call(const std::string& label, decltype(protocol::Hello::purpose) purpose) {
-    return {dial(), identity(label), {.purpose = purpose}};
+    return {dial(), identity(label), {.purpose = std::move(purpose)}};
   }
 
   protocol::PortEntry find_port(const std::string& name) {
@@ -292,6 +293,27 @@ TEST_F(FewFiles, StrangersCannotTakeThoseThatTheLogsAndPeersNeed) {
   std::generate_n(std::back_inserter(silent), 1100, [&] { return dial(); });
   EXPECT_TRUE(call("operator-admin", protocol::DirectoryPurpose{}).is_answered());
   expect_peers_and_operators_to_get_in();
+  expect_service();
+}
+
+TEST_F(FewFiles, NorCanClientsWithCertificates) {
+  std::list<Caller> held;
+  for (int holder = 0; holder < 12 && open_files() < 1000; ++holder) {
+    const std::string name = fmt::format("greedy{}", holder);
+    certify({"--client=" + name});
+    do {
+      held.emplace_back(dial(), identity("client-" + name),
+                        protocol::Hello{.purpose = protocol::DirectoryPurpose{}});
+    } while (std::holds_alternative<protocol::Welcome>(held.back().greeting) && open_files() < 1000);
+  }
+  ASSERT_TRUE(std::holds_alternative<protocol::Rejection>(held.back().greeting));
+  EXPECT_THAT(std::get<protocol::Rejection>(held.back().greeting).reason, HasSubstr("limit of open files"));
+  expect_peers_and_operators_to_get_in();
+  held.clear();
+  await("room", [&] {
+    return std::holds_alternative<protocol::Welcome>(
+        call("client-clerk", protocol::DirectoryPurpose{}).greeting);
+  });
   expect_service();
 }
 
