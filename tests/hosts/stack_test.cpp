@@ -21,7 +21,6 @@ TEST_P(Stack, TheCodeIsStoppedAndNamed) {
   const auto& [place, how] = GetParam();
 #ifdef __SANITIZE_THREAD__
   if (how == "array") GTEST_SKIP() << "this sanitizer gives each thread its own guard";
-  GTEST_SKIP() << "this sanitizer has no memory where the frame would end";
 #endif
   module_ = HOSTS_MODULE;
   create(1, fmt::format(fmt::runtime(place.federation), how));
