@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <charconv>
 
 #include "folder/files.hpp"
 #include "storage/descriptor.hpp"
@@ -181,13 +182,21 @@ void DataFolder::set_drained(bool drained) const {
 fs::path DataFolder::set_log_aside(ShardId shard) {
   const fs::path directory = log_path(shard);
   const auto disk = storage::open_disk(path());
-  for (int attempt = 1;; ++attempt) {
-    const std::string name = fmt::format("{}.damaged-{}", log_directory(shard), attempt);
-    if (fs::exists(path() / name)) continue;
-    disk->rename(directory.filename(), name);
-    disk->sync_names();
-    return path() / name;
+  const std::string stem = log_directory(shard) + ".damaged-";
+  int number = 0;
+  // A failing disk would otherwise be filled with them.
+  for (const std::string& name : disk->list()) {
+    if (!name.starts_with(stem)) continue;
+    int earlier = 0;
+    std::from_chars(name.data() + stem.size(), name.data() + name.size(), earlier);
+    if (name != stem + std::to_string(earlier)) continue;
+    number = std::max(number, earlier);
+    fs::remove_all(path() / name);
   }
+  const std::string name = stem + std::to_string(number + 1);
+  disk->rename(directory.filename(), name);
+  disk->sync_names();
+  return path() / name;
 }
 
 }  // namespace tw::folder

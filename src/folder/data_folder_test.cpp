@@ -116,6 +116,7 @@ TEST_F(Folder, ADamagedLogIsKeptAsideAndAnEmptyOneTakesItsPlace) {
     EXPECT_EQ(opened.log->last(), 0);
   }
   EXPECT_NE(folder.set_log_aside(0), aside);
+  EXPECT_FALSE(fs::exists(aside));
 }
 
 TEST_F(Folder, HasOneOwnerButAnyNumberOfReaders) {
