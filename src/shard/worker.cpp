@@ -28,9 +28,8 @@ void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
   const Envelope envelope = Envelope::unpack(frame);
   skew::ClockWatch& watch = clock_.wound_watch();
   if (envelope.beacon) watch.hear(from, *envelope.beacon);
-  // A peer that asks so has yet to check its clock.
-  if (envelope.kind == Envelope::Kind::beacon && envelope.beacon && !envelope.beacon->least_lead)
-    network_.send(from, {}, nullptr);
+  // Its sender does no work until it has heard of our clock, and we may have nothing else to tell it.
+  if (envelope.kind == Envelope::Kind::beacon) network_.send(from, {}, nullptr);
   if (far_off_ || envelope.kind == Envelope::Kind::beacon) return;
   const auto found = replicas_.find(envelope.to);
   if (found == replicas_.end()) throw DecodeError("the frame is for a shard that has no copy here");

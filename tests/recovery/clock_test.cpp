@@ -121,6 +121,19 @@ TEST_P(Clocks, AfterARunWithEveryClockAnHourAheadTimeGoesOnFromTheLogs) {
   EXPECT_GT(lead_of(relay), 59min);
 }
 
+TEST(PinnedClocks, AHostThatStoodAsideHearsFromPeersThatHaveNothingToSay) {
+  Relay relay{"[federate.counter]\ntype = 'Counter'\npin = 0\n", catalog_of<Counter>(), 3};
+  relay.run_until(1s);
+  set_all(relay, 6s);
+  relay.run_for(2s);
+  relay.host(0).clock_offset = {};
+  relay.run_for(2s);
+  set_all(relay, {});
+  relay.run_for(5s);
+  ASSERT_EQ(relay.leader_of(0), 0U);
+  EXPECT_FALSE(relay.status_of("counter").clock.far_off);
+}
+
 TEST(SoleCopyClocks, ASoleCopyWhosePeersAreSilentGoesOnAfterAWhile) {
   Relay relay{1};
   relay.run_until(500ms);

@@ -14,7 +14,10 @@ Clearance Clearance::of(const Written& written, const Written* before,
   Clearance own;
   if (before != nullptr) own = {false, before->clearance.furthest, before->clearance.leases};
   scan_batch(*written.entry.payload, Overloaded{[&](const Step& step) {
-                                                  own.furthest = std::max(own.furthest, step.tag.time);
+                                                  // A decision is committed first, so it needs no lease,
+                                                  // however far ahead a client has tagged it.
+                                                  if (!steps_decide[step.federate])
+                                                    own.furthest = std::max(own.furthest, step.tag.time);
                                                   own.decides |= steps_decide[step.federate];
                                                 },
                                                 [&](const history::Lease& lease) {
