@@ -131,6 +131,7 @@ class HoldCheck {
     const bool may_hand_over =
         can_hand_over() && later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
     // A bound tag waits for its inputs, and the federate's later tags for it.
+    const Time last_bound_step = unbound_[overrun.federate];
     note_if_bound(overrun.federate);
     if (overrun.cause == OverrunCause::recovering &&
         clock_ <= later_by(unbound_[overrun.federate], history::hold_tolerance)) {
@@ -147,8 +148,11 @@ class HoldCheck {
     Time limit = wait_ends(overrun.federate, std::max({recovered_, thawed, overrun.tag.time}));
     limit = std::max(limit, clock_ - overrun.held);
     // A handover may also begin just as a bound has let go of the tag.
-    if (overrun.cause == OverrunCause::capped)
-      limit = std::max(limit, std::min(unbound_[overrun.federate], inputs_known_at(overrun.tag)));
+    if (overrun.cause == OverrunCause::capped) {
+      limit = std::max(limit, last_bound_step);
+      if (const Time known = inputs_known_at(overrun.tag); known != forever)
+        limit = std::max(limit, std::min(unbound_[overrun.federate], known));
+    }
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
         clock_ <= later_by(limit, history::hold_tolerance))
