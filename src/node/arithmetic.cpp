@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "folder/packed_file.hpp"
+#include "node/logging.hpp"
 #include "node/measure_arithmetic.hpp"
 
 namespace tw::node {
@@ -59,8 +60,13 @@ void settle_arithmetic(net::Station& station, const folder::DataFolder& folder,
 }
 
 void forget_arithmetic(const folder::DataFolder& folder) {
-  std::error_code kept;  // Then a start is merely stricter than it need be.
-  fs::remove(folder.path() / arithmetic_file, kept);
+  try {
+    const std::unique_ptr<storage::Disk> disk = storage::open_disk(folder.path());
+    disk->remove(arithmetic_file);
+    disk->sync_names();
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());  // The next start is merely stricter than it need be.
+  }
 }
 
 }  // namespace tw::node
