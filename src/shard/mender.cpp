@@ -88,11 +88,17 @@ void Mender::give(WorkerAddress to, const Wanted& wanted, bool joined) {
     return own.first <= wanted.last && wanted.first <= own.last;
   });
   if (!shares_damage && log_.first() <= wanted.first && wanted.last <= log_.last()) {
-    for (Index index = wanted.first; index <= wanted.last; ++index) {
-      const std::optional<storage::Entry> entry = log_.read(index);
+    // A stretch may be more than the log keeps in memory, so what has been read is held from turn to turn.
+    if (gathered_.size() > 2 * stretches_at_a_time) gathered_.clear();
+    const auto held = gathered_.try_emplace({wanted.first, wanted.last}).first;
+    while (held->second.size() <= wanted.last - wanted.first) {
+      std::optional<storage::Entry> entry = log_.read(wanted.first + held->second.size());
       if (!entry) return;  // It is on its way from the disk, and will be asked for again.
-      given.entries.push_back({entry->term, entry->needed_from, entry->thin, *entry->payload});
+      held->second.push_back(std::move(*entry));
     }
+    for (const storage::Entry& entry : held->second)
+      given.entries.push_back({entry.term, entry.needed_from, entry.thin, *entry.payload});
+    gathered_.erase(held);
   }
   network_.send(to, to_other_copy(Envelope::Kind::entries_given, spec_.id, given), nullptr);
 }

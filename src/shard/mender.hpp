@@ -41,6 +41,8 @@ class Mender {
   Observer& observer_;
   std::map<Index, Answers> answers_;  // By the stretch's first entry.
   Duration ask_at_{};
+  std::map<std::pair<Index, Index>, std::vector<storage::Entry>>
+      gathered_;  // For stretches that others want.
   bool warned_ = false;
   bool gave_up_ = false;
 };
