@@ -2,6 +2,7 @@
 
 #include "base/random.hpp"
 #include "folder/directory_turn.hpp"
+#include "folder/kept_code.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
 
@@ -100,12 +101,13 @@ bool thaw(const fs::path& folder) {
 Export read_folder(const folder::FolderView& folder, const OldCode& code, bool running) {
   Export saved{folder.identity(), {folder.node_name()}};
   const std::unique_ptr<Shelf> shelf = storage::open_shelf(folder.path());
+  folder::KeptCode kept{{}, {.folders = {folder.path()}}};
   for (const ShardSpec& shard : folder.load_node_plan().shards) {
     if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);
     const auto read = [&]() -> SavedShard {
       try {
         return running ? foresee_shard(shard, folder.read_log(shard.id), *shelf)
-                       : read_shard(shard, folder.read_log(shard.id), code, *shelf);
+                       : read_shard(shard, folder.read_log(shard.id), code, *shelf, &kept);
       } catch (const Error& error) {
         return {.id = shard.id, .trouble = error.what()};
       }

@@ -47,7 +47,7 @@ void replay_to_end(shard::Replayer& replayer, storage::LogReader& log) {
 
 /// Runs the federates that are `unreadable` again with their own code, and leaves those for which that fails.
 void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round, const OldCode& code,
-           Shelf& shelf, SavedShard& saved) {
+           CodeStore* kept, Shelf& shelf, SavedShard& saved) {
   try {
     abi::Catalog catalog = stand_ins(spec.types);
     std::set<std::string_view> needed;
@@ -56,7 +56,7 @@ void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& r
     for (const auto& type : code().types) {
       if (needed.contains(type->info().name)) catalog.types.insert(catalog.types.begin(), type);
     }
-    shard::Replayer replayer{spec, catalog, shelf, round};
+    shard::Replayer replayer{spec, catalog, shelf, round, {}, kept};
     replay_to_end(replayer, log);
     order::State& state = replayer.state();
     for (Unreadable& each : saved.unreadable) {
@@ -160,14 +160,25 @@ void drop_work_in_hand(SavedShard& saved, Time now) {
 
 }  // namespace
 
-SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf) {
+SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf,
+                      CodeStore* kept) {
   if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
   SavedShard saved{spec.id, log.last_term(), log.last()};
   try {
     const shard::Round round = last_round(log);
     read_federates(spec, log, round, shelf, saved);
     if (!saved.tables.stop) return saved;  // The change is refused anyway.
-    if (!saved.unreadable.empty()) rerun(spec, log, round, code, shelf, saved);
+    if (!saved.unreadable.empty() && kept != nullptr) {
+      // Why the kept code fails matters less than why the given code does.
+      std::vector<Unreadable> before = saved.unreadable;
+      rerun(
+          spec, log, round, [] { return abi::Catalog{}; }, kept, shelf, saved);
+      std::erase_if(before, [&](const Unreadable& each) {
+        return std::ranges::count(saved.unreadable, each.federate, &Unreadable::federate) == 0;
+      });
+      saved.unreadable = std::move(before);
+    }
+    if (!saved.unreadable.empty()) rerun(spec, log, round, code, nullptr, shelf, saved);
     read_messages(spec, log, saved);
   } catch (const std::exception& error) {
     return {spec.id, saved.term, saved.last, error.what()};

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/code_store.hpp"
 #include "base/shelf.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
@@ -59,7 +60,9 @@ struct SavedShard {
 /// throw Error.
 using OldCode = std::function<abi::Catalog()>;
 
-SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf);
+/// `code` is asked only for what the code that the node has `kept` cannot do.
+SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf,
+                      CodeStore* kept = nullptr);
 /// For a dry run while the shard is at work: its last snapshots, and the messages that a stop would probably
 /// leave. Its stop is `no_stop_yet`.
 SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf);

@@ -130,7 +130,8 @@ void find_unfinished(const Atlas& atlas, Standstill& still) {
   for (FederateId id = 0; id < atlas.size(); ++id) {
     const Tag event = next_event(still.snapshot(atlas, id));
     // Steps that were lost under a lease must be made again in the shards that know them for repeats.
-    const bool may_repeat = event.time < still.shards[atlas.shard(id).id].tables.lease.bound;
+    const history::Checkpoint& tables = still.shards[atlas.shard(id).id].tables;
+    const bool may_repeat = event.time < std::max(tables.lease.bound, tables.remake.until);
     if ((excused[id] && !may_repeat) || event > still.stop) continue;
     still.obstacles.push_back(fmt::format("{} still holds {}, short of the stop at {}",
                                           atlas.federate(id).name, to_text(event), to_text(still.stop)));

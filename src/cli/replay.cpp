@@ -6,9 +6,11 @@
 #include "audit/stored_history.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "change/stand_in.hpp"
 #include "cli/arithmetic.hpp"
 #include "cli/connect.hpp"
 #include "cli/stored_options.hpp"
+#include "folder/kept_code.hpp"
 #include "module/load.hpp"
 #include "replay/shard_replay.hpp"
 
@@ -56,10 +58,20 @@ void replay_history(const Options& options) {
   compute_as_in(options.folders.front());
   audit::StoredHistory history{options.folders, false};
   const std::vector<bool> chosen = choose_federates(history.plan(), options.federates);
-  const abi::Catalog catalog = module::load_all(options.modules);
+  abi::Catalog catalog = module::load_all(options.modules);
+  std::optional<folder::KeptCode> kept;
+  if (options.modules.empty()) {
+    for (const ShardSpec& shard : history.plan().shards)
+      std::ranges::copy(change::stand_ins(shard.types).types, std::back_inserter(catalog.types));
+    folder::KeptCode::Options where{.warn = remark};
+    for (const folder::FolderView& view : folder::find_folders(options.folders))
+      where.folders.push_back(view.path());
+    kept.emplace(abi::Catalog{}, std::move(where));
+  }
   std::deque<replay::ShardReplay> shards;
   for (const ShardSpec& shard : history.plan().shards) {
-    if (!shards.emplace_back(shard, catalog, chosen).wanted()) history.pass_over(shard.id);
+    if (!shards.emplace_back(shard, catalog, chosen, kept ? &*kept : nullptr).wanted())
+      history.pass_over(shard.id);
   }
   if (std::ranges::none_of(shards, &replay::ShardReplay::wanted))
     throw Error("there is nothing to rerun: sinks and ingress ports are not replayed");
@@ -84,10 +96,10 @@ void add_replay(CLI::App& app) {
   add_folders(command, options->folders);
   add_federates(command, options->federates);
   command
-      .add_option("--module", options->modules, "The shared module or Python file to run; may be repeated")
+      .add_option("--module", options->modules,
+                  "A shared module or Python file to run in place of the code that ran; may be repeated")
       ->allow_extra_args(false)
-      ->type_name("FILE")
-      ->required();
+      ->type_name("FILE");
   command.add_flag("--json", options->json, "Print the differences and the counts as JSON");
   command.footer(R"(Example: tagwarden replay tagwarden-data --module build/port.so --federate ledger
 

@@ -11,8 +11,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A node uses what its shards need at every start, so what they need is never far down the list.
+// A node uses what its shards need at every start, so a version goes only if both of these have passed it by.
 constexpr std::size_t earlier_versions = 8;
+constexpr std::chrono::hours of_use{24};
 
 void note_use(const fs::path& kept) { ::utimensat(AT_FDCWD, kept.c_str(), nullptr, 0); }
 
@@ -36,7 +37,8 @@ void prune(const fs::path& all, const std::set<fs::path>& own) {
   for (const fs::directory_entry& entry : fs::directory_iterator{all}) {
     if (!own.contains(entry.path())) earlier.emplace(entry.last_write_time(), entry.path());
   }
-  for (; earlier.size() > earlier_versions; earlier.erase(earlier.begin()))
+  for (; earlier.size() > earlier_versions && earlier.begin()->first + of_use < earlier.rbegin()->first;
+       earlier.erase(earlier.begin()))
     fs::remove_all(earlier.begin()->second);
 }
 

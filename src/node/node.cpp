@@ -153,9 +153,9 @@ std::optional<int> Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(),
-                                  setup_.faults, setup_.folder,  *this,
-                                  containment_,  setup_.legend,  setup_.clock};
+  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
+                                  setup_.folder, *this,          containment_,          setup_.legend,
+                                  *setup_.codes, setup_.clock};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;

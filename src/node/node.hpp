@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/code_id.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::node {
@@ -19,6 +20,7 @@ struct Options {
   std::string name;
   std::string listen;  // Empty: the cluster file's address. Beyond loopback it needs keys.
   bool vouch = false;
+  std::vector<CodeId> stands_in_for;  // An operator lets the node's own code make their steps again.
   bool realtime = true;
   bool quiet = false;
   bool measure = false;  // Note in the folder what the process uses.

@@ -91,6 +91,12 @@ Setup::Setup(const Options& options)
       for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];
     }
   }
+  folder::keep_code(folder, catalog);
+  codes.emplace(catalog,
+                folder::KeptCode::Options{.folders = {folder.path()},
+                                          .stood_in_for = options.stands_in_for,
+                                          .notes_use = true,
+                                          .warn = [](const std::string& text) { spdlog::warn("{}", text); }});
   if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());
   ::malloc_trim(0);  // The rest of the federation is not needed again.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "folder/data_folder.hpp"
+#include "folder/kept_code.hpp"
 #include "net/station.hpp"
 #include "node/fault.hpp"
 #include "node/node.hpp"
@@ -30,6 +31,7 @@ struct Setup {
   folder::DataFolder folder;
   std::string listen_host;
   abi::Catalog catalog;
+  std::optional<folder::KeptCode> codes;
   std::vector<ShardSpec> shards;  // Those with a copy on this node.
   std::string name;               // The federation's.
   Legend legend;

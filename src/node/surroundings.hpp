@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/code_store.hpp"
 #include "containment/containment.hpp"
 #include "folder/data_folder.hpp"
 #include "model/legend.hpp"
@@ -34,6 +35,7 @@ struct Surroundings {
   Overseer& overseer;
   containment::Containment& containment;
   const Legend& legend;
+  CodeStore& codes;
   skew::NodeClock& clock;
 };
 

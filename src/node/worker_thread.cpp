@@ -109,6 +109,7 @@ void WorkerThread::add(const StoredCopy& copy) {
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
   replica.incidents = copy.incidents.get();
+  replica.codes = &around_.codes;
   if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   for (const WorkerAddress holder : copy.spec->copies)

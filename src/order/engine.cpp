@@ -153,6 +153,10 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
 
 void Engine::step(std::uint32_t federate, Tag tag) {
   Member& member = state_.members[federate];
+  if (prepare_) [[unlikely]] {
+    prepare_(federate, tag);
+    if (member.quarantined) return;
+  }
   const std::uint32_t consumed = stepper_.gather(federate, tag);
   const auto failure = state_.attempt(federate, [&] {
     stepper_.react();

@@ -6,6 +6,7 @@
 // Work goes in sweeps over an agenda of federates in rank order, one tag for each, so the cost follows events
 // and a long backlog at one federate cannot starve the others.
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -100,6 +101,11 @@ class Engine {
     dispatch_.quarantine(federate, tag, std::move(reason));
   }
 
+  /// Until it is set to null, `prepare` is called before each step. It may quarantine the federate.
+  void before_each_step(std::function<void(std::uint32_t federate, Tag tag)> prepare) {
+    prepare_ = std::move(prepare);
+  }
+
   /// Adds a record that is not the core's own.
   template <class Note>
   void note(const Note& note) {
@@ -139,6 +145,7 @@ class Engine {
   Spinners spinners_;
   Scout scout_;
   BacklogFront backlog_front_;
+  std::function<void(std::uint32_t, Tag)> prepare_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Time last_tick_ = forever;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "order/code.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -47,6 +48,9 @@ void Replay::operator()(const history::Step& step) {
     member->floor = step.tag.next();
     return;
   }
+  if (!member->instance && member->type->kind == abi::Kind::federate && member->health == Health::sound)
+      [[unlikely]]
+    require_instance(state_, step.federate);
   compared_ = step;
   next_write_ = 0;
   const bool expected = member->open == step.second_phase && member->next_event() == step.tag;
@@ -162,6 +166,11 @@ void Replay::operator()(const history::Progress& progress) {
 void Replay::operator()(const history::Skip& skip) {
   if (Member* member = awake(skip.federate))
     state_.advance_timer(item(member->timers, skip.timer), skip.until);
+}
+
+void Replay::operator()(const history::NewCode& note) {
+  expect_no_more_emits();
+  if (awake(note.federate) != nullptr) follow(state_, note);
 }
 
 void Replay::operator()(const history::Snapshot& snapshot) {

@@ -34,6 +34,7 @@ class Replay {
   void operator()(const history::Skip& skip);
   /// Wakes a dormant federate, or checks the state of one that is awake.
   void operator()(const history::Snapshot& snapshot);
+  void operator()(const history::NewCode& note);
   void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
   void operator()(const history::StopAt& stop) { state_.set_stop(stop); }
   void operator()(const history::Gap& gap) { state_.add_gap(gap); }

@@ -1,6 +1,7 @@
 #include "order/snapshot.hpp"
 
 #include "base/error.hpp"
+#include "order/code.hpp"
 
 namespace tw::order {
 
@@ -20,7 +21,8 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
                              .ended = member.ended,
                              .next_ticks = std::move(spent.next_ticks),
                              .state = std::move(spent.state),
-                             .spun = member.spun};
+                             .spun = member.spun,
+                             .code = state.made_by[federate]};
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   for (const auto& [tag, action] : member.actions)
@@ -74,11 +76,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
     }
     if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
   }
-  if (!member.instance) return;
-  const auto failure = state.attempt(snapshot.federate,
-                                     [&] { member.instance->load(snapshot.state, snapshot.state_version); });
-  if (failure)
-    state.mark_broken(snapshot.federate, snapshot.floor, "it could not load its state: " + failure->reason);
+  take_up(state, snapshot.federate, snapshot.code, SavedState{snapshot.state, snapshot.state_version});
 }
 
 void save_tables(const State& state, history::Checkpoint& checkpoint) {

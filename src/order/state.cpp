@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "order/code.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::order {
@@ -10,7 +11,6 @@ namespace {
 
 constexpr std::size_t few_inputs = 16;
 
-/// The parts of a type on which the plan and the stored messages depend.
 Bytes interface_of(const abi::TypeInfo& type) {
   abi::TypeInfo interface = type;
   interface.state_version = 0;
@@ -25,7 +25,7 @@ MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
   if (info.kind == abi::Kind::ingress) return type;
   type.code = catalog.find(info.name);
   if (type.code == nullptr) throw Error("the module has no type {}", info.name);
-  if (interface_of(type.code->info()) != interface_of(info)) {
+  if (!same_interface(type.code->info(), info)) {
     throw Error("the ports, timers or reactions of type {} differ from those it was planned with", info.name);
   }
   return type;
@@ -45,12 +45,21 @@ std::span<T> added_since(std::vector<T>& all, std::size_t start) {
 
 }  // namespace
 
+bool same_interface(const abi::TypeInfo& one, const abi::TypeInfo& other) {
+  return interface_of(one) == interface_of(other);
+}
+
 void check_types(const ShardSpec& spec, const abi::Catalog& catalog) {
   for (const abi::TypeInfo& info : spec.types) describe(info, catalog);
 }
 
-State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog_shelf, const Barred& barred)
-    : spec(shard), shelf(backlog_shelf, count_inputs(shard)), channels(shard.all_channels()) {
+State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog_shelf, const Barred& barred,
+             CodeStore* store)
+    : spec(shard),
+      shelf(backlog_shelf, count_inputs(shard)),
+      channels(shard.all_channels()),
+      codes(store),
+      made_by(shard.federates.size(), unknown_code) {
   types_.reserve(spec.types.size());
   for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
 
@@ -69,7 +78,9 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
   for (const FederateSpec& federate : spec.federates) add_member(federate);
   wire_channels();
   for (const auto& [federate, reason] : barred) mark_broken(federate, {}, reason);
-  for (std::uint32_t federate = 0; federate < members.size(); ++federate) create_instance(federate);
+  if (codes != nullptr) return;
+  for (std::uint32_t federate = 0; federate < members.size(); ++federate)
+    take_up(*this, federate, unknown_code, {});
 }
 
 State::~State() {
@@ -136,14 +147,6 @@ void State::wire_channels() {
     std::span<const Reader>& readers = channels[reader.input->channel].readers;
     readers = {readers.empty() ? &reader : readers.data(), readers.size() + 1};
   }
-}
-
-void State::create_instance(std::uint32_t federate) {
-  Member& member = members[federate];
-  if (member.type->kind != abi::Kind::federate || member.health == Health::broken) return;
-  const auto failure =
-      attempt(federate, [&] { member.instance = instantiate(spec, federate, *member.type->code); });
-  if (failure) mark_broken(federate, {}, "it failed to start: " + failure->reason);
 }
 
 void State::advance_timer(Timer& timer, Time until) const {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/code_store.hpp"
 #include "order/member.hpp"
 #include "order/shared_shelf.hpp"
 #include "order/user_code.hpp"
@@ -31,6 +33,21 @@ struct ChannelState {
 /// Federates whose code must not run, with the reasons.
 using Barred = std::map<std::uint32_t, std::string>;
 
+struct SavedState {
+  Bytes bytes;
+  std::uint32_t version = 0;
+};
+
+/// A federate with no instance, since the code that the log names is not at hand or could not take it up.
+/// That does no harm until it has a step to make.
+struct Parked {
+  std::optional<SavedState> state;     // None: the initial one.
+  std::optional<std::string> failure;  // None: the code is not at hand.
+};
+
+/// Whether the two agree in all on which the plan and the stored messages depend.
+bool same_interface(const abi::TypeInfo& one, const abi::TypeInfo& other);
+
 /// Throws Error if the catalog's types are not those that the shard was planned with.
 void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
 
@@ -39,8 +56,10 @@ void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
 class State {
  public:
   /// The state before the first entry. Throws Error if the catalog's types do not fit the spec.
-  /// `shelf` outlives it.
-  State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Barred& barred = {});
+  /// `shelf` and `codes` outlive it. With `codes`, a federate gets its instance once the log has told which
+  /// code to make it from (see code.hpp). With none, the catalog stands in for whatever code ran.
+  State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Barred& barred = {},
+        CodeStore* codes = nullptr);
   ~State();
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -73,10 +92,15 @@ class State {
   std::vector<history::Gap> gaps;
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
+  CodeStore* const codes;
+  std::vector<CodeId> made_by;  // The code that makes each federate's next step.
+  /// Their code cannot save or load their state, so only the own code can get it out of their logged steps.
+  std::set<std::uint32_t> written_off;
+  std::map<std::uint32_t, Parked> parked;
+  std::map<std::uint32_t, CodeId> lacking;  // Broken for want of that code.
 
  private:
   void add_member(const FederateSpec& federate);
-  void create_instance(std::uint32_t federate);
   void wire_channels();
 
   std::vector<MemberType> types_;

@@ -14,8 +14,9 @@ void Outcome::add(const Outcome& more) {
   std::ranges::sort(differences, {}, [](const Difference& it) { return std::pair{it.tag, it.federate}; });
 }
 
-ShardReplay::ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen)
-    : spec_(spec), catalog_(catalog) {
+ShardReplay::ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
+                         CodeStore* codes)
+    : spec_(spec), catalog_(catalog), codes_(codes) {
   for (const FederateSpec& federate : spec.federates)
     chosen_.push_back(chosen[federate.id] && spec.types[federate.type].kind == abi::Kind::federate);
   wanted_ = std::ranges::count(chosen_, true) > 0;
@@ -26,7 +27,7 @@ void ShardReplay::feed(const storage::Entry& entry) {
   if (!replayer_ || entry.index != replayer_->next()) {
     retire_replayer();
     first_ = entry.index;
-    replayer_.emplace(spec_, catalog_, *shelf_, chosen_, first_);
+    replayer_.emplace(spec_, catalog_, *shelf_, chosen_, first_, codes_);
   }
   replayer_->feed(entry);
   // A Release later in the log clears a federate's mark, so note it now.

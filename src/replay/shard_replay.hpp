@@ -33,8 +33,10 @@ struct Outcome {
 /// Reruns some of one shard's federates over its log, each on its logged inputs alone.
 class ShardReplay {
  public:
-  /// `spec` and `catalog` outlive it. `chosen` has a flag for each FederateId.
-  ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen);
+  /// `spec`, `catalog` and `codes` outlive it. `chosen` has a flag for each FederateId. With `codes` each
+  /// step is rerun by the code that made it, and otherwise by the catalog's.
+  ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
+              CodeStore* codes = nullptr);
 
   /// Whether any federate that has code to rerun was chosen.
   [[nodiscard]] bool wanted() const { return wanted_; }
@@ -47,6 +49,7 @@ class ShardReplay {
 
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
+  CodeStore* codes_;
   std::vector<bool> chosen_;  // By position in the shard.
   bool wanted_ = false;
   std::unique_ptr<Shelf> shelf_ = storage::open_shelf(std::filesystem::temp_directory_path());

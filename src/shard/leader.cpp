@@ -25,9 +25,10 @@ constexpr std::size_t backlogs_in_status = 8;
 Duration until(Duration at, Duration from) { return at == forever ? forever : std::max(at, from) - from; }
 
 /// Opens the first batch before the engine, which may write as it starts.
-history::Writer& first_batch(CommitGate& gate, const Seat& seat, Time now) {
+history::Writer& first_batch(CommitGate& gate, const Seat& seat, Replayer& replayed, Time now) {
   gate.batch().clock(now);
   gate.batch().note(history::Resume{seat.node, seat.consensus.term(), seat.started});
+  settle_code(replayed.state(), replayed.tables(), seat.consensus.may_lack_held(), gate.batch());
   return gate.batch();
 }
 
@@ -38,10 +39,12 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       replayed_(std::move(replayed)),
       epoch_(seat.log.last() + 1),
       gate_(seat.consensus, seat.log.last(), round),
-      engine_(replayed_->state(), first_batch(gate_, seat, seat.clock.local()), seat.clock.local()),
+      engine_(replayed_->state(), first_batch(gate_, seat, *replayed_, seat.clock.local()),
+              seat.clock.local()),
       parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,
              gate_,     seat.log,           seat.network,        seat.observer},
       lease_keeper_(parts_, seat.consensus.may_lack_held()),
+      code_keeper_(parts_, seat.roll, seat.clock.source()),
       clock_log_(parts_, seat.clock),
       hold_watch_(parts_),
       links_(parts_, seat.consensus.term(), epoch_, clock_log_, seat.counters,
@@ -149,6 +152,7 @@ void Leader::work(Time heard) {
   }
   snapshot_at_ =
       may_log() ? snapshotter_.poll(engine_.reached_stop() || stops_.is_overdue(), monotonic()) : forever;
+  if (may_log()) snapshot_at_ = std::min(snapshot_at_, code_keeper_.poll(monotonic()));
   seal();
 }
 
@@ -303,6 +307,8 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.uncommitted_bytes = gate_.uncommitted_bytes();
   status.hold = hold();
   status.bound = parts_.tables.lease.bound;
+  status.code.running = running_code();
+  status.code.refusal = code_keeper_.refusal();
   status.backlogs = backlogs();
   status.window_cut = seat_.trimmer.window_cut();
   for (const InboundLinkSpec& link : seat_.spec.inbound) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "shard/admission.hpp"
+#include "shard/code_keeper.hpp"
 #include "shard/hold_watch.hpp"
 #include "shard/host_clock.hpp"
 #include "shard/lease_keeper.hpp"
@@ -28,6 +29,7 @@ struct Seat {
   storage::Log& log;
   const Trimmer& trimmer;
   replication::Consensus& consensus;
+  const CodeRoll& roll;
   HostClock& clock;
   Pressure& pressure;
   Network& network;
@@ -83,6 +85,7 @@ class Leader {
   /// A federate was released, and its state can only come from a fresh replay.
   [[nodiscard]] bool wants_replay() const { return wants_replay_ && !gate_.has_unsealed() && settled(); }
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+  [[nodiscard]] std::vector<CodeId> running_code() const { return code_keeper_.running(); }
   /// `brief` leaves out what costs a pass over the federates.
   void describe(protocol::ShardStatus& status, bool brief) const;
   [[nodiscard]] std::optional<protocol::FederateStatus> explain(const protocol::Explain& asked);
@@ -118,6 +121,7 @@ class Leader {
   order::Engine engine_;
   LeaderParts parts_;
   LeaseKeeper lease_keeper_;
+  CodeKeeper code_keeper_;
   ClockLog clock_log_;
   HoldWatch hold_watch_;
   Links links_;
@@ -132,7 +136,7 @@ class Leader {
   Duration lost_;
   std::optional<Time> held_since_;
   bool has_work_ = true;
-  Duration snapshot_at_ = forever;
+  Duration snapshot_at_ = forever;  // Or the next move to new code.
   std::uint64_t sealed_activity_ = 0;
   std::optional<Tag> sealed_stop_;
   std::uint64_t close_calls_ = 0;

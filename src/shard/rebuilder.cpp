@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "shard/code_keeper.hpp"
+
 namespace tw::shard {
 namespace {
 
@@ -15,6 +17,11 @@ constexpr Duration portion_time = 2ms;
 
 bool Rebuilder::replay_through(Index last) {
   if (replayer_ && !fits_log()) abandon();
+  if (lacking_code(false)) {
+    // Later snapshots may not need it.
+    const Round* round = rounds_.latest(log_);
+    if (round != nullptr && round->index != replayer_->round()) abandon();
+  }
   try {
     return (replayer_ || begin()) && replay_portion(last);
   } catch (const std::exception& error) {
@@ -27,6 +34,10 @@ bool Rebuilder::replay_through(Index last) {
 
 std::optional<Index> Rebuilder::next() const {
   return replayer_ ? std::optional{replayer_->next()} : std::nullopt;
+}
+
+std::optional<CodeId> Rebuilder::lacking_code(bool may_lack) const {
+  return replayer_ ? shard::lacking_code(replayer_->state(), replayer_->tables(), may_lack) : std::nullopt;
 }
 
 std::optional<Rebuilder::Rebuilt> Rebuilder::finish() {
@@ -52,7 +63,7 @@ bool Rebuilder::fits_log() const {
 bool Rebuilder::begin() {
   const Round* round = rounds_.latest(log_);
   if (round == nullptr || round->replay_from() < log_.first()) return false;
-  replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_);
+  replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_, codes_);
   begun_at_ = log_.last();
   return true;
 }

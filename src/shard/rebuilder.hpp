@@ -18,14 +18,23 @@ class Rebuilder {
     const Round& round;
   };
 
-  Rebuilder(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, Clock& clock,
-            Observer& observer)
-      : spec_(spec), catalog_(catalog), shelf_(shelf), log_(log), clock_(clock), observer_(observer) {}
+  Rebuilder(const ShardSpec& spec, const abi::Catalog& catalog, CodeStore* codes, Shelf& shelf,
+            storage::Log& log, Clock& clock, Observer& observer)
+      : spec_(spec),
+        catalog_(catalog),
+        codes_(codes),
+        shelf_(shelf),
+        log_(log),
+        clock_(clock),
+        observer_(observer) {}
 
   /// Returns whether it stopped only to let other work run.
   bool replay_through(Index last);
   /// The entry that it wants next, if a replay is under way.
   [[nodiscard]] std::optional<Index> next() const;
+  /// Code that this copy does not have, and could not lead without as the replay stands. If the log
+  /// `may_lack` steps that were let out, that includes the code for those.
+  [[nodiscard]] std::optional<CodeId> lacking_code(bool may_lack) const;
   /// Hands the state over, if the whole log has been replayed.
   std::optional<Rebuilt> finish();
   void abandon() { replayer_.reset(); }
@@ -44,6 +53,7 @@ class Rebuilder {
 
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
+  CodeStore* codes_;
   Shelf& shelf_;
   storage::Log& log_;
   Clock& clock_;

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/overloaded.hpp"
+#include "order/code.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::shard {
@@ -14,8 +15,8 @@ concept Replayed = std::is_invocable_v<order::Replay&, const Record&>;
 }  // namespace
 
 Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round,
-                   const order::Barred& barred)
-    : state_(spec, catalog, shelf, barred),
+                   const order::Barred& barred, CodeStore* codes)
+    : state_(spec, catalog, shelf, barred, codes),
       tables_(spec),
       replay_(state_),
       round_(round.index),
@@ -27,13 +28,19 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& sh
   for (std::size_t federate = 0; federate < wake_from_.size(); ++federate) {
     if (wake_from_[federate] > 0) state_.members[federate].health = order::Health::dormant;
   }
+  for (const history::Quarantine& note : round.checkpoint.quarantined)
+    order::write_off_if_stuck(state_, note);
   // Stragglers start before the checkpoint, and their timers must already know the gaps.
   for (const history::Gap& gap : round.checkpoint.gaps) state_.add_gap(gap);
 }
 
 Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf,
-                   const std::vector<bool>& chosen, Index first)
-    : state_(spec, catalog, shelf), tables_(spec), replay_(state_), knows_gaps_(first == 1), next_(first) {
+                   const std::vector<bool>& chosen, Index first, CodeStore* codes)
+    : state_(spec, catalog, shelf, {}, codes),
+      tables_(spec),
+      replay_(state_),
+      knows_gaps_(first == 1),
+      next_(first) {
   for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
     wake_from_.push_back(chosen[federate] ? 0 : std::numeric_limits<Index>::max());
     if (first > 1 || !chosen[federate]) state_.members[federate].health = order::Health::dormant;
@@ -75,6 +82,7 @@ void Replayer::feed(const storage::Entry& entry) {
         tables_.subscribers.at(position.subscriber) = position.cursor;
       },
       [&](const history::Lease& lease) { tables_.lease = lease; },
+      [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
       [&](const Replayed auto& record) { replay_(record); }};
   history::scan_batch(*entry.payload, visit);

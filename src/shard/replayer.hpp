@@ -14,15 +14,16 @@ class Replayer {
  public:
   /// For recovery: it wants the entries from `round.replay_from()`.
   Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round,
-           const order::Barred& barred = {});
+           const order::Barred& barred = {}, CodeStore* codes = nullptr);
 
   /// For checking: it runs the `chosen` federates over a log that starts at entry `first`, each from its
   /// initial state if that is entry 1, or else from its first snapshot after a checkpoint. Give it no thin
   /// entries.
   Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const std::vector<bool>& chosen,
-           Index first);
+           Index first, CodeStore* codes = nullptr);
 
   [[nodiscard]] Index next() const { return next_; }
+  [[nodiscard]] Index round() const { return round_; }
   /// Of the last entry that it was fed.
   [[nodiscard]] std::optional<Term> last_term() const { return last_term_; }
   /// False for an entry that was thinned after this replay began, and so may lack records that it needs.

@@ -12,6 +12,13 @@ using namespace std::chrono_literals;
 /// Bulk shards may run long reactions on the thread that sends their heartbeats.
 Duration election_timeout(const ShardSpec& spec) { return spec.realtime ? 45ms : 500ms; }
 
+std::string describe_lack(CodeId code) {
+  return fmt::format(
+      "it cannot lead without the code {0}, which the shard's last steps need. Copy code/{0} from the data "
+      "folder of a node that has it, or start this node with that module",
+      code_name(code));
+}
+
 }  // namespace
 
 Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
@@ -26,7 +33,8 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       network_(network),
       observer_(observer),
       consensus_(make_consensus()),
-      rebuilder_(spec, catalog, shelf, log, clock.source(), observer),
+      roll_(spec, self, options.codes, network),
+      rebuilder_(spec, catalog, options.codes, shelf, log, clock.source(), observer),
       standby_(spec, self, log, *consensus_, rebuilder_, monotonic()),
       housekeeper_(spec, log, options.bookmarks, clock, observer),
       mender_(spec, self, log, network, observer),
@@ -73,6 +81,10 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     return incidents_.on_peer_frame(from, envelope.kind, message);
   if (envelope.kind == Envelope::Kind::entries_wanted || envelope.kind == Envelope::Kind::entries_given)
     return mender_.on_peer_frame(from, envelope.kind, message, has_joined());
+  if (envelope.kind == Envelope::Kind::code) {
+    roll_.on_report(from, from_bytes<CodeReport>(message), monotonic());
+    return review_reluctance();
+  }
   if (envelope.kind == Envelope::Kind::recall) {
     const Recalled found = answer(from_bytes<Recall>(message), spec_, log_, consensus_->committed());
     return network_.send(from, to_other_copy(Envelope::Kind::recalled, spec_.id, found), nullptr);
@@ -92,6 +104,7 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
 
 void Replica::on_peer_connected(WorkerAddress peer) {
   if (leader_) leader_->on_reconnect(peer);
+  if (!halted_) roll_.on_connected(peer);
 }
 
 void Replica::on_peer_lost(WorkerAddress peer) {
@@ -214,6 +227,7 @@ bool Replica::stand_by() {
   if (halted_ || consensus_->leading()) return false;
   const bool more = standby_.poll(monotonic());
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
+  review_reluctance();
   return more;
 }
 
@@ -221,23 +235,22 @@ bool Replica::take_over() {
   leader_term_ = consensus_->term();
   if (rebuilder_.replay_through(log_.last())) return true;
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
+  if (rebuilder_.lacking_code(consensus_->may_lack_held())) {
+    if (!roll_.lacking()) keep_code(monotonic());
+    return false;
+  }
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
   clock_check_.keep_up_with(rebuilt->replayer->state());
-  const Seat seat{spec_,
-                  self_.node,
-                  options_,
-                  clock_.started(),
-                  log_,
-                  housekeeper_.trimmer(),
-                  *consensus_,
-                  clock_,
-                  pressure_,
-                  network_,
-                  observer_,
-                  counters_,
-                  !std::exchange(has_had_leader_, true)};
+  const Seat seat{spec_,       self_.node,
+                  options_,    clock_.started(),
+                  log_,        housekeeper_.trimmer(),
+                  *consensus_, roll_,
+                  clock_,      pressure_,
+                  network_,    observer_,
+                  counters_,   !std::exchange(has_had_leader_, true)};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
+  keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
   return true;
@@ -272,7 +285,33 @@ void Replica::halt(const std::string& reason) {
   observer_.halted(spec_, reason);
 }
 
+std::optional<CodeId> Replica::lacking_code() const {
+  if (leader_) return std::nullopt;
+  return roll_.lacking() ? roll_.lacking() : rebuilder_.lacking_code(false);
+}
+
+void Replica::keep_code(Duration now) {
+  // An operator may have brought it meanwhile.
+  const std::optional<CodeId> wanted = rebuilder_.lacking_code(consensus_->may_lack_held());
+  if (wanted && options_.codes->find(*wanted) != nullptr) rebuilder_.abandon();
+  if (leader_) {
+    roll_.poll(leader_->running_code(), now);
+  } else {
+    roll_.poll(wanted && consensus_->leading() ? std::optional{std::vector{*wanted}} : std::nullopt, now);
+  }
+  review_reluctance();
+  const std::optional<CodeId> lacking = lacking_code();
+  if (std::exchange(lack_told_, lacking) != lacking && lacking)
+    observer_.warn(spec_, describe_lack(*lacking));
+}
+
+void Replica::set_drained(bool drained) {
+  drained_ = drained;
+  review_reluctance();
+}
+
 void Replica::keep_house(Duration now) {
+  keep_code(now);
   housekeeper_.inspect(now, consensus_->committed());
   mender_.scrub();
   incidents_.scrub();
@@ -301,6 +340,8 @@ protocol::ShardStatus Replica::status(bool brief) const {
   status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
   if (clock_check_.is_waiting())
     status.detail = "its clock is far ahead of its log, and no peer bears that out";
+  status.code = {roll_.own(), lacking_code()};
+  if (status.code.lacking && !halted_) status.detail = describe_lack(*status.code.lacking);
   status.serving = leader_ && leader_->serving();
   status.quota_bytes = housekeeper_.trimmer().quota();
   status.disk_full = log_.disk_full();

@@ -50,7 +50,7 @@ class Replica {
   [[nodiscard]] bool has_joined() const;
   /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.
   void step_down();
-  void set_drained(bool drained) { consensus_->set_reluctant(drained); }
+  void set_drained(bool drained);
   [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
   void retire();
   [[nodiscard]] bool retired() const;
@@ -69,6 +69,10 @@ class Replica {
   /// Returns whether it should be called again at once.
   bool take_over();
   [[nodiscard]] bool can_hand_over() const;
+  [[nodiscard]] std::optional<CodeId> lacking_code() const;
+  /// A copy that lacks code leaves the lead to one that has it.
+  void review_reluctance() { consensus_->set_reluctant(drained_ || lacking_code()); }
+  void keep_code(Duration now);
   bool has_kept_incidents();
   void halt(const std::string& reason);
   void keep_house(Duration now);
@@ -84,6 +88,7 @@ class Replica {
   Counters counters_;
   Bytes frame_;
   std::unique_ptr<replication::Consensus> consensus_;
+  CodeRoll roll_;
   Rebuilder rebuilder_;
   Standby standby_;
   Housekeeper housekeeper_;
@@ -95,6 +100,8 @@ class Replica {
   Term leader_term_ = 0;
   bool serving_ = false;
   bool retiring_ = false;
+  bool drained_ = false;
+  std::optional<CodeId> lack_told_;
   bool has_had_leader_ = false;
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;

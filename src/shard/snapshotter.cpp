@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "order/code.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::shard {
@@ -125,8 +126,7 @@ void Snapshotter::write(std::uint32_t federate) {
       saved_[federate] = {member.floor, logged_};
       return;
     } catch (const order::SaveFailed& failure) {
-      parts_.engine.quarantine(federate, member.floor,
-                               std::string{"its state could not be saved: "} + failure.what());
+      parts_.engine.quarantine(federate, member.floor, std::string{order::save_failure} + failure.what());
     }
   }
   round_.done.stragglers.push_back({federate, last_snapshot});

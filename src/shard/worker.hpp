@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/clock.hpp"
+#include "base/code_store.hpp"
 #include "base/shelf.hpp"
 #include "history/bookmarks.hpp"
 #include "protocol/permit.hpp"
@@ -38,6 +39,9 @@ struct ReplicaOptions {
   IncidentStore* incidents = nullptr;
   /// It outlives the worker. What a checker has yet to read is kept as if it were in the replay window.
   const history::Bookmarks* bookmarks = nullptr;
+  /// It outlives the worker. With none, the log does not say which code ran, and the catalog stands in for
+  /// any.
+  CodeStore* codes = nullptr;
 };
 
 /// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs

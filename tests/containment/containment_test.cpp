@@ -89,6 +89,8 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   if (mischief.where == "load") {
     ASSERT_EQ(up(nodes, {"--for=200ms"}).exit_code(), 0);
   } else if (mischief.where == "replay") {
+    // A step is replayed by the code that made it, so that fails only while there is a certain file.
+    write(MISBEHAVING_MODULE, mischief);
     Program& first = up(nodes, {"--stop-timeout=1ms"});
     await("a step to replay", [&] { return sums_printed() > 2; });
     first.signal(SIGKILL);
@@ -102,6 +104,7 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
         }
       });
     }
+    std::ofstream{folder_ / "cursed"} << '!';
   }
 
   write(MISBEHAVING_MODULE, mischief);
@@ -115,6 +118,7 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   broken.signal(SIGINT);
   EXPECT_EQ(broken.exit_code(), 2) << "suspended, since the culprit has work left";
 
+  fs::remove(folder_ / "cursed");
   write(COUNTING_MODULE, mischief);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);

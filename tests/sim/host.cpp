@@ -27,11 +27,11 @@ void Host::schedule(Time time, Event event) {
 
 class Host::Thread final : public Clock, public shard::Network {
  public:
-  Thread(Host& host, std::uint32_t number)
+  Thread(Host& host, std::uint32_t number, const abi::Catalog& catalog)
       : host_(host),
         self_{host.id_, number},
-        worker(self_, host.catalog_, host.shelf, *this, *host.node_clock_, *this,
-               host.around_.observer(host.id_)) {}
+        worker(self_, catalog, host.shelf, *this, *host.node_clock_, *this, host.around_.observer(host.id_)) {
+  }
 
   Time local() override {
     if (in_turn) {
@@ -121,12 +121,13 @@ struct Host::Copy {
 };
 
 struct Host::Process {
+  Code code;
   std::map<ShardId, Copy> copies;
   std::map<std::uint32_t, Thread> threads;  // They use the logs, so they go first.
 };
 
 Host::Host(NodeId id, const Plan& plan, const abi::Catalog& catalog, Timeline& timeline, Surroundings& around)
-    : id_(id), plan_(plan), catalog_(catalog), timeline_(timeline), around_(around) {
+    : module{1, catalog}, id_(id), plan_(plan), timeline_(timeline), around_(around) {
   for (const ShardSpec& shard : plan.shards) {
     if (std::ranges::count(shard.copies, id, &WorkerAddress::node) > 0) {
       storage::create_log(volumes_[shard.id].disk, timeline_.number());
@@ -139,8 +140,10 @@ Host::~Host() = default;
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
   node_clock_.emplace();
-  process_ = std::make_unique<Process>();
+  kept_code.emplace(module.id, module.catalog);
+  process_ = std::make_unique<Process>(Code{module, kept_code, stands_in_for});
   options_ = options;
+  if (module.id != unknown_code) options_.codes = &process_->code;
   try {
     for (const auto& [shard, volume] : volumes_) open(shard);
   } catch (const Error&) {
@@ -152,7 +155,8 @@ void Host::start(const shard::ReplicaOptions& options) {
 void Host::open(ShardId shard) {
   const ShardSpec& spec = plan_.shards[shard];
   const std::uint32_t worker = std::ranges::find(spec.copies, id_, &WorkerAddress::node)->worker;
-  Thread& thread = process_->threads.try_emplace(worker, *this, worker).first->second;
+  Thread& thread =
+      process_->threads.try_emplace(worker, *this, worker, process_->code.catalog()).first->second;
   Copy& copy = process_->copies[shard];
   Volume& volume = volumes_.at(shard);
   storage::LogOptions log = log_options;
@@ -228,6 +232,7 @@ void Host::resume() {
 }
 
 void Host::wipe() {
+  kept_code.clear();
   for (const auto& [shard, volume] : volumes_) wipe(shard);
 }
 

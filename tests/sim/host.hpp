@@ -5,6 +5,7 @@
 
 #include "model/plan.hpp"
 #include "shard/worker.hpp"
+#include "sim/code.hpp"
 #include "sim/fabric.hpp"
 #include "sim/probe.hpp"
 #include "storage/sim/sim_disk.hpp"
@@ -72,6 +73,10 @@ class Host {
   /// As a node does, it replaces a damaged log with an empty one if other copies can refill it.
   void repair_if_damaged(ShardId shard);
 
+  /// For its next start. With `unknown_code` it runs as 0.1.0 did, and logs nothing about code.
+  Module module;
+  Code::Kept kept_code;
+  std::vector<CodeId> stands_in_for;
   storage::SimShelf shelf;
   LogProbe* probe = nullptr;
   Duration clock_offset{};  // Of its wall clock.
@@ -103,7 +108,6 @@ class Host {
 
   NodeId id_;
   const Plan& plan_;
-  const abi::Catalog& catalog_;
   Timeline& timeline_;
   Surroundings& around_;
   Volumes volumes_;

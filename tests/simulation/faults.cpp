@@ -13,11 +13,18 @@ std::vector<Faults::Kind> Faults::all_kinds() {
       {"kill and restart", [](Faults& f, NodeId node) { f.kill(node), f.start(node); }},
       {"power loss", [](Faults& f, NodeId node) { f.lose_power(node); }},
       {"power loss and restart", [](Faults& f, NodeId node) { f.lose_power(node), f.start(node); }},
-      {"power loss everywhere",
-       [](Faults& f, NodeId /*node*/) {
-         for (NodeId node = 0; node < f.world_.nodes(); ++node) f.lose_power(node);
-         for (NodeId node = 0; node < f.world_.nodes(); ++node) {
-           if (!f.world_.dice.one_in(4)) f.start(node);
+      {"power loss everywhere", [](Faults& f, NodeId /*node*/) { f.lose_power_everywhere(); }},
+      {"other code at the next start", [](Faults& f, NodeId /*node*/) { f.deploy(); }},
+      {"other code after a power loss everywhere",
+       [](Faults& f, NodeId /*node*/) { f.deploy(), f.lose_power_everywhere(); }},
+      {"other code and a rolling restart",
+       [](Faults& f, NodeId last) {
+         f.deploy();
+         const NodeId end = f.world_.dice.one_in(2) ? f.world_.nodes() : last + 1;
+         for (NodeId node = 0; node < end; ++node) {
+           f.leave(node);
+           f.start(node);
+           f.world_.cluster.run_for(f.world_.dice.pick({5ms, 30ms, 100ms}));
          }
        }},
       {"empty disk", [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.wipe(node), f.start(node); }},
@@ -109,6 +116,7 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
     set_clock(node, skews_.emplace_back(world.cluster.timeline.between(-skew, skew)));
     alibis_[node].clock.set(world.now(), alibis_[node].offset = skews_[node]);
     host(node).after_turn = [this, node] { note_time_of(node); };
+    host(node).module = world.module(1);
     host(node).log_options = world.scenario.log_options;
   }
   world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
@@ -176,6 +184,24 @@ void Faults::lose_power(NodeId node) {
   check_halts();
   world_.cluster.lose_power(node);
   std::erase_if(failing_syncs_, [node](auto disk) { return disk.first == node; });
+}
+
+void Faults::lose_power_everywhere() {
+  for (NodeId node = 0; node < world_.nodes(); ++node) lose_power(node);
+  for (NodeId node = 0; node < world_.nodes(); ++node) {
+    if (!world_.dice.one_in(4)) start(node);
+  }
+}
+
+void Faults::deploy() {
+  world_.code_changed = true;
+  const CodeId version = 1 + world_.dice.below(code_versions);
+  const bool everywhere = !world_.dice.one_in(4);
+  for (NodeId node = 0; node < world_.nodes(); ++node) {
+    if (!everywhere && world_.dice.one_in(2)) continue;
+    world_.say("node {} is given the code {}", node, version);
+    host(node).module = world_.module(version);
+  }
 }
 
 void Faults::leave(NodeId node) {

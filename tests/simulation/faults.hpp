@@ -59,6 +59,9 @@ class Faults {
   void set_clock(NodeId node, Duration offset);
   void note_time_of(NodeId node);
   sim::Weather foul_weather();
+  /// Puts another version of the module on some of the nodes, or on all.
+  void deploy();
+  void lose_power_everywhere();
   void mend_network();
   void mend(NodeId node);
 

@@ -24,9 +24,12 @@ void verify(World& world, const std::vector<History>& histories, bool stopped) {
 /// No snapshot is loaded, so this shows that every recovery went on from the right state.
 void replay(World& world, const ShardSpec& shard, const History& history) {
   Devices unused{.timeline = &world.cluster.timeline};
-  const abi::Catalog catalog = attach(world.scenario, unused);
+  sim::Code::Kept all;
+  for (CodeId version = 1; version <= code_versions; ++version)
+    all[version] = attach(world.scenario, unused, version);
+  sim::Code code{{1, all[1]}, all};
   storage::SimShelf shelf;
-  shard::Replayer replayer{shard, catalog, shelf, std::vector(shard.federates.size(), true), 1};
+  shard::Replayer replayer{shard, code.catalog(), shelf, std::vector(shard.federates.size(), true), 1, &code};
   try {
     for (const Written& written : history.entries) replayer.feed(written.entry);
   } catch (const Error& error) {
@@ -47,6 +50,19 @@ void scan_deliveries(const ShardSpec& shard, const Written& written, Use use) {
     use(sink, Devices::Delivery{sink.id, input.port, input.slot, effect.tag, effect.tardy,
                                 fingerprint(effect.payload)});
   });
+}
+
+void check_contents(World& world) {
+  const auto id_of = [](const Devices::Delivery& given) {
+    return std::tie(given.sink, given.port, given.slot, given.tag);
+  };
+  const Devices::Delivery* before = nullptr;
+  for (const auto& [delivery, time] : world.devices.deliveries) {
+    if (before != nullptr && id_of(*before) == id_of(delivery) && before->content != delivery.content)
+      world.outcome.fail("P5 contents", "f{} got two different messages for {}", delivery.sink,
+                         to_text(delivery.tag));
+    before = &delivery;
+  }
 }
 
 void check_sinks(World& world, const std::vector<History>& histories, bool stopped) {
@@ -96,6 +112,9 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
         if (!world.devices.have_thrown.contains(federate.id) || !note.reason.ends_with("an injected failure"))
           world.outcome.fail("quarantine", "{} at {}: {}", federate.name, to_text(note.tag), note.reason);
       },
+      [&](const history::NewCode& note) {
+        world.count("code: federates that moved to other code", note.afresh ? 0 : 1);
+      },
       [&](const history::Timeout&) { ++timeouts; },
       [&](const history::Tardy&) { ++tardies; },
       [&](const history::Overtaken& note) {
@@ -128,6 +147,7 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
 
 void check_histories(World& world, const std::vector<History>& histories, bool stopped) {
   verify(world, histories, stopped);
+  check_contents(world);
   check_sinks(world, histories, stopped);
   for (const ShardSpec& shard : world.shards()) {
     replay(world, shard, histories[shard.id]);

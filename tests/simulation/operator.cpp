@@ -19,6 +19,25 @@ std::optional<protocol::ShardStatus> ask_leader(World& world, ShardId shard,
   return status && status->serving ? status : std::nullopt;
 }
 
+/// As the status of a copy that lacks some advises, but only while its shard has no leader.
+void bring_code(World& world, const ShardSpec& shard) {
+  for (const WorkerAddress copy : shard.copies) {
+    const auto status = status_of(world, shard.id, copy.node);
+    if (!status || !status->code.lacking) continue;
+    const CodeId code = *status->code.lacking;
+    const auto has_it = [&](WorkerAddress other) {
+      const auto its = status_of(world, shard.id, other.node);
+      return its && !its->code.own.empty() && !its->code.lacking;
+    };
+    // One that has it must get the lead without help.
+    if (std::ranges::any_of(shard.copies, has_it)) return;
+    world.say("node {} is brought the code {}", copy.node, code);
+    world.count("code: brought to a shard that had none of it");
+    world.cluster.host(copy.node).kept_code.emplace(code, world.module(code).catalog);
+    return;
+  }
+}
+
 }  // namespace
 
 std::optional<protocol::ShardStatus> status_of(World& world, ShardId shard, NodeId node) {
@@ -29,6 +48,7 @@ bool tend(World& world) {
   bool healthy = true;
   for (const ShardSpec& shard : world.shards()) {
     const auto status = ask_leader(world, shard.id, protocol::GetStatus{});
+    if (!status && world.code_changed) bring_code(world, shard);
     healthy &= status && status->current_copies == shard.copies.size() && !status->stop;
     if (!status || status->quarantined.empty()) continue;
     healthy = false;
@@ -75,6 +95,8 @@ std::string survey(World& world) {
       text +=
           fmt::format("{} in term {}, entries {}..{}, {} committed, {} bytes. {}", status->role, status->term,
                       log.first(), log.last(), status->committed, status->stored_bytes, status->detail);
+      if (!status->damage.empty()) text += " Damage: " + status->damage + ".";
+      if (status->clock.far_off) text += " Its clock is far off.";
       if (!status->serving) continue;
       text += fmt::format(" Serving at {}, {} copies current, stop {}{}.", to_text(status->furthest),
                           status->current_copies, to_text(status->stop.value_or(Tag::never())),

@@ -27,6 +27,7 @@ struct World {
   [[nodiscard]] NodeId nodes() const { return static_cast<NodeId>(cluster.plan().cluster.nodes.size()); }
   [[nodiscard]] Time now() const { return cluster.now(); }
   Time local_time(NodeId node) { return now() + cluster.host(node).time_offset(); }
+  sim::Module module(CodeId version) { return {version, attach(scenario, devices, version)}; }
   void count(const std::string& what, std::uint64_t more = 1) { outcome.counts[what] += more; }
 
   template <class... Arguments>
@@ -43,6 +44,7 @@ struct World {
   Devices devices;
   sim::Cluster cluster;
   Outcome outcome;
+  bool code_changed = false;
   bool troubled = true;  // Until the faults end, clients misbehave too.
 };
 

@@ -84,7 +84,7 @@ struct Adder : tw::Federate {
     react.on(count).writes(sum).run([](State& state, const Params& mischief, tw::Event<std::uint64_t> number,
                                        tw::Writer<std::uint64_t> out) {
       out.set(state.sum += *number);
-      mischief.at(*number == 60 ? "reaction" : *number == 2 ? "replay" : "");
+      mischief.at(*number == 60 ? "reaction" : *number == 2 && ::access("cursed", F_OK) == 0 ? "replay" : "");
     });
     react.on_tardy(gossip).run([](const Params& mischief) { mischief.at("tardy"); });
   }

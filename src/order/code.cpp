@@ -1,0 +1,123 @@
+#include "order/code.hpp"
+
+#include "order/snapshot.hpp"
+
+namespace tw::order {
+namespace {
+
+/// Makes `instance` unless there is one. Returns why it failed, if it did.
+std::optional<std::string> start(State& state, std::uint32_t federate, const abi::Type& type,
+                                 const std::optional<SavedState>& saved,
+                                 std::unique_ptr<abi::Instance>& instance) {
+  const FederateId id = state.members[federate].id;
+  if (!instance) {
+    const auto failure = attempt(id, instance, [&] { instance = instantiate(state.spec, federate, type); });
+    if (failure) return "it failed to start: " + failure->reason;
+  }
+  if (!saved) return std::nullopt;
+  const auto failure = attempt(id, instance, [&] { instance->load(saved->bytes, saved->version); });
+  if (failure) return std::string{load_failure} + failure->reason;
+  return std::nullopt;
+}
+
+/// Throws SaveFailed.
+std::optional<SavedState> state_of(State& state, std::uint32_t federate) {
+  const Member& member = state.members[federate];
+  if (!member.instance) {
+    const auto parked = state.parked.find(federate);
+    return parked == state.parked.end() ? std::nullopt : parked->second.state;
+  }
+  SavedState saved{.version = member.type->code->info().state_version};
+  if (const auto failure = state.attempt(federate, [&] { member.instance->save(saved.bytes); }))
+    throw SaveFailed(failure->reason);
+  return saved;
+}
+
+bool runs_code(const Member& member) {
+  return member.type->kind == abi::Kind::federate && member.health != Health::broken;
+}
+
+}  // namespace
+
+void write_off_if_stuck(State& state, const history::Quarantine& quarantine) {
+  const auto says = [&](std::string_view failure) {
+    return quarantine.reason.find(failure) != std::string::npos;
+  };
+  if (state.codes != nullptr && (says(save_failure) || says(load_failure)))
+    state.written_off.insert(quarantine.federate);
+}
+
+void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved) {
+  Member& member = state.members[federate];
+  state.made_by[federate] = code;
+  state.parked.erase(federate);
+  if (!runs_code(member)) return;
+  if (state.codes == nullptr || code == unknown_code || state.written_off.contains(federate) ||
+      code == own_code(state, federate)) {
+    if (auto failure = start(state, federate, *member.type->code, saved, member.instance))
+      state.mark_broken(federate, member.floor, std::move(*failure));
+    return;
+  }
+  std::optional<std::string> failure;
+  if (const abi::Catalog* catalog = state.codes->find(code)) {
+    const abi::Type* type = catalog->find(member.type->info->name);
+    failure = type != nullptr && same_interface(type->info(), *member.type->info)
+                  ? start(state, federate, *type, saved, member.instance)
+                  : "it has no such type";
+    if (!failure) return;
+    destroy(member.id, member.instance);
+  }
+  state.parked[federate] = {std::move(saved), std::move(failure)};
+}
+
+void follow(State& state, const history::NewCode& note) {
+  Member& member = state.members[note.federate];
+  std::optional<SavedState> saved;
+  try {
+    if (!note.afresh && runs_code(member)) saved = state_of(state, note.federate);
+  } catch (const SaveFailed& failure) {
+    state.mark_broken(note.federate, member.floor, std::string{save_failure} + failure.what());
+  }
+  if (runs_code(member)) destroy(member.id, member.instance);
+  take_up(state, note.federate, note.code, std::move(saved));
+}
+
+void require_instance(State& state, std::uint32_t federate) {
+  const CodeId code = state.made_by[federate];
+  const auto parked = state.parked.extract(federate);
+  if (!parked) return take_up(state, federate, code, {});
+  const std::optional<std::string>& failure = parked.mapped().failure;
+  if (!failure) state.lacking[federate] = code;
+  state.mark_broken(federate, state.members[federate].floor,
+                    fmt::format("it has steps to make again with the code {}, but {}", code_name(code),
+                                failure.value_or("this node lacks that")));
+}
+
+CodeId own_code(const State& state, std::uint32_t federate) {
+  return state.codes->own(state.members[federate].type->info->name);
+}
+
+bool is_stood_in_for(const State& state, std::uint32_t federate) {
+  const CodeId code = state.made_by[federate];
+  return code == unknown_code || (state.written_off.contains(federate) && code != own_code(state, federate) &&
+                                  std::ranges::count(state.codes->stood_in_for(), code) == 0);
+}
+
+Handover hand_to_own_code(State& state, std::uint32_t federate) {
+  Member& member = state.members[federate];
+  Handover handover{{federate, own_code(state, federate)}};
+  if (!member.instance || !is_stood_in_for(state, federate)) {
+    const std::optional<SavedState> saved = state_of(state, federate);
+    std::unique_ptr<abi::Instance> instance;
+    handover.note.afresh = !saved;
+    handover.refusal = start(state, federate, *member.type->code, saved, instance);
+    if (!handover.refusal) instance.swap(member.instance);
+    destroy(member.id, instance);
+    if (handover.refusal) return handover;
+  }
+  state.made_by[federate] = handover.note.code;
+  state.parked.erase(federate);
+  return handover;
+}
+
+}  // namespace tw::order

@@ -1,0 +1,40 @@
+#pragma once
+
+// Which code a federate runs. The log names it in each snapshot and at each change, and no other code makes a
+// step that the log has, or that may have left the shard.
+
+#include "order/state.hpp"
+
+namespace tw::order {
+
+// How the reason for a quarantine says so.
+inline constexpr std::string_view save_failure = "its state could not be saved: ";
+inline constexpr std::string_view load_failure = "it could not load its state: ";
+
+/// Before a replay, for each federate that is in quarantine.
+void write_off_if_stuck(State& state, const history::Quarantine& quarantine);
+
+/// Has `code` load the federate's state, or start it. If that cannot be, the federate is parked or broken.
+void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved);
+
+/// As the leader did that wrote the note.
+void follow(State& state, const history::NewCode& note);
+
+/// For a federate without an instance that has a step to make. It gets one, or is broken.
+void require_instance(State& state, std::uint32_t federate);
+
+/// The code of this process for that federate.
+CodeId own_code(const State& state, std::uint32_t federate);
+
+/// Whether the own code has taken the place of the one that the log names, or that it fails to name.
+bool is_stood_in_for(const State& state, std::uint32_t federate);
+
+struct Handover {
+  history::NewCode note;
+  std::optional<std::string> refusal;  // By the own code. Nothing has changed then.
+};
+
+/// Gives the federate to the own code. Throws SaveFailed.
+Handover hand_to_own_code(State& state, std::uint32_t federate);
+
+}  // namespace tw::order

@@ -1,0 +1,299 @@
+// New code on real nodes: after a crash of them all, and in rolling restarts.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view chain = R"(
+federate.counter.type = "Counter"
+federate.adder.type = "Adder"
+federate.printer = { type = "Printer", deadline = "20s" }
+connect = [{ from = "counter", to = "adder", apart = true }, { from = "adder", to = "printer", apart = true }]
+)";
+
+// The weight comes from a package beside it, which is not imported before the first step.
+constexpr std::string_view python_chain = R"(
+from dataclasses import dataclass
+from pathlib import Path
+import tagwarden as tw
+
+UNIT = int((Path(__file__).parent / "unit.txt").read_text())
+
+class Counter(tw.Federate):
+    @dataclass
+    class State:
+        ticks: int = 0
+    tick = tw.Timer(period=10_000_000)
+    count = tw.Output(int)
+
+    @tw.on(tick, writes=[count])
+    def step(self):
+        self.state.ticks += 1
+        self.count.set(self.state.ticks)
+
+class Adder(tw.Federate):
+    @dataclass
+    class State:
+        sum: int = 0
+    count = tw.Input(int)
+    sum = tw.Output(int)
+
+    @tw.on(count, writes=[sum])
+    def add(self, number):
+        import tariff.rates
+        self.state.sum += UNIT * tariff.rates.WEIGHT * number
+        self.sum.set(self.state.sum)
+
+class Printer(tw.Sink):
+    sum = tw.Input(int)
+
+    @tw.on(sum)
+    def show(self, got):
+        print(f"sum {got.tag.time} {got.value}\n", end="")
+)";
+
+class NewCode : public BooksTest {
+ protected:
+  NewCode() { module_ = "chain.so"; }
+  ~NewCode() override { ::unsetenv("DIFFERS_FROM"); }
+
+  void put(int version) const {
+    fs::copy_file(fmt::format(VERSIONS "/versions_{}.so", version), folder_ / module_,
+                  fs::copy_options::overwrite_existing);
+  }
+
+  /// What each tag's sum was, whenever any process printed it.
+  [[nodiscard]] std::map<std::int64_t, std::set<std::uint64_t>> sums() const {
+    std::map<std::int64_t, std::set<std::uint64_t>> all;
+    for (const Program& program : programs_) {
+      std::istringstream lines{program.out()};
+      for (std::string line, word; std::getline(lines, line) && !lines.eof();) {
+        std::int64_t tag = 0;
+        std::uint64_t sum = 0;
+        if (std::istringstream{line} >> word >> tag >> sum && word == "sum") all[tag].insert(sum);
+      }
+    }
+    return all;
+  }
+
+  void await_sums(std::size_t more) const {
+    await("more sums", [this, enough = sums().size() + more] { return sums().size() >= enough; });
+  }
+
+  /// The versions that made the sums, one after the other. No tag may have had two.
+  [[nodiscard]] std::vector<std::uint64_t> versions() const {
+    std::vector<std::uint64_t> all;
+    std::uint64_t count = 0;
+    std::uint64_t before = 0;
+    for (const auto& [tag, printed] : sums()) {
+      const std::uint64_t added = *printed.begin() - std::exchange(before, *printed.begin());
+      if (printed.size() > 1 || added % ++count != 0) {
+        ADD_FAILURE() << "the sum at " << tag << " ns is " << testing::PrintToString(printed);
+        return {};
+      }
+      if (all.empty() || all.back() != added / count) all.push_back(added / count);
+    }
+    return all;
+  }
+
+  /// Stops the nodes, and expects a history that is right and that the kept code makes again.
+  void finish() {
+    EXPECT_EQ(command({"stop"}).exit_code(), 0);
+    for (Program* node : nodes_) node->exit_code();
+    for (const char* check : {"verify", "replay"}) {
+      Program& checking = start({check, "tagwarden-data"});
+      EXPECT_EQ(checking.exit_code(), 0) << checking.out();
+    }
+  }
+
+  [[nodiscard]] std::string quarantines() {
+    Program& history = start({"history", "tagwarden-data", "--kind=quarantine"});
+    history.exit_code();
+    return history.out();
+  }
+
+  Program& restart(int exit_code, Arguments options = {"--trial=200ms"}) {
+    options.insert(options.begin(), "restart");
+    Program& restarting = command(options);
+    EXPECT_EQ(restarting.exit_code(), exit_code) << restarting.out();
+    return restarting;
+  }
+
+  void kill_all() {
+    for (const Program* node : nodes_) node->signal(SIGKILL);
+    for (Program* node : nodes_) node->exit_code();
+  }
+
+  /// Kills the nodes once sums have left that are on no disk. Returns the number of such a one.
+  std::size_t crash_under_a_lease() {
+    std::size_t before = 0;
+    await("sums that outrun the disks", [&] {
+      await_sums(30);
+      write("stall", "");
+      before = sums().size();
+      std::this_thread::sleep_for(300ms);
+      return sums().size() > before + 10 || !fs::remove(folder_ / "stall");
+    });
+    kill_all();
+    fs::remove(folder_ / "stall");
+    return before + 10;
+  }
+
+  void launch_on_disks_that_can_stall() {
+    create(3, chain);
+    const char* const given = std::getenv("ASAN_OPTIONS");
+    ::setenv("ASAN_OPTIONS",
+             fmt::format("{}:verify_asan_link_order=0", given != nullptr ? given : "").c_str(), 1);
+    ::setenv("LD_PRELOAD", SLOW_SYNCS, 1);
+    for (NodeId node = 0; node < 3; ++node) run_node(node);
+    ::unsetenv("LD_PRELOAD");
+  }
+
+  void launch_chain() {
+    put(1);
+    launch(3, chain);
+    await_sums(30);
+  }
+};
+
+TEST_F(NewCode, NoSinkGetsOneIdWithTwoContentsAfterACrashOfAllNodes) {
+  put(1);
+  launch_on_disks_that_can_stall();
+  // It repeats the logged steps exactly, so no replay can tell it from the first.
+  ::setenv("DIFFERS_FROM", std::to_string(crash_under_a_lease()).c_str(), 1);
+  put(2);
+  run_all();
+  await_sums(150);
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
+  EXPECT_THAT(quarantines(), IsEmpty());
+}
+
+TEST_F(NewCode, APythonFederateReplaysWithThePackagesThatItImportedThen) {
+  module_ = "chain.py";
+  write(module_, python_chain);
+  write("unit.txt", "1");
+  fs::create_directory(folder_ / "tariff");
+  write("tariff/rates.py", "WEIGHT = 1");
+  launch(3, chain);
+  await_sums(30);
+  kill_all();
+  write("tariff/rates.py", "WEIGHT = 2");
+  run_all();
+  await("the new code", [&] { return versions() != std::vector<std::uint64_t>{1}; });
+  write("tariff/rates.py", "WEIGHT = 3");
+  restart(0);
+  await_sums(30);
+  EXPECT_THAT(versions(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(quarantines(), IsEmpty());
+}
+
+TEST_F(NewCode, ARollingRestartDeploysItAndAnotherRollsItBack) {
+  launch_chain();
+  for (const int version : {2, 1}) {
+    put(version);
+    restart(0);
+    await_sums(30);
+  }
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2, 1));
+  EXPECT_THAT(quarantines(), IsEmpty());
+}
+
+TEST_F(NewCode, ANodeWithItTakesOverAfterACrashInTheMiddleOfARollingRestart) {
+  launch_chain();
+  put(2);
+  restart(0, {"--trial=0s", "--node=node0", "--node=node1"});
+  EXPECT_THAT(versions(), ElementsAre(1));
+  kill_node(2);
+  await_sums(30);
+  run_node(2);
+  await("the new code", [&] { return versions() != std::vector<std::uint64_t>{1}; });
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
+  EXPECT_THAT(quarantines(), IsEmpty());
+}
+
+TEST_F(NewCode, ARestartThatBringsAQuarantineFailsAndTheFixLosesNothing) {
+  launch_chain();
+  put(3);
+  EXPECT_THAT(restart(2, {"--trial=2s"}).out(), HasSubstr("QUARANTINED: adder"));
+  put(2);
+  restart(0);
+  EXPECT_EQ(command({"release", "adder"}).exit_code(), 0);
+  await_sums(30);
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
+}
+
+TEST_F(NewCode, CodeThatCannotLoadAStateIsRefusedWithoutHarm) {
+  launch_chain();
+  put(4);
+  EXPECT_THAT(restart(2).out(), HasSubstr("adder keeps the code"));
+  EXPECT_EQ(command({"status"}).exit_code(), 2);
+  await_sums(30);
+  put(1);
+  restart(0);
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1));
+  EXPECT_THAT(quarantines(), IsEmpty());
+}
+
+TEST_F(NewCode, NodesThatHaveLostTheEarlierCodeSaySoAndGoOnOnceItIsCopiedIn) {
+  put(1);
+  launch_on_disks_that_can_stall();
+  crash_under_a_lease();
+  const fs::path data = folder_ / "tagwarden-data";
+  fs::rename(data / "node0/code", folder_ / "backup");
+  const fs::path name = fs::directory_iterator { folder_ / "backup" } -> path().filename();
+  fs::remove_all(data / "node1/code");
+  fs::copy_file(VERSIONS "/versions_2.so", data / "node2/code" / name / "module.so",
+                fs::copy_options::overwrite_existing);
+  put(2);
+  for (NodeId node = 0; node < 3; ++node) run_node(node);
+  await("the status", [&] {
+    Program& status = command({"status"});
+    return status.exit_code() == 2 &&
+           status.out().find("node2 LACKS THE CODE " + name.string()) != std::string::npos;
+  });
+  EXPECT_THAT(versions(), ElementsAre(1));
+
+  fs::copy(folder_ / "backup", data / "node1/code", fs::copy_options::recursive);
+  await_health();
+  await_sums(150);
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
+}
+
+TEST_F(NewCode, AFolderKeepsOnlyTheVersionsThatWereUsedLast) {
+  put(1);
+  copies_ = 1;
+  create(1, chain);
+  const auto run_another_version = [&] {
+    std::ofstream{folder_ / module_, std::ios::app} << ' ';
+    run_node(0);
+    await_sums(3);
+  };
+  // These follow each other faster than snapshots do, so the last start may need them all.
+  for (int version = 0; version < 11; ++version) {
+    if (version > 0) kill_all();
+    run_another_version();
+  }
+  EXPECT_EQ(command({"stop"}).exit_code(), 0);
+  nodes_[0]->exit_code();
+
+  const fs::path kept = folder_ / "tagwarden-data/node0/code";
+  std::chrono::days age{};
+  for (const fs::directory_entry& each : fs::directory_iterator{kept})
+    fs::last_write_time(each, each.last_write_time() - age++);
+  run_another_version();
+  EXPECT_EQ(std::distance(fs::directory_iterator{kept}, {}), 9);
+  EXPECT_THAT(versions(), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace tw::test

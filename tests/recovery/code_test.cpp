@@ -1,0 +1,268 @@
+// Nodes that start with other code than made their shards' last steps.
+
+#include <gmock/gmock.h>
+
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+using testing::HasSubstr;
+
+/// It counts each number `Version` times, so any step shows which version made it.
+template <std::uint64_t Version, class Sum = std::uint64_t>
+struct VersionedAdder : Federate {
+  static constexpr auto type_name = "Adder";
+  struct State {
+    Sum sum = 0;
+  };
+  Input<std::uint64_t> count{this, "count"};
+  Output<std::uint64_t> sum{this, "sum"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).writes(sum).run([](State& state, Event<std::uint64_t> value, Writer<std::uint64_t> out) {
+      if (Version == 1 && *value == outside.adder_throws_at) throw std::runtime_error("unlucky number");
+      out.set(state.sum += Version * *value);
+    });
+  }
+};
+
+template <std::uint64_t Version, class Sum = std::uint64_t>
+sim::Module version() {
+  return {Version, catalog_of<Counter, VersionedAdder<Version, Sum>, Recorder>()};
+}
+
+class Deployment : public Relay {
+ public:
+  explicit Deployment(std::uint32_t copies = 3) : Relay(relay_file(), version<1>().catalog, copies) {}
+
+  void put_everywhere(const sim::Module& module) {
+    for (NodeId node = 0; node < 3; ++node) host(node).module = module;
+  }
+
+  void restart(NodeId node) {
+    host(node).post_to_all([](shard::Worker& worker) { worker.retire(); });
+    for (const Time limit = now() + 2s; !host(node).retired() && now() < limit;) run_for(1ms);
+    kill(node);
+    start(node);
+    run_for(1003ms);
+  }
+
+  void restart_all_with(const sim::Module& module) {
+    put_everywhere(module);
+    for (NodeId node = 0; node < 3; ++node) restart(node);
+  }
+
+  /// The sums up to 700 ms have left, and the last of them are on no disk.
+  void lose_what_was_let_out() {
+    run_until(505ms);
+    for (NodeId node = 0; node < 3; ++node) host(node).fastest_sync = host(node).slowest_sync = 400ms;
+    run_until(705ms);
+    for (NodeId node = 0; node < 3; ++node) {
+      lose_power(node);
+      host(node).fastest_sync = host(node).slowest_sync = 300us;
+    }
+    ASSERT_EQ(outside.sums.rbegin()->first, Tag{700ms});
+  }
+
+  protocol::ShardStatus copy_status(NodeId node) {
+    return std::get<protocol::ShardStatus>(
+        ask(find("adder").shard, node, protocol::GetStatus{}, 10ms).value());
+  }
+
+  /// Stops, and expects every tick's sum exactly once, made by these versions one after the other.
+  void expect_versions(const std::vector<std::uint64_t>& expected) {
+    const Time end = (now() / 10ms + 20) * 10ms;
+    ASSERT_TRUE(stop_at({end}));
+    ASSERT_EQ(outside.sums.size(), end / 10ms + 1);
+    std::vector<std::uint64_t> versions;
+    std::uint64_t count = 0;
+    std::uint64_t before = 0;
+    for (const auto& [tag, sum] : outside.sums) {
+      const std::uint64_t added = sum - std::exchange(before, sum);
+      ASSERT_EQ(added % ++count, 0U);
+      if (versions.empty() || versions.back() != added / count) versions.push_back(added / count);
+    }
+    EXPECT_EQ(versions, expected);
+    EXPECT_EQ(outside.contradictions, 0U);
+    for (const sim::Happenings::Entry& halt : happenings.halts) ADD_FAILURE() << halt.text;
+    for (const audit::Violation& violation : verify(true).violations.first) ADD_FAILURE() << violation.text;
+  }
+
+  std::size_t quarantines() { return records<history::Quarantine>(find("adder").shard).size(); }
+  void release() { ask(find("adder").shard, protocol::Release{find("adder").federate}); }
+};
+
+TEST(Code, WhatLeftBeforeAPowerCutIsMadeAgainByTheCodeThatMadeIt) {
+  Deployment relay;
+  relay.lose_what_was_let_out();
+  relay.put_everywhere(version<2>());
+  relay.start_all();
+  relay.run_for(2s);
+  relay.expect_versions({1, 2});
+  EXPECT_EQ(relay.quarantines(), 0U);
+}
+
+TEST(Code, ThatHoldsThroughMoreCutsAndVersionsWhileTheSenderIsAway) {
+  Deployment relay;
+  relay.lose_what_was_let_out();
+  relay.out_of_reach = relay.find("adder").shard;
+  for (const sim::Module& module : {version<2>(), version<3>()}) {
+    relay.put_everywhere(module);
+    relay.start_all();
+    relay.run_for(3s);
+    for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);
+  }
+  relay.out_of_reach.reset();
+  relay.start_all();
+  relay.run_for(2s);
+  relay.expect_versions({1, 3});
+}
+
+TEST(Code, ARollingRestartMovesOnOnceAndSoDoesItsRollback) {
+  for (const std::uint32_t copies : {1U, 2U, 3U}) {
+    Deployment relay{copies};
+    relay.run_until(555ms);
+    relay.restart_all_with(version<2>());
+    relay.restart_all_with(version<1>());
+    relay.expect_versions({1, 2, 1});
+    EXPECT_EQ(relay.quarantines(), 0U);
+  }
+}
+
+TEST(Code, AnyNodeMayCrashAtAnyStageOfARollingRestart) {
+  for (NodeId restarted = 1; restarted <= 3; ++restarted) {
+    for (NodeId crashed = 0; crashed < 3; ++crashed) {
+      SCOPED_TRACE(fmt::format("{} restarted, node {} crashed", restarted, crashed));
+      Deployment relay;
+      relay.run_until(555ms);
+      for (NodeId node = 0; node < restarted; ++node) {
+        relay.host(node).module = version<2>();
+        relay.restart(node);
+      }
+      relay.kill(crashed);
+      relay.run_for(300ms);
+      EXPECT_GT(outside.sums.rbegin()->first.time, relay.now() - 20ms);
+      relay.start(crashed);
+      relay.run_for(1s);
+      relay.expect_versions(restarted == 3 ? std::vector<std::uint64_t>{1, 2}
+                                           : std::vector<std::uint64_t>{1});
+      EXPECT_EQ(relay.quarantines(), 0U);
+    }
+  }
+}
+
+TEST(Code, AFixMayChangeWhatEarlierStepsWouldHaveSent) {
+  Deployment relay;
+  outside.adder_throws_at = 60;
+  relay.run_until(2s);
+  relay.restart_all_with(version<2>());
+  relay.release();
+  relay.run_for(1s);
+  relay.expect_versions({1, 2});
+  EXPECT_EQ(relay.quarantines(), 1U);
+}
+
+TEST(Code, CodeThatCannotLoadAStateIsRefusedAndTheEarlierGoesOn) {
+  Deployment relay;
+  relay.run_until(555ms);
+  relay.restart_all_with(version<2, std::uint32_t>());
+  EXPECT_THAT(relay.status_of("adder").code.refusal,
+              testing::AllOf(HasSubstr("adder keeps the code"), HasSubstr("could not load")));
+  relay.expect_versions({1});
+  EXPECT_EQ(relay.quarantines(), 0U);
+}
+
+TEST(Code, ACopyThatLacksTheCodeSaysSoAndLeavesTheLeadToAnother) {
+  Deployment relay;
+  const NodeId home = relay.home_of("adder");
+  relay.run_until(555ms);
+  relay.kill(home);
+  relay.host(home).wipe();
+  relay.host(home).module = version<2>();
+  relay.start(home);
+  relay.run_for(3s);
+  EXPECT_EQ(relay.copy_status(home).code.lacking, 1U);
+  const NodeId leader = relay.leader_of(relay.find("adder").shard).value();
+  EXPECT_NE(leader, home);
+
+  relay.kill(leader);
+  relay.run_for(500ms);
+  EXPECT_EQ(relay.leader_of(relay.find("adder").shard), 3 - home - leader);
+  relay.start(leader);
+  relay.run_for(1s);
+  relay.restart_all_with(version<2>());
+  relay.run_for(2s);
+  EXPECT_EQ(relay.leader_of(relay.find("adder").shard), home);
+  relay.expect_versions({1, 2});
+}
+
+TEST(Code, AShardWaitsForCodeThatNoCopyHasUntilOneIsBroughtIt) {
+  for (NodeId brought = 0; brought < 3; ++brought) {
+    Deployment relay;
+    relay.lose_what_was_let_out();
+    relay.put_everywhere(version<2>());
+    for (NodeId node = 0; node < 3; ++node) relay.host(node).kept_code.clear();
+    relay.start_all();
+    relay.run_for(3s);
+    EXPECT_EQ(outside.sums.size(), 71U);
+    for (NodeId node = 0; node < 3; ++node)
+      EXPECT_THAT(relay.copy_status(node).detail, HasSubstr("cannot lead without the code 0000000000000001"));
+    relay.host(brought).kept_code[1] = version<1>().catalog;
+    relay.run_for(5s);
+    relay.expect_versions({1, 2});
+  }
+}
+
+TEST(Code, AfterACleanStopTheEarlierCodeIsNotNeeded) {
+  Deployment relay;
+  ASSERT_TRUE(relay.stop_at({500ms}));
+  for (NodeId node = 0; node < 3; ++node) {
+    relay.kill(node);
+    relay.host(node).kept_code.clear();
+  }
+  relay.put_everywhere(version<2>());
+  relay.start_all();
+  relay.run_for(2s);
+  const auto first = outside.sums.upper_bound({500ms});
+  ASSERT_NE(first, outside.sums.end());
+  EXPECT_EQ(first->second, 51U * 52 / 2 + 2 * 52);
+}
+
+TEST(Code, CodeThatFailsAtAStepThatMayHaveLeftGivesWayOnlyWhenAnOperatorSaysSo) {
+  Deployment relay;
+  relay.lose_what_was_let_out();
+  outside.adder_throws_at = 80;
+  relay.put_everywhere(version<2>());
+  relay.start_all();
+  relay.run_for(2s);
+  relay.release();
+  relay.run_for(500ms);
+  EXPECT_EQ(outside.sums.size(), 79U);
+
+  // It makes the logged steps again too, so it must not differ in them.
+  for (NodeId node = 0; node < 3; ++node) relay.host(node).stands_in_for = {1};
+  relay.restart_all_with({3, catalog_of<Counter, Adder, Recorder>()});
+  outside.adder_throws_at = 0;
+  relay.release();
+  relay.run_for(1s);
+  relay.expect_versions({1});
+  EXPECT_THAT(relay.status_of("adder").code.running, testing::ElementsAre(3U));
+}
+
+TEST(Code, ALogThatNamesNoCodeRunsOnAndThenNamesIt) {
+  Deployment relay;
+  relay.put_everywhere({unknown_code, version<1>().catalog});
+  for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+  relay.start_all();
+  relay.lose_what_was_let_out();
+  relay.put_everywhere(version<1>());
+  relay.start_all();
+  relay.run_for(300ms);
+  EXPECT_EQ(relay.records<history::NewCode>(relay.find("adder").shard).at(0).afresh, false);
+  relay.restart_all_with(version<2>());
+  relay.expect_versions({1, 2});
+}
+
+}  // namespace
+}  // namespace tw::recovery
