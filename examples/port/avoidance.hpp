@@ -16,7 +16,15 @@ inline constexpr tw::Duration scan_life = 80ms;
 inline constexpr tw::Duration echo_life = 40ms;
 inline constexpr tw::Duration track_life = 30ms;
 
+/// The gap that a scan shows.
+inline std::int32_t nearest_in(const Scan& scan) {
+  std::int16_t nearest = std::numeric_limits<std::int16_t>::max();
+  for (const std::int16_t range : scan.ranges) nearest = std::min(nearest, range);
+  return nearest;
+}
+
 /// Joins the latest readings into a track. Without lidar it goes on by radar, and the other way round.
+template <class Sweep>
 struct Joiner : tw::Federate {
   struct State {
     Track track{.fixed_at = long_ago, .scanned_at = long_ago, .echoed_at = long_ago};
@@ -24,7 +32,7 @@ struct Joiner : tw::Federate {
     std::int32_t radar_gap = 0;
   };
 
-  tw::Input<Scan> lidar{this, "lidar"};
+  tw::Input<Sweep> lidar{this, "lidar"};
   tw::Input<Echoes> radar{this, "radar"};
   tw::Input<Fix> pose{this, "pose"};
   tw::Output<Track> track{this, "track"};
@@ -36,7 +44,7 @@ struct Joiner : tw::Federate {
   }
 
   void take_readings(tw::Reactions<State>& react) const {
-    react.on(lidar).run([](State& state, const tw::Event<Scan>& scan) {
+    react.on(lidar).run([](State& state, const tw::Event<Sweep>& scan) {
       state.lidar_gap = nearest_in(*scan);
       state.track.scanned_at = scan->taken;
     });
@@ -55,12 +63,6 @@ struct Joiner : tw::Federate {
     });
   }
 
-  static std::int32_t nearest_in(const Scan& scan) {
-    std::int16_t nearest = std::numeric_limits<std::int16_t>::max();
-    for (const std::int16_t range : scan.ranges) nearest = std::min(nearest, range);
-    return nearest;
-  }
-
   static const Track& join(State& state, tw::Time now) {
     Track& fused = state.track;
     const std::int32_t by_lidar = advance(state.lidar_gap, fused.closing, now - fused.scanned_at);
@@ -77,15 +79,21 @@ struct Joiner : tw::Federate {
 };
 
 /// Gives a track at every tick.
-struct Fusion : Joiner {
+template <class Sweep>
+struct TimedFusion : Joiner<Sweep> {
+  using State = typename Joiner<Sweep>::State;
+
   tw::Timer fuse{this, "fuse", {.period = tick}};
 
   void declare(tw::Reactions<State>& react) const {
-    take_readings(react);
-    react.on(fuse).writes(track).run(
-        [](State& state, tw::Tag now, tw::Writer<Track> out) { out.set(join(state, now.time)); });
+    this->take_readings(react);
+    react.on(fuse).writes(this->track).run([](State& state, tw::Tag now, tw::Writer<Track> out) {
+      out.set(TimedFusion::join(state, now.time));
+    });
   }
 };
+
+struct Fusion : TimedFusion<Scan> {};
 
 /// Decides at every tick whether the machine brakes.
 struct Guard : tw::Federate {

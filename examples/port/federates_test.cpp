@@ -108,15 +108,16 @@ TEST(Field, AReadingStraysByUpToTheJitterAndAShipMultipliesThem) {
 
 TEST(Field, AFreeFusionAnswersEachPoseAndNothingElse) {
   const View view{Shuttle::of(0, 0), Shuttle::of(0, 1)};
-  Rig<FreeFusion> fusion;
-  const Scan layer = Lidar::measure(view, 3ms, 0);
-  fusion.send(fusion->dense, {{layer, layer, layer, layer}});
-  fusion.step(3ms);
-  fusion.send(fusion->pose, {.taken = 27ms});
-  fusion.step(27ms);
+  Rig<FreeSurgeFusion> fusion;
+  const LayeredScan scan = SurgeLidar::measure(view, {.surge = 3}, 4s, 0);
+  EXPECT_EQ(tw::to_bytes(scan).size(), 4 * sizeof(Scan) + 1);
+  fusion.send(fusion->lidar, scan);
+  fusion.step(4s);
+  fusion.send(fusion->pose, {.taken = 4'027ms});
+  fusion.step(4'027ms);
   ASSERT_EQ(fusion.written(fusion->track).size(), 1);
-  EXPECT_EQ(fusion.output(fusion->track)->scanned_at, 3ms);
-  EXPECT_NEAR(fusion.output(fusion->track)->gap, view.gap_at(3ms).offset, 100);
+  EXPECT_EQ(fusion.output(fusion->track)->scanned_at, 4s);
+  EXPECT_NEAR(fusion.output(fusion->track)->gap, view.gap_at(4s).offset, 100);
 }
 
 TEST(Traffic, CrowdingLowersAZonesSpeedLimit) {

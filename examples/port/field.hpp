@@ -11,10 +11,21 @@ namespace port {
 /// A ship is in for 3 s in every 10, from 4 s on.
 constexpr bool ship_is_in(tw::Time now) { return now >= 4s && (now - 4s) % 10s < 3s; }
 
-/// The same view as a scan's, at four heights.
-struct DenseScan {
-  std::array<Scan, 4> layers;
+/// A scan that has three more layers while a ship is in.
+struct LayeredScan {
+  tw::Time taken;
+  std::uint32_t machine;
+  std::uint32_t mirror_rpm;
+  decltype(Scan::ranges) ranges;
+  std::optional<std::array<Scan, 3>> layers;
 };
+
+inline std::int32_t nearest_in(const LayeredScan& scan) {
+  std::int32_t nearest = nearest_in(Scan{.ranges = scan.ranges});
+  if (!scan.layers) return nearest;
+  for (const Scan& layer : *scan.layers) nearest = std::min(nearest, nearest_in(layer));
+  return nearest;
+}
 
 struct FieldSensor : tw::Federate {
   struct Params {
@@ -58,35 +69,40 @@ struct FieldRangeSensor : FieldSensor {
   }
 };
 
-struct FieldLidar : FieldRangeSensor {
+template <class Sweep>
+struct FieldLidarOf : FieldRangeSensor {
   tw::Timer sweep{this, "sweep", {.period = 40ms}};
-  tw::Output<Scan> scan{this, "scan"};
-  tw::Output<DenseScan> dense{this, "dense"};
+  tw::Output<Sweep> scan{this, "scan"};
 
   void declare(tw::Reactions<State, Params>& react) const {
     react.on(sweep)
-        .writes(scan, dense, read)
-        .run([](const State& view, const Params& params, tw::Tag now, tw::Context self,
-                tw::Writer<Scan> plain, tw::Writer<DenseScan> layered, tw::Scheduler<tw::Nothing> later) {
+        .writes(scan, read)
+        .run([](const State& view, const Params& params, tw::Tag now, tw::Context self, tw::Writer<Sweep> out,
+                tw::Scheduler<tw::Nothing> later) {
           if (schedule(params, now.time, mix(view.own.key, 1), later))
-            take(view, params, now.time, self.index(), plain, layered);
+            out.set(measure(view, params, now.time, self.index()));
         });
-    react.on(read)
-        .writes(scan, dense)
-        .run([](const State& view, const Params& params, tw::Tag now, tw::Context self,
-                tw::Writer<Scan> plain, tw::Writer<DenseScan> layered) {
-          take(view, params, now.time, self.index(), plain, layered);
+    react.on(read).writes(scan).run(
+        [](const State& view, const Params& params, tw::Tag now, tw::Context self, tw::Writer<Sweep> out) {
+          out.set(measure(view, params, now.time, self.index()));
         });
   }
 
-  static void take(const View& view, const Params& params, tw::Time now, std::uint32_t machine,
-                   tw::Writer<Scan> plain, tw::Writer<DenseScan> layered) {
-    if (!params.surging(now)) return plain.set(Lidar::measure(view, now, machine));
-    DenseScan scans;
-    for (Scan& layer : scans.layers) layer = Lidar::measure(view, now--, machine);
-    layered.set(scans);
+  static Sweep measure(const View& view, const Params& params, tw::Time now, std::uint32_t machine) {
+    const Scan plain = Lidar::measure(view, now, machine);
+    if constexpr (std::is_same_v<Sweep, Scan>) {
+      return plain;
+    } else {
+      LayeredScan layered{plain.taken, plain.machine, plain.mirror_rpm, plain.ranges};
+      if (!params.surging(now)) return layered;
+      for (Scan& layer : layered.layers.emplace()) layer = Lidar::measure(view, --now, machine);
+      return layered;
+    }
   }
 };
+
+struct FieldLidar : FieldLidarOf<Scan> {};
+struct SurgeLidar : FieldLidarOf<LayeredScan> {};
 
 struct FieldRadar : FieldRangeSensor {
   tw::Timer ping{this, "ping", {.period = 20ms}};
@@ -133,35 +149,21 @@ struct FieldPose : FieldSensor {
   }
 };
 
-inline void take_dense_scan(Joiner::State& state, const DenseScan& scans) {
-  state.lidar_gap = std::numeric_limits<std::int32_t>::max();
-  for (const Scan& layer : scans.layers)
-    state.lidar_gap = std::min(state.lidar_gap, Joiner::nearest_in(layer));
-  state.track.scanned_at = scans.layers.front().taken;
-}
-
-/// A fusion that also takes dense scans.
-struct SurgeFusion : Fusion {
-  tw::Input<DenseScan> dense{this, "dense"};
-
-  void declare(tw::Reactions<State>& react) const {
-    Fusion::declare(react);
-    react.on(dense).run(
-        [](State& state, const tw::Event<DenseScan>& scans) { take_dense_scan(state, *scans); });
-  }
-};
-
 /// It has no timer, and answers each pose.
-struct FreeFusion : Joiner {
-  tw::Input<DenseScan> dense{this, "dense"};
+template <class Sweep>
+struct AnsweringFusion : Joiner<Sweep> {
+  using State = typename Joiner<Sweep>::State;
 
   void declare(tw::Reactions<State>& react) const {
-    take_readings(react);
-    react.on(dense).run(
-        [](State& state, const tw::Event<DenseScan>& scans) { take_dense_scan(state, *scans); });
-    react.on_any(pose).writes(track).run(
-        [](State& state, tw::Tag now, tw::Writer<Track> out) { out.set(join(state, now.time)); });
+    this->take_readings(react);
+    react.on_any(this->pose).writes(this->track).run([](State& state, tw::Tag now, tw::Writer<Track> out) {
+      out.set(AnsweringFusion::join(state, now.time));
+    });
   }
 };
+
+struct FreeFusion : AnsweringFusion<Scan> {};
+struct SurgeFusion : TimedFusion<LayeredScan> {};
+struct FreeSurgeFusion : AnsweringFusion<LayeredScan> {};
 
 }  // namespace port

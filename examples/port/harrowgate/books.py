@@ -8,7 +8,7 @@ import heapq
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .layout import TALLY_FAN_IN, Layout
+from .layout import TALLY_FAN_IN, Layout, Zone
 
 SECOND_NS = 1_000_000_000
 TICKS_PER_MOVE = 200
@@ -48,11 +48,12 @@ def price_cents(container: int) -> int:
     return lift + power + (2200 + details % 28000) // 20
 
 
-def machine_moves(layout: Layout, machine: int, spans: list[Span]) -> Iterator[tuple[int, int, int]]:
+def machine_moves(layout: Layout, zone: Zone, machine: int,
+                  spans: list[Span]) -> Iterator[tuple[int, int, int]]:
     """The time, account and price of each move, in order."""
     key = splitmix(layout.seed, machine)
     tally = layout.tallies[machine // TALLY_FAN_IN]
-    pose = layout.machines[machine].sensors["pose"]
+    pose = layout.machine(zone, machine).sensors["pose"]
     window_ns = TICKS_PER_MOVE * pose.period_ns
     for span in spans:
         for window in range(span.started_ns // window_ns, span.stopped_ns // window_ns + 1):
@@ -76,8 +77,8 @@ class Books:
         self.gate_events = 0
         self.balances = [0] * layout.accounts
         self._layout = layout
-        self._moves = iter(heapq.merge(*(machine_moves(layout, machine, spans)
-                                         for machine in range(len(layout.machines)))))
+        self._moves = iter(heapq.merge(*(machine_moves(layout, zone, machine, spans)
+                                         for zone in layout.zones for machine in zone.machines)))
         self._next_move = next(self._moves, None)
 
     def advance(self, time_ns: int, gate_events: int) -> None:

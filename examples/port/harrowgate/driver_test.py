@@ -68,12 +68,12 @@ class DriverTest(unittest.TestCase):
                                              "--for", "4400ms")
         self.assertEqual(code, 0, errors)
         quiet, busy = sorted(lay_out(0.002, 1, False, surge=5).zones, key=lambda zone: zone.surge)
-        for zone, scans, dense in ((quiet, 10, False), (busy, 50, True)):
+        for zone, scans, layered in ((quiet, 8, False), (busy, 40, True)):
             lidar = self.emitted(f"lidar[{zone.machines[0]}]")
             start = lidar[100]["tag"]["time_ns"]
             self.assertEqual(start // 40_000_000, 100)
             surged = [line for line in lidar[100:] if line["tag"]["time_ns"] < start + 320_000_000]
-            self.assertEqual(["layers" in line["value"] for line in surged], [dense] * (scans * 8 // 10))
+            self.assertEqual([bool(line["value"]["layers"]) for line in surged], [layered] * scans)
         self.assertEqual(report["budgets"]["outside"]["owed"] * (len(quiet.machines) + len(busy.machines)),
                          report["budgets"]["avoid"]["owed"] * len(quiet.machines))
 

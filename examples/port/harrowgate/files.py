@@ -43,8 +43,6 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, cop
     parts = ["in_gateways.toml" if gateways else "in_nodes.toml"]
     if layout.surges:
         parts.append("surge.toml")
-        write_table(folder / "surging.csv", [
-            {"machine": machine} for zone in layout.zones if zone.surge > 1 for machine in zone.machines])
     vehicles = string.Template("\n".join((TEMPLATE.parent / "vehicles" / part).read_text() for part in parts))
     outside = ", ".join(f"{zone.machines[0]}..{zone.machines[-1]}"
                         for zone in layout.zones if zone.surge == 1)
@@ -62,15 +60,17 @@ def sensor_keys(layout: Layout, sensor: str, timer: str) -> str:
     if not (layout.free_running or layout.surges):
         return f'type = "{sensor.title()}"'
     period = f'{{ column = "{sensor}_period" }}'
-    return "\n".join([f'type = "Field{sensor.title()}"', f"timers.{timer}.period = {period}",
+    kind = "Surge" if layout.surges and sensor == "lidar" else "Field"
+    return "\n".join([f'type = "{kind}{sensor.title()}"', f"timers.{timer}.period = {period}",
                       f"params.period = {period}", 'params.surge = { column = "surge" }',
                       f'params.jitter = "{JITTER_NS if layout.free_running else 0}ns"'])
 
 
 def fusion_keys(layout: Layout) -> str:
-    timer, dense = 'timers.fuse.offset = { column = "phase" }', 'optional = ["dense"]'
-    return "\n".join(['type = "FreeFusion"', dense] if layout.free_running else
-                     ['type = "SurgeFusion"', dense, timer] if layout.surges else ['type = "Fusion"', timer])
+    kind = "SurgeFusion" if layout.surges else "Fusion"
+    if layout.free_running:
+        return f'type = "Free{kind}"'
+    return f'type = "{kind}"\ntimers.fuse.offset = {{ column = "phase" }}'
 
 
 def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:
@@ -82,15 +82,15 @@ def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:
             home = (zone.machines.start + len(zone.machines) // 2) * pinned_nodes // len(layout.ahead)
             node, lidar_node = home, (home + 1) % pinned_nodes
         for machine in zone.machines:
-            sensors = layout.machines[machine].sensors
+            own = layout.machine(zone, machine)
             yield {"machine": machine,
                    "zone": number,
                    "ahead": layout.ahead[machine],
                    "tally": machine // TALLY_FAN_IN,
                    "phase": f"{zone.phase_ns}ns",
-                   "guard_phase": f"{layout.machines[machine].guard_phase_ns}ns",
-                   **{f"{sensor}_phase": f"{beat.phase_ns}ns" for sensor, beat in sensors.items()},
-                   **{f"{sensor}_period": f"{beat.period_ns}ns" for sensor, beat in sensors.items()},
+                   "guard_phase": f"{own.guard_phase_ns}ns",
+                   **{f"{sensor}_phase": f"{beat.phase_ns}ns" for sensor, beat in own.sensors.items()},
+                   **{f"{sensor}_period": f"{beat.period_ns}ns" for sensor, beat in own.sensors.items()},
                    "surge": zone.surge,
                    "command_period": f"{TICK_NS}ns" if pinned_nodes else "",
                    "node": node,

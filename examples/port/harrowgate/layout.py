@@ -34,7 +34,7 @@ class Machine:
 class Zone:
     machines: range
     phase_ns: int
-    surge: int  # How many times the readings its machines send while a ship is in.
+    surge: int = 1  # How many times the readings its machines send while a ship is in.
 
 
 @dataclass(frozen=True)
@@ -50,8 +50,14 @@ class Layout:
     ahead: list[int]  # By machine: the one that it must not run into.
     tallies: list[Tally]
     accounts: int
-    machines: list[Machine]
-    free_running: bool
+    free_machines: list[Machine]  # Empty unless they are free-running.
+
+    def machine(self, zone: Zone, number: int) -> Machine:
+        return self.free_machines[number] if self.free_running else machine_in_step(number, zone.phase_ns)
+
+    @property
+    def free_running(self) -> bool:
+        return bool(self.free_machines)
 
     @property
     def surges(self) -> bool:
@@ -73,9 +79,8 @@ def lay_out(scale: float, seed: int, unaligned: bool, free_running: bool = False
     accounts = max(1, round(584 * scale))
     tallies = share_customers(accounts, math.ceil(machines / TALLY_FAN_IN), chance)
     ahead = neighbours(zones, chance)
-    fleet = [free_machine(chance) if free_running else machine_in_step(number, zone.phase_ns)
-             for zone in zones for number in zone.machines]
-    return Layout(seed, zones, ahead, tallies, accounts, fleet, free_running)
+    return Layout(seed, zones, ahead, tallies, accounts,
+                  [free_machine(chance) for _ in ahead] if free_running else [])
 
 
 def machine_in_step(number: int, phase_ns: int) -> Machine:

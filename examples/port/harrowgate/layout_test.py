@@ -20,10 +20,10 @@ class LayoutTest(unittest.TestCase):
         self.assertEqual((field.ahead, field.tallies), (plain.ahead, plain.tallies))
         sizes = sorted((len(zone.machines), zone.surge) for zone in field.zones)
         self.assertEqual([surge for _, surge in sizes], [1] * 195 + [3] * 5)
-        poses = [machine.sensors["pose"] for machine in field.machines]
+        poses = [machine.sensors["pose"] for machine in field.free_machines]
         self.assertTrue(all(9_950_000 <= pose.period_ns <= 10_050_000 for pose in poses))
         for drawn in ({pose.period_ns for pose in poses}, {pose.phase_ns for pose in poses},
-                      {machine.guard_phase_ns for machine in field.machines}):
+                      {machine.guard_phase_ns for machine in field.free_machines}):
             self.assertGreater(len(drawn), 2900)
 
     def test_every_scale_is_fully_wired(self) -> None:
