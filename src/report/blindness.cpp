@@ -36,9 +36,9 @@ void absorb(SharedSpans& into, const SharedSpans& more) {
   *into += *more;
 }
 
-}  // namespace
-
-std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out) {
+/// `carry` gives the tags at which a sender's blind ones blind the receiver of one of its connections.
+template <class Carry>
+std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<Spans> own, const Carry& carry) {
   const std::vector<std::size_t> loops = number_loops(graph);
   std::vector<FederateId> order(graph.size());
   std::iota(order.begin(), order.end(), 0);
@@ -51,11 +51,11 @@ std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<
 
   // One sweep along the connections that close no loop, one step along those that do, and the sweep again.
   std::vector<SharedSpans> blind(graph.size());
-  for (const FederateId id : order) blind[id] = std::make_shared<Spans>(std::move(timed_out[id]));
+  for (const FederateId id : order) blind[id] = std::make_shared<Spans>(std::move(own[id]));
   const auto sweep = [&] {
     for (const FederateId id : order) {
       for (const audit::Source& source : graph.sources(id)) {
-        if (!closes_loop(id, source)) absorb(blind[id], shifted(blind[source.sender], source.delay.after));
+        if (!closes_loop(id, source)) absorb(blind[id], carry(id, source, blind[source.sender]));
       }
     }
   };
@@ -63,12 +63,92 @@ std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<
   std::vector<std::pair<FederateId, SharedSpans>> fed_back;
   for (const FederateId id : order) {
     for (const audit::Source& source : graph.sources(id)) {
-      if (closes_loop(id, source))
-        fed_back.emplace_back(id, shifted(blind[source.sender], source.delay.after));
+      if (closes_loop(id, source)) fed_back.emplace_back(id, carry(id, source, blind[source.sender]));
     }
   }
   for (const auto& [id, spans] : fed_back) absorb(blind[id], spans);
   sweep();
+  return blind;
+}
+
+constexpr Span all_time{Time::min(), forever};
+
+/// The tags of a connection's messages, without its delay.
+std::vector<Time> sent_on(const audit::Graph& graph, const std::vector<Tally>& tallies,
+                          const audit::Source& source) {
+  std::vector<Time> times;
+  const auto& messages = tallies[graph.shard(source.sender).id].footprints.messages;
+  if (const auto found = messages.find(source.channel); found != messages.end())
+    found->second.list({}, all_time, times);
+  return times;
+}
+
+/// When a message that its receiver gets at `time` is no longer the one that it goes by.
+Time end_of_hold(const FederateSpec& receiver, Time time, Time next) {
+  return ticks_at(receiver, time) ? later_by(time, Duration{1})
+                                  : std::min(next, later_by(time, longest_hold));
+}
+
+/// The tags at which the receiver goes by a message that the sender wrote blind.
+SharedSpans held(const FederateSpec& receiver, const std::vector<Time>& sent, Duration delay,
+                 const Spans& blind) {
+  auto spans = std::make_shared<Spans>();
+  auto hint = spans->end();
+  auto message = sent.begin();
+  for (const auto& span : blind) {
+    message = std::lower_bound(message, sent.end(), Time{span.lower()});
+    for (; message != sent.end() && message->count() < span.upper(); ++message) {
+      const Time time = later_by(*message, delay);
+      const Time next = message + 1 == sent.end() ? forever : later_by(message[1], delay);
+      const Time end = end_of_hold(receiver, time, next);
+      if (time < end) hint = spans->add(hint, {time.count(), end.count()});
+    }
+  }
+  return spans;
+}
+
+/// Adds the tags at which a held input lacked its newest message.
+void add_missed(const audit::Graph& graph, const std::vector<Tally>& tallies, std::vector<Spans>& own) {
+  for (const Tally& tally : tallies) {
+    for (const auto& [input, trail] : tally.footprints.tardy) {
+      const auto [id, place] = input;
+      const audit::Source& source = graph.sources(id)[place];
+      if (!is_held(graph, id, source)) continue;
+      const std::vector<Time> sent = sent_on(graph, tallies, source);
+      std::vector<Time> missed;
+      trail.list({}, all_time, missed);
+      for (const Time time : missed) {
+        const auto next = std::ranges::upper_bound(sent, time - source.delay.after);
+        const Time end = end_of_hold(graph.federate(id), time,
+                                     next == sent.end() ? forever : later_by(*next, source.delay.after));
+        own[id].add({time.count(), end.count()});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out) {
+  return spread(graph, std::move(timed_out),
+                [](FederateId /*receiver*/, const audit::Source& source, const SharedSpans& blind) {
+                  return shifted(blind, source.delay.after);
+                });
+}
+
+std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies) {
+  std::vector<Spans> own(graph.size());
+  for (const Tally& tally : tallies) {
+    for (const auto& [id, spans] : tally.timed_out) own[id] = spans;
+  }
+  std::vector<SharedSpans> blind = spread_timeouts(graph, own);
+  add_missed(graph, tallies, own);
+  const std::vector<SharedSpans> behind = spread(
+      graph, std::move(own), [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
+        if (senders->empty() || !is_held(graph, id, source)) return shifted(senders, source.delay.after);
+        return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
+      });
+  for (FederateId id = 0; id < graph.size(); ++id) absorb(blind[id], behind[id]);
   return blind;
 }
 

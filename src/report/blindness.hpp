@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "audit/graph.hpp"
-#include "report/spans.hpp"
+#include "report/tally.hpp"
 
 namespace tw::report {
 
@@ -16,5 +16,15 @@ using SharedSpans = std::shared_ptr<Spans>;
 ///
 /// A path goes round a loop once at most. Otherwise one timeout would spoil every later tag for good.
 std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out);
+
+/// A message that is missed, or that comes of a blind step, blinds its receiver for no longer than this.
+inline constexpr Duration longest_hold = std::chrono::seconds{1};
+/// How long before a tag, besides the delays of connections, the history is kept to tell if it was blind.
+inline constexpr Duration blind_memory = 5 * longest_hold;
+
+/// The tags at which each federate's work was not informed. They are those of `spread_timeouts`, and those at
+/// which the newest message on one of its inputs was tardy, or came of a step that was not informed. A
+/// message that falls on a tick of its receiver counts for that tick alone.
+std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies);
 
 }  // namespace tw::report

@@ -24,10 +24,14 @@ class SpanWalker {
   Spans::const_iterator end_;
 };
 
-/// When all should be well again; `forever` if no node failed.
-Time recovery_due(const std::vector<NodeFault>& faults) {
-  if (faults.empty()) return forever;
-  return later_by(std::ranges::max(faults, {}, &NodeFault::until).until, std::chrono::seconds{1});
+/// When all should be well again; `forever` if no node failed and no federate was late for a while.
+Time recovery_due(const RunRecord& run) {
+  std::vector<Time> ends;
+  for (const NodeFault& fault : run.faults) ends.push_back(fault.until);
+  for (const LateFederate& late : run.late) {
+    if (late.until < run.stopped) ends.push_back(late.until);
+  }
+  return ends.empty() ? forever : later_by(std::ranges::max(ends), std::chrono::seconds{1});
 }
 
 /// Says when some federates were made late, and none of them was on the path to a given one.
@@ -157,21 +161,17 @@ BudgetFigures::BudgetFigures(const Plan& plan, const audit::Graph& graph)
 BudgetFigures::~BudgetFigures() = default;
 
 void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& run, Span tags) {
-  std::vector<Spans> timed_out(graph_.size());
-  for (const Tally& tally : tallies) {
-    for (const auto& [id, spans] : tally.timed_out) timed_out[id] = spans;
-  }
   const Span uncounted{std::max(tags.first, uncounted_from_), tags.last};
   Owed owed{graph_, tallies, uncounted};
   const Lags lags{plan_, owed, run.releases, uncounted};
-  longest_delay_ = owed.longest_delay();
+  longest_delay_ = later_by(owed.longest_delay(), blind_memory);
   uncounted_from_ = tags.last + Duration{1};
-  const std::vector<SharedSpans> blind = spread_timeouts(graph_, std::move(timed_out));
+  const std::vector<SharedSpans> blind = find_blindness(graph_, tallies);
   const Bystanders bystanders{graph_, tallies, run.faults};
   const Unaffected unaffected{graph_, run.late};
 
   for (std::size_t budget = 0; budget < figures_.size(); ++budget) {
-    figures_[budget].set_period(recovery_due(run.faults), tags.last);
+    figures_[budget].set_period(recovery_due(run), tags.last);
     std::size_t member = 0;
     for (const FederateId id : plan_.budgets[budget].federates)
       figures_[budget].add(member++, lags.of(id), *blind[id], bystanders.spans(id), unaffected.spans(id));

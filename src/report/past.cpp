@@ -1,6 +1,7 @@
 #include "report/past.hpp"
 
 #include "history/releases.hpp"
+#include "report/blindness.hpp"
 #include "report/outages.hpp"
 
 namespace tw::report {
@@ -14,6 +15,7 @@ Time first_measured(const RunRecord& run) { return slice_of(run.started + warm_u
 }  // namespace
 
 Past::Past(const Plan& plan, const audit::Graph& graph) : budgets(plan, graph), plan_(plan) {
+  longest_path_ = blind_memory;
   for (FederateId id = 0; id < graph.size(); ++id) {
     Duration longest{};
     for (const audit::Source& source : graph.sources(id)) longest = std::max(longest, source.delay.after);

@@ -137,6 +137,34 @@ TEST_F(JitteredReport, OwesAWatchedSinkACommandInEveryPeriod) {
   EXPECT_THAT(owed_on_time_missing(), ElementsAre(4, 3, 1));
 }
 
+TEST_F(JitteredReport, IsNotInformedWhileTheNewestMessageIsMissing) {
+  for (const Time time : {3ms, 17ms, 52ms})
+    logs[0].add({Step{sensor, {time}}, Emit{0, {time}, byte(0)}, Seal{}});
+  for (Time time{}; time <= 100ms; time += 10ms) {
+    logs[1].add({Step{fusion, {time}}, Emit{fused, {time}, byte(0)}, Step{drive, {time}}, Seal{}});
+    release(time, 1ms);
+  }
+  logs[1].add({Timeout{fusion, 0, {20ms}, {17ms}, {20ms, 1}}, Seal{}});
+  EXPECT_EQ(avoid()["informed"], 11 - 1);
+  logs[1].add({Tardy{fusion, 0, {17ms}, {40ms}}, Seal{}});
+  EXPECT_EQ(avoid()["informed"], 11 - 4) << "the ticks from 20 ms to 50 ms went by the scan of 3 ms";
+}
+
+TEST_F(JitteredReport, IsNotInformedWhileItGoesByAMessageThatWasWrittenBlind) {
+  const audit::Graph graph{plan};
+  std::vector<Tally> tallies(2);
+  for (const Time time : {3ms, 17ms, 52ms, 60ms, 95ms}) tallies[0].footprints.messages[0].add(time);
+  for (const Time time : {17ms, 60ms, 95ms})
+    tallies[0].timed_out[0] += Spans::interval_type{time.count(), time.count() + 1};
+  const SharedSpans blind = find_blindness(graph, tallies)[2];
+  std::vector<Time> ticks;
+  for (Time time{}; time < 100ms; time += 10ms) {
+    if (boost::icl::contains(*blind, time.count())) ticks.push_back(time);
+  }
+  EXPECT_THAT(ticks, ElementsAre(20ms, 30ms, 40ms, 50ms, 60ms)) << "one on a tick counts for that tick alone";
+  EXPECT_EQ(Time{boost::icl::upper(*blind)}, 95ms + longest_hold);
+}
+
 TEST_F(Report, IsTheSameIfThePastWasSummedUpOnTheWay) {
   const audit::Graph graph{plan};
   run.stopped = 3'000s;
@@ -175,6 +203,16 @@ TEST_F(Report, IsTheSameIfThePastWasSummedUpOnTheWay) {
   EXPECT_EQ(tallies[1].slices.size(), 1'021U);  // The warm-up, the sum, and the last 100 s.
   EXPECT_LT(tallies[1].footprints.messages[fused].runs.size(), 10U);
   EXPECT_LT(files(), files_before / 10);
+}
+
+TEST_F(Report, CountsRecoveryFromASecondAfterFederatesWereLate) {
+  run.stopped = 1'100ms;
+  run.late = {{0, 0ms, forever}};
+  EXPECT_FALSE(avoid().contains("recovered_owed"));
+  run.late = {{0, 0ms, 50ms}};
+  release(1'060ms, 1ms);
+  EXPECT_EQ(avoid()["recovered_owed"], 6);
+  EXPECT_EQ(avoid()["recovered_on_time"], 1);
 }
 
 TEST_F(Report, TakesTheFirstReleaseOfATag) {

@@ -15,11 +15,13 @@ TallyReader::TallyReader(const audit::Graph& graph, const ShardSpec& shard, cons
       wiring_(shard),
       holds_(shard),
       steps_(wiring_.federates()),
-      messages_(wiring_.channels()) {
+      messages_(wiring_.channels()),
+      keeps_tardy_(wiring_.federates()) {
   if (paths == nullptr) return;
   for (std::size_t place = 0; place < steps_.size(); ++place) {
     const FederateId id = shard.federates[place].id;
     if (paths->federates[id]) steps_[place] = &tally_.footprints.steps[id];
+    keeps_tardy_[place] = paths->federates[id] || paths->holders[id];
   }
   for (Channel channel = 0; channel < paths->channels[shard.id].size(); ++channel) {
     if (paths->channels[shard.id][channel]) messages_[channel] = &tally_.footprints.messages[channel];
@@ -113,7 +115,7 @@ void TallyReader::count_tardy(const history::Tardy& tardy) {
       std::chrono::abs(own) > std::chrono::abs(own - passage_.offset.value))
     lateness.receivers_clock = 1;
   count_late(tardy.federate, tardy.input, lateness);
-  if (steps_[tardy.federate] != nullptr)
+  if (keeps_tardy_[tardy.federate])
     tally_.footprints.tardy[{wiring_.federate(tardy.federate).id, tardy.input}].add(tardy.intended.time);
 }
 

@@ -117,8 +117,9 @@ class TallyReader {
   audit::Wiring wiring_;
   HoldMeter holds_;
   Tally tally_;
-  std::vector<Trail*> steps_;     // By federate of the shard. Null off the paths.
-  std::vector<Trail*> messages_;  // By own channel.
+  std::vector<Trail*> steps_;      // By federate of the shard. Null off the paths.
+  std::vector<Trail*> messages_;   // By own channel.
+  std::vector<bool> keeps_tardy_;  // By federate of the shard.
   Index last_ = 0;
   history::Bearing bearing_;
   history::Passage passage_;
