@@ -56,6 +56,7 @@ class Supervisor {
   void schedule(const node::Fault& fault, NodeId node, Duration put_off);
   void begin_fault(Kind kind, NodeId node);
   void end_fault(Kind kind, NodeId node);
+  void starve(NodeId node, Duration stopped_for, Time from, Time until);
   void revive(NodeId node);
 
   void stop(std::optional<Tag> tag);
@@ -187,6 +188,10 @@ void Supervisor::schedule(const node::Fault& fault, NodeId node, Duration put_of
     if (phase_ != Phase::running) return;
     begun_.insert(&fault);
     outcome_.record.faults.push_back({node, from, until});
+    if (kind == Kind::starve) {
+      say(name(node) + " is starved");
+      return starve(node, fault.amount, from, until);
+    }
     begin_fault(kind, node);
     at(until, [this, kind, node] { end_fault(kind, node); });
   });
@@ -218,6 +223,20 @@ void Supervisor::end_fault(Kind kind, NodeId node) {
   }
   --member.kills;
   revive(node);
+}
+
+/// Stops the node for the first part of each period. Periods that this process has slept through are left
+/// out.
+void Supervisor::starve(NodeId node, Duration stopped_for, Time from, Time until) {
+  if (phase_ == Phase::dismissing) return;
+  if (from >= until) return say(name(node) + " is no longer starved");
+  ++members_[node].pauses;
+  members_[node].process.signal(SIGSTOP);
+  at(std::min(from + stopped_for, until), [=, this] {
+    if (--members_[node].pauses == 0) members_[node].process.signal(SIGCONT);
+    const Time next = from + ((now() - from) / node::starve_period + 1) * node::starve_period;
+    at(next, [=, this] { starve(node, stopped_for, next, until); });
+  });
 }
 
 /// Takes a killed node as far towards running again as its faults allow.

@@ -16,14 +16,16 @@ namespace {
 
 using Kind = Fault::Kind;
 
-constexpr std::array<std::pair<const char*, Kind>, 8> kinds{{{"pause", Kind::pause},
-                                                             {"kill", Kind::kill},
-                                                             {"wipe", Kind::wipe},
-                                                             {"cut", Kind::cut},
-                                                             {"delay", Kind::delay},
-                                                             {"loss", Kind::loss},
-                                                             {"skew", Kind::skew},
-                                                             {"drift", Kind::drift}}};
+constexpr std::array<std::pair<const char*, Kind>, 10> kinds{{{"pause", Kind::pause},
+                                                              {"kill", Kind::kill},
+                                                              {"wipe", Kind::wipe},
+                                                              {"cut", Kind::cut},
+                                                              {"delay", Kind::delay},
+                                                              {"loss", Kind::loss},
+                                                              {"skew", Kind::skew},
+                                                              {"drift", Kind::drift},
+                                                              {"sync", Kind::sync},
+                                                              {"starve", Kind::starve}}};
 constexpr Duration longest = std::chrono::days{3650};
 
 /// The `key=value` parts of a spec. Each is taken once, so that what is left over is a mistake.
@@ -93,6 +95,12 @@ double parse_drift(const std::string& text) {
   throw Error("drift= takes a rate from -1000ppm to 1000ppm, such as 100ppm");
 }
 
+Duration parse_starvation(const std::string& text) {
+  if (const auto percent = parse_amount(text, "%", 1, 99))
+    return std::chrono::round<Duration>(*percent / 100 * starve_period);
+  throw Error("starve= takes a share from 1% to 99%, such as 70%");
+}
+
 NodeId parse_node(const std::string& text, const Cluster& cluster) {
   if (text == "all") return none;
   NodeId node = 0;
@@ -121,13 +129,16 @@ Fault read_fault(Fields fields, Time start, const Plan& plan) {
     const auto* const named =
         std::ranges::find_if(kinds, [&](const auto& kind) { return fields.has(kind.first); });
     if (named == kinds.end())
-      throw Error("it needs one of pause=, kill=, wipe=, cut=, delay=, loss=, skew= and drift=");
+      throw Error(
+          "it needs one of pause=, kill=, wipe=, cut=, delay=, loss=, skew=, drift=, sync= and starve=");
     fault.kind = named->second;
     if (fault.kind == Kind::loss) {
       fault.loss = parse_percentage(fields.take("loss"));
     } else if (fault.kind == Kind::drift) {
       fault.drift = parse_drift(fields.take("drift"));
-    } else if (fault.kind == Kind::delay || fault.kind == Kind::skew) {
+    } else if (fault.kind == Kind::starve) {
+      fault.amount = parse_starvation(fields.take("starve"));
+    } else if (fault.kind == Kind::delay || fault.kind == Kind::skew || fault.kind == Kind::sync) {
       fault.amount = take_duration(fields, named->first, fault.kind == Kind::skew ? -longest : Duration{});
     } else {
       length_key = named->first;
@@ -161,6 +172,7 @@ Conditions conditions_at(std::span<const Fault> faults, NodeId node, Time time) 
     if (!fault.active_at(time)) continue;
     if (fault.kind == Kind::cut) conditions.cut = true;
     if (fault.kind == Kind::delay) conditions.delay += fault.amount;
+    if (fault.kind == Kind::sync) conditions.sync += fault.amount;
     if (fault.kind == Kind::skew) conditions.skew.step += fault.amount;
     conditions.skew.drift += fault.drift;
     conditions.loss += (1 - conditions.loss) * fault.loss;

@@ -12,16 +12,18 @@
 
 namespace tw::node {
 
+inline constexpr Duration starve_period = std::chrono::milliseconds{20};
+
 struct Fault {
-  enum class Kind : std::uint8_t { pause, kill, wipe, cut, delay, loss, skew, drift, lag };
+  enum class Kind : std::uint8_t { pause, starve, kill, wipe, cut, delay, loss, skew, drift, sync, lag };
 
   Kind kind = Kind::pause;
   Time from{};
   Time until = forever;
-  NodeId node = none;           // `none` is every node.
-  Duration amount{};            // Of a delay, skew or lag.
-  double loss = 0;              // From 0 to 1.
-  double drift = 0;             // The share by which the clocks run fast.
+  NodeId node = none;  // `none` is every node.
+  Duration amount{};   // Of a delay, skew, sync or lag, or of each `starve_period` that is taken away.
+  double loss = 0;     // From 0 to 1.
+  double drift = 0;    // The share by which the clocks run fast.
   std::vector<Placement> late;  // The federates of a lag.
 
   [[nodiscard]] bool hits(NodeId other) const { return node == none || node == other; }
@@ -40,6 +42,7 @@ struct Conditions {
   Duration delay{};
   double loss = 0;
   os::Skew skew;
+  Duration sync{};
   Time until = forever;  // When the next fault starts or ends.
 };
 

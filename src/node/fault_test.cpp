@@ -52,6 +52,8 @@ TEST(Fault, AMistakeIsNamed) {
       {"at=1s,node=1,loss=0.5", "such as 1%"},
       {"at=1s,node=1,loss=nan%", "such as 1%"},
       {"at=1s,node=1,drift=1%", "such as 100ppm"},
+      {"at=1s,node=1,starve=100%", "from 1% to 99%"},
+      {"at=1s,node=1,sync=-1ms", "less than 0s"},
       {"at=1s,node=1,delay=-1ms", "less than 0s"},
       {"at=forever,node=1,cut=1s", "ten years"},
       {"at=1,node=1,cut=1s", "units"},
@@ -72,6 +74,17 @@ TEST(Fault, OverlappingOnesAddUp) {
   EXPECT_EQ(busiest.until, 4s);
   EXPECT_EQ(conditions_at(faults, 1, 5s).delay, 1ms);
   EXPECT_EQ(conditions_at(faults, 1, 5s).until, forever);
+}
+
+TEST(Fault, ASlowDiskIsTheNodesOwnDoingAndStarvationIsNot) {
+  const std::vector<Fault> faults{parse("at=1s,node=1,sync=10ms,for=2s"), parse("at=1s,node=1,starve=70%")};
+  EXPECT_EQ(conditions_at(faults, 1, 2s).sync, 10ms);
+  EXPECT_EQ(conditions_at(faults, 0, 2s).sync, 0ms);
+  EXPECT_EQ(conditions_at(faults, 1, 3s).sync, 0ms);
+  EXPECT_FALSE(faults[0].by_signal());
+  EXPECT_TRUE(faults[1].by_signal());
+  EXPECT_EQ(faults[1].amount, 14ms);
+  EXPECT_EQ(faults[1].until, forever);
 }
 
 TEST(Fault, WhatAClockHasDriftedStaysWhenTheDriftEnds) {

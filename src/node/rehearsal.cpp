@@ -1,5 +1,7 @@
 #include "node/rehearsal.hpp"
 
+#include "storage/slow_syncs.hpp"
+
 namespace tw::node {
 
 Duration Rehearsal::poll(shard::Worker& worker, const StoredCopies& copies) {
@@ -9,6 +11,7 @@ Duration Rehearsal::poll(shard::Worker& worker, const StoredCopies& copies) {
   const Conditions conditions = conditions_at(faults_, node_, now);
   conditions_until_ = conditions.until;
   clock_.set_skew(conditions.skew);
+  storage::set_least_sync_time(conditions.sync);
   set_lags(worker, copies, now);
   transport_.impair({.delay = conditions.delay, .loss = conditions.loss});
   for (const WorkerAddress peer : shim_.set_cut(conditions.cut)) worker.on_peer_connected(peer);

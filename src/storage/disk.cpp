@@ -4,10 +4,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <system_error>
+#include <thread>
 
 #include "storage/descriptor.hpp"
+#include "storage/slow_syncs.hpp"
 
 namespace tw::storage {
 namespace {
@@ -30,9 +33,20 @@ std::string reason(int code) { return std::generic_category().message(code); }
   throw Error("cannot sync {}: {}", path.string(), reason(code));
 }
 
+std::atomic<Duration>& least_sync_time() {
+  static std::atomic<Duration> least;
+  return least;
+}
+
+void sync_with(int (*call)(int), const Descriptor& descriptor, const fs::path& path) {
+  const auto done = std::chrono::steady_clock::now() + least_sync_time().load(std::memory_order_relaxed);
+  if (!descriptor || call(descriptor.get()) != 0) fail_sync(path);
+  std::this_thread::sleep_until(done);
+}
+
 void sync_directory(const fs::path& directory) {
   const Descriptor descriptor{::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (!descriptor || ::fsync(descriptor.get()) != 0) fail_sync(directory);
+  sync_with(::fsync, descriptor, directory);
 }
 
 class HostFile final : public File {
@@ -76,9 +90,7 @@ class HostFile final : public File {
     }
   }
 
-  void sync() override {
-    if (::fdatasync(descriptor_.get()) != 0) fail_sync(path_);
-  }
+  void sync() override { sync_with(::fdatasync, descriptor_, path_); }
 
  private:
   Descriptor descriptor_;
@@ -137,6 +149,8 @@ class HostDisk final : public Disk {
 };
 
 }  // namespace
+
+void set_least_sync_time(Duration least) { least_sync_time().store(least, std::memory_order_relaxed); }
 
 std::unique_ptr<Disk> open_disk(const fs::path& directory) {
   std::error_code error;

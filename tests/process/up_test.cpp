@@ -162,6 +162,27 @@ TEST_F(Up, DoesNotPassARehearsalWithoutItsWipe) {
   EXPECT_TRUE(wiped || (code == 1 && run.err().find("ended before its wipe") != std::string::npos));
 }
 
+TEST_F(Up, NothingIsReleasedSoonerThanASlowSync) {
+  ASSERT_EQ(up({"--for=1s", "--fault=at=0s,node=0,sync=150ms"}).exit_code(), 0);
+  EXPECT_EQ(sums_printed(), 101);
+  EXPECT_GE(report()["budgets"]["print"]["p50_ms"], 150);
+}
+
+TEST_F(Up, AStarvedNodeIsStoppedAgainAndAgainAndStillGivesEverySum) {
+  Program& run = up({"--fault=at=0s,node=0,starve=70%"});
+  run.await_text("node0 is starved");
+  const std::string stat = fmt::format("/proc/{}/stat", children(run).at(0));
+  for (int turn = 0; turn < 10; ++turn) {
+    await("a stop or its end",
+          [&] { return (read_text(stat).find(") T ") == std::string::npos) == (turn % 2 == 1); });
+  }
+  await("some sums", [&] { return sums_printed() > 10; });
+  run.signal(SIGINT);
+  EXPECT_EQ(run.exit_code(), 0);
+  const std::int64_t stopped_ns = report()["stopped_ns"];
+  EXPECT_EQ(sums_printed(), stopped_ns / 10'000'000 + 1);
+}
+
 struct Rehearsal {
   std::string name;
   Arguments options;
@@ -190,6 +211,9 @@ INSTANTIATE_TEST_SUITE_P(
         Rehearsal{"cut_only_copy", {"--copies=1", "--fault=at=500ms,node=0,cut=1s"}},
         Rehearsal{"bad_network", {"--fault=at=0s,node=all,loss=5%", "--fault=at=0s,node=all,delay=2ms"}},
         Rehearsal{"skew", {"--fault=at=0s,node=0,skew=4ms", "--fault=at=1s,node=1,skew=-1s,for=500ms"}},
+        Rehearsal{"slow_disk", {"--fault=at=500ms,node=all,sync=10ms,for=1s"}},
+        Rehearsal{"starved",
+                  {"--fault=at=200ms,node=1,starve=70%,for=1s", "--fault=at=500ms,node=1,kill=300ms"}},
         Rehearsal{"late_federate", {"--fault=at=500ms,federates=counter,delay=60ms,for=1s"}}));
 
 }  // namespace
