@@ -204,7 +204,7 @@ void WorkerThread::loop() {
 }
 
 protocol::ShardStatus WorkerThread::status(ShardId shard, bool brief) {
-  return witness_.recorder().complete(shard, worker_->status(shard, brief), clock_.local());
+  return witness_.recorder().complete(shard, worker_->status(shard, brief), net::monotonic());
 }
 
 void WorkerThread::publish_counters() {
