@@ -171,6 +171,8 @@ TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
   EXPECT_EQ(holds[0].input, 0U);
   const auto status = std::get<protocol::ShardStatus>(chain.ask(shard, protocol::GetStatus{}).value());
   EXPECT_EQ(status.overruns, 1U);
+  const std::size_t& counted = chain.happenings.overruns[chain.shard_of("guard").federates[guard].id];
+  EXPECT_EQ(counted, 1U);
   audit::Verifier verifier{chain.plan()};
   for (const storage::Entry& entry : chain.history(shard)) verifier.feed(shard, entry);
   const audit::Findings findings = verifier.finish_alone(shard, false);
@@ -180,6 +182,7 @@ TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
   chain.start(absent);
   chain.run_until(6s);
   EXPECT_GE(Chain::last_decision(), 5970ms);
+  EXPECT_EQ(counted, chain.records_of<history::Overrun>("guard").size());
   EXPECT_THAT(chain.records<history::Holding>(shard).back().holds, IsEmpty());
   EXPECT_EQ(chain.verify(false).shards[shard].overrunning, 0U);
   EXPECT_EQ(outside.contradictions, 0U);

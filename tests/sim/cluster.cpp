@@ -26,6 +26,9 @@ class Cluster::Witness final : public shard::Observer {
  public:
   Witness(Cluster& cluster, NodeId node) : cluster_(cluster), node_(node) {}
 
+  void overran(const ShardSpec& shard, const history::Overrun& overrun) override {
+    ++cluster_.happenings.overruns[shard.federates[overrun.federate].id];
+  }
   void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override {
     cluster_.happenings.releases.push_back({cluster_.now(), shard.federates[federate].id, tag});
   }

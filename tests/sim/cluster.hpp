@@ -45,6 +45,7 @@ struct Happenings {
   std::vector<Entry> unattended_stops;
   std::vector<Release> releases;
   std::map<ShardId, std::vector<protocol::Owing>> behind;  // At each shard's last full status.
+  std::map<FederateId, std::size_t> overruns;
 };
 
 class Cluster : private Surroundings {

@@ -67,7 +67,11 @@ class Run {
     const bool bulk_sender = std::ranges::any_of(
         world_.shards(), [](const ShardSpec& shard) { return !shard.realtime && !shard.outbound.empty(); });
     bool long_outage = dice.one_in(bulk_sender ? 3 : 20);
-    bool long_absence = world_.nodes() > 2 && dice.one_in(10);
+    // Likewise for a lease beside a sender that one machine can keep away.
+    const bool leased_edge = std::ranges::any_of(world_.shards(), [](const ShardSpec& shard) {
+      return shard.lease > 0s && !shard.edges.value().empty();
+    });
+    bool long_absence = world_.nodes() > 2 && dice.one_in(leased_edge ? 1 : 12);
     pass(dice.pick({0ms, 3ms, 120ms, 120ms, 120ms, 200ms}));
     for (std::uint64_t burst = 0; burst < 8 * scale && chronicle_.entries_written() < 800 * scale; ++burst) {
       if (dice.one_in(16)) faults_.stop_and_restart();
