@@ -27,4 +27,6 @@ Only the last row was built. The others were turned down on paper.
 
 `up` reads the logs' end itself, and gives all its nodes one fixed lead. Its start, stop and faults are tags, and would otherwise all have passed.
 
+The simulator's larger steps found an older stall. A pinned leader that stood aside for its clock waited to hear that it was right again, and its followers had nothing to send it. Every bare beacon now gets an answer.
+
 Two tests of the `clock` verdict made a host late by a step of 30 ms. Such a step now makes nothing late, so they move the clock by 4 ms at a time.

@@ -185,9 +185,8 @@ class Judge {
           {Kind::log_ahead,
            fmt::format("the LOG IS AHEAD OF THE CLOCK: shard {} has run tags {} past the time on {}",
                        copy.shard, rough(status.log_ahead), node_name_(copy.node)),
-           "If the clock is behind, set it right. If it was ahead before, the work goes on once that time "
-           "has "
-           "passed, since no tag can run twice."});
+           "If the clock is behind, set it right. If it was ahead before, wait until that time has passed, "
+           "or start every node with --ahead."});
     }
     if (const auto& port = status.port_ahead) {
       add(copy, Kind::port_ahead,

@@ -150,9 +150,9 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
       federate.feed == protocol::Feed::client_port && federate.floor <= shard.stop;
   if (shard.stop && shard.stop->time < shard.now && !waits_before_stop && !starves_before_stop &&
       !silent_before_stop) {
-    return Cause{"stop", fmt::format("shard {} has stopped at {}", seen.shard_id, to_text(*shard.stop)),
-                 "A stop is under way, or was given up. Finish it with `tagwarden stop`, and start the nodes "
-                 "again."};
+    return Cause{
+        "stop", fmt::format("shard {} has stopped at {}", seen.shard_id, to_text(*shard.stop)),
+        "A stop is under way. If nobody sees it through, the shard goes on by itself within seconds."};
   }
   const bool port = federate.feed != protocol::Feed::federate;
   if (port ? federate.floor.time >= horizon : !federate.holds_event && federate.awaited.empty())

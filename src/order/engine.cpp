@@ -216,7 +216,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
   if (member.maxwait < old_maxwait) member.haste.lower(tag, old_maxwait, recorder_.logged_time());
   if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
   if (member.ended != had_ended) note(history::EndOfStream{federate});
-  if (effects.request_stop && !state_.stop_requested) request_stop(federate);
+  if (effects.request_stop) request_stop(federate);
 }
 
 void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
@@ -286,6 +286,7 @@ bool Engine::stop_at(Tag tag) {
 
 void Engine::request_stop(std::uint32_t federate) {
   note(history::StopRequest{federate});
+  if (state_.stop_requested) return;
   // A stop that is due may have been agreed already.
   set_stop(state_.stop && state_.stop->time <= now() ? *state_.stop : furthest_, true);
 }

@@ -35,7 +35,7 @@ struct Seat {
   Network& network;
   Observer& observer;
   Counters& counters;
-  bool is_first_leader = false;  // That this process has known the shard to have.
+  bool is_first_leader = false;  // Nothing new has been committed since the copy was opened.
 };
 
 /// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all

@@ -95,10 +95,7 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   }
   const Duration now = monotonic();
   consensus_->receive(copy, message, now);
-  if (consensus_->leader() == copy) {
-    standby_.on_leader_heard(now);
-    has_had_leader_ = true;
-  }
+  if (consensus_->leader() == copy) standby_.on_leader_heard(now);
   step_down_if_deposed();
 }
 
@@ -248,7 +245,7 @@ bool Replica::take_over() {
                   *consensus_, roll_,
                   clock_,      pressure_,
                   network_,    observer_,
-                  counters_,   !std::exchange(has_had_leader_, true)};
+                  counters_,   consensus_->committed() <= last_at_start_};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);

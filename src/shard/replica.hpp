@@ -102,7 +102,7 @@ class Replica {
   bool retiring_ = false;
   bool drained_ = false;
   std::optional<CodeId> lack_told_;
-  bool has_had_leader_ = false;
+  Index last_at_start_ = log_.last();
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
   bool stalled_ = false;

@@ -26,10 +26,10 @@ void StopKeeper::end_earlier_stop(const ReplicaOptions& options, Time started, b
                           engine.furthest().time < *options.resume_at &&
                           (state.gaps.empty() || state.gaps.back().resumed < *options.resume_at);
   if (missed_one) engine.stop_at(std::max(Tag{*options.stopped_at}, engine.furthest()));
-  // If its coordinator is still there, it will make a stop again. One that another leader has kept since the
-  // start may only seem to be older, by that host's clock.
+  // If its coordinator is still there, it will make a stop again. One that another leader has kept or made
+  // since the start may only seem older, by a clock that was wrong.
   const bool is_earlier =
-      state.stop && (state.stop->time < started || (is_first_leader && state.stop_made < started));
+      is_first_leader && state.stop && std::min(state.stop_made, state.stop->time) < started;
   if (missed_one || (is_earlier && state.stop != planned_))
     engine.resume(options.resume_at.value_or(engine.now()));
 }

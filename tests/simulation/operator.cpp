@@ -97,6 +97,9 @@ std::string survey(World& world) {
                       log.first(), log.last(), status->committed, status->stored_bytes, status->detail);
       if (!status->damage.empty()) text += " Damage: " + status->damage + ".";
       if (status->clock.far_off) text += " Its clock is far off.";
+      if (status->clock.far_off) text += " Its clock is far off.";
+      for (const skew::PeerOffset& peer : status->clock.alarms)
+        text += fmt::format(" Node {} is {} ahead.", peer.node, to_text(peer.offset.value));
       if (!status->serving) continue;
       text += fmt::format(" Serving at {}, {} copies current, stop {}{}.", to_text(status->furthest),
                           status->current_copies, to_text(status->stop.value_or(Tag::never())),
