@@ -28,7 +28,11 @@ const char* describe(Offence offence) {
 std::string locate(const void* place) {
   Dl_info object{};
   if (::dladdr(place, &object) == 0) return fmt::format("{}", place);
-  return fmt::format("{}+{:#x}", std::filesystem::path{object.dli_fname}.filename().string(),
+  std::filesystem::path file = object.dli_fname;
+  // Kept code is loaded through a descriptor, whose name says which it is.
+  std::error_code unnamed;
+  if (file.parent_path() == "/proc/self/fd") file = std::filesystem::read_symlink(file, unnamed);
+  return fmt::format("{}+{:#x}", file.filename().string(),
                      static_cast<const char*>(place) - static_cast<const char*>(object.dli_fbase));
 }
 

@@ -46,7 +46,8 @@ void* open_beside(const Source& kept, std::span<const Source* const> loaded) {
   const auto prepare = [&](const std::string& name) {
     ElfImage image{kept.read(name)};
     image.set_apart(names);
-    return put_in_memory(name, image.bytes());
+    return put_in_memory(fmt::format("{}:{}", code_name(kept.id), name.substr(name.find('/') + 1)),
+                         image.bytes());
   };
   const auto open = [](const std::string& path) { return ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL); };
   std::vector<std::string> libraries;

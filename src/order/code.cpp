@@ -39,12 +39,9 @@ bool runs_code(const Member& member) {
 
 }  // namespace
 
-void write_off_if_stuck(State& state, const history::Quarantine& quarantine) {
-  const auto says = [&](std::string_view failure) {
-    return quarantine.reason.find(failure) != std::string::npos;
-  };
-  if (state.codes != nullptr && (says(save_failure) || says(load_failure)))
-    state.written_off.insert(quarantine.federate);
+bool blames_state(const history::Quarantine& quarantine) {
+  return quarantine.reason.find(save_failure) != std::string::npos ||
+         quarantine.reason.find(load_failure) != std::string::npos;
 }
 
 void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved) {

@@ -11,8 +11,8 @@ namespace tw::order {
 inline constexpr std::string_view save_failure = "its state could not be saved: ";
 inline constexpr std::string_view load_failure = "it could not load its state: ";
 
-/// Before a replay, for each federate that is in quarantine.
-void write_off_if_stuck(State& state, const history::Quarantine& quarantine);
+/// Whether it is for one of those two.
+bool blames_state(const history::Quarantine& quarantine);
 
 /// Has `code` load the federate's state, or start it. If that cannot be, the federate is parked or broken.
 void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved);

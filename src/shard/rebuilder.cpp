@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "order/code.hpp"
 #include "shard/code_keeper.hpp"
 
 namespace tw::shard {
@@ -64,6 +65,8 @@ bool Rebuilder::begin() {
   const Round* round = rounds_.latest(log_);
   if (round == nullptr || round->replay_from() < log_.first()) return false;
   replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_, codes_);
+  std::erase_if(written_off_, [&](const auto& each) { return each.first != round->index; });
+  for (const auto& [since, federate] : written_off_) replayer_->state().written_off.insert(federate);
   begun_at_ = log_.last();
   return true;
 }
@@ -80,12 +83,23 @@ bool Rebuilder::replay_portion(Index last) {
     }
     replayer_->feed(*entry);
     bytes += entry->payload->size();
-    if (honour_releases(entry->index)) {
+    if (honour_releases(entry->index) || write_off_code()) {
       abandon();
       return true;
     }
   }
   return false;
+}
+
+bool Rebuilder::write_off_code() {
+  const order::State& state = replayer_->state();
+  const std::size_t before = written_off_.size();
+  for (const auto& [federate, note] : state.quarantined) {
+    if (codes_ != nullptr && !state.written_off.contains(federate) && order::blames_state(note) &&
+        state.made_by[federate] != order::own_code(state, federate))
+      written_off_.emplace(replayer_->round(), federate);
+  }
+  return written_off_.size() > before;
 }
 
 bool Rebuilder::honour_releases(Index index) {
