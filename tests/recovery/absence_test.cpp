@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "audit/verifier.hpp"
 #include "recovery/relay.hpp"
 
@@ -172,7 +174,14 @@ TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
   const auto status = std::get<protocol::ShardStatus>(chain.ask(shard, protocol::GetStatus{}).value());
   EXPECT_EQ(status.overruns, 1U);
   const std::size_t& counted = chain.happenings.overruns[chain.shard_of("guard").federates[guard].id];
-  EXPECT_EQ(counted, 1U);
+  // Each leader counts it once.
+  std::set<Term> leaders;
+  for (const storage::Entry& entry : chain.history(shard)) {
+    history::scan_batch(*entry.payload, [&](const history::Holding& holding) {
+      if (!holding.holds.empty()) leaders.insert(entry.term);
+    });
+  }
+  EXPECT_EQ(counted, leaders.size());
   audit::Verifier verifier{chain.plan()};
   for (const storage::Entry& entry : chain.history(shard)) verifier.feed(shard, entry);
   const audit::Findings findings = verifier.finish_alone(shard, false);
@@ -182,7 +191,7 @@ TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
   chain.start(absent);
   chain.run_until(6s);
   EXPECT_GE(Chain::last_decision(), 5970ms);
-  EXPECT_EQ(counted, chain.records_of<history::Overrun>("guard").size());
+  EXPECT_EQ(counted, chain.records_of<history::Overrun>("guard").size() + leaders.size() - 1);
   EXPECT_THAT(chain.records<history::Holding>(shard).back().holds, IsEmpty());
   EXPECT_EQ(chain.verify(false).shards[shard].overrunning, 0U);
   EXPECT_EQ(outside.contradictions, 0U);

@@ -306,7 +306,11 @@ void Faults::long_absence() {
   for (NodeId node = 0; node < world_.nodes(); ++node)
     host(node).slowest_sync = world_.dice.pick({500us, 30000us});
   world_.cluster.run_for(world_.cluster.timeline.between(0ms, 60ms));
-  const NodeId absent = any_node();
+  NodeId absent = any_node();
+  for (const ShardSpec& shard : world_.shards()) {
+    if ((shard.pinned || shard.copies.size() < 3) && !shard.outbound.empty() && world_.dice.one_in(2))
+      absent = shard.copies[0].node;
+  }
   const bool vouched = !world_.dice.one_in(3);
   world_.say("power loss everywhere, and node {} stays away", absent);
   world_.count("faults: long absence after a power loss");
