@@ -12,7 +12,7 @@ the restarted shards ran up to it and stood there: 0 of 500 decisions. Reading o
 | A stop lasts while a coordinator keeps asking about it | Chosen. |
 
 Three seconds are counted in the leader's own housekeeping turns, so a leader that was paused does not blame the coordinator. The record now has the time at which it was made, and a process that started later ends it at once.
-That is harmless if the coordinator is alive, since it proposes again. With wrong clocks, 3 simulator seeds in 11,000 had a node that only *seemed* to have started later end a stop that was complete.
+That is harmless if the coordinator is alive, since it proposes again. With wrong clocks, 4 simulator seeds in 13,500 had a node that only *seemed* to have started later end a stop that was complete.
 So only the first leader since a start applies that rule, and the others wait the three seconds.
 
 Giving up logs a gap, as a restart does. Letting the timers catch up was the other way. But a node that missed the exit can lead days later, and would then run days of ticks.
