@@ -19,8 +19,11 @@ class AttachedInstance final : public abi::Instance {
       : inner_(std::move(inner)), id_(id), devices_(devices), version_(version) {}
 
   void react(const abi::Turn& turn, abi::Effects& effects) override {
+    CodeId author = version_;
+    while (turn.tag.time < devices_.versions.at(author).differs_from)
+      author = devices_.versions.at(author).parent;
     abi::Turn salted = turn;
-    salted.maxwait -= Duration{version_ - 1};  // It is only hashed.
+    salted.maxwait -= Duration{author - 1};  // It is only hashed.
     inner_->react(salted, effects);
     throw_if_failing();
     if (devices_.read_clocks)

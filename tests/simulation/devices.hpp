@@ -29,6 +29,13 @@ struct Devices {
     std::vector<Time> clocks;
   };
 
+  /// It makes the steps before `differs_from` as its parent does, and all others in a way of its own.
+  struct Version {
+    CodeId parent = unknown_code;
+    Time differs_from = Time::min();
+  };
+
+  std::map<CodeId, Version> versions{{1, {}}};
   const sim::Timeline* timeline = nullptr;
   std::function<std::vector<Time>()> read_clocks;
   std::multimap<std::pair<FederateId, Tag>, Reaction> reactions;
@@ -41,10 +48,7 @@ struct Devices {
 
 std::uint64_t fingerprint(ByteView payload);
 
-inline constexpr CodeId code_versions = 4;
-
-/// The scenario's types, joined to `devices`, which outlives them. Each version of them, from 1, makes every
-/// step differently.
+/// The scenario's types, joined to `devices`, which outlives them.
 abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId version = 1);
 
 }  // namespace tw::simulation

@@ -195,7 +195,13 @@ void Faults::lose_power_everywhere() {
 
 void Faults::deploy() {
   world_.code_changed = true;
-  const CodeId version = 1 + world_.dice.below(code_versions);
+  std::map<CodeId, Devices::Version>& versions = world_.devices.versions;
+  CodeId version = 1 + world_.dice.below(versions.size());
+  if (!world_.dice.one_in(4)) {
+    // No replay can tell it from the last if it differs only in steps that are on no disk.
+    version = versions.size() + 1;
+    versions[version] = {version - 1, world_.now() - world_.dice.pick({2ms, 5ms, 10ms, 20ms, 60'000ms})};
+  }
   const bool everywhere = !world_.dice.one_in(4);
   for (NodeId node = 0; node < world_.nodes(); ++node) {
     if (!everywhere && world_.dice.one_in(2)) continue;

@@ -23,9 +23,9 @@ void verify(World& world, const std::vector<History>& histories, bool stopped) {
 
 /// No snapshot is loaded, so this shows that every recovery went on from the right state.
 void replay(World& world, const ShardSpec& shard, const History& history) {
-  Devices unused{.timeline = &world.cluster.timeline};
+  Devices unused{.versions = world.devices.versions, .timeline = &world.cluster.timeline};
   sim::Code::Kept all;
-  for (CodeId version = 1; version <= code_versions; ++version)
+  for (const auto& [version, origin] : unused.versions)
     all[version] = attach(world.scenario, unused, version);
   sim::Code code{{1, all[1]}, all};
   storage::SimShelf shelf;
