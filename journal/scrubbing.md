@@ -23,4 +23,7 @@ The first version let two copies with unmendable damage take turns: the one on t
 with which to refill the first, while it waited for that one to be current. Now a copy empties itself only if the others say that they are undamaged. Each knows of its own damage before it asks, so two cannot both get that answer, and
 the rounds that the tie-break needed went too. Two such copies stay as they are, and `status` says so.
 
+The simulator found two more stalls. A lender read a stretch from its start at every turn, and one that was larger than its read-ahead never came whole. And a copy would be emptied only if both others had joined,
+but after a power cut they may be waiting for the very entry that it alone has and cannot read. It is enough that neither is empty.
+
 `history` at first read round any copy that it could not read. The test for later formats caught that: a file from a newer release is not decay, and must be refused.

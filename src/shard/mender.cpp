@@ -75,14 +75,14 @@ void Mender::do_without(const storage::Damage& damage, const Answers& answers, I
   if (gives_up && !std::exchange(gave_up_, true)) repairs_.give_up(damage.text);
 }
 
-void Mender::on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, bool joined) {
-  if (kind == Envelope::Kind::entries_wanted) return give(from, from_bytes<Wanted>(message), joined);
+void Mender::on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, bool has_log) {
+  if (kind == Envelope::Kind::entries_wanted) return give(from, from_bytes<Wanted>(message), has_log);
   take(from, from_bytes<Given>(message));
 }
 
-void Mender::give(WorkerAddress to, const Wanted& wanted, bool joined) {
+void Mender::give(WorkerAddress to, const Wanted& wanted, bool has_log) {
   // So two copies never give up together: each has its damage before it asks the other.
-  Given given{wanted, {}, joined && !gave_up_ && !repairs_.has_damage()};
+  Given given{wanted, {}, has_log && !gave_up_ && !repairs_.has_damage()};
 
   const bool shares_damage = std::ranges::any_of(repairs_.damage(), [&](const storage::Damage& own) {
     return own.first <= wanted.last && wanted.first <= own.last;

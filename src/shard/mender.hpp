@@ -17,8 +17,8 @@ class Mender {
   void scrub() { repairs_.scrub(); }
   /// The shard needs the entries from `needed_from` on. Returns when to call again.
   Duration poll(Duration now, Index needed_from);
-  /// `joined`: this copy could help to refill another. Throws DecodeError.
-  void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, bool joined);
+  /// `has_log`: this copy is not being refilled itself. Throws DecodeError.
+  void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, bool has_log);
 
   /// Empty if none is known.
   [[nodiscard]] std::string describe_damage() const;
@@ -29,7 +29,7 @@ class Mender {
   /// For each copy that has answered about one stretch, whether it could refill this one.
   using Answers = std::map<NodeId, bool>;
 
-  void give(WorkerAddress to, const Wanted& wanted, bool joined);
+  void give(WorkerAddress to, const Wanted& wanted, bool has_log);
   void take(WorkerAddress from, Given given);
   void do_without(const storage::Damage& damage, const Answers& answers, Index needed_from);
 

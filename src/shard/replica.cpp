@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "replication/disk_state.hpp"
 
 namespace tw::shard {
 namespace {
@@ -79,8 +80,12 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
   if (envelope.kind == Envelope::Kind::borrow || envelope.kind == Envelope::Kind::lent)
     return incidents_.on_peer_frame(from, envelope.kind, message);
-  if (envelope.kind == Envelope::Kind::entries_wanted || envelope.kind == Envelope::Kind::entries_given)
-    return mender_.on_peer_frame(from, envelope.kind, message, has_joined());
+  if (envelope.kind == Envelope::Kind::entries_wanted || envelope.kind == Envelope::Kind::entries_given) {
+    // One that has restarted may be waiting for the very entries that the other cannot read.
+    const bool has_log =
+        replication::disk_state_at_start(options_.origin, log_) != replication::DiskState::blank;
+    return mender_.on_peer_frame(from, envelope.kind, message, has_log);
+  }
   if (envelope.kind == Envelope::Kind::code) {
     roll_.on_report(from, from_bytes<CodeReport>(message), monotonic());
     return review_reluctance();

@@ -134,6 +134,24 @@ TEST_F(Decay, ThatCannotBeMendedHasItsCopyRefilled) {
   EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
 }
 
+TEST_F(Decay, InTheOnlyLogThatHasAnEntryDoesNotKeepTheOthersFromRecovering) {
+  start(3);
+  const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
+  relay->isolate(copies[0].node);
+  const Index shared = relay->host(copies[0].node).log(shard)->last();
+  relay->run_for(40ms);
+  for (const WorkerAddress copy : copies) relay->kill(copy.node);
+  relay->start(copies[0].node);
+  ASSERT_GT(relay->host(copies[0].node).log(shard)->synced(), shared);
+  spoil(0, shared + 1);
+  relay->heal();
+  for (const std::size_t copy : {1, 2}) relay->start(copies[copy].node);
+  relay->run_for(5s);
+  EXPECT_EQ(volume(0).repairs, 1U);
+  ASSERT_EQ(std::exchange(relay->happenings.halts, {}).size(), 1U);
+  expect_exact();
+}
+
 TEST_F(Decay, ThatCannotBeMendedNeverEmptiesTwoCopies) {
   start(3, with_a_backlog);
   ASSERT_TRUE(relay->stop_at({2s}));
