@@ -19,7 +19,7 @@ struct Options {
 void add_fault(const std::string& spec, const Plan& plan, gather::MergeOptions& merging) {
   const node::Fault fault = node::parse_fault(spec, Time{}, plan);
   if (fault.kind > node::Fault::Kind::cut)
-    throw Error("the fault \"{}\" is no pause, kill, wipe or cut", spec);
+    throw Error("the fault \"{}\" is no pause, starve, kill, wipe or cut", spec);
   for (NodeId node = 0; node < plan.cluster.nodes.size(); ++node) {
     if (fault.hits(node)) merging.faults.push_back({node, fault.from, fault.until});
   }

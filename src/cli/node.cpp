@@ -59,7 +59,8 @@ void add_node(CLI::App& app) {
 
   const std::string group = "For rehearsals and supervisors";
   command
-      .add_option("--fault", options->faults, "A cut, delay, loss, skew, drift or late federates, as for up")
+      .add_option("--fault", options->faults,
+                  "A cut, delay, loss, skew, drift, sync or late federates, as for up")
       ->type_name("SPEC")
       ->allow_extra_args(false)
       ->group(group);
