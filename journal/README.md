@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | Speed | The question |
 |---|---|
 | [The baseline](baseline.md), [benchmarks](benchmarks.md) | What is measured, against what, and how? |
+| [The yardstick](yardstick.md) | How is traffic that nobody tuned for made, and when is a decision informed in it? |
 | [Three copies on one disk](one-disk.md) | How few bytes and syncs will do? |
 | [Leases with one copy](one-copy.md) | Why did one copy carry less than three? |
 | [Sealing](sealing.md) | How long does a batch stay open? |

@@ -22,12 +22,13 @@ class Collector {
     const Board& board = *board_;
     const auto judge = [&](Sum left) {
       const bool right = left.heard == 0 && left.value == 0 && intact(sample);
-      board.record(column_, sample.round, {sample.round * board->period, lag, right});
+      board.record(column_, sample.round, {sample.round * board->period, left.worst, right});
     };
     auto open = open_.find(sample.round);
     Sum left = open == open_.end() ? owed_in(sample.round) : open->second;
     left.heard -= sample.heard;
     left.value -= sample.value;
+    left.worst = std::max(left.worst, lag);
     if (left.heard > 0 && intact(sample)) {
       open_.insert_or_assign(open, sample.round, left);
       return;
@@ -40,6 +41,7 @@ class Collector {
   struct Sum {
     std::int64_t heard = 0;
     std::uint64_t value = 0;
+    Duration worst = Duration::min();  // Of the lags of its parts.
   };
 
   [[nodiscard]] Sum owed_in(std::uint32_t round) const {

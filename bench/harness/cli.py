@@ -6,7 +6,7 @@ import os
 import platform
 import secrets
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 from harrowgate.driver import number_from
@@ -16,10 +16,10 @@ from .interfaces import GROUPS
 from .ours import run_shape
 from .peers import DRIVERS
 from .plots import draw
-from .port_settings import COLUMNS, SETTINGS, run_setting
+from .port_settings import COLUMNS, FIELD, FIELD_COLUMNS, SETTINGS, run_setting
 from .shapes import SHAPES
 from .side_by_side import CORES, SYSTEMS, WORKLOADS, compare, loads
-from .tables import RUN, Table, growth, plain
+from .tables import RUN, Column, Table, growth, plain
 from .trial import Failure, Figures, Trial
 
 
@@ -60,27 +60,33 @@ def record(options: argparse.Namespace, runs: Iterator[Figures]) -> list[Figures
 def shapes(arguments: list[str]) -> bool:
     parser = parser_for("", __doc__, 6, "\n".join([
         "shapes:", *(f"  {name:9} {shape.about} [{shape.size}]" for name, shape in SHAPES.items()),
-        "", "other commands, each with a --help:", "  ./dev bench faults | interfaces | peers | plot"]))
+        "", "other commands, each with a --help:",
+        "  ./dev bench faults | field | interfaces | peers | plot"]))
     add = parser.add_argument
     add("shapes", nargs="*", type=one_of(list(SHAPES)), metavar="SHAPE", help="[all]")
     add("--size", type=number_from(int, 1, 200_000), metavar="N", help="[the shape's]")
     add("--scaling", action="store_true", help="run a tenth of the size too, and compare")
+    add("--scattered", action="store_true",
+        help="20,000 federates on 8 nodes, with random phases and every hop pinned to another node")
     add("--verify", action="store_true", help="also check every message against the promises")
     for name, most in (("nodes", 256), ("copies", 3), ("threads", 16)):
         add(f"--{name}", type=number_from(int, 1, most), metavar="N", help="[the shape's]")
     options = parser.parse_args(arguments)
-    names = options.shapes or list(SHAPES)
+    names = options.shapes or [name for name, shape in SHAPES.items() if shape.full or not options.scattered]
     for name in names:
+        if options.scattered and not SHAPES[name].full:
+            parser.error(f"--scattered takes {', '.join(key for key in SHAPES if SHAPES[key].full)}, "
+                         f"and not {name}")
         if options.size and options.size not in (sizes := SHAPES[name].sizes):
             parser.error(f"the size of {name} is from {sizes[0]} to {sizes[-1]}")
     cluster = {key: value for key in ("nodes", "copies", "threads") if (value := getattr(options, key))}
-    trial = Trial(options.seed, options.seconds, options.data, options.verify)
+    trial = Trial(options.seed, options.seconds, options.data, options.verify, scattered=options.scattered)
 
     def run_all() -> Iterator[Figures]:
         print(f"seed {trial.seed}\n")
         table = Table(RUN)
         for name in names:
-            size = options.size or SHAPES[name].size
+            size = options.size or (SHAPES[name].full if options.scattered else SHAPES[name].size)
             for each in [max(SHAPES[name].sizes[0], size // 10), size] if options.scaling else [size]:
                 table.add(run := run_shape(name, each, trial, cluster))
                 yield run
@@ -93,21 +99,34 @@ def shapes(arguments: list[str]) -> bool:
     return not any(run["failure"] for run in runs)
 
 
-def faults(arguments: list[str]) -> bool:
-    parser = parser_for("faults", "Runs the whole port in calm and under each fault, and verifies it.", 8)
-    parser.add_argument("settings", nargs="*", type=one_of(list(SETTINGS)), metavar="SETTING",
-                        help=f"{', '.join(SETTINGS)} [all]")
+def port_table(parser: argparse.ArgumentParser, arguments: list[str], names: Collection[str],
+               columns: list[Column]) -> bool:
+    parser.add_argument("settings", nargs="*", type=one_of(list(names)), metavar="SETTING",
+                        help=f"{', '.join(names)} [all]")
     options = parser.parse_args(arguments)
     trial = Trial(options.seed, options.seconds, options.data)
 
     def run_all() -> Iterator[Figures]:
         print(f"seed {trial.seed}\n")
-        table = Table(COLUMNS)
-        for name in options.settings or SETTINGS:
-            table.add(run := run_setting(name, trial))
+        table = Table(columns)
+        for name in options.settings or names:
+            table.add(run := run_setting(name, trial, options.scale))
             yield run
 
     return not any(run["failure"] for run in record(options, run_all()))
+
+
+def faults(arguments: list[str]) -> bool:
+    parser = parser_for("faults", "Runs the whole port in calm and under each fault, and verifies it.", 8)
+    parser.set_defaults(scale=1)
+    return port_table(parser, arguments, SETTINGS, COLUMNS)
+
+
+def field(arguments: list[str]) -> bool:
+    parser = parser_for("field", "Runs the port as it is deployed, and verifies it.", 8)
+    parser.add_argument("--scale", type=number_from(float, 0.001, 5), default=1, metavar="X",
+                        help="multiplies each setting's scale [1]")
+    return port_table(parser, arguments, FIELD, FIELD_COLUMNS)
 
 
 def interfaces(arguments: list[str]) -> bool:
@@ -192,7 +211,7 @@ def plot(arguments: list[str]) -> bool:
 
 
 def main(arguments: list[str]) -> int:
-    commands = {"faults": faults, "interfaces": interfaces, "peers": peers, "plot": plot}
+    commands = {"faults": faults, "field": field, "interfaces": interfaces, "peers": peers, "plot": plot}
     try:
         if arguments and arguments[0] in commands:
             return 0 if commands[arguments[0]](arguments[1:]) else 1

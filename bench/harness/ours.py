@@ -11,6 +11,8 @@ from harrowgate.processes import EXIT_SUSPENDED, start
 
 from .board import Board
 from .port import PORT_MACHINES, run_port
+from .random_federation import NODES
+from .scatter import scatter
 from .shapes import SHAPES, Workload
 from .trial import Failure, Figures, Loopback, Trial
 
@@ -20,6 +22,12 @@ FROM_REPORT = ("federates", "nodes", "copies", "messages_per_second", "cores", "
                "timeouts", "tardy", "hold_overruns", "data_bytes", "progress_bytes", "copy_bytes")
 
 
+def spread_of(workload: Workload, trial: Trial) -> int:
+    """The time over which the timers' phases are spread."""
+    scattered = trial.scattered or workload.scattered
+    return workload.sheet.period_ns if scattered and workload.route and workload.route.timed else 0
+
+
 def write_federation(workload: Workload, trial: Trial, folder: Path) -> tuple[Path, Board]:
     sheet = workload.sheet
     board = Board(folder / "board", sheet, trial)
@@ -27,9 +35,14 @@ def write_federation(workload: Workload, trial: Trial, folder: Path) -> tuple[Pa
         write_table(folder / name, rows)
     text = "".join((TEMPLATES / f"{name}.toml.in").read_text() for name in ("common", workload.template))
     path = folder / "federation.toml"
-    path.write_text(string.Template(text).substitute(
+    spread_ns = spread_of(workload, trial)
+    text = string.Template(text).substitute(
         dataclasses.asdict(sheet) | workload.values, seed=trial.seed, board=json.dumps(str(board.path)),
-        within=f"{sheet.within_ms}ms", period=f"{sheet.period_ns}ns"))
+        within=f"{sheet.within_ms}ms", period=f"{sheet.period_ns}ns", spread=f"{spread_ns}ns",
+        drawing=json.dumps(str(folder / "drawing.csv")))
+    if workload.route and (trial.scattered or workload.scattered):
+        text = scatter(text, workload.route, sheet.columns, workload.nodes, trial.seed, spread_ns)
+    path.write_text(text)
     return path, board
 
 
@@ -37,8 +50,10 @@ def run_workload(workload: Workload, trial: Trial) -> Figures:
     with trial.folders() as (logs, scratch):
         federation, board = write_federation(workload, trial, scratch)
         report_file = scratch / "report.json"
+        # The last round is owed by timers of every phase.
+        end_ns = trial.end_ns + -trial.end_ns % (spread_of(workload, trial) or 1)
         loopback = Loopback()
-        with start("up", federation, f"--data={logs}", f"--report={report_file}", f"--for={trial.end_ns}ns",
+        with start("up", federation, f"--data={logs}", f"--report={report_file}", f"--for={end_ns}ns",
                    f"--nodes={workload.nodes}", f"--copies={workload.copies}",
                    f"--threads={workload.threads}",
                    f"--stop-timeout={trial.patience_seconds}s",
@@ -76,6 +91,8 @@ def run_shape(name: str, size: int, trial: Trial, cluster: dict[str, int]) -> Fi
     lay_out = SHAPES[name].workload
     if lay_out:
         workload = lay_out(size, trial)
+        if trial.scattered and not workload.faults:
+            workload = dataclasses.replace(workload, nodes=NODES, copies=3)
         nodes, copies, threads = (cluster.get(key, getattr(workload, key))
                                   for key in ("nodes", "copies", "threads"))
         run = run_workload(dataclasses.replace(workload, nodes=nodes, copies=copies, threads=threads), trial)

@@ -4,8 +4,8 @@ import dataclasses
 from pathlib import Path
 
 from .late_feeds import LateFeeds, late_records
-from .port import ROOT, run_port
-from .tables import Column, plain, share
+from .port import PORT_MACHINES, ROOT, run_port
+from .tables import Column, microseconds_each, plain, share
 from .trial import Figures, Trial
 
 DELAY = "--fault=at=0s,node=all,delay=1ms"
@@ -42,6 +42,28 @@ SETTINGS: dict[str, tuple[int, list[str]]] = {
     "chain-25": (2, ["--scale=0.25", DELAY, *SKEWS, LATE["chain-25"].fault()]),
 }
 
+SLOW_DISKS = "--fault=at=0s,node=all,sync=10ms"
+IN_MEMORY = Path("/dev/shm")
+
+# The same for the port as it is deployed.
+FIELD: dict[str, tuple[int, list[str]]] = {
+    "free": (0, ["--nodes=8", "--free-running"]),
+    "free-pin": (0, ["--nodes=8", "--free-running", "--pinned"]),
+    "cost": (0, []),
+    "cost-one": (0, ["--nodes=1"]),
+    "small": (0, ["--scale=0.01", "--unaligned"]),
+    "surge": (5, ["--nodes=8", "--surge"]),
+    "surge-10": (5, ["--nodes=8", "--surge=10"]),
+    "surge-30": (5, ["--nodes=8", "--surge=30"]),
+    "sync": (0, [SLOW_DISKS]),
+    "sync-late": (2, [SLOW_DISKS, "--fault=at=3s,federates=lidar[0..{tenth}],delay=60ms,for=4s"]),
+    "sync-stop": (0, [SLOW_DISKS, *on_one_of_eight("pause=300ms")]),
+    "slow-disk": (2, on_one_of_eight("sync=10ms,for=2s")),
+    "starve": (2, on_one_of_eight("starve=70%,for=2s")),
+    "triple": (0, ["--scale=3"]),
+    "long": (292, []),
+}
+
 
 def part(key: str, of: str) -> Column:
     return key.replace("_", " "), 7, lambda row: share(key)({key: row.get(key), "owed": row.get(of)})
@@ -60,19 +82,31 @@ COLUMNS: list[Column] = [
     ("overruns", 8, plain("overruns"))]
 
 
-def run_setting(name: str, trial: Trial) -> Figures:
-    lasts, arguments = SETTINGS[name]
+FIELD_COLUMNS: list[Column] = [
+    *COLUMNS[:3], part("outside", "outside_owed"), ("msgs/s", 10, plain("messages_per_second", ",.0f")),
+    ("us/msg", 6, lambda run: f"{microseconds_each(run):.2f}"),
+    *(column for column in COLUMNS[3:] if column[0] not in (
+        "unaffected", "direct", "unreported", "other tardy", "incidents", "held p99"))]
+
+
+def run_setting(name: str, trial: Trial, scale: float = 1) -> Figures:
+    lasts, arguments = (SETTINGS | FIELD)[name]
+    scale *= next((float(each.partition("=")[2]) for each in arguments if each.startswith("--scale=")), 1)
     lossy = [str(ROOT / "tools/lossy"), "1%"] if name == "loss" else []
 
     def read_logs(logs: Path) -> Figures:
         return {"late_feeds": LATE[name].account(logs, late_records(logs)) if name in LATE else {}}
 
-    longer = dataclasses.replace(trial, seconds=trial.seconds + lasts)
-    report, failure = run_port(longer, arguments, lossy, read_logs)
+    longer = dataclasses.replace(trial, seconds=trial.seconds + lasts,
+                                 data=IN_MEMORY if name == "triple" else trial.data)
+    arguments = [each.format(tenth=max(0, round(PORT_MACHINES * scale / 10) - 1)) for each in arguments]
+    report, failure = run_port(longer, [*arguments, f"--scale={max(scale, 0.001)}"], lossy, read_logs)
     avoid, yard, incidents = report["budgets"]["avoid"], report["budgets"]["yard"], report["incidents"]
+    outside = report["budgets"].get("outside", {})
     return {
         **report, **avoid, "setting": name, "bystanders": avoid.get("bystander_on_time"),
         "then_on_time": avoid.get("recovered_on_time"), "then_informed": avoid.get("recovered_informed"),
+        "outside": outside.get("on_time"), "outside_owed": outside.get("owed"),
         "unaffected": avoid.get("unaffected_informed"),
         "yard": yard["on_time"], "yard_owed": yard["owed"], "incidents": len(incidents),
         "direct": sum(each["direct_timeouts"] for each in incidents),

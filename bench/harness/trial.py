@@ -25,6 +25,7 @@ class Trial:
     verify: bool = False
     realtime: bool = True
     patience_seconds: int = 20  # For the answers that are still owed at the end.
+    scattered: bool = False  # Random phases, and every hop pinned to another node.
 
     @property
     def end_ns(self) -> int:

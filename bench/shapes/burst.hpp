@@ -9,7 +9,7 @@ namespace bench {
 
 /// A machine's reports in the period that starts with this round's tick.
 constexpr std::uint32_t reports_in(std::uint32_t round, std::uint32_t in_burst) {
-  return round / 100 % 3 == 2 ? in_burst : 1;
+  return in_a_burst(round) ? in_burst : 1;
 }
 
 constexpr std::uint64_t report_value(std::uint64_t seed, std::uint32_t machine, std::uint32_t round,
@@ -21,6 +21,7 @@ struct Machine : tw::Federate {
   struct Params {
     std::uint64_t seed = 0;
     std::uint32_t in_burst = 1;
+    Duration spread{};
   };
   struct State {
     std::uint32_t nth = 0;
@@ -35,7 +36,8 @@ struct Machine : tw::Federate {
         .writes(out, again)
         .run([](State& state, const Params& params, tw::Tag now, tw::Context self, tw::Writer<Sample> writer,
                 tw::Scheduler<tw::Nothing> later) {
-          const auto round = static_cast<std::uint32_t>(now.time / tick);
+          const auto round = static_cast<std::uint32_t>(
+              (now.time - phase_of(params.seed, self.index(), params.spread)) / tick);
           writer.set(
               sample_of(report_value(params.seed, self.index(), round, state.nth), self.index(), round));
           state.nth = (state.nth + 1) % reports_in(round, params.in_burst);
@@ -67,28 +69,43 @@ struct ZoneJudge : Judge {
     std::uint32_t first = 0;
     std::uint32_t machines = 0;
     std::uint32_t in_burst = 1;
+    Duration spread{};
   };
 
   tw::Input<Sample> in{this, "in"};
   Params zone;
 
   void open(const Params& params, const tw::Self& self) {
-    Judge::open({params.board}, self);
+    Judge::open({params.board, params.spread}, self);
     zone = params;
+  }
+
+  /// The sum and the number of the reports in the period that ends at this time.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint32_t> owed_at(tw::Time end) const {
+    std::uint64_t sum = 0;
+    std::uint32_t reports = 0;
+    for (std::uint32_t machine = zone.first; machine < zone.first + zone.machines; ++machine) {
+      const Duration since = end - phase(machine);
+      if (since < Duration{}) continue;
+      const auto last = static_cast<std::uint32_t>(since / tick);
+      for (std::uint32_t round = std::max(last, 1U) - 1; round <= last; ++round) {
+        for (std::uint32_t nth = 0; nth < reports_in(round, zone.in_burst); ++nth) {
+          const Duration age = since - round * tick - (nth == 0 ? Duration{} : nth * (tick / zone.in_burst));
+          if (age < Duration{} || age >= tick) continue;
+          sum += report_value((*board)->seed, machine, round, nth);
+          ++reports;
+        }
+      }
+    }
+    return {sum, reports};
   }
 
   /// Which reports a blind sum lacks is not known, so it only has to be short if it differs.
   void declare(tw::Deliveries& deliver) {
     deliver.on(in, [this](const tw::Delivery<Sample>& got) {
-      const std::uint32_t between = got->round == 0 ? 1 : reports_in(got->round - 1, zone.in_burst);
-      std::uint64_t sum = 0;
-      for (std::uint32_t machine = zone.first; machine < zone.first + zone.machines; ++machine) {
-        for (std::uint32_t nth = 0; nth < between; ++nth)
-          sum += report_value((*board)->seed, machine, nth == 0 ? got->round : got->round - 1, nth);
-      }
-      const std::uint32_t reports = zone.machines * between;
+      const auto [sum, reports] = owed_at(got.tag.time);
       const bool right = got->heard == reports ? got->value == sum : got->blind != 0 && got->heard < reports;
-      record(got, right && intact(*got) && in_round(got), got->blind != 0);
+      record(got, right && intact(*got) && in_round(got, column), got->blind != 0);
     });
   }
 };

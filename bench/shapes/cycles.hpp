@@ -44,7 +44,7 @@ struct RingJudge : Judge {
       const std::uint32_t laps = laps_of((*board)->seed, column, got->round);
       std::uint64_t value = value_of((*board)->seed, column, got->round);
       for (std::uint32_t lap = 1; lap <= laps; ++lap) value = mix(value, lap);
-      record(got, got->value == value && intact(*got) && in_round(got, laps));
+      record(got, got->value == value && intact(*got) && in_round(got, column, laps));
     });
   }
 };

@@ -5,7 +5,9 @@
 #include "shapes/jitter.hpp"
 #include "shapes/payloads.hpp"
 #include "shapes/pipelines.hpp"
+#include "shapes/random.hpp"
 
 TAGWARDEN_MODULE(bench::Source, bench::Relay, bench::Gather, bench::SumJudge, bench::Machine, bench::Zone,
                  bench::ZoneJudge, bench::Sensor, bench::Merger, bench::MergeJudge, bench::RingHead,
-                 bench::RingJudge, bench::Camera, bench::PictureRelay, bench::PictureJudge)
+                 bench::RingJudge, bench::Camera, bench::PictureRelay, bench::PictureJudge, bench::TimedMixer,
+                 bench::LedMixer, bench::MixJudge)

@@ -1,6 +1,6 @@
 #pragma once
 
-// Sources that tick in one phase, and stages that pass their values on or add them up.
+// Sources that tick, and stages that pass their values on or add them up.
 
 #include <optional>
 #include <tagwarden/federate.hpp>
@@ -13,6 +13,9 @@ namespace bench {
 using namespace std::chrono_literals;
 
 inline constexpr Duration tick = 10ms;
+
+/// One second of three, for a source that ticks at 100 Hz.
+constexpr bool in_a_burst(std::uint32_t round) { return round / 100 % 3 == 2; }
 
 struct Source : tw::Federate {
   struct Params {
@@ -54,15 +57,17 @@ struct Adder {
   std::uint32_t heard = 0;
   std::uint32_t round = 0;
   std::uint32_t blind = 0;
+  std::uint32_t source = 0;  // The last.
 
   static void add(Adder& sum, const tw::Event<Sample>& event) {
     sum.value += intact(*event) ? event->value : ~event->value;
     sum.heard += event->heard;
     sum.round = event->round;
+    sum.source = event->source;
   }
 
   Sample take() {
-    Sample sum = sample_of(value, 0, round);
+    Sample sum = sample_of(value, source, round);
     sum.heard = heard;
     sum.blind = blind;
     *this = {};
@@ -87,7 +92,7 @@ struct SumJudge : Judge {
 
   void declare(tw::Deliveries& deliver) {
     deliver.on(in, [this](const tw::Delivery<Sample>& got) {
-      if (!in_round(got)) return record(got, false);
+      if (!in_round(got, got->source)) return record(got, false);
       if (!collector) collector.emplace(*board, column);
       collector->take(*got, got.lag);
     });
