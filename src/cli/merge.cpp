@@ -56,7 +56,7 @@ void add_merge(CLI::App& app) {
   add_duration_option(command, "--until", options->merging.until, "The last tag to cover [the stop]");
   command
       .add_option("--fault", options->faults,
-                  "A pause, kill, wipe or cut that happened, for the bystanders' figures")
+                  "A pause, starve, kill, wipe or cut that happened, for the bystanders' figures")
       ->type_name("SPEC")
       ->allow_extra_args(false);
   command.footer(R"(Example: tagwarden merge *.summary --pack pack --report report.json
