@@ -16,7 +16,13 @@ std::vector<Faults::Kind> Faults::all_kinds() {
       {"power loss everywhere", [](Faults& f, NodeId /*node*/) { f.lose_power_everywhere(); }},
       {"other code at the next start", [](Faults& f, NodeId /*node*/) { f.deploy(); }},
       {"other code after a power loss everywhere",
-       [](Faults& f, NodeId /*node*/) { f.deploy(), f.lose_power_everywhere(); }},
+       [](Faults& f, NodeId /*node*/) {
+         // Slow disks leave work that has left and is on none of them.
+         for (NodeId node = 0; node < f.world_.nodes(); ++node) f.host(node).slowest_sync = 200ms;
+         f.world_.cluster.run_for(f.world_.dice.pick({0ms, 20ms, 40ms}));
+         f.deploy();
+         f.lose_power_everywhere();
+       }},
       {"other code and a rolling restart",
        [](Faults& f, NodeId last) {
          f.deploy();
