@@ -27,6 +27,7 @@ class SpanWalker {
 /// When all should be well again; `forever` if no node failed and no federate was late for a while.
 Time recovery_due(const RunRecord& run) {
   std::vector<Time> ends;
+  ends.reserve(run.faults.size() + run.late.size());
   for (const NodeFault& fault : run.faults) ends.push_back(fault.until);
   for (const LateFederate& late : run.late) {
     if (late.until < run.stopped) ends.push_back(late.until);
