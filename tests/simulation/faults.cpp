@@ -131,6 +131,20 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
 }
 
 void Faults::inject() {
+  // Most shards have a lease only until the first fault.
+  if (first_fault_ == forever && world_.dice.one_in(5)) {
+    world_.cluster.run_for(250ms);
+    first_fault_ = world_.now();
+    const Duration fastest = host(0).fastest_sync;
+    world_.say("every disk stalls, and then the power fails and other code starts");
+    for (NodeId node = 0; node < world_.nodes(); ++node)
+      host(node).fastest_sync = host(node).slowest_sync = 200ms;
+    world_.cluster.run_for(40ms);
+    for (NodeId node = 0; node < world_.nodes(); ++node) host(node).fastest_sync = fastest;
+    deploy();
+    lose_power_everywhere();
+    return mend_all();
+  }
   first_fault_ = std::min(first_fault_, world_.now());
   disks_.review();
   NodeId node = any_node();
@@ -206,7 +220,7 @@ void Faults::deploy() {
   if (!world_.dice.one_in(4)) {
     // No replay can tell it from the last if it differs only in steps that are on no disk.
     version = versions.size() + 1;
-    versions[version] = {version - 1, world_.now() - world_.dice.pick({2ms, 5ms, 10ms, 20ms, 60'000ms})};
+    versions[version] = {version - 1, world_.now() - world_.dice.pick({5ms, 20ms, 20ms, 20ms, 60'000ms})};
   }
   const bool everywhere = !world_.dice.one_in(4);
   for (NodeId node = 0; node < world_.nodes(); ++node) {
