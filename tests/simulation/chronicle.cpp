@@ -40,7 +40,6 @@ void Chronicle::appended(NodeId node, ShardId shard, const storage::Entry& entry
   Written& written = versions_[shard][entry.index].emplace_back(
       Written{entry, previous_term, node, world_.now(), world_.local_time(node)});
   written.before = find(shard, entry.index - 1, previous_term);
-  if (world_.shards()[shard].copies.size() == 1) written.held_at = world_.now();
 }
 
 void Chronicle::synced(NodeId node, ShardId shard, Index index, Term term) {

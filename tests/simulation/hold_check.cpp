@@ -68,6 +68,9 @@ class HoldCheck {
 
   /// Only the lease that the last leader left can bind the next.
   void operator()(const history::Lease& lease) {
+    // Every crash would bind an only copy, and its waits would then be excused.
+    if (shard_.copies.size() == 1)
+      world_.outcome.fail("lease", "shard {} has one copy, yet took one", shard_.id);
     if (lease.bound == Time::min() && lease_.bound != Time::min()) {
       world_.count("reached: bounds that were passed and ended");
       passed_bound_ = lease_.bound;

@@ -97,7 +97,6 @@ std::string survey(World& world) {
                       log.first(), log.last(), status->committed, status->stored_bytes, status->detail);
       if (!status->damage.empty()) text += " Damage: " + status->damage + ".";
       if (status->clock.far_off) text += " Its clock is far off.";
-      if (status->clock.far_off) text += " Its clock is far off.";
       for (const skew::PeerOffset& peer : status->clock.alarms)
         text += fmt::format(" Node {} is {} ahead.", peer.node, to_text(peer.offset.value));
       if (!status->serving) continue;
