@@ -1,4 +1,7 @@
+#include "config/load.hpp"
 #include "folder/data_folder.hpp"
+#include "folder/files.hpp"
+#include "launch/reserved_port.hpp"
 #include "process/harness.hpp"
 
 namespace tw::test {
@@ -75,6 +78,42 @@ time_limit = "{1}"
     run.signal(SIGINT);
     EXPECT_EQ(run.exit_code(), 0);
   }
+
+  void release(const std::string& culprit) {
+    await("the release", [&] {
+      return start({"release", culprit, "--cluster=data/cluster.toml"}).exit_code() == 0;
+    });
+  }
+
+  /// The only code that has run so far still fails in a step that must be made again.
+  void expect_a_stand_in_to_go_on(const std::string& culprit) {
+    const std::vector<fs::path> kept{fs::directory_iterator{folder_ / "data/node0" / folder::code_directory},
+                                     {}};
+    ASSERT_EQ(kept.size(), 1U);
+    boost::asio::io_context io;
+    std::list<launch::ReservedPort> ports;
+    Cluster cluster = config::read_cluster(folder_ / "data/cluster.toml");
+    for (NodeSpec& node : cluster.nodes) {
+      node.port = ports.emplace_back(io).number();
+      node.web_port = {};
+    }
+    std::ofstream{folder_ / "data/cluster.toml"} << config::cluster_file_text(cluster);
+    std::list<Program*> nodes;
+    for (const NodeSpec& node : cluster.nodes) {
+      nodes.push_back(
+          &start({"node", "counting.toml", "--data=data", "--cluster=data/cluster.toml", "--no-realtime",
+                  "--name=" + node.name, "--stand-in-for=" + kept[0].filename().string()}));
+    }
+    release(culprit);
+    await_sums();
+    EXPECT_EQ(start({"stop", "--cluster=data/cluster.toml", "--timeout=90s"}).exit_code(), 0);
+    for (Program* node : nodes) {
+      EXPECT_EQ(node->exit_code(), 0);
+      EXPECT_THAT(node->err(), Not(HasSubstr("was stopped")));
+    }
+    Program& verify = start({"verify", "data"});
+    EXPECT_EQ(verify.exit_code(), 0) << verify.out();
+  }
 };
 
 class Containment : public OneShard, public testing::WithParamInterface<std::tuple<Case, int>> {};
@@ -118,13 +157,11 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   broken.signal(SIGINT);
   EXPECT_EQ(broken.exit_code(), 2) << "suspended, since the culprit has work left";
 
-  fs::remove(folder_ / "cursed");
   write(COUNTING_MODULE, mischief);
+  if (mischief.where == "replay") return expect_a_stand_in_to_go_on(culprit);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
-  await("the release", [&] {
-    return start({"release", culprit, "--cluster=data/cluster.toml"}).exit_code() == 0;
-  });
+  release(culprit);
   await_sums();
   expect_clean_stop(mended);
   EXPECT_THAT(mended.err(), Not(HasSubstr("was stopped")));
