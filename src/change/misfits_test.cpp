@@ -103,14 +103,17 @@ TEST_F(Fit, WhatAnotherPlannerChoseStands) {
 }
 
 TEST_F(Fit, AnEditIsNamed) {
-  EXPECT_THAT(after_edit("[[connect]]", "[federate.spare]\ntype = \"Sensor\"\n[[connect]]").at(0),
-              HasSubstr("federate added: spare"));
+  EXPECT_THAT(after_edit("[[connect]]", "[federate.spare]\ntype = \"Sensor\"\n[[connect]]"),
+              ElementsAre(HasSubstr("federate added: spare")));
   EXPECT_THAT(after_edit("gain = 2", "gain = { cycle = [2, 3] }"),
               ElementsAre("sensor[1] has a change in its params"));
   EXPECT_EQ(after_edit("20ms", "30ms").at(0), "gauge[0] has a change in its maxwait");
   EXPECT_EQ(after_edit("1ms", "2ms").size(), 3);
   EXPECT_THAT(after_edit("0, 1, 2", "0, 2, 1"),
-              testing::Contains("connection added: sensor[2].value -> gauge[1].value"));
+              testing::UnorderedElementsAre("connection added: sensor[2].value -> gauge[1].value",
+                                            "connection added: sensor[1].value -> gauge[2].value",
+                                            "connection removed: sensor[1].value -> gauge[1].value",
+                                            "connection removed: sensor[2].value -> gauge[2].value"));
   EXPECT_THAT(after_edit("archive", "vault"), testing::Contains(HasSubstr("subscriber removed: archive")));
 }
 

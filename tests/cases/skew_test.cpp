@@ -219,9 +219,10 @@ TEST_P(Skew, OffsetsAreReportedTagsNeverGoBackAndAFarHostIsRefused) {
 
   cluster.host(2).clock_offset -= 1s;
   cluster.run_until(3s);
-  EXPECT_LE(abs(clock_of("behind").bearing.offset.value), 6ms) << "its time has not followed the step";
+  expect_offset("behind", -5ms);  // Its time has not followed the step, which the alarm reports.
   expect_offset("both", 0ms);
-  EXPECT_EQ(clock_of("both").alarms.size(), 1U);
+  ASSERT_EQ(clock_of("both").alarms.size(), 1U);
+  EXPECT_LE(abs(clock_of("both").alarms[0].offset.value + 1005ms), 300us);
 
   cluster.host(2).clock_offset = 0ms;
   cluster.host(1).clock_offset = 3h;

@@ -96,7 +96,15 @@ class BooksTest : public ProcessTest {
 
   void run_all() {
     for (NodeId node = 0; node < nodes_.size(); ++node) run_node(node);
-    await("every copy", [&] { return command({"status", "--copies"}).exit_code() == 0; });
+    // Not full health, since a federate may be waiting for a client that the test has yet to start.
+    await("every copy, with no alarm", [&] {
+      Program& status = command({"status", "--copies", "--json"});
+      return status.exit_code() == 0 &&
+             std::ranges::none_of(json::parse(status.out()).at("troubles"), [](const json& trouble) {
+               return trouble.at("kind") == "quarantine" || trouble.at("kind") == "clock" ||
+                      trouble.at("kind") == "no_room";
+             });
+    });
   }
 
   void await_health() {
