@@ -249,6 +249,7 @@ void Faults::resume(NodeId node) {
 
 void Faults::set_clock(NodeId node, Duration offset) {
   host(node).clock_offset = offset;
+  a_clock_stepped_ |= offset != skews_[node];
   earliest_clock_ = std::min(earliest_clock_, offset);
   latest_clock_ = std::max(latest_clock_, offset);
 }
@@ -256,6 +257,9 @@ void Faults::set_clock(NodeId node, Duration offset) {
 void Faults::note_time_of(NodeId node) {
   const Duration offset = host(node).time_offset();
   Alibis& alibis = alibis_[node];
+  // Or a node could earn itself an alibi by leaping.
+  if (!a_clock_stepped_ && offset != skews_[node])
+    world_.outcome.fail("clock", "node {} left its host's time, though no clock was ever stepped", node);
   // A time that is slewing changes at every turn.
   if (offset <= alibis.offset && offset > alibis.offset - 50us) return;
   if (offset > latest_clock_ + 1us || offset < earliest_clock_ - 1us)

@@ -72,6 +72,7 @@ class Faults {
   std::vector<Duration> skews_;
   Duration earliest_clock_ = forever;
   Duration latest_clock_ = -forever;
+  bool a_clock_stepped_ = false;
   std::set<std::pair<NodeId, ShardId>> failing_syncs_;
   std::set<std::pair<NodeId, ShardId>> filled_;
   std::size_t halts_checked_ = 0;
