@@ -26,7 +26,7 @@ struct RawPort;
 
 namespace tw::abi {
 
-inline constexpr std::uint32_t version = 2;
+inline constexpr std::uint32_t version = 3;
 
 /// One bit for each of a type's inputs, outputs, timers or actions; so a type has at most 64 of each.
 using Mask = std::uint64_t;

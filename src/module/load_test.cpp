@@ -96,6 +96,7 @@ TEST(Load, NamesWhatIsWrong) {
        {std::pair{"missing.so", "No such file"},
         {"plain_library.so", "is not a Tagwarden module"},
         {"future_module.so", "ABI version 999"},
+        {"first_release_module.so", "rebuild it"},
         {"misdeclared_module.so", "in the type Echo, the name 'in' is used twice"}}) {
     const auto path = fixture(file);
     EXPECT_THAT([&] { load(path); }, testing::ThrowsMessage<Error>(testing::AllOf(
