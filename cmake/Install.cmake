@@ -22,7 +22,8 @@ install(DIRECTORY include/tagwarden DESTINATION include COMPONENT dev)
 
 set(config_folder lib/cmake/Tagwarden)
 set(built_config ${PROJECT_BINARY_DIR}/${config_folder})
-write_basic_package_version_file(${built_config}/TagwardenConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# A project goes on asking for the version that it was written for, and its source builds with later ones.
+write_basic_package_version_file(${built_config}/TagwardenConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 foreach(file TagwardenConfig.cmake Module.cmake)
   configure_file(cmake/${file} ${built_config}/${file} COPYONLY)
 endforeach()

@@ -74,6 +74,12 @@ class CMakeTest(ScratchTest):
         self.shell("mkdir oven && cd oven && tagwarden new . && cmake -B build")
         self.assertIn(f"={BUILD}/lib/cmake/Tagwarden", self.shell("cat oven/build/CMakeCache.txt"))
 
+    def test_a_project_that_asks_for_an_earlier_version_finds_this_one(self):
+        self.use(BUILD)
+        self.shell("""tagwarden new oven && cd oven
+                      sed -i 's/Tagwarden [0-9.]* REQUIRED/Tagwarden 0.0 REQUIRED/' CMakeLists.txt
+                      cmake -B build""")
+
     def test_new_overwrites_nothing_and_refuses_a_bad_name(self):
         self.use(BUILD)
         self.shell("mkdir oven && touch oven/mine")
