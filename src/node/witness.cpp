@@ -10,13 +10,16 @@ void Witness::start() {
   if (!around_.options.releases.empty()) releases_.emplace(around_.options.releases);
 }
 
-void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag) {
+Time Witness::release_time() {
   // Under a rehearsed skew the correction only makes up for that.
-  const Time now = clock_.unskewed() + (clock_.is_skewed() ? Duration{} : around_.clock.correction());
-  recorder_.released(shard, federate, tag.time, now - tag.time);
+  return clock_.unskewed() + (clock_.is_skewed() ? Duration{} : around_.clock.correction());
+}
+
+void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) {
+  recorder_.released(shard, federate, tag.time, at - tag.time);
   if (!releases_) return;
   try {
-    releases_->record({shard.id, federate, tag.time, now});
+    releases_->record({shard.id, federate, tag.time, at});
   } catch (const std::exception& error) {
     spdlog::warn("release times are no longer recorded, so the report will count misses: {}", error.what());
     releases_.reset();

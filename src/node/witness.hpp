@@ -21,7 +21,8 @@ class Witness final : public shard::Observer {
   metrics::Recorder& recorder() { return recorder_; }
   [[nodiscard]] const metrics::Recorder& recorder() const { return recorder_; }
 
-  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override;
+  [[nodiscard]] Time release_time() override;
+  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override;
   void timed_out(const ShardSpec& shard, const history::Timeout& timeout) override;
   void tardy(const ShardSpec& shard, const history::Tardy& tardy) override;
   void overran(const ShardSpec& shard, const history::Overrun& overrun) override;

@@ -53,9 +53,11 @@ struct Counters {
 class Observer {
  public:
   virtual ~Observer() = default;
-  /// A federate with a budget has had its work for `tag` committed and released; for a sink, its callback is
-  /// next. After a crash the same tag may be reported again.
-  virtual void released(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/) {}
+  /// Now, on the clock that times releases.
+  [[nodiscard]] virtual Time release_time() { return {}; }
+  /// A federate with a budget has had its work for `tag` committed, and released `at` that time. For a sink
+  /// that is when the callback that succeeded began. After a crash the same tag may be reported again.
+  virtual void released(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/, Time /*at*/) {}
   /// These three records have been let out. After a crash the same one may be reported again.
   virtual void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/) {}
   virtual void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/) {}

@@ -45,8 +45,8 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
-  if (spec.budget != none && !effect.tardy && !stuck_at(effect.federate))
-    parts_.observer.released(parts_.spec, effect.federate, effect.tag);
+  const bool timed = spec.budget != none && !effect.tardy;
+  const Time began = timed ? parts_.observer.release_time() : Time{};
   const auto failure = order::attempt(spec.id, sink, [&] {
     if (!sink)
       sink =
@@ -55,6 +55,7 @@ bool SinkFeed::deliver(const history::Effect& effect) {
     sink->deliver(
         {input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload});
   });
+  if (timed && !failure) parts_.observer.released(parts_.spec, effect.federate, effect.tag, began);
   unrecorded_ |= !failure;
   if (failure && failure->abandoned) {
     parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
@@ -96,7 +97,7 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
             if (!reports_steps_[step.federate]) return;
             const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
             if (step.second_phase == has_second_phase)
-              observer.released(parts_.spec, step.federate, step.tag);
+              observer.released(parts_.spec, step.federate, step.tag, observer.release_time());
           },
           [&](const history::Timeout& timeout) { observer.timed_out(parts_.spec, timeout); },
           [&](const history::Tardy& tardy) { observer.tardy(parts_.spec, tardy); },
@@ -105,7 +106,8 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
             for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
           },
           [&](const history::StopRequest& request) {
-            if (parts_.state.stop_requested) observer.stop_requested(parts_.spec, request.federate);
+            if (parts_.state.stop_requested && askers_.insert(request.federate).second)
+              observer.stop_requested(parts_.spec, request.federate);
           },
           [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
 }

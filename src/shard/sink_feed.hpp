@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -44,6 +45,7 @@ class SinkFeed {
   std::vector<std::unique_ptr<abi::Instance>> sinks_;
   std::vector<bool> reports_steps_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.
+  std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.
   Index next_;
   bool unrecorded_ = false;
   std::map<std::uint32_t, Retry> retries_;

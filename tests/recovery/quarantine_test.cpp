@@ -68,6 +68,19 @@ TEST(Quarantine, ASinkThatThrowsGetsEveryMessageLater) {
   relay.expect_exact(5s, 501);
 }
 
+TEST(Quarantine, AMessageThatASinkFailedOnIsReleasedWhenItTakesIt) {
+  Relay relay{3};
+  relay.run_until(305ms);
+  outside.recorder_throws = true;
+  relay.run_until(1s);
+  EXPECT_EQ(relay.happenings.releases.size(), outside.sums.size());
+  outside.recorder_throws = false;
+  relay.expect_exact(2s, 201);
+  ASSERT_EQ(relay.happenings.releases.size(), outside.sums.size());
+  for (const auto& release : relay.happenings.releases)
+    EXPECT_EQ(release.time >= 1s, release.tag.time > 305ms) << release.tag.time.count();
+}
+
 TEST(Quarantine, NothingArrivesBetweenAReleaseAndTheLeaderThatActsOnIt) {
   Relay relay{1};
   outside.adder_throws_at = 5;

@@ -74,6 +74,7 @@ TEST_F(RequestedStop, IsAgreedAtTheEarliestTagThatNoShardHasPassed) {
   EXPECT_EQ(see_through(relay), Tag{130ms});
   EXPECT_EQ(last_run, Tag{130ms});
   relay.expect_exact(130ms, 14);
+  EXPECT_EQ(relay.happenings.stop_requests.size(), 1U) << "it asked at each step, and is named once";
 }
 
 TEST_F(RequestedStop, OutlivesTheNodeThatWasToSeeItThrough) {

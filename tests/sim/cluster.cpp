@@ -29,8 +29,9 @@ class Cluster::Witness final : public shard::Observer {
   void overran(const ShardSpec& shard, const history::Overrun& overrun) override {
     ++cluster_.happenings.overruns[shard.federates[overrun.federate].id];
   }
-  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag) override {
-    cluster_.happenings.releases.push_back({cluster_.now(), shard.federates[federate].id, tag});
+  Time release_time() override { return cluster_.now(); }
+  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override {
+    cluster_.happenings.releases.push_back({at, shard.federates[federate].id, tag});
   }
   void reviewed(const ShardSpec& shard, Time /*now*/, std::span<const protocol::Owing> behind) override {
     cluster_.happenings.behind[shard.id].assign(behind.begin(), behind.end());
