@@ -26,9 +26,12 @@ An old frontier alone does not show that anything is owed. It counts in three ca
 3. No port with client tags is among its ancestors, and the silence is 2 s longer than any that the file plans. This came second: with the first two alone, a sink behind a stamped port and a stalled relay had no miss.
 
 So a client that tags, and has gone quiet with nobody waiting for it, is no trouble. The third case and the limit on open-ended waits need two facts about each class's ancestors, which go in the legend. One limit for the
-whole federation would have let a single maxwait of an hour hide billing's wait for that long. Folders of 0.1.0 lack these facts: there the third case is off, and an open-ended wait gets 10 s.
+whole federation would have let a single maxwait of an hour hide billing's wait for that long. Folders of 0.1.0 lack these facts, so a node works them out from the whole plan as it starts.
 
 Without a period, the count of unreleased work is the federate's mean pace so far. The queue's length would be exact for messages that are there, but a long queue is on the shelf and keeps no count, and a starved federate has none.
+A new leader has no pace yet, and at first counted one miss for five seconds of a stalled 10 ms sink two hops from its timer. So the legend also has the period of each class's nearest timers, which stands in until the first releases.
+
+A release to a sink was recorded before the callback, so the message on which it threw counted as on time. It is now recorded once a callback succeeds, with the time at which that one began.
 
 ## When late is not healthy
 

@@ -52,10 +52,11 @@ Plan FolderView::load_plan() const { return read_plan(path_, identity_.plan_fing
 
 NodePlan FolderView::load_node_plan() const {
   auto part = load<NodePlan>(path_ / node_plan_file, seed_of(identity_, node_));
-  // A part of format 1 has no edges, and it takes the whole plan to find them.
+  // A part of format 1 has no edges or ancestries, and it takes the whole plan to find them.
   if (!part.shards.empty() && !part.shards.front().edges) {
     const Plan whole = load_plan();
     for (ShardSpec& shard : part.shards) shard.edges = whole.shards.at(shard.id).edges;
+    part.legend = make_legend(whole);
   }
   return part;
 }

@@ -63,10 +63,14 @@ Summary load_summary(const std::filesystem::path& file) {
   ByteView rest = unpacked.body;
   Summary summary;
   try {
+    if (unpacked.format != format_version) throw DecodeError("its format is older");
     unstow(rest, summary, unpacked.format);
     if (!rest.empty()) throw DecodeError("bytes are left over");
   } catch (const DecodeError& error) {
-    throw Error("{} was written by a different build of Tagwarden: {}", file.string(), error.what());
+    throw Error(
+        "{} was written by a different build of Tagwarden ({}): run this version's `tagwarden sum-up` on its "
+        "node's folder",
+        file.string(), error.what());
   }
   return summary;
 }

@@ -28,6 +28,7 @@ std::uint64_t Account::write_off(Time first, Time now) {
   // How much waits behind an event that no timer drives is not known, so it is taken to be the usual.
   if (pace == Duration{} && releases_ > 0)
     pace = (std::max(first, last_tag_) - first_tag_) / static_cast<std::int64_t>(releases_);
+  if (pace == Duration{}) pace = upstream_period_;
   if (pace == Duration{}) pace = forever;
   const auto ticks_through = [&](Time time) { return time < first ? 0 : (time - first) / pace + 1; };
   const Time through = now - within_;

@@ -8,10 +8,10 @@ namespace tw::health {
 /// What one federate with a budget has released, and what it has failed to.
 class Account {
  public:
-  /// `period` is from the plan, and zero if that has none. An input that is silent for over `silence` is
-  /// stalled.
-  Account(Duration within, Duration period, Duration silence)
-      : within_(within), period_(period), silence_(silence) {}
+  /// `period` is that of its timer or its sender's, and `upstream_period` that of one further up. Either may
+  /// be zero. An input that is silent for over `silence` is stalled.
+  Account(Duration within, Duration period, Duration upstream_period, Duration silence)
+      : within_(within), period_(period), upstream_period_(upstream_period), silence_(silence) {}
 
   /// Returns false if that work was already written off.
   bool release(Time tag, Duration lag) {
@@ -52,6 +52,7 @@ class Account {
 
   Duration within_{};
   Duration period_{};
+  Duration upstream_period_{};
   Duration silence_{};
   Time first_tag_{};
   Time last_tag_ = Time::min();

@@ -19,7 +19,7 @@ void Tally::begin() {
   overdue_.clear();
   unheard_since_.clear();
   books_.clear();
-  for (const auto& [budget, rate] : scheduled_per_second(shard_))
+  for (const auto& [budget, rate] : scheduled_per_second(legend_, shard_))
     books_.push_back({.budget = budget, .scheduled_per_second = rate});
   debtors_.clear();
   for (std::uint32_t federate = 0; federate < shard_.federates.size(); ++federate) {
@@ -29,7 +29,7 @@ void Tally::begin() {
     const Legend::Ancestry ancestry = legend_.ancestry_of(legend_.class_of(shard_, spec));
     const Duration silence = ancestry.client_tags ? forever : later_by(ancestry.planned_wait, grace);
     debtor_of_[federate] = debtors_.size();
-    debtors_.push_back({{legend_.budgets[spec.budget].within, period_of(spec), silence},
+    debtors_.push_back({{legend_.budgets[spec.budget].within, period_of(spec), ancestry.period, silence},
                         federate,
                         static_cast<std::uint32_t>(book)});
   }

@@ -110,7 +110,7 @@ void expose(Exposition& out, const NodeFacts& node, const Legend& legend, const 
   out.gauge("shard_leader", "1 on the node that serves as leader.", shard, status && status->serving);
   out.gauge("shard_halted", "1 if this copy has stopped for good.", shard,
             status && status->role == "halted");
-  for (const auto& [budget, rate] : health::scheduled_per_second(spec)) {
+  for (const auto& [budget, rate] : health::scheduled_per_second(legend, spec)) {
     out.gauge("shard_scheduled_per_second", "Releases that timers call for.",
               {shard.front(), {"budget", legend.budgets.at(budget).name}}, rate);
   }

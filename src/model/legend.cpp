@@ -28,12 +28,13 @@ Ancestry own_part(const ShardSpec& shard, const FederateSpec& federate) {
     return federate.ingress.client_tags ? Ancestry{} : Ancestry{federate.ingress.progress_every, false};
   const Duration maxwait =
       federate.maxwait.most != forever ? federate.maxwait.most : federate.maxwait.initial;
-  return {maxwait != forever ? maxwait : Duration{}, false};
+  return {maxwait != forever ? maxwait : Duration{}, false, shortest_period(federate.timers)};
 }
 
 /// Returns whether that changed it.
 bool inherit(Ancestry& heir, Ancestry from) {
-  const Ancestry both{std::max(heir.planned_wait, from.planned_wait), heir.client_tags || from.client_tags};
+  const Ancestry both{std::max(heir.planned_wait, from.planned_wait), heir.client_tags || from.client_tags,
+                      shorter_period(heir.period, from.period)};
   return std::exchange(heir, both) != both;
 }
 
@@ -67,8 +68,13 @@ std::vector<Ancestry> ancestries(const Plan& plan, const Legend& legend) {
     inherit(all[class_of[id]], own_part(shard, federate));
   }
   const auto feeds = feeds_in(plan, class_of);
+  const std::vector<Ancestry> own = all;
   for (bool spread = true; std::exchange(spread, false);) {
-    for (const auto& [from, to] : feeds) spread |= inherit(all[to], all[from]);
+    for (const auto& [from, to] : feeds) {
+      Ancestry legacy = all[from];
+      if (own[to].period > Duration{}) legacy.period = {};
+      spread |= inherit(all[to], legacy);
+    }
   }
   return all;
 }
@@ -78,6 +84,16 @@ std::vector<Ancestry> ancestries(const Plan& plan, const Legend& legend) {
 std::uint32_t Legend::class_of(const ShardSpec& shard, const FederateSpec& federate) const {
   return std::ranges::lower_bound(classes, class_name(shard, federate, by_type), std::less{}) -
          classes.begin();
+}
+
+Duration shorter_period(Duration one, Duration other) {
+  return one == Duration{} || other == Duration{} ? std::max(one, other) : std::min(one, other);
+}
+
+Duration shortest_period(const std::vector<TimerSpec>& timers) {
+  Duration shortest{};
+  for (const TimerSpec& timer : timers) shortest = shorter_period(shortest, timer.period);
+  return shortest;
 }
 
 Legend make_legend(const Plan& plan) {

@@ -18,6 +18,7 @@ struct Legend {
   struct Ancestry {
     Duration planned_wait{};  // The longest finite maxwait, or `progress_every` of a stamped port.
     bool client_tags = true;  // A client may hold it back for as long as it likes.
+    Duration period{};        // The shortest of the nearest timers, its own or upstream. Zero with none.
 
     friend bool operator==(const Ancestry&, const Ancestry&) = default;
   };
@@ -39,5 +40,9 @@ struct Legend {
 };
 
 Legend make_legend(const Plan& plan);
+
+/// In these two, a period of zero is none.
+Duration shorter_period(Duration one, Duration other);
+Duration shortest_period(const std::vector<TimerSpec>& timers);
 
 }  // namespace tw

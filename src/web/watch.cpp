@@ -82,7 +82,7 @@ void Watch::on_round() {
   const Time now = site_.now();
   for (const ShardSpec& shard : plan_.shards) {
     if (heard_of_.size() < survey_.nodes.size() || survey_.shards[shard.id].leader() != nullptr) continue;
-    for (const auto& [budget, rate] : health::scheduled_per_second(shard))
+    for (const auto& [budget, rate] : health::scheduled_per_second(legend_, shard))
       trend_.add_missed(budget, rate, now);
   }
   trend_.end_round(now);

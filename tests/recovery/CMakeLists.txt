@@ -1,1 +1,1 @@
-tagwarden_tests(recovery tw_sim tw_client)
+tagwarden_tests(recovery tw_sim tw_client tw_health)

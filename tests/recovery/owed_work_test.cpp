@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "health/tally.hpp"
 #include "model/legend.hpp"
 #include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
@@ -134,13 +135,30 @@ TEST(OwedWork, TheWindowCountsAsCutOnlyWhileTheQuotaKeepsCuttingIt) {
   EXPECT_FALSE(relay.status_of("counter").window_cut);
 }
 
+TEST(OwedWork, ASinkTwoHopsFromItsTimerOwesEachTickBeforeItHasLearnedThePace) {
+  Relay relay{1};
+  const Legend legend = make_legend(relay.plan());
+  const Placement recorder = relay.find("recorder");
+  health::Tally tally{legend, relay.plan().shards[recorder.shard]};
+  std::uint64_t missed = 0;
+  const auto count = [&](std::uint32_t /*budget*/, std::uint64_t more) { missed += more; };
+  tally.review(0s, {}, count);
+  tally.review(5100ms, std::array{Owing{recorder.federate, Obstacle::input, 0s}}, count);
+  EXPECT_EQ(missed, 501U);
+
+  protocol::ShardStatus leaderless;
+  for (const Duration now : {1s, 4s}) tally.describe(leaderless = {.role = "follower"}, 0, now);
+  EXPECT_EQ(leaderless.standing.budgets.at(0).owed, 300U);
+}
+
 TEST(OwedWork, WhatMayHoldAFederateBackPassesDownstreamAlone) {
   const Guarded relay{1, "[ingress.meter]\ntags = \"client\"\n" + meter_reader};
   const Legend legend = make_legend(relay.plan());
   ASSERT_THAT(legend.classes, ElementsAre("adder", "counter", "meter", "reader", "recorder"));
   using Ancestry = Legend::Ancestry;
-  EXPECT_THAT(legend.ancestries, ElementsAre(Ancestry{20ms, false}, Ancestry{0ms, false}, Ancestry{0ms, true},
-                                             Ancestry{0ms, true}, Ancestry{20ms, false}));
+  EXPECT_THAT(legend.ancestries,
+              ElementsAre(Ancestry{20ms, false, 10ms}, Ancestry{0ms, false, 10ms}, Ancestry{0ms, true},
+                          Ancestry{0ms, true}, Ancestry{20ms, false, 10ms}));
 }
 
 }  // namespace

@@ -100,6 +100,23 @@ TEST_P(Folders, VerifyAndReplay) {
     require(start({"sum-up", "data/" + node, "--out=" + node + ".summary"}));
 }
 
+TEST_P(Folders, HoldWhatANodeNeedsToJudgeItsHealth) {
+  const folder::FolderView node{folder_ / "data/node0"};
+  EXPECT_EQ(node.load_node_plan().legend.ancestries, make_legend(node.load_plan()).ancestries);
+}
+
+TEST_F(Unpacked, ASummaryOfAnEarlierFormatIsRefusedWithTheWayOut) {
+  unpack("stopped");
+  require(start({"sum-up", "data/node0", "--out=node0.summary"}));
+  const fs::path file = folder_ / "node0.summary";
+  const Bytes present = folder::read_file(file);
+  constexpr std::uint64_t seed = 1;
+  folder::write_file(file, storage::seal(storage::unseal_body(present, seed, file)->body, seed, 1));
+  Program& merge = start({"merge", "node0.summary", "--pack=data/node0"});
+  EXPECT_EQ(merge.exit_code(), 1);
+  EXPECT_THAT(merge.err(), HasSubstr("run this version's `tagwarden sum-up` on its node's folder"));
+}
+
 TEST_P(Folders, GoOn) { expect_to_go_on(); }
 
 TEST_P(Folders, GoOnWithADiskThatIsReplacedFromTheStoredPlan) {
