@@ -26,7 +26,7 @@ if(TAGWARDEN_TESTS)
   endforeach()
   add_library(toll_rates SHARED fixtures/tariff.cpp)
   target_compile_definitions(toll_rates PRIVATE TARIFF=30)
-  add_load_fixture(toll priced.cpp SURCHARGE=300)
+  add_load_fixture(toll priced.cpp SURCHARGE=300 surcharge=toll_surcharge)
   target_link_libraries(toll PRIVATE toll_rates)
   set_target_properties(toll_rates toll PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
                                                    BUILD_RPATH_USE_ORIGIN ON)
