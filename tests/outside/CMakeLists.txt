@@ -3,7 +3,15 @@ tagwarden_module(witness module/witness.cpp)
 add_test(NAME outside.promises_hold_under_faults
          COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set(tests outside.promises_hold_under_faults)
+# On fewer nodes the sentry's shard has a copy on the one that stays away.
+add_test(NAME outside.power_cuts_with_other_code_or_a_lost_sender
+         COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 5 --rounds 1 --rate 50 --more-faults
+                 --only kill_all_and_start_other_code --only kill_all_and_lose_a_sender
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+add_test(NAME outside.endless_microsteps COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --runaway
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set(tests outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
+          outside.endless_microsteps)
 # This tests the checker, which is Python.
 if(NOT TAGWARDEN_SANITIZE)
   add_test(NAME outside.doctored_records_fail COMMAND python3 -B -m unittest outside.doctored_test

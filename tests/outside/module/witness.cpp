@@ -38,6 +38,7 @@ struct Echo {
   std::vector<std::uint32_t> timed_out;
   std::vector<Late> late;
   std::int64_t heard_ns = 0;  // Every connection has brought all its messages through this time.
+  std::uint64_t edition = 0;  // Of the code that made this step.
 };
 
 /// Fresh messages may overtake old ones, so the latest proves nothing until the count agrees with it.
@@ -56,12 +57,25 @@ struct Heard {
 
 namespace {
 
+/// Constants that `outside/editions.py` finds by the mark and sets in a copy of the built file. Each such
+/// copy is other deterministic code, with the same types. It computes as the edition before it did until
+/// `from_ns`.
+const volatile struct {
+  std::uint64_t mark = 0x6E6F'6974'6964'4523;
+  std::uint64_t number = 0;
+  std::int64_t from_ns = 0;
+} edition;
+
+std::uint64_t edition_at(tw::Tag tag) {
+  return edition.number - (tag.time.count() < edition.from_ns ? 1 : 0);
+}
+
 Moment moment_of(tw::Tag tag) { return {tag.time.count(), tag.microstep}; }
 
 std::uint64_t digest(const Echo& echo, tw::Tag tag) {
   std::uint64_t hash = echo.sent.hash;
   const auto mix = [&](std::uint64_t word) { hash = ((hash ^ (hash >> 29U)) * 0x9E3779B97F4A7C15U) + word; };
-  mix(static_cast<std::uint64_t>(tag.time.count()) + tag.microstep);
+  mix(static_cast<std::uint64_t>(tag.time.count()) + tag.microstep + echo.edition);
   for (const Seen& seen : echo.present) mix(seen.token.hash + seen.slot);
   for (const std::uint32_t slot : echo.timed_out) mix(slot);
   for (const Late& late : echo.late) mix(late.seen.token.hash + late.seen.slot);
@@ -116,10 +130,35 @@ struct Witness : tw::Federate {
           next.heard_ns = state.heard.empty()
                               ? tag.time.count()
                               : std::ranges::min(state.heard, {}, &Heard::all_through_ns).all_through_ns;
+          next.edition = edition_at(tag);
           next.sent = {next.sent.n + 1, digest(next, tag)};
           token.set(next.sent);
           report.set(next);
           next = {.sent = next.sent, .ticked = false, .present = {}, .timed_out = {}, .late = {}};
+        });
+  }
+};
+
+/// Sends at each tick. From `from` on it also schedules itself a microstep ahead, for ever.
+struct Spinner : tw::Federate {
+  struct Params {
+    tw::Duration from{};
+  };
+  struct State {
+    std::uint64_t sent = 0;
+  };
+
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Action<Token> again{this, "again"};
+  tw::Output<Token> out{this, "out"};
+
+  void declare(tw::Reactions<State, Params>& react) const {
+    react.on_any(tick, again)
+        .writes(out, again)
+        .run([](State& state, const Params& params, tw::Tag tag, tw::Writer<Token> token,
+                tw::Writer<Token> next) {
+          if (tag.microstep == 0) token.set({.n = ++state.sent});
+          if (tag.time >= params.from) next.set({});
         });
   }
 };
@@ -145,4 +184,4 @@ struct Scribe : tw::Sink {
   }
 };
 
-TAGWARDEN_MODULE(Witness<false>, Witness<true>, Scribe)
+TAGWARDEN_MODULE(Witness<false>, Witness<true>, Spinner, Scribe)

@@ -2,10 +2,12 @@
 
 from .check_edges import (check_cursor_subscriber, check_forgeries, check_from_start, check_ingress,
                           check_refusals, durable_stream)
-from .check_federates import check_connection, check_steps, check_ticks
+from .check_federates import check_connection, check_editions, check_steps, check_ticks
 from .check_outages import check_outage, check_stops
 from .check_sinks import check_sink
+from .check_status import check_decisions, check_health, check_quarantines
 from .record import Record
+from .runaway import check_runaway
 from .verdict import Verdict
 
 
@@ -15,14 +17,12 @@ def check_progress(record: Record, verdict: Verdict) -> None:
     for event in record.events("node failed"):
         verdict.fail("progress", f"{event['node']} exited with {event['code']}")
     for event in record.events("exit"):
-        if not event["output"].endswith((".cursor", ".backdated", ".forged")):
+        if not event["output"].endswith((".cursor", ".backdated", ".wild", ".forged")):
             verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")
-    if not record.events("settled"):
-        verdict.fail("progress", "the recording did not come to its end")
-    elif [event.get("result") for event in record.events("stop")][-1:] != ["stopped"]:
-        verdict.fail("progress", "the last stop did not complete")
     for event in record.events("fault"):
         verdict.checked[f"faults: {event['kind']}"] += 1
+    for event in record.events("code brought"):
+        verdict.checked["earlier code copied by hand, as status advised"] += 1
     for event in record.events("leases"):
         verdict.checked["shards killed under a lease"] += len(event["shards"])
 
@@ -31,9 +31,18 @@ def check(record: Record, skew: int) -> Verdict:
     """`skew` is the most that any two of the clocks differed by."""
     verdict, wiring = Verdict(), record.wiring
     check_progress(record, verdict)
+    if wiring.spinners:
+        check_runaway(record, skew, verdict)
+        return verdict
+    if not record.events("settled"):
+        verdict.fail("progress", "the recording did not come to its end")
+    elif [event.get("result") for event in record.events("stop")][-1:] != ["stopped"]:
+        verdict.fail("progress", "the last stop did not complete")
     # Everything through the horizon is owed. What came after it must still be right.
     horizon = max((event["horizon_ns"] for event in record.events("settled")), default=-1)
     stops = [event["tag"]["time_ns"] for event in record.events("stop") if event.get("tag")]
+    stops += [event["at_ns"] for event in record.events("stop killed")]
+    edition = max((event["number"] for event in record.events("edition")), default=None)
 
     streams = {name: durable_stream(record, name, verdict) for name in wiring.streams}
     for port in wiring.client_tags:
@@ -43,6 +52,7 @@ def check(record: Record, skew: int) -> Verdict:
         if not echoes or echoes[-1].tag[0] <= horizon:
             verdict.fail("no gap", f"{name} ends before the horizon")
         check_steps(name, federate, echoes, verdict)
+        check_editions(name, echoes, edition, verdict)
         check_ticks(name, federate.period, echoes, stops, verdict)
         for slot, connection in enumerate(federate.inputs):
             check_connection(name, slot, connection, streams[connection.sender], echoes, horizon, verdict)
@@ -56,4 +66,7 @@ def check(record: Record, skew: int) -> Verdict:
     for outage in record.events("outage"):
         check_outage(record, outage, skew, verdict)
     check_stops(record, streams, skew, verdict)
+    check_quarantines(record, set(), verdict)
+    check_decisions(record, skew, verdict)
+    check_health(record, skew, verdict)
     return verdict

@@ -9,6 +9,7 @@ from .wiring import MS
 
 Streams = dict[str, list[Message]]
 ORIGIN_ERROR = 500 * MS  # The recorder's clock is behind the tags' by as long as `status` takes to print.
+REFUSALS = {"backdated": "is behind", "wild": "ahead of"}
 
 
 def checked_message(line: Json, verdict: Verdict) -> Message:
@@ -102,10 +103,11 @@ def check_from_start(record: Record, streams: Streams, skew: int, verdict: Verdi
 def check_refusals(record: Record, verdict: Verdict) -> None:
     """A run that could not reach the port exits with 2, and proves nothing."""
     for event in record.events("exit"):
-        if event["output"].endswith(".backdated") and event["code"] != 2:
-            if event["code"] != 1 or not any(why in event["said"] for why in ("is behind", "has ended")):
+        kind = event["output"].split(".")[-1]
+        if kind in REFUSALS and event["code"] != 2:
+            if event["code"] != 1 or not any(why in event["said"] for why in (REFUSALS[kind], "has ended")):
                 verdict.fail("refused", f"{event['output']} ended with {event['code']}: {event['said']}")
-            verdict.checked["backdated messages refused"] += 1
+            verdict.checked[f"{kind} messages refused"] += 1
 
 
 def check_forgeries(record: Record, verdict: Verdict) -> None:
@@ -119,7 +121,7 @@ def check_forgeries(record: Record, verdict: Verdict) -> None:
         if (ended := exits.get(output)) and ended["code"] != 2:
             if ended["code"] != 1 or not any(why in ended["said"] for why in ("differ", "have come again")):
                 verdict.fail("replay", f"{output} ended with {ended['code']}: {ended['said']}")
-            verdict.checked["changed replays refused"] += 1
+            verdict.checked["replays refused, " + ("reordered" if event.get("swapped") else "changed")] += 1
 
 
 def check_ingress(record: Record, port: str, stream: list[Message], settled: bool, skew: int,

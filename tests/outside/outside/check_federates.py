@@ -1,6 +1,7 @@
 """The promises to a federate, judged from its echoes and those of its senders."""
 
 from bisect import bisect_right
+from itertools import pairwise
 
 from .record import Late, Message, Token
 from .verdict import Verdict
@@ -9,8 +10,8 @@ from .wiring import Connection, Federate, Tag
 
 def digest(before: int, echo: Message) -> int:
     """What the module's federates compute, from their last hash and what they say that they saw."""
-    words = [sum(echo.tag), *(token[1] + slot for slot, token in echo.present), *echo.timed_out,
-             *(late.token[1] + late.slot for late in echo.late)]
+    words = [sum(echo.tag) + echo.edition, *(token[1] + slot for slot, token in echo.present),
+             *echo.timed_out, *(late.token[1] + late.slot for late in echo.late)]
     for word in words:
         before = ((before ^ before >> 29) * 0x9E3779B97F4A7C15 + word) % 2**64
     return before
@@ -33,6 +34,14 @@ def check_steps(name: str, federate: Federate, echoes: list[Message], verdict: V
             if federate.inputs[slot].wait is None or slot in slots:
                 verdict.fail("complete", f"{name} at {echo.tag} timed out on {federate.inputs[slot].sender}")
         verdict.checked["timeouts"] += len(echo.timed_out)
+
+
+def check_editions(name: str, echoes: list[Message], last_given: int | None, verdict: Verdict) -> None:
+    """It must come to run the code that every node was last started with."""
+    verdict.checked["moves of federates to other code"] += sum(
+        before.edition != after.edition for before, after in pairwise(echoes))
+    if echoes and last_given not in (None, echoes[-1].edition):
+        verdict.fail("new code", f"{name} ends with edition {echoes[-1].edition} in place of {last_given}")
 
 
 def check_ticks(name: str, period: int, echoes: list[Message], stops: list[int], verdict: Verdict) -> None:

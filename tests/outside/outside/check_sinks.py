@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from .check_edges import Streams
-from .record import Instance, Message, Record
+from .record import Instance, Message, Record, Token
 from .verdict import Verdict
 from .wiring import Federate
 
@@ -13,8 +13,11 @@ def check_sink(record: Record, name: str, streams: Streams, horizon: int, skew: 
     sink = record.wiring.sinks[name]
     stream, sender = streams[sink.sender], record.wiring.federates[sink.sender]
     first_given: dict[int, int] = {}  # By place in the stream: the wall clock.
+    contents: dict[str, Token] = {}
     for got in record.deliveries(name):
         place = got.token[0] - 1
+        if contents.setdefault(got.id, got.token) != got.token:
+            verdict.fail("same content", f"{got.id} was given as {contents[got.id]} and as {got.token}")
         if got.id != "{}.in[0]@{}+{}".format(name, *got.tag):
             verdict.fail("stable id", f"{got.id} has the tag {got.tag}")
         if got.tardy:

@@ -11,32 +11,38 @@ from pathlib import Path
 
 from .check import check
 from .clients import Target
+from .editions import next_edition
 from .faults import MODULE, Faults, network_faults
 from .nodes import Nodes
 from .record import Record, note
 from .recorder import Load, Recorder, Stuck
+from .runaway import record_runaway
 from .wiring import MS
 
 HERE = Path(__file__).resolve().parent.parent
 FEDERATION = HERE / "federation.toml"
-SECONDS_A_ROUND = 45  # Roughly. It only spreads the network's faults.
+RUNAWAY = HERE / "runaway.toml"
+SECONDS_A_ROUND, WITH_MORE_FAULTS = 45, 100  # Roughly. It only spreads the network's faults.
 
 
 def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, more_faults: bool,
-              load: Load) -> Path:
+              only: list[str], load: Load) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
     federation = FEDERATION
-    if more_faults:  # One of them writes over the module, so the nodes need their own.
+    if more_faults:  # Some of them change the module, so the nodes need their own.
         federation = Path(shutil.copy(FEDERATION, work))
         shutil.copy(program.parent.parent / "lib" / MODULE, work)
     nodes = Nodes(program, federation, work / "data", folder, count, copies)
-    nodes.network_faults = network_faults(load.seed, count, max(load.seconds, rounds * SECONDS_A_ROUND))
+    faults = Faults(nodes, load.seed, load.patience_s, more_faults, only)
+    if not only:
+        seconds = rounds * (WITH_MORE_FAULTS if more_faults else SECONDS_A_ROUND)
+        nodes.network_faults = network_faults(load.seed, count, max(load.seconds, seconds))
     note(folder, "network", faults=nodes.network_faults)
 
     def deal() -> None:
         try:
-            Faults(nodes, load.seed, load.patience_s, more_faults).run(rounds)
+            faults.run(rounds)
         except (Stuck, subprocess.TimeoutExpired) as stuck:
             note(folder, "stuck", what=str(stuck), status=nodes.target.ask("status"))
 
@@ -56,6 +62,17 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     return folder
 
 
+def run_runaway(program: Path, work: Path, count: int, copies: int, patience_s: float) -> Path:
+    nodes = Nodes(program, RUNAWAY, work / "data", work / "record", count, copies)
+    try:
+        for name in nodes.names:
+            nodes.start(name)
+        record_runaway(nodes.target, RUNAWAY, nodes.record, patience_s)
+    finally:
+        nodes.close()
+    return nodes.record
+
+
 def judge(folder: Path, skew_ms: int) -> int:
     verdict = check(Record.open(folder), skew_ms * MS)
     print(verdict)
@@ -70,8 +87,11 @@ def load_of(options: argparse.Namespace) -> Load:
 def local(options: argparse.Namespace) -> int:
     work = Path(tempfile.mkdtemp(prefix=f"outside-{options.seed}-", dir=options.work)).resolve()
     print(f"Seed {options.seed}, in {work}, which is kept if the check fails.", flush=True)
-    folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
-                       options.more_faults, load_of(options))
+    if options.runaway:
+        folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
+    else:
+        folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
+                           options.more_faults, options.only, load_of(options))
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -80,9 +100,17 @@ def local(options: argparse.Namespace) -> int:
 
 def record(options: argparse.Namespace) -> int:
     target = Target(options.program, options.cluster)
+    if options.runaway:
+        record_runaway(target, RUNAWAY, options.folder, options.patience)
+        return 0
     recorder = Recorder(target, FEDERATION, options.folder, load_of(options))
     signal.signal(signal.SIGUSR1, lambda *_: recorder.end_load())
     recorder.run()
+    return 0
+
+
+def edition(options: argparse.Namespace) -> int:
+    print(f"{options.module} is now edition {next_edition(options.module, options.from_ns)}.")
     return 0
 
 
@@ -95,7 +123,8 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--client-life", type=float, default=8, help="mean seconds until a client is killed")
     load.add_argument("--patience", type=float, default=120, help="seconds after which a wait is a failure")
     load.add_argument("--more-clients", action="store_true",
-                      help="add cursors on shards with leases, and publishers of old tags and altered lines")
+                      help="add cursors on leased shards, wrong tags, altered replays and a parked client")
+    load.add_argument("--runaway", action="store_true", help="use runaway.toml, with no load or faults")
     clocks = argparse.ArgumentParser(add_help=False)
     clocks.add_argument("--skew-ms", type=int, default=5, help="the most that two clocks differ by")
 
@@ -105,7 +134,10 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("--nodes", type=int, default=5, choices=range(3, 17), metavar="3..16")
     step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
-    step.add_argument("--more-faults", action="store_true", help="also write over the module's file")
+    step.add_argument("--more-faults", action="store_true",
+                      help="add other code, a sender that stays away, a killed stop and decay")
+    step.add_argument("--only", action="append", default=[], metavar="FAULT",
+                      help="deal just this one, such as kill_all, on a sound network; may be repeated")
     step.add_argument("--work", type=Path, help="where to make the run's folder")
     step.add_argument("--keep", action="store_true", help="keep that folder even if the check passes")
     step.set_defaults(step=local)
@@ -116,6 +148,10 @@ def parser() -> argparse.ArgumentParser:
     step = steps.add_parser("check", parents=[clocks], help="check a record, with the sinks' files put in it")
     step.add_argument("folder", type=Path)
     step.set_defaults(step=lambda options: judge(options.folder, options.skew_ms))
+    step = steps.add_parser("edition", help="replace a copy of witness.so with other deterministic code")
+    step.add_argument("module", type=Path)
+    step.add_argument("--from-ns", type=int, default=0, help="the tag time from which it differs")
+    step.set_defaults(step=edition)
     return top
 
 

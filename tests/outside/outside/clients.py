@@ -169,7 +169,7 @@ class Publisher(Client):
 
 
 class Forger(Client):
-    """Each run replays a publisher's session with one saved value changed, and may end among the saved."""
+    """Each run replays a session with a saved line changed or moved, and may end among the saved."""
 
     def __init__(self, publisher: Publisher) -> None:
         super().__init__(publisher.setting, publisher.name, "forged")
@@ -187,10 +187,16 @@ class Forger(Client):
         places = self.saved_messages()
         place = self.dice.choice([places[0], self.dice.choice(places), places[-1]])
         lines = self.publisher.lines[:self.dice.choice([place + 1, None])]
-        forged = json.loads(lines[place])
-        forged["value"]["hash"] ^= 1
-        lines[place] = json.dumps(forged).encode() + b"\n"
-        note(self.setting.folder, "forged", output=self.outputs[-1].name, line=place + 1)
+        # A client's tags would be refused for going backwards, if for nothing else.
+        swapped = place > 0 and not self.publisher.client_tags and self.dice.random() < 0.5
+        if swapped:
+            place -= 1
+            lines[place], lines[place + 1] = lines[place + 1], lines[place]
+        else:
+            forged = json.loads(lines[place])
+            forged["value"]["hash"] ^= 1
+            lines[place] = json.dumps(forged).encode() + b"\n"
+        note(self.setting.folder, "forged", output=self.outputs[-1].name, line=place + 1, swapped=swapped)
 
         def feed() -> None:
             with stdin, contextlib.suppress(BrokenPipeError):
@@ -220,16 +226,45 @@ class ForgedPublisher(Publisher):
         super().kill()
 
 
-class Backdater(Client):
-    """Each run offers one message, tagged just behind what the port's own publisher has a receipt for."""
+class Mistagger(Client):
+    """Each run offers one message with a tag that the port must refuse."""
+
+    def tag_ns(self) -> int:
+        raise NotImplementedError
+
+    def arguments(self) -> list[str]:
+        return ["publish"]
+
+    def started(self, stdin: IO[bytes]) -> None:
+        line = {"port": self.name, "tag": f"{self.tag_ns()}ns", "value": {"n": 0, "hash": 0}}
+        with stdin, contextlib.suppress(BrokenPipeError):
+            stdin.write(json.dumps(line).encode() + b"\n")
+
+    def exited(self, code: int, said: str) -> None:
+        super().exited(code, said)
+        self.change_at = time.monotonic() + 0.2
+
+
+class WildTagger(Mistagger):
+    """Its tags are in Unix time, or from the next time zone."""
+
+    def __init__(self, publisher: Publisher) -> None:
+        super().__init__(publisher.setting, publisher.name, "wild")
+
+    def tag_ns(self) -> int:
+        return self.dice.choice([time.time_ns(), self.setting.now() + 3600 * SECOND])
+
+
+class Backdater(Mistagger):
+    """Its tags are just behind what the port's own publisher has a receipt for."""
 
     def __init__(self, publisher: Publisher) -> None:
         super().__init__(publisher.setting, publisher.name, "backdated")
         self.publisher = publisher
         self.saved_ns = 0
 
-    def arguments(self) -> list[str]:
-        return ["publish"]
+    def tag_ns(self) -> int:
+        return self.saved_ns - 1
 
     def start(self) -> None:
         if receipt := self.publisher.last():
@@ -237,15 +272,6 @@ class Backdater(Client):
             self.saved_ns = max(self.saved_ns, line.get("tag", line.get("progress", {})).get("time_ns", 0))
         if self.saved_ns:
             super().start()
-
-    def started(self, stdin: IO[bytes]) -> None:
-        line = {"port": self.name, "tag": f"{self.saved_ns - 1}ns", "value": {"n": 0, "hash": 0}}
-        with stdin, contextlib.suppress(BrokenPipeError):
-            stdin.write(json.dumps(line).encode() + b"\n")
-
-    def exited(self, code: int, said: str) -> None:
-        super().exited(code, said)
-        self.change_at = time.monotonic() + 0.2
 
 
 class DurableSubscriber(Client):

@@ -12,7 +12,7 @@ from threading import Thread
 from typing import Callable
 
 from .check import check
-from .cli import FEDERATION
+from .cli import FEDERATION, run_runaway
 from .nodes import Nodes
 from .record import Json, Record, note, whole_lines
 from .recorder import Load, Recorder
@@ -50,14 +50,13 @@ def first(lines: Lines, wanted: Callable[[Json], object]) -> Json:
     return value
 
 
-class DoctoredRecords(unittest.TestCase):
+class Doctoring(unittest.TestCase):
     work: Path
 
     @classmethod
     def setUpClass(cls) -> None:
         cls.work = Path(tempfile.mkdtemp(prefix="outside-doctored-"))
         cls.addClassCleanup(shutil.rmtree, cls.work)
-        make_record(cls.work)
 
     def setUp(self) -> None:
         folder = self.work / "copy"
@@ -91,6 +90,52 @@ class DoctoredRecords(unittest.TestCase):
             rows = [line.split() for line in whole_lines(path)]
             rows = [lie(row) if int(row[3]) == number else row for row in rows]
             path.write_text("".join(" ".join(row) + "\n" for row in rows if row))
+
+    def tell(self, seconds: int, **said: object) -> None:
+        """`status` gives one answer for so long, after the record's end."""
+        answer = {"event": "status", "healthy": False, "down": [], "current": [], "quarantined": [], **said}
+        ended = self.record.diary[-1]["wall_ns"]
+        self.record.diary.extend({**answer, "asked_ns": at, "wall_ns": at}
+                                 for at in range(ended, ended + seconds * SECOND + 1, SECOND))
+
+    def assert_passes(self) -> None:
+        verdict = check(self.record, 5 * MS)
+        self.assertFalse(verdict.broken, verdict)
+
+
+class DoctoredRunaways(Doctoring):
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        run_runaway(PROGRAM, cls.work, 3, 3, 120)
+
+    def test_the_true_record_passes(self) -> None:
+        self.assert_passes()
+
+    def test_a_reader_that_stops_for_good(self) -> None:
+        self.doctor("reader", lambda lines: lines.__delitem__(slice(201, None)))
+        self.assert_caught("decides", "reader stopped at (2000000000, 0)")
+
+    def test_a_spinner_taken_for_absent(self) -> None:
+        self.doctor("reader", lambda lines: lines[-1]["value"].update(timed_out=[]))
+        self.assert_caught("absence", "without a timeout")
+
+    def test_the_reader_quarantined_in_place_of_the_culprit(self) -> None:
+        for answer in self.record.events("status"):
+            for each in answer["quarantined"]:
+                each["federate"] = "reader"
+        self.assert_caught("quarantine", "reader has sound code", "spinner never ends")
+
+    def test_health_with_a_quarantine(self) -> None:
+        next(answer for answer in self.record.events("status") if answer["quarantined"])["healthy"] = True
+        self.assert_caught("health", "spinner")
+
+
+class DoctoredRecords(Doctoring):
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        make_record(cls.work)
 
     def test_the_true_record_passes(self) -> None:
         verdict = check(self.record, 5 * MS)
@@ -294,6 +339,40 @@ class DoctoredRecords(unittest.TestCase):
         for path in self.record.folder.rglob("printer.*.sink"):
             path.write_text("".join([row for row in whole_lines(path) if int(row.split()[1]) < last_tick]))
         self.assert_caught("stop", "printer lacked")
+
+    def test_a_wild_tag_saved(self) -> None:
+        note(self.record.folder, "exit", output="meter.00000.wild", code=0, said="")
+        self.assert_caught("refused", "meter.00000.wild")
+
+    def test_one_id_with_two_contents_that_no_subscriber_saw(self) -> None:
+        rows = [f"bell.in[0]@{10**15}+0 {10**15} 0 {10**9} {digest} {2**62} 0 0 0\n" for digest in (7, 8)]
+        (self.record.folder / "bell.0.sink").write_text("".join(rows))
+        self.assert_caught("same content", "was given as")
+
+    def test_a_step_that_names_other_code_than_made_it(self) -> None:
+        self.doctor("drum", lambda lines: lines[9]["value"].update(edition=1))
+        self.assert_caught("state", "drum")
+
+    def test_new_code_that_is_never_taken(self) -> None:
+        note(self.record.folder, "edition", number=1, from_ns=0)
+        self.assert_caught("new code", "edition 0 in place of 1")
+
+    def test_sound_code_quarantined(self) -> None:
+        self.tell(0, quarantined=[{"federate": "picket", "reason": "it replays differently"}])
+        self.assert_caught("quarantine", "picket")
+
+    def test_health_while_work_stands_still(self) -> None:
+        self.tell(17, healthy=True)
+        self.assert_caught("health", "printer got nothing")
+
+    def test_no_decision_while_only_a_pinned_sender_is_away(self) -> None:
+        shards = self.record.shards
+        self.tell(11, down=["host0"], current=[shards["sentry"], shards["lamp"]])
+        self.assert_caught("decides", "sentry gave lamp nothing")
+
+    def test_a_standstill_that_status_owns_up_to_passes(self) -> None:
+        self.tell(30, down=["host0"])
+        self.assert_passes()
 
     def test_a_federation_that_never_recovers(self) -> None:
         note(self.record.folder, "stuck", what="waited for the ledger")

@@ -2,17 +2,22 @@
 
 import random
 import signal
+import subprocess
 import time
 from typing import Callable
 
-from .clients import readers_away_for
+from .clients import READERS_CYCLE_S, readers_away_for
+from .editions import next_edition
 from .nodes import Nodes
-from .record import note
-from .recorder import Stuck, stop, wait_for
+from .record import latest_given, note
+from .recorder import Stuck, find_origin, find_shards, stop, wait_for
+from .wiring import SECOND
 
 # As in federation.toml.
 MODULE = "witness.so"
 BEAT_PIN = 3
+
+SCRUBBED_WITHIN_S = 11
 
 
 def network_faults(seed: int, count: int, seconds: float) -> list[str]:
@@ -31,7 +36,7 @@ def network_faults(seed: int, count: int, seconds: float) -> list[str]:
 class Faults:
     """Deals from a shuffled deck, so that every kind comes once before any comes twice."""
 
-    def __init__(self, nodes: Nodes, seed: int, patience_s: float, more: bool) -> None:
+    def __init__(self, nodes: Nodes, seed: int, patience_s: float, more: bool, only: list[str]) -> None:
         self.nodes, self.patience_s = nodes, patience_s
         self.dice = random.Random(f"{seed} faults")
         self.deck: list[Callable[[str], None]] = [
@@ -40,9 +45,16 @@ class Faults:
             self.stop_and_start, self.kill_all_under_lease, self.kill_two_under_lease,
             self.kill_all_and_keep_a_sender_away]
         if more:
-            self.deck.append(self.overwrite_module)
+            self.deck += [
+                self.overwrite_module, self.kill_all_and_start_other_code, self.restart_with_other_code,
+                self.kill_in_turn_for_other_code, self.kill_all_and_lose_a_sender, self.kill_a_stop_and_all,
+                self.decay]
+        if unknown := set(only) - {fault.__name__ for fault in self.deck}:
+            raise Stuck(f"there is no fault {min(unknown)}, or it needs --more-faults")
+        self.deck = [fault for fault in self.deck if not only or fault.__name__ in only]
         if nodes.copies < 3:
-            lose_disks = (self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk)
+            lose_disks = (self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
+                          self.decay)
             self.deck = [fault for fault in self.deck if fault not in lose_disks]
 
     def run(self, rounds: int) -> None:
@@ -52,6 +64,7 @@ class Faults:
                 victim = self.dice.choice(self.nodes.names)
                 note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
                 fault(victim)
+        self.await_health()
         self.nodes.note_leases()  # It is slow, and between faults would give the nodes a rest.
 
     def linger(self) -> None:
@@ -59,7 +72,25 @@ class Faults:
         time.sleep(self.dice.choice([0, 0.02, 0.1, 0.3, 1, 3]))
 
     def await_health(self) -> None:
-        wait_for("every copy to be current", self.patience_s, self.nodes.copies_current)
+        def current() -> bool:
+            if self.nodes.copies_current():
+                return True
+            self.nodes.bring_lacking_code()
+            return False
+
+        wait_for("every copy to be current", self.patience_s, current)
+
+    def now(self) -> int:
+        """As a tag time."""
+        return time.time_ns() - find_origin(self.nodes.target, self.patience_s)
+
+    def await_command(self, sink: str, after_ns: int, why: str) -> None:
+        wait_for(f"the {sink} to be given a command {why}", self.patience_s,
+                 lambda: latest_given(self.nodes.record, sink) > after_ns)
+
+    def put_other_code(self, from_ns: int) -> None:
+        number = next_edition(self.nodes.federation.with_name(MODULE), from_ns)
+        note(self.nodes.record, "edition", number=number, from_ns=from_ns)
 
     def bounce(self, names: list[str], meanwhile: Callable[[], None] = lambda: None,
                how: signal.Signals | None = signal.SIGKILL) -> None:
@@ -122,6 +153,74 @@ class Faults:
         self.bring_back([name for name in self.nodes.names if name != sender])
         time.sleep(3.5)
         self.nodes.start(sender)
+
+    def kill_all_and_lose_a_sender(self, _: str) -> None:
+        """It stays away until the sentry has decided without it, if the sentry's shard has no copy there."""
+        target, sender = self.nodes.target, self.nodes.names[BEAT_PIN % len(self.nodes.names)]
+        self.await_health()
+        sentry, status = find_shards(target, ["sentry"], self.patience_s)["sentry"], target.ask("status")
+        can_lead = any(shard["id"] == sentry and all(copy["node"] != sender for copy in shard["copies"])
+                       for shard in status.get("shards", []))
+        self.kill_under_lease(self.nodes.names)
+        self.bring_back([name for name in self.nodes.names if name != sender])
+        try:
+            if can_lead:
+                self.await_command("lamp", self.now() + 4 * SECOND, "while a pinned sender was away")
+        finally:
+            self.nodes.start(sender)
+
+    def kill_all_and_start_other_code(self, _: str) -> None:
+        """The disks stall first, and the code differs only in steps that they lack. So no replay shows it."""
+        self.await_health()
+        wait_for("the subscribers to be away", self.patience_s, lambda: (readers_away_for() or 1) < 0.5)
+        stall_ns = self.now() + READERS_CYCLE_S * SECOND  # They are away again by then.
+        self.nodes.end(self.nodes.names, signal.SIGKILL, self.patience_s)
+        for name in self.nodes.names:
+            self.nodes.start(name, f"at={stall_ns}ns,node=all,sync=2s,for=2s")
+        time.sleep(max(0, stall_ns - self.now()) / SECOND + 0.8)
+        self.nodes.end(self.nodes.names, signal.SIGKILL, self.patience_s)
+        self.nodes.keep_logs(self.nodes.names)
+        self.put_other_code(max(stall_ns, latest_given(self.nodes.record, "gong") - SECOND // 10))
+        self.bring_back(self.nodes.names)
+
+    def restart_with_other_code(self, _: str) -> None:
+        """`restart` rightly stops at a node that is cut off, and an operator then runs it again."""
+        def restarted() -> bool:
+            answer = self.nodes.target.ask("restart", "--allow-outage", "--wait", f"{self.patience_s:.0f}s")
+            note(self.nodes.record, "restart", **answer)
+            if answer.get("left_drained"):
+                self.nodes.target.ask("drain", answer["stopped_at"], "--undo")
+            return len(answer.get("restarted", [])) == len(self.nodes.names)
+
+        self.await_health()
+        self.put_other_code(0)
+        wait_for("a rolling restart to get through", self.patience_s, restarted)
+
+    def kill_in_turn_for_other_code(self, _: str) -> None:
+        self.await_health()
+        self.put_other_code(0)
+        for name in self.dice.sample(self.nodes.names, len(self.nodes.names)):
+            self.bounce([name])
+            self.await_health()
+
+    def kill_a_stop_and_all(self, _: str) -> None:
+        """Before its tag. The nodes come back before it too, or just after."""
+        self.await_health()
+        at_ns = self.now() + 4 * SECOND
+        note(self.nodes.record, "stop killed", at_ns=at_ns)
+        with subprocess.Popen(self.nodes.target.command("stop", "--at", f"{at_ns}ns"),
+                              stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as coordinator:
+            time.sleep(1)
+            coordinator.kill()
+        self.bounce(self.nodes.names)
+        for sink in ("valve", "bell"):
+            self.await_command(sink, at_ns + SECOND, "after a stop that was killed")
+
+    def decay(self, victim: str) -> None:
+        """`status` can tell of damage only once the scrub has found it."""
+        self.lose_disk([victim], lambda: self.nodes.decay(victim, random.Random(self.dice.random())))
+        time.sleep(SCRUBBED_WITHIN_S)
+        self.await_health()
 
     def kill_while_recovering(self, victim: str) -> None:
         self.bounce([victim])

@@ -61,13 +61,13 @@ class Nodes:
     def init(self, *words: str) -> str:
         return subprocess.check_output(self.command("init", *words), text=True)
 
-    def start(self, name: str) -> None:
+    def start(self, name: str, *own_faults: str) -> None:
         if self.no_majority_since and len(self.running) >= self.too_few:
             self.note_outage(self.no_majority_since)
             self.no_majority_since = None
         home = self.record / name  # Sinks write here.
         home.mkdir(exist_ok=True)
-        faults = [word for fault in self.network_faults for word in ("--fault", fault)]
+        faults = [word for fault in (*self.network_faults, *own_faults) for word in ("--fault", fault)]
         command = self.command("node", "--name", name, "--no-realtime", *faults)
         with (home / "node.log").open("ab") as log:
             # A group of its own: the kernel hangs up on all of a group that is orphaned while one is paused.
@@ -106,6 +106,16 @@ class Nodes:
     def copies_current(self) -> bool:
         return bool(self.target.ask("status").get("copies_current"))
 
+    def bring_lacking_code(self) -> None:
+        """As `status` advises (docs/new-code.md). A replaced disk has only the present module."""
+        for trouble in self.target.ask("status").get("troubles", []):
+            if trouble["kind"] == "code" and (advised := re.search(r"Copy (code/\w+)", trouble["advice"])):
+                for name in trouble["nodes"]:
+                    lacking = self.data / name / advised[1]
+                    if not lacking.exists() and (kept := next(self.data.glob(f"*/{advised[1]}"), None)):
+                        shutil.copytree(kept, lacking)
+                        note(self.record, "code brought", node=name)
+
     def keep_logs(self, names: list[str]) -> None:
         """For `note_leases`, which takes too long to run while the nodes are down."""
         kept = self.backup_of(f"killed-{len(self.kept_logs)}")
@@ -133,6 +143,17 @@ class Nodes:
     def restore(self, name: str) -> None:
         shutil.rmtree(self.data / name)
         shutil.copytree(self.backup_of(name), self.data / name)
+
+    def decay(self, name: str, dice: random.Random) -> None:
+        """Changes a byte in each log, in a segment that is older than the open one and its spare."""
+        for log in sorted((self.data / name).glob("shard-*[0-9]")):
+            if log.suffix or not (older := sorted(log.glob("*.segment"))[:-2]):
+                continue
+            with older[-1].open("r+b") as file:
+                written = file.read().rstrip(b"\0")
+                if written:
+                    place = file.seek(int(dice.random() * len(written)))
+                    file.write(bytes([written[place] ^ 0x10]))
 
     def replace(self, name: str) -> None:
         shutil.rmtree(self.data / name)

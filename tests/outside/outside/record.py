@@ -6,8 +6,9 @@ PORT.RUN.receipts    what each run of `publish` printed
 NAME.RUN.durable     what each run of the durable subscriber NAME printed
 NAME.RUN.cursor      the same for a subscriber that resumes from its cursor
 PORT.RUN.backdated   what `publish` printed for a line that it should refuse
-PORT.RUN.forged      the same for a replay of the session in which one saved line was changed
-events.jsonl         the recorder's and the operator's diary: clients' starts and exits, faults, stops
+PORT.RUN.wild        the same for a line with a tag that is far ahead
+PORT.RUN.forged      the same for a replay of the session in which saved lines were changed or swapped
+events.jsonl         the diary: clients' starts and exits, faults, stops, and what `status` said
 HOST/SINK.*.sink     what each process's instance of a sink was given
 """
 
@@ -40,6 +41,7 @@ class Message(NamedTuple):
     present: tuple[tuple[int, Token], ...] = ()
     timed_out: tuple[int, ...] = ()
     late: tuple[Late, ...] = ()
+    edition: int = 0
 
 
 class Sent(NamedTuple):
@@ -82,7 +84,8 @@ def message_of(line: Json) -> Message:
         tuple((seen["slot"], token_of(seen["token"])) for seen in value["present"]),
         tuple(value["timed_out"]),
         tuple(Late(late["seen"]["slot"], token_of(late["seen"]["token"]), tag_of(late["intended"]),
-                   tag_of(late["delivered"])) for late in value["late"]))
+                   tag_of(late["delivered"])) for late in value["late"]),
+        value["edition"])
 
 
 def whole_lines(path: Path) -> Iterator[str]:
@@ -101,6 +104,12 @@ def last_line(path: Path, size: int | None = None) -> Json | None:
             if lines or reach >= size:
                 return json.loads(lines[-1]) if lines else None
             reach *= 8
+
+
+def latest_given(folder: Path, sink: str) -> int:
+    """The latest tag time that it has had so far, if its files are on this machine."""
+    lines = (line for path in folder.glob(f"*/{sink}.*.sink") for line in whole_lines(path))
+    return max((int(line.split()[1]) for line in lines), default=0)
 
 
 def note(folder: Path, event: str, **details: Any) -> None:
@@ -155,6 +164,11 @@ class Record:
 
     def deliveries(self, sink: str) -> Iterator[Delivery]:
         return (got for instance in self.instances[sink] for got in instance.given)
+
+    @cached_property
+    def shards(self) -> dict[str, int]:
+        """By federate, port or sink."""
+        return dict(self.events("placed")[0]["shards"])
 
     @cached_property
     def clients_origin(self) -> int:

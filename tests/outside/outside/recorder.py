@@ -2,13 +2,15 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from .clients import (Backdater, Client, CursorSubscriber, DurableSubscriber, ForgedPublisher, Publisher,
-                      Setting, Target, readers_away_for)
+from .clients import (Backdater, Client, CursorSubscriber, DurableSubscriber, ForgedPublisher, Mistagger,
+                      Publisher, Setting, Target, WildTagger, readers_away_for)
 from .record import Json, note
+from .watcher import Watcher
 from .wiring import SECOND, read_wiring
 
 CURSOR_SUBSCRIBERS = {
@@ -16,7 +18,8 @@ CURSOR_SUBSCRIBERS = {
     "clerk": ["ledger.echo"],
     "monitor": ["lookout.echo", "guard.echo", "first.echo"],
 }
-LEASE_SUBSCRIBERS = {"drummer": ["beat.echo"], "tracker": ["scout.echo"]}
+LEASE_SUBSCRIBERS = {"drummer": ["beat.echo"], "tracker": ["picket.echo"]}
+PARKED_FOR_S = 20
 
 
 class Stuck(Exception):
@@ -55,6 +58,21 @@ def find_origin(target: Target, patience_s: float) -> int:
     return min(estimates)
 
 
+def find_shards(target: Target, federates: list[str], patience_s: float) -> dict[str, int]:
+    def shard_of(federate: str) -> int:
+        chain: list[Json] = []
+
+        def answered() -> bool:
+            chain.extend(target.ask("why", federate).get("chain", []))
+            return bool(chain)
+
+        wait_for(f"`why` to name the shard of {federate}", patience_s, answered)
+        return int(chain[0]["shard"])
+
+    with ThreadPoolExecutor() as pool:
+        return dict(zip(federates, pool.map(shard_of, federates)))
+
+
 def stop(target: Target, folder: Path, patience_s: float) -> bool:
     answer = target.ask("stop", "--timeout", f"{patience_s:.0f}s")
     note(folder, "stop", **answer)
@@ -70,6 +88,8 @@ class Recorder:
         self.setting = Setting(target, folder, find_origin(target, load.patience_s), load.seed,
                                load.client_life_s)
         note(folder, "origin", origin_ns=self.setting.origin_ns)
+        note(folder, "placed",
+             shards=find_shards(target, [*self.wiring.streams, *self.wiring.sinks], load.patience_s))
         publisher_type = ForgedPublisher if load.more_clients else Publisher
         self.publishers = [publisher_type(self.setting, port, client_tags, load.rate)
                            for port, client_tags in self.wiring.client_tags.items()]
@@ -78,7 +98,9 @@ class Recorder:
         self.cursors = [CursorSubscriber(self.setting, *entry) for entry in readers.items()]
         self.clients: list[Client] = [*self.publishers, *self.durable.values(), *self.cursors]
         if load.more_clients:
-            self.clients += [Backdater(publisher) for publisher in self.publishers if publisher.client_tags]
+            self.clients += [kind(publisher) for publisher in self.publishers if publisher.client_tags
+                             for kind in (Backdater, WildTagger)]
+        self.watcher = Watcher(target, folder)
         self.load_ends = time.monotonic() + load.seconds
 
     def end_load(self) -> None:
@@ -88,22 +110,47 @@ class Recorder:
         """The load lasts its time, and for as long as there are `more_faults`."""
         folder = self.setting.folder
         try:
-            while time.monotonic() < self.load_ends or more_faults():
-                for publisher in self.publishers:
-                    publisher.produce()
-                for client in self.clients:
-                    if isinstance(client, (Publisher, Backdater)) or readers_away_for() is None:
-                        client.tend(faults=True)
-                    else:
-                        client.kill()
-                time.sleep(0.004)
-            note(folder, "settled", horizon_ns=self.settle())
+            with self.watcher:
+                self.load_while(lambda: time.monotonic() < self.load_ends or more_faults())
+                self.await_health()
+                if self.load.more_clients:
+                    self.park()
+                    self.await_health()
+                note(folder, "settled", horizon_ns=self.settle())
             stop(self.setting.target, folder, self.load.patience_s)
         except Stuck as stuck:
             note(folder, "stuck", what=str(stuck), status=self.setting.target.ask("status"))
         finally:
             for client in self.clients:
                 client.kill()
+
+    def load_while(self, more: Callable[[], bool], parked: bool = False) -> None:
+        while more():
+            for publisher in self.publishers:
+                if not (parked and publisher.client_tags):
+                    publisher.produce()
+            for client in self.clients:
+                if isinstance(client, (Publisher, Mistagger)) or readers_away_for() is None:
+                    client.tend(faults=True)
+                else:
+                    client.kill()
+            time.sleep(0.004)
+
+    def await_health(self) -> None:
+        since_ns = time.time_ns()
+
+        def unhealthy() -> bool:
+            if time.time_ns() > since_ns + self.load.patience_s * SECOND:
+                raise Stuck(f"waited {self.load.patience_s:g} s for a healthy status after the last fault")
+            return not self.watcher.says(since_ns, healthy=True)
+
+        self.load_while(unhealthy)
+
+    def park(self) -> None:
+        """The client that tags says nothing, so the ledger stands still while every node is well."""
+        note(self.setting.folder, "fault", kind="client parked")
+        ends = time.monotonic() + PARKED_FOR_S
+        self.load_while(lambda: time.monotonic() < ends, parked=True)
 
     def wait(self, what: str, client: Client, done: Callable[[Json], object]) -> int:
         """Waits until the client's last line is `done`. Returns that line's tag time, if it has one."""

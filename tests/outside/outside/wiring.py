@@ -48,6 +48,8 @@ class Wiring:
     federates: dict[str, Federate]
     sinks: dict[str, Sink]
     replay_window: int
+    pinned: set[str]
+    spinners: set[str]
 
     @property
     def streams(self) -> list[str]:
@@ -75,7 +77,10 @@ def read_wiring(path: Path) -> Wiring:
         if declared["type"] == "Scribe":
             deadline = duration(declared["deadline"]) if "deadline" in declared else None
             sinks[name] = Sink(inputs(name, declared)[0].sender, deadline, "pin" in declared)
-        else:
+        elif declared["type"] != "Spinner":
             federates[name] = Federate(duration(declared["timers"]["tick"]["period"]), inputs(name, declared))
-    return Wiring({name: port.get("tags") == "client" for name, port in file["ingress"].items()}, federates,
-                  sinks, duration(file["retention"]["replay_window"]))
+    ports = file.get("ingress", {})
+    return Wiring({name: port.get("tags") == "client" for name, port in ports.items()}, federates, sinks,
+                  duration(file["retention"]["replay_window"]),
+                  {name for name, declared in (ports | file["federate"]).items() if "pin" in declared},
+                  file["federate"].keys() - federates.keys() - sinks.keys())
