@@ -296,6 +296,36 @@ overlapping ones. The second had long outages, so its publishers were given `--t
   2 old disks and 2 empty ones. One old and one empty disk followed a power loss on all. Clients were killed 140 times.
 - The control without `fdatasync` was not repeated.
 
+## Other code, a lost sender and endless microsteps
+
+The check had passed 0.1.0, which [gave a sink one id twice](new-code.md), [held a guard for a node that never came back](leases.md) and [let one federate stop its shard](microsteps.md).
+It had never changed the code, had always brought the sender back after 3.5 s, and had believed `status`. These were added from the manual, and run against 0.1.0 on one machine.
+A wrapper read that release's `healthy` as `copies_current`, and a preloaded library stalled its syncs.
+
+| Fault | 0.1.0 | Now |
+|---|---|---|
+| All killed, and started with other code | Seeds 16 and 17: `same content`, 70 and 84 times, with no quarantine | Passes |
+| `restart` with other code | Seed 7: nine federates quarantined | Passes |
+| A pinned sender stays away | Seed 4: `decides`, no command for 28 s | Passes |
+| Endless microsteps | Seed 2: the reader stopped at 2 s for good, nobody was quarantined, and `status` was healthy | Passes |
+| `stop` and all nodes killed | Seed 8: `decides` and `health`, no command for 39 s | Passes |
+| A parked client | Seed 10: `health`, after 20 s | Passes |
+| Swapped lines; a tag in Unix time | Seed 10: `replay`; `refused` | Passes |
+
+Decay was not run against 0.1.0.
+
+- **Other code is a copy of the witness with two constants set**, and not a second build. So a run can deploy any number of editions, and choose after the kill from which tag one differs.
+- **`status` is recorded twice a second and judged afterwards**, against the sinks' own clocks. So `decides` and `health` need not know what the faults were, and work on separate machines. They allow 10 s and 16 s, and so find only standstills.
+- **The spinner has a federation of its own**, since a quarantine suspends every stop.
+
+Wrong guesses:
+
+- **Syncs of 50 ms would be enough to lose steps.** On 0.1.0 that gave quarantines, and never one id twice. The killed nodes' logs, held against the sinks, had every step in five kills of six: writes go on while a sync is slow.
+  The scout and the sentry now wait for their commits anyway. So syncs stall outright, while the subscribers are away, and the new `gong` shares a shard with a bare timer. It was then 780 to 890 ms ahead of every disk, in three kills of three.
+- **A stop could be killed and the nodes started after its tag.** 0.1.0 survives that. They must come back before it.
+- **Current copies would be enough to replace a disk.** In seed 912, at `210367f`, a node was wiped 2 s after a start with other code, once `status` said so. Its pinned shard still needed the earlier code, and stood for the remaining
+  six minutes, so `progress` failed. Nothing was lost, `status` named the cure, and the manual describes it. The check now copies the code over as advised, and counts that: 8 times in 6 rounds of only those faults.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
