@@ -89,4 +89,6 @@ The manual used to say "use `mv`", which is no fix.
 Only the last was built. The copy is moved into place with `mremap`, which `perf` is not told of, so it goes on naming the file if it saw the load. One that attaches later sees anonymous code.
 It costs each node the module's size in memory: 0.2 MB for the port. A Python file is read once, and needed nothing.
 
+With no page mapped, a deleted module's inode was free, and `dlopen` gave the next file with that number the deleted one's code. It showed when the tests of loading ran in one process, in three runs of six. So each file stays open.
+
 The module's own libraries are copied at the same moment. Their constructors have already run, so if one has started a thread, only their code and constants are copied.

@@ -1,6 +1,7 @@
 #include "module/detach.hpp"
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -19,6 +20,7 @@ using Segment = ElfW(Phdr);
 struct Object {
   std::uintptr_t base = 0;
   std::span<const Segment> segments;
+  const char* file = "";
 };
 
 Object object_at(const void* address) {
@@ -29,7 +31,7 @@ Object object_at(const void* address) {
   ::dl_iterate_phdr(
       [](dl_phdr_info* info, std::size_t /*size*/, void* context) {
         Search& wanted = *static_cast<Search*>(context);
-        const Object object{info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phnum}};
+        const Object object{info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phnum}, info->dlpi_name};
         const auto has_it = [&](const Segment& segment) {
           return segment.p_type == PT_LOAD &&
                  wanted.address - object.base - segment.p_vaddr < segment.p_memsz;
@@ -83,7 +85,9 @@ bool detach_pages(const Object& object, bool writable_too) {
     const std::span<std::byte> relocated = pages(begin, begin + segment.p_memsz);
     return ::mprotect(relocated.data(), relocated.size(), PROT_READ) == 0;
   };
-  return std::ranges::all_of(object.segments, detach) &&
+  // The loader knows an object by its inode, so that stays open for good: a later file that got its number
+  // would be taken for this one.
+  return ::open(object.file, O_PATH | O_CLOEXEC) >= 0 && std::ranges::all_of(object.segments, detach) &&
          std::ranges::all_of(object.segments, protect_relocations);
 }
 

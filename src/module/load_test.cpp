@@ -56,6 +56,17 @@ TEST(Load, NorDoesWritingOverALibraryThatItLinks) {
   EXPECT_EQ(answer(*echo, 1), 331);
 }
 
+TEST(Load, ANewFileIsNotTakenForALoadedOneThatWasDeleted) {
+  const ScratchDirectory folder;
+  // The file system hands out a freed inode's number again, often at once.
+  for (int round = 0; round < 20; ++round) {
+    const std::filesystem::path file = folder.path() / fmt::format("echo{}.so", round);
+    std::filesystem::copy_file(fixture(round % 2 == 0 ? "good_module.so" : "other_module.so"), file);
+    ASSERT_EQ(answer(*load(file).find("Echo")->create({}), 0), 1 + round % 2);
+    std::filesystem::remove(file);
+  }
+}
+
 TEST(Load, AFileThatIsCutShortIsNamed) {
   const ScratchDirectory folder;
   const std::filesystem::path file = folder.path() / "echo.so";
