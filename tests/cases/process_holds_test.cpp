@@ -55,8 +55,14 @@ TEST_F(ProcessHold, AGuardDecidesWithoutAPinnedSenderThatDoesNotComeBack) {
 
 TEST_F(ProcessHold, AWaitUnderTheRestartRuleIsOnRecordAndTheAdvisedCommandEndsIt) {
   kill_all_under_a_lease("copies = 3");
+  // A first start that was slow has left such records too.
+  const auto last_recorded = [&] {
+    const std::vector<json> holds = records_of("guard", "holding");
+    return holds.empty() ? 0 : holds.back()["clock_ns"].get<std::int64_t>();
+  };
+  const std::int64_t before_the_kill = last_recorded();
   run_nodes({1, 2, 3, 4});
-  await("the record", [&] { return !records_of("guard", "holding").empty(); });
+  await("the record", [&] { return last_recorded() > before_the_kill; });
   const json hold = records_of("guard", "holding").back();
   EXPECT_EQ(hold["cause"], "recovering");
   EXPECT_EQ(hold["sender"], "lidar");
