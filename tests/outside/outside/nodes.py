@@ -104,7 +104,10 @@ class Nodes:
             process.wait()
 
     def copies_current(self) -> bool:
-        return bool(self.target.ask("status").get("copies_current"))
+        """And none raises an alarm. Work may be overdue, since the clients are killed too."""
+        status = self.target.ask("status")
+        return bool(status.get("copies_current")) and not any(
+            trouble["kind"] in ("quarantine", "clock", "no_room") for trouble in status["troubles"])
 
     def bring_lacking_code(self) -> None:
         """As `status` advises (docs/new-code.md). A replaced disk has only the present module."""
