@@ -6,17 +6,6 @@
 #include "gather/usage.hpp"
 
 namespace tw::cli {
-namespace {
-
-CodeId parse_code(const std::string& name) {
-  const CodeId code = std::strtoull(name.c_str(), nullptr, 16);
-  if (code_name(code) != name)
-    throw Error(
-        "--stand-in-for {}: code is named by 16 hexadecimal digits, as `tagwarden status` prints them", name);
-  return code;
-}
-
-}  // namespace
 
 void add_node(CLI::App& app) {
   const auto options = std::make_shared<node::Options>();
@@ -36,15 +25,7 @@ void add_node(CLI::App& app) {
   command.add_option("--listen", options->listen, "The address to listen on [the cluster file's]")
       ->type_name("HOST");
   command.add_flag("--vouch", options->vouch, "Declare that this disk has lost nothing that it had synced");
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--stand-in-for",
-          [options](const std::vector<std::string>& names) {
-            for (const std::string& name : names) options->stands_in_for.push_back(parse_code(name));
-          },
-          "Let this node's module make again the steps of code that is lost or fails; may be repeated")
-      ->allow_extra_args(false)
-      ->type_name("CODE");
+  add_stand_in_option(command, options->stands_in_for);
   add_duration_option(command, "--stop-at", options->stop_at, "Stop at this tag; give every node the same");
   add_duration_option(command, "--resume-at", options->resume_at,
                       "After a stop, timers tick again from this tag; give every node the same");

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/code_store.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
@@ -32,6 +33,23 @@ inline void allow_in_place_of(CLI::App& command, CLI::Option* file, CLI::Option*
 inline void add_no_realtime_flag(CLI::App& command, bool& realtime) {
   command.add_flag_callback(
       "--no-realtime", [&realtime] { realtime = false; }, "Do not ask for real-time priority");
+}
+
+inline void add_stand_in_option(CLI::App& command, std::vector<CodeId>& codes) {
+  const auto read = [&codes](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      if (code_name(codes.emplace_back(std::strtoull(name.c_str(), nullptr, 16))) != name)
+        throw Error(
+            "--stand-in-for {}: code is named by 16 hexadecimal digits, as `tagwarden status` prints them",
+            name);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--stand-in-for", read,
+          "Let the module make again the steps of code that is lost or fails; may be repeated")
+      ->allow_extra_args(false)
+      ->type_name("CODE");
 }
 
 /// `target` is a Duration or an optional one.

@@ -29,6 +29,7 @@ void add_up(CLI::App& app) {
   command.add_option("--report", options->report, "Write the run's figures as JSON")->type_name("FILE");
   add_duration_option(command, "--stop-timeout", options->stop_timeout,
                       "How long a stop may take before the federation is suspended [20s]");
+  add_stand_in_option(command, options->stands_in_for);
   add_no_realtime_flag(command, options->realtime);
   command.add_flag("--verbose", options->verbose, "Show all that the nodes log");
   command.footer(R"(Example: tagwarden up examples/hello/federation.toml --nodes 3 --for 10s

@@ -93,7 +93,9 @@ class Judge {
       const std::string name = federate_name_(copy.shard, quarantine.federate);
       add(copy, Kind::quarantine,
           fmt::format("QUARANTINED: {} at {}: {}", name, tw::to_text(quarantine.tag), quarantine.reason),
-          fmt::format("Deploy fixed code, then run `tagwarden release '{}'`. Its inputs are kept.", name),
+          fmt::format("Deploy fixed code, then run `tagwarden release '{}'`. Its inputs are kept. "
+                      "If the earlier code fails again, start its nodes with `--stand-in-for`.",
+                      name),
           name);
     }
     if (const auto& cut = status.window_cut) {

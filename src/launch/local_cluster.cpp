@@ -205,6 +205,7 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
   if (ahead_ > Duration{}) arguments.push_back("--ahead=" + to_text(ahead_));
   if (!suspended_at_.empty()) arguments.push_back("--stopped-at=" + suspended_at_);
   if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
+  for (const CodeId code : options_.stands_in_for) arguments.push_back("--stand-in-for=" + code_name(code));
   if (!options_.realtime) arguments.emplace_back("--no-realtime");
   if (!options_.verbose) arguments.emplace_back("--quiet");
   for (std::size_t i = 0; i < faults_.size(); ++i) {

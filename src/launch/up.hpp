@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/code_store.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::launch {
@@ -19,6 +20,7 @@ struct Options {
   std::optional<Duration> run_for;
   Duration stop_timeout = std::chrono::seconds{20};
   std::vector<std::string> faults;
+  std::vector<CodeId> stands_in_for;
   bool verify = false;
   bool realtime = true;
   bool verbose = false;

@@ -139,7 +139,8 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
     return Cause{"quarantine",
                  fmt::format("{} is in quarantine since {}: {}", federate.name,
                              to_text(federate.quarantine->tag), federate.quarantine->reason),
-                 fmt::format("Deploy fixed code, then run `tagwarden release '{}'`. Its inputs are kept.",
+                 fmt::format("Deploy fixed code, then run `tagwarden release '{}'`. Its inputs are kept. "
+                             "If the earlier code fails again, start its nodes with `--stand-in-for`.",
                              federate.name),
                  seen.node};
   }

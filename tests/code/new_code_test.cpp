@@ -174,6 +174,9 @@ TEST_F(NewCode, NoSinkGetsOneIdWithTwoContentsAfterACrashOfAllNodes) {
 }
 
 TEST_F(NewCode, APythonFederateReplaysWithThePackagesThatItImportedThen) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "Python is not built with sanitizers";
+#endif
   module_ = "chain.py";
   write(module_, python_chain);
   write("unit.txt", "1");

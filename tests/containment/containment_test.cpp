@@ -1,7 +1,5 @@
-#include "config/load.hpp"
 #include "folder/data_folder.hpp"
 #include "folder/files.hpp"
-#include "launch/reserved_port.hpp"
 #include "process/harness.hpp"
 
 namespace tw::test {
@@ -86,31 +84,16 @@ time_limit = "{1}"
   }
 
   /// The only code that has run so far still fails in a step that must be made again.
-  void expect_a_stand_in_to_go_on(const std::string& culprit) {
+  void expect_a_stand_in_to_go_on(int nodes, const std::string& culprit) {
     const std::vector<fs::path> kept{fs::directory_iterator{folder_ / "data/node0" / folder::code_directory},
                                      {}};
     ASSERT_EQ(kept.size(), 1U);
-    boost::asio::io_context io;
-    std::list<launch::ReservedPort> ports;
-    Cluster cluster = config::read_cluster(folder_ / "data/cluster.toml");
-    for (NodeSpec& node : cluster.nodes) {
-      node.port = ports.emplace_back(io).number();
-      node.web_port = {};
-    }
-    std::ofstream{folder_ / "data/cluster.toml"} << config::cluster_file_text(cluster);
-    std::list<Program*> nodes;
-    for (const NodeSpec& node : cluster.nodes) {
-      nodes.push_back(
-          &start({"node", "counting.toml", "--data=data", "--cluster=data/cluster.toml", "--no-realtime",
-                  "--name=" + node.name, "--stand-in-for=" + kept[0].filename().string()}));
-    }
+    Program& run = up(nodes, {"--stand-in-for=" + kept[0].filename().string()});
+    await("the nodes", [&] { return run.out().find("ready") != std::string::npos; });
     release(culprit);
     await_sums();
-    EXPECT_EQ(start({"stop", "--cluster=data/cluster.toml", "--timeout=90s"}).exit_code(), 0);
-    for (Program* node : nodes) {
-      EXPECT_EQ(node->exit_code(), 0);
-      EXPECT_THAT(node->err(), Not(HasSubstr("was stopped")));
-    }
+    expect_clean_stop(run);
+    EXPECT_THAT(run.err(), Not(HasSubstr("was stopped")));
     Program& verify = start({"verify", "data"});
     EXPECT_EQ(verify.exit_code(), 0) << verify.out();
   }
@@ -158,7 +141,7 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   EXPECT_EQ(broken.exit_code(), 2) << "suspended, since the culprit has work left";
 
   write(COUNTING_MODULE, mischief);
-  if (mischief.where == "replay") return expect_a_stand_in_to_go_on(culprit);
+  if (mischief.where == "replay") return expect_a_stand_in_to_go_on(nodes, culprit);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
   release(culprit);
