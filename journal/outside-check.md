@@ -326,6 +326,16 @@ Wrong guesses:
 - **Current copies would be enough to replace a disk.** In seed 912, at `210367f`, a node was wiped 2 s after a start with other code, once `status` said so. Its pinned shard still needed the earlier code, and stood for the remaining
   six minutes, so `progress` failed. Nothing was lost, `status` named the cure, and the manual describes it. The check now copies the code over as advised, and counts that: 8 times in 6 rounds of only those faults.
 
+These are all the runs of two rounds or more with `--more-clients --more-faults`, on one machine at load averages of 50 to 220. The first two columns came before the gong and the stalled syncs.
+
+| | `210367f`, seed 912 | `210367f`, seeds 911, 913 and 914 | `1191dff`, seeds 921 and 922 | `e6e39be`, seed 931 |
+|---|---|---|---|---|
+| Nodes; rounds | 5; stuck in the first | 5, 3, and 5 with one copy; 10 | 5; 7 | 5; 2 |
+| Ingress messages saved | 245,654 | 1,170,952 | 842,375 | 263,187 |
+| Moves of federates to other code | 25 | 390 | 273 | 78 |
+| Earlier code copied by hand | Not yet done | Not yet done | 2 | 0 |
+| Broken | `progress` and `new code`, as above | Nothing | Nothing | Nothing |
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
