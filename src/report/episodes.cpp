@@ -38,19 +38,23 @@ bool Fallout::reaches(NodeId node, const Episode& episode) {
 }
 
 const std::vector<bool>& Fallout::downstream_of(NodeId node) {
-  const auto [entry, is_new] = downstream_.try_emplace(node, plan_.shards.size());
-  std::vector<bool>& reached = entry->second;
-  if (!is_new) return reached;
-  std::vector<ShardId> unexplored;
+  const auto [entry, is_new] = downstream_.try_emplace(node);
+  if (!is_new) return entry->second;
+  std::vector<ShardId> held;
   for (const ShardSpec& shard : plan_.shards) {
-    if (has_copy(shard, node)) unexplored.push_back(shard.id);
+    if (has_copy(shard, node)) held.push_back(shard.id);
   }
-  while (!unexplored.empty()) {
-    const ShardId shard = unexplored.back();
-    unexplored.pop_back();
+  return entry->second = report::downstream_of(plan_, std::move(held));
+}
+
+std::vector<bool> downstream_of(const Plan& plan, std::vector<ShardId> shards) {
+  std::vector<bool> reached(plan.shards.size());
+  while (!shards.empty()) {
+    const ShardId shard = shards.back();
+    shards.pop_back();
     if (reached[shard]) continue;
     reached[shard] = true;
-    for (const OutboundLinkSpec& link : plan_.shards[shard].outbound) unexplored.push_back(link.to);
+    for (const OutboundLinkSpec& link : plan.shards[shard].outbound) shards.push_back(link.to);
   }
   return reached;
 }

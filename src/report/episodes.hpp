@@ -30,6 +30,9 @@ struct Episode {
 /// Of the slices from `first_slice` on. They point into `tallies`.
 std::vector<Episode> find_episodes(const std::vector<Tally>& tallies, Time first_slice);
 
+/// By shard: whether it is one of those, or is fed by one, however indirectly.
+std::vector<bool> downstream_of(const Plan& plan, std::vector<ShardId> shards);
+
 /// Which shards a node's trouble can make late.
 class Fallout {
  public:

@@ -134,13 +134,23 @@ std::optional<Span> silence_since(Span stopped, const std::vector<const Episode*
   return silence.first == forever ? std::nullopt : std::optional{silence};
 }
 
+/// The same for the receivers of those that wait for it, where its own receivers time nothing out.
+std::optional<Span> silence_behind(const Plan& plan, ShardId shard, Span stopped,
+                                   const std::vector<Episode>& episodes) {
+  const std::vector<bool> fed = downstream_of(plan, {shard});
+  std::vector<const Episode*> passed_on;
+  for (const Episode& episode : episodes) {
+    if (fed[episode.feed.shard] && !episode.feed.sources) passed_on.push_back(&episode);
+  }
+  return silence_since(stopped, passed_on);
+}
+
 /// For the shards that cannot work until an absent node is back.
 void add_open_standstills(const Plan& plan, const std::vector<Episode>& episodes, const Absences& absences,
                           Signs& signs) {
   std::map<ShardId, std::vector<const Episode*>> by_sender;
   for (const Episode& episode : episodes) by_sender[episode.feed.shard].push_back(&episode);
-  for (const auto& [id, sent] : by_sender) {
-    const ShardSpec& shard = plan.shards[id];
+  for (const ShardSpec& shard : plan.shards) {
     std::vector<NodeId> absent;
     for (const WorkerAddress copy : shard.copies) {
       if (absences.contains(copy.node)) absent.push_back(copy.node);
@@ -155,11 +165,13 @@ void add_open_standstills(const Plan& plan, const std::vector<Episode>& episodes
     } else {
       continue;
     }
-    const std::optional<Span> silence = silence_since(absences.at(absent.back()), sent);
+    const Span stopped = absences.at(absent.back());
+    std::optional<Span> silence = silence_since(stopped, by_sender[shard.id]);
+    if (!silence) silence = silence_behind(plan, shard.id, stopped, episodes);
     if (!silence) continue;
     std::ranges::sort(absent);
     signs[absent.front()].push_back({.kind = Sign::Kind::departure,
-                                     .pause = {id, *silence},
+                                     .pause = {shard.id, *silence},
                                      .since = silence->first,
                                      .other_nodes = {absent.begin() + 1, absent.end()}});
   }

@@ -142,6 +142,23 @@ TEST_P(IncidentsOfCopies, APinnedNodeThatIsStillDeadIsUnreachable) {
   EXPECT_THAT(incidents_so_far(), ElementsAre("node2: unreachable"));
 }
 
+TEST_P(IncidentsOfCopies, AFederateThatWaitsForADeadNodeIsNotBlamedInItsPlace) {
+  sim::Cluster& cluster = create(R"(
+    federate.source = { type = "Source", pin = 0, timers.tick.period = "20ms" }
+    federate.patient = { type = "Stage", pin = 3, timers.tick.period = "20ms" }
+    federate.guard = { type = "Stage", pin = 1, maxwait = "15ms", timers.tick.period = "20ms" }
+    connect = [{ from = "source", to = "patient" }, { from = "patient", to = "guard" }]
+  )",
+                                 5);
+  cluster.start_all();
+  cluster.run_until(1s);
+  cluster.kill(0);
+  cluster.run_for(2s);
+  EXPECT_THAT(incidents_so_far(), ElementsAre("node0: unreachable"));
+  cluster.start(0);
+  EXPECT_THAT(outcome(), ElementsAre("node0: down"));
+}
+
 TEST_P(IncidentsOfCopies, TwoDeadNodesAreNamedAndTheLeadersThatTheyStoppedAreNot) {
   for (const bool floats : {false, true}) {
     for (NodeId one = 0; one < 5; ++one) {

@@ -130,6 +130,7 @@ TEST_P(Folders, GoOnWithADiskThatIsReplacedFromTheStoredPlan) {
 
 TEST_P(Folders, GoOnAfterAFirstStartThatIsKilled) {
   std::vector<Program*> first;
+  first.reserve(depot_nodes);
   for (NodeId node = 0; node < depot_nodes; ++node) first.push_back(&start_node(node));
   first.front()->await_text("ready on");
   for (Program* node : first) node->signal(SIGKILL);
