@@ -130,11 +130,11 @@ void Listing::on(const history::Emit& emit) {
 void Listing::on(const history::Effect& effect) {
   if (!wanted("effect", effect.federate)) return;
   Json details = connection(effect.federate, effect.input);
-  const std::uint16_t port = wiring_.federate(effect.federate).inputs[effect.input].port;
-  details.update(
-      {{"tag", tag_json(effect.tag)},
-       {"tardy", effect.tardy},
-       {"value", module::to_json(wiring_.type(effect.federate).inputs[port].schema, effect.payload)}});
+  const Source& source = graph_.sources(wiring_.federate(effect.federate).id)[effect.input];
+  const Schema& schema = graph_.type(source.sender).outputs[source.output].schema;
+  details.update({{"tag", tag_json(effect.tag)},
+                  {"tardy", effect.tardy},
+                  {"value", module::to_json(schema, effect.payload)}});
   list("effect", effect.federate, details);
 }
 
