@@ -21,6 +21,14 @@ The coordinator goes on asking while it tells the nodes to exit. If the nodes th
 
 The first tests of this passed on the faulty code. They ended with a clean stop and then counted the ticks, and that second stop had moved the first, so the shards had caught up. They now count before it.
 
+## A stopped shard that no longer heard its clients
+
+Past a stop a shard takes 4 MiB from clients, and then none once the stop needs none. It judged that by its own federates alone. In simulator seed 4093132 (at 047e3b8) a shard with nothing but a port called itself drained,
+and left unread the progress for which another shard waited. The 4 MiB were never counted afresh either, so one stop could use up the next one's.
+
+Now a port that is short of the stop counts as needed while any channel that leaves the shard is short of it too. That alone cured the seed. Admitting only frames for tags up to the stop would not do,
+since a session's frames keep their order and the one that is needed may come behind any other. The price is that a silent port which another shard reads lifts the limit, as one that the shard itself waits for always did. The quota still holds.
+
 ## `request_stop()`
 
 The request went to the node, which began an ordinary stop 50 ms or more ahead. A federate with a period of 1 µs ran 250,000 more tags, and a microstep loop never got there.

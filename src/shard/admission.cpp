@@ -28,18 +28,25 @@ Time first_tag_in(ByteView parcel) {
 Time Admission::limit() const { return later_by(parts_.engine.backlog_front(), read_ahead); }
 
 Time Admission::limit_for_clients() const {
-  return taken_past_stop_ > most_bytes_past_stop && stop_needs_no_ingress() ? Time::min() : limit();
+  const bool has_enough = taken_past_stop_ > most_bytes_past_stop && counted_stop_ == parts_.state.stop;
+  return has_enough && stop_needs_no_ingress() ? Time::min() : limit();
 }
 
 bool Admission::stop_needs_no_ingress() const {
   const std::optional<Tag>& stop = parts_.state.stop;
   if (!stop || parts_.engine.now() <= stop->time) return false;
-  if (std::exchange(checked_stop_, *stop) != *stop) ports_past_stop_ = 0;
+  if (std::exchange(checked_stop_, *stop) != *stop) ports_past_stop_ = channels_past_stop_ = 0;
   const std::vector<order::Member>& members = parts_.state.members;
   while (ports_past_stop_ < members.size() && (members[ports_past_stop_].type->kind != abi::Kind::ingress ||
                                                parts_.engine.next_ingress_tag(ports_past_stop_) > *stop))
     ++ports_past_stop_;
-  return ports_past_stop_ == members.size() || parts_.engine.reached_stop();
+  if (ports_past_stop_ == members.size()) return true;
+  // A port that is short of the stop may hold up another shard, though this one has nothing left to run.
+  const std::vector<order::ChannelState>& channels = parts_.state.channels;
+  while (channels_past_stop_ < channels.size() &&
+         (!channels[channels_past_stop_].exported || channels[channels_past_stop_].frontier > *stop))
+    ++channels_past_stop_;
+  return channels_past_stop_ == channels.size() && parts_.engine.reached_stop();
 }
 
 void Admission::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
@@ -102,6 +109,7 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
       Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open); },
                  [&](const protocol::Publish& publish) {
                    const std::optional<Tag>& stop = parts_.state.stop;
+                   if (std::exchange(counted_stop_, stop) != stop) taken_past_stop_ = 0;
                    if (stop && first_tag(request) > stop->time) taken_past_stop_ += publish.items.size();
                    ingress_.publish(client, publish, permit, no_room_(publish));
                  },

@@ -54,9 +54,11 @@ class Admission {
   IngressDesk ingress_;
   Anteroom parcels_;
   Anteroom requests_;
-  std::size_t taken_past_stop_ = 0;  // Bytes.
+  std::optional<Tag> counted_stop_;
+  std::size_t taken_past_stop_ = 0;  // Bytes, past that stop.
   mutable Tag checked_stop_;
   mutable std::uint32_t ports_past_stop_ = 0;  // No ingress port before this federate is short of that stop.
+  mutable Channel channels_past_stop_ = 0;     // Nor is any exported channel before this one.
 };
 
 }  // namespace tw::shard

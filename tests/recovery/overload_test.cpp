@@ -4,10 +4,25 @@
 namespace tw::recovery {
 namespace {
 
+/// Its ticks wait for its input.
+struct Meter : Federate {
+  struct State {
+    std::uint64_t level = 0;
+    std::uint64_t total = 0;
+  };
+  Timer tick{this, "tick", {.period = 100ms}};
+  Input<std::uint64_t> level{this, "level"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& state) { state.total += state.level; });
+    react.on(level).run([](State& state, Event<std::uint64_t> value) { state.level = *value; });
+  }
+};
+
 /// A client of some ports that it tags itself, each with an adder behind it.
 class Flood : public Relay {
  public:
-  explicit Flood(std::uint32_t ports)
+  explicit Flood(std::uint32_t ports, const std::string& more = "")
       : Relay(fmt::format(R"(
 [ingress.door]
 count = {0}
@@ -20,9 +35,9 @@ pin = 0
 [[connect]]
 from = "door"
 to = "adder.count"
-)",
-                          ports),
-              catalog_of<Adder>(), 1),
+{1})",
+                          ports, more),
+              catalog_of<Adder, Meter>(), 1),
         shard(find("adder[0]").shard) {
     for (std::uint32_t port = 0; port < ports; ++port)
       doors_.push_back(find(fmt::format("door[{}]", port)).federate);
@@ -42,6 +57,11 @@ to = "adder.count"
     }
     request(client_, protocol::publish_of(sent + 1, items));
     sent += items.size();
+  }
+
+  /// As the next item of the same session.
+  void promise(std::string_view port, Tag tag) {
+    request(client_, protocol::publish_of(++sent, {{.federate = find(port).federate, .progress = tag}}));
   }
 
   ShardId shard;
@@ -88,6 +108,65 @@ TEST(Overload, AStoppedShardTakesOnlySoMuchFromClients) {
   flood.ask(flood.shard, protocol::StopAt{{20s}});
   flood.run_for(1s);
   EXPECT_EQ(flood.saved, flood.sent);
+}
+
+TEST(Overload, EachStopTakesAsMuchFromClients) {
+  Flood flood{64};
+  for (const Time stop : {50ms, 2'650ms}) {
+    flood.send(100);
+    ASSERT_TRUE(flood.stop_at({stop}));
+    for (int frame = 0; frame < 5; ++frame) {
+      flood.send(500);
+      flood.run_for(100ms);
+    }
+    EXPECT_EQ(flood.saved, flood.sent) << "past " << stop / 1ms << " ms";
+  }
+}
+
+TEST(Overload, AStoppedShardStillHearsAClientThatAnotherShardWaitsFor) {
+  // The meter reads the slow port itself, or through a federate that has nothing to run.
+  for (const char* source : {"slow", "between.sum"}) {
+    SCOPED_TRACE(source);
+    Flood flood{64, fmt::format(R"(
+[ingress.slow]
+tags = "client"
+pin = 0
+[federate.between]
+type = "Adder"
+pin = 0
+[ingress.idle]
+tags = "client"
+pin = 0
+[federate.beside]
+type = "Adder"
+pin = 0
+[federate.meter]
+type = "Meter"
+pin = 1
+[[connect]]
+from = "idle"
+to = "beside.count"
+[[connect]]
+from = "slow"
+to = "between.count"
+[[connect]]
+from = "{}"
+to = "meter.level"
+)",
+                                source)};
+    for (const char* name : {"slow", "between", "idle"}) ASSERT_EQ(flood.find(name).shard, flood.shard);
+    flood.send(100);
+    ASSERT_FALSE(flood.stop_at({50ms}, 200ms));
+    for (int frame = 0; frame < 6; ++frame) flood.send(500);
+    flood.promise("slow", {1s});
+    ASSERT_TRUE(flood.stop_at({50ms}));
+    EXPECT_EQ(flood.saved, flood.sent);
+
+    // The idle port is short of the stop too, but nobody waits for it.
+    flood.send(500);
+    flood.run_for(100ms);
+    EXPECT_EQ(flood.saved, flood.sent - std::uint64_t{64} * 500);
+  }
 }
 
 }  // namespace
