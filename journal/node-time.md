@@ -30,3 +30,11 @@ Only the last row was built. The others were turned down on paper.
 The simulator's larger steps found an older stall. A pinned leader that stood aside for its clock waited to hear that it was right again, and its followers had nothing to send it. Every bare beacon now gets an answer.
 
 Two tests of the `clock` verdict made a host late by a step of 30 ms. Such a step now makes nothing late, so they move the clock by 4 ms at a time.
+
+## What 100,000 seeds found
+
+Six seeds had an overrun of 5 to 32 ms that no freeze explained. A leader that was closing a gap to its peers had slept, fell back at its first reading by what it knew before, and then leapt forward on a beacon in the same turn.
+The leap is real and the overrun is rightly `frozen`. The simulator looked at a node's time only at the end of a turn, and saw no net change. It now looks after the frames as well.
+The first form of that made every seed pass for the wrong reason: a thread that is in its turn has no next one, so the freeze was taken to last for ever. One seed that failed in a new way gave it away.
+
+A seventh seed was the runtime's fault. A tag that came due behind a bound one was put down to the recovery, although the bound had let go and it was waiting out the grace after a leap.

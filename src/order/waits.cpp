@@ -173,7 +173,10 @@ Duration Waits::held_for(const Member& member, Tag tag) const {
 history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration held) {
   const Member& member = state_.members[federate];
   if (member.lag > Duration{}) return history::OverrunCause::frozen;
-  if (followed_bound(member, tag)) return history::OverrunCause::recovering;
+  // A tag that has gone on waiting since the bound let go may have been frozen as well.
+  const bool just_freed = recorder_.now() <= later_by(last_bound_step_, history::hold_tolerance);
+  if (was_bound(member, tag) || (just_freed && followed_bound(member, tag)))
+    return history::OverrunCause::recovering;
   return excuses_.cause_of(tag.time, held,
                            shifted(state_.spec.federates[federate].maxwait.most, member.shift));
 }

@@ -182,6 +182,34 @@ struct Listener : Federate {
   }
 };
 
+TEST(Overrun, ABoundThatHasLetGoIsNotBlamedForAFreeze) {
+  const abi::Catalog catalog = catalog_of<Listener>();
+  const sim::Cluster cluster{R"(ingress.port = { tags = "client" }
+                                federate.listener = { type = "Listener", maxwait = "15ms", timers.tick.period = "10ms" }
+                                connect = [{ from = "port", to = "listener" }])",
+                             catalog, 1, 1};
+  ShardSpec shard = cluster.plan().shards[0];
+  shard.edges = std::vector<std::uint32_t>{};
+  storage::SimShelf shelf;
+  order::State state{shard, catalog, shelf};
+  history::Writer batch;
+  order::Engine engine{state, batch, -10ms};
+  engine.bind({.bound = 5ms, .edge_bound = Time::min()});
+  engine.promise(cluster.find("port").federate, Tag{5ms});
+  engine.set_time(100ms);
+  engine.excuse(history::OverrunCause::frozen, 100ms);
+  for (const Time now : {100ms, 115ms}) {
+    engine.set_time(now);
+    while (engine.run(now)) {
+    }
+  }
+  std::map<Time, history::OverrunCause> causes;
+  history::scan_records(batch.view(),
+                        [&](const history::Overrun& overrun) { causes[overrun.tag.time] = overrun.cause; });
+  EXPECT_EQ(causes.at(0ms), history::OverrunCause::recovering);
+  EXPECT_EQ(causes.at(10ms), history::OverrunCause::frozen);
+}
+
 /// A listener waits 21 ms for tag 0. At 20 ms a tick begins that keeps the shard busy for 30 ms.
 class LongSweep : public testing::Test {
  protected:

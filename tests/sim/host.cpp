@@ -293,7 +293,9 @@ Duration Host::time_offset() const {
 Time Host::all_awake_by() const {
   Time time = timeline_.now();
   if (!process_) return time;
-  for (const auto& [worker, thread] : process_->threads) time = std::max(time, thread.next_turn);
+  for (const auto& [worker, thread] : process_->threads) {
+    if (!thread.in_turn) time = std::max(time, thread.next_turn);
+  }
   return time;
 }
 
@@ -311,11 +313,13 @@ void Host::take_turn(Thread& thread) {
   if (thread.free_at > timeline_.now()) return wake(thread, thread.free_at);
   thread.in_turn = true;
   for (const auto& input : std::exchange(thread.inbox, {})) input(thread.worker);
+  // Its time may fall back on what it knew before those frames, and then leap on what they say.
+  if (on_time_read) on_time_read();
   const Duration rest = std::max(turn, thread.worker.poll());
   thread.in_turn = false;
   thread.flush();
   wake(thread, later_by(thread.now(), rest));
-  if (after_turn) after_turn();
+  if (on_time_read) on_time_read();
   for (auto& [shard, copy] : process_->copies) {
     drive_disk(copy.jobs);
     drive_disk(copy.incidents->jobs);

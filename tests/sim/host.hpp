@@ -79,8 +79,8 @@ class Host {
   std::vector<CodeId> stands_in_for;
   storage::SimShelf shelf;
   LogProbe* probe = nullptr;
-  Duration clock_offset{};  // Of its wall clock.
-  std::function<void()> after_turn;
+  Duration clock_offset{};             // Of its wall clock.
+  std::function<void()> on_time_read;  // After a turn has taken in its frames, and at its end.
   /// Makes work take time. A worker reads its clock before each step that has a maxwait.
   Duration work_per_reading{};
   Duration fastest_sync = std::chrono::microseconds{150};

@@ -121,7 +121,7 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
   for (NodeId node = 0; node < world.nodes(); ++node) {
     set_clock(node, skews_.emplace_back(world.cluster.timeline.between(-skew, skew)));
     alibis_[node].clock.set(world.now(), alibis_[node].offset = skews_[node]);
-    host(node).after_turn = [this, node] { note_time_of(node); };
+    host(node).on_time_read = [this, node] { note_time_of(node); };
     host(node).module = world.module(1);
     host(node).log_options = world.scenario.log_options;
   }
