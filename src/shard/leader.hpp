@@ -35,7 +35,7 @@ struct Seat {
   Network& network;
   Observer& observer;
   Counters& counters;
-  bool is_first_leader = false;  // Nothing new has been committed since the copy was opened.
+  bool is_first_leader = false;  // No other leader has committed anything since the copy was opened.
 };
 
 /// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all

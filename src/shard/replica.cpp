@@ -99,8 +99,12 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     return;
   }
   const Duration now = monotonic();
+  const Index last = log_.last();
   consensus_->receive(copy, message, now);
-  if (consensus_->leader() == copy) standby_.on_leader_heard(now);
+  if (consensus_->leader() == copy) {
+    standby_.on_leader_heard(now);
+    if (!last_before_leaders_) last_before_leaders_ = last;
+  }
   step_down_if_deposed();
 }
 
@@ -244,13 +248,14 @@ bool Replica::take_over() {
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
   clock_check_.keep_up_with(rebuilt->replayer->state());
+  if (!last_before_leaders_) last_before_leaders_ = log_.last();
   const Seat seat{spec_,       self_.node,
                   options_,    clock_.started(),
                   log_,        housekeeper_.trimmer(),
                   *consensus_, roll_,
                   clock_,      pressure_,
                   network_,    observer_,
-                  counters_,   consensus_->committed() <= last_at_start_};
+                  counters_,   consensus_->committed() <= *last_before_leaders_};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);

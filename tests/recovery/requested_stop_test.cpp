@@ -99,6 +99,22 @@ TEST_F(RequestedStop, IsOverAtTheNextStart) {
   EXPECT_EQ(see_through(relay), Tag{103ms}) << "it goes on, and asks again";
 }
 
+TEST(EarlierStop, IsEndedByANewDiskThatIsFilledFromATrimmedLogAndThenLeads) {
+  for (NodeId replaced = 0; replaced < 3; ++replaced) {
+    SCOPED_TRACE(replaced);
+    Relay relay{3, "retention.replay_window = \"200ms\"\n"};
+    relay.run_until(19900ms);
+    ASSERT_TRUE(relay.stop_at({20s}));
+    for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+    relay.host(replaced).wipe();
+    relay.run_until(21800ms);
+    relay.options.resume_at = 22s;
+    relay.start_all();
+    relay.run_until(22900ms);
+    relay.expect_exact(23s, 2001 + 101);
+  }
+}
+
 TEST(PlannedStop, IsSeenThroughByAnotherShardsNodeIfTheFirstIsDown) {
   Relay relay{1};
   relay.options.stop_at = Tag{500ms};
