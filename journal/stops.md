@@ -14,6 +14,8 @@ the restarted shards ran up to it and stood there: 0 of 500 decisions. Reading o
 Three seconds are counted in the leader's own housekeeping turns, so a leader that was paused does not blame the coordinator. The record now has the time at which it was made, and a process that started later ends it at once.
 That is harmless if the coordinator is alive, since it proposes again. With wrong clocks, 4 simulator seeds in 13,500 had a node that only *seemed* to have started later end a stop that was complete.
 So only the first leader since a start applies that rule, and the others wait the three seconds.
+"First" was judged by the log's end when the copy was opened. A new disk that is filled from a trimmed log counts the trimmed entries as committed, so it was not first, and left the stop standing. When the next stop moved it,
+the shard ran the ticks of the whole pause: the port's ledger was wrong after a wipe in 2 runs of 109. A copy that was only behind, or filled from a whole log, did not show it. It now goes by the log's end when the copy first hears of a leader, or leads.
 
 Giving up logs a gap, as a restart does. Letting the timers catch up was the other way. But a node that missed the exit can lead days later, and would then run days of ticks.
 
