@@ -37,6 +37,16 @@ A copy that lacks code is reluctant, as a drained one is. It may have the only l
 
 **An only copy takes no lease.** Kept code would have closed its hole too, but every crash of one process then rested on that code and on every sender. The [gain](one-copy.md) was given up.
 
+## Replacing a disk
+
+The [outside check](outside-check.md) wiped a node 2 s after a start with other code, when `status` said that all copies were current. The shard that was pinned there still needed the earlier code, and stood for good.
+
+Fetching the code from a peer has the fault of sending it through the log. So `status` withholds its go-ahead instead. The move is not enough, since a replay starts at the last committed round, whose snapshots name the earlier code.
+A leader therefore remembers the entry of each move, also from its own replay, until a committed round has a later snapshot of that federate. That holds for unpinned shards too, or three quick replacements could take every copy of the code.
+
+It does not count a federate in quarantine, or a shard whose copies have different modules: either can last for days. In the second case a copy that lacks the running code says so, and is not current.
+A disk that fails by itself in those seconds still needs the code copied by hand.
+
 ## Two versions in one process
 
 The loader finds a library by its soname, and gives a process one definition of each inline variable that is visible, even under `RTLD_LOCAL`. `dlmopen` would separate them, but with a second allocator, and objects cross the module's boundary.

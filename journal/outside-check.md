@@ -324,7 +324,8 @@ Wrong guesses:
   The scout and the sentry now wait for their commits anyway. So syncs stall outright, while the subscribers are away, and the new `gong` shares a shard with a bare timer. It was then 780 to 890 ms ahead of every disk, in three kills of three.
 - **A stop could be killed and the nodes started after its tag.** 0.1.0 survives that. They must come back before it.
 - **Current copies would be enough to replace a disk.** In seed 912, at `210367f`, a node was wiped 2 s after a start with other code, once `status` said so. Its pinned shard still needed the earlier code, and stood for the remaining
-  six minutes, so `progress` failed. Nothing was lost, `status` named the cure, and the manual describes it. The check now copies the code over as advised, and counts that: 8 times in 6 rounds of only those faults.
+  six minutes, so `progress` failed. Nothing was lost, and `status` named the cure. For a while the check copied the code over as advised, 8 times in 6 rounds of only those faults. That hid a false go-ahead.
+  Now [`status` waits](new-code.md#replacing-a-disk), and the check copies nothing.
 
 These are all the runs of two rounds or more with `--more-clients --more-faults`, on one machine at load averages of 50 to 220. The first two columns came before the gong and the stalled syncs.
 

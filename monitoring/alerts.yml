@@ -48,7 +48,7 @@ groups:
           summary: "A copy of shard {{ $labels.shard }} knows of no leader."
 
       - alert: TagwardenCopyBehind
-        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="copy_behind"})
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind=~"copy_behind|earlier_code"})
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -83,7 +83,7 @@ groups:
       # Every other kind.
       - alert: TagwardenNotHealthy
         expr: >-
-          max by (federation, shard, kind) (tagwarden_trouble{kind!~"silent_worker|budget_missed|overdue|no_leader|copy_behind|halted|no_room|quarantine|clock"})
+          max by (federation, shard, kind) (tagwarden_trouble{kind!~"silent_worker|budget_missed|overdue|no_leader|copy_behind|earlier_code|halted|no_room|quarantine|clock"})
         for: 5s
         labels: {severity: critical}
         annotations:

@@ -22,9 +22,11 @@ const CopyState* ShardState::leader() const {
 
 bool ShardState::copies_current() const {
   const CopyState* leading = leader();
-  return leading != nullptr && leading->status->current_copies == copies.size() &&
-         std::ranges::all_of(
-             copies, [](const CopyState& copy) { return copy.sound() && copy.status->damage.empty(); });
+  if (leading == nullptr || leading->status->current_copies != copies.size()) return false;
+  const protocol::CodeStatus& code = leading->status->code;
+  return !code.moving && code.refusal.empty() && std::ranges::all_of(copies, [](const CopyState& copy) {
+    return copy.sound() && copy.status->damage.empty() && !copy.status->code.lacking;
+  });
 }
 
 bool Survey::copies_current() const {

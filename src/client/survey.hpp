@@ -35,7 +35,8 @@ struct ShardState {
   [[nodiscard]] const CopyState* copy_on(NodeId node) const;
   /// The copy that serves in the latest term, or null.
   [[nodiscard]] const CopyState* leader() const;
-  /// It has a leader, and all its copies keep up and know of no damage.
+  /// It has a leader, and all its copies keep up and know of no damage. It needs no code that a copy lacks,
+  /// or that a replaced disk would.
   [[nodiscard]] bool copies_current() const;
 };
 

@@ -12,7 +12,7 @@ bool is_effect(Kind kind) {
 }
 
 bool explains(const Trouble& earlier, const Trouble& trouble) {
-  if (is_effect(trouble.kind)) return true;
+  if (is_effect(trouble.kind)) return earlier.kind != Kind::earlier_code;
   if (earlier.kind != trouble.kind) return false;
   if (trouble.kind == Kind::quarantine) return earlier.federate == trouble.federate;
   return (trouble.kind != Kind::unreachable && trouble.kind != Kind::halted) ||
@@ -24,6 +24,8 @@ bool explains(const Trouble& earlier, const Trouble& trouble) {
 operate::Objections harm_since(const Verdict& before, const Verdict& now) {
   operate::Objections harm;
   for (const Trouble& trouble : now.troubles) {
+    // A node keeps its code through a restart.
+    if (trouble.kind == Kind::earlier_code) continue;
     if (std::ranges::any_of(before.troubles,
                             [&](const Trouble& earlier) { return explains(earlier, trouble); }))
       continue;

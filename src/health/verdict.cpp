@@ -98,6 +98,15 @@ class Judge {
                       name),
           name);
     }
+    if (const auto& moving = status.code.moving) {
+      const std::string name = federate_name_(copy.shard, *moving);
+      add(copy, Kind::earlier_code,
+          fmt::format("shard {} STILL NEEDS EARLIER CODE, until {} has moved to the new code and been saved",
+                      copy.shard, name),
+          "Replace or restore no disk until then, since it would lack that code. This takes seconds, unless "
+          "that federate waits for a sender or has a long backlog.",
+          name);
+    }
     if (const auto& cut = status.window_cut) {
       add(copy, std::to_string(copy.shard),
           {Kind::window_cut,
@@ -265,10 +274,10 @@ void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
 }  // namespace
 
 std::string_view to_text(Kind kind) {
-  constexpr std::array names{"unreachable", "silent_worker", "halted",    "code",       "no_leader",
-                             "quarantine",  "clock",         "log_ahead", "port_ahead", "stopped",
-                             "no_room",     "commits",       "cut_off",   "overdue",    "budget_missed",
-                             "damaged_log", "copy_behind",   "window_cut"};
+  constexpr std::array names{"unreachable", "silent_worker", "halted",       "code",       "no_leader",
+                             "quarantine",  "clock",         "log_ahead",    "port_ahead", "stopped",
+                             "no_room",     "commits",       "cut_off",      "overdue",    "budget_missed",
+                             "damaged_log", "copy_behind",   "earlier_code", "window_cut"};
   static_assert(names.size() == static_cast<std::size_t>(Kind::window_cut) + 1);
   return names.at(static_cast<std::size_t>(kind));
 }

@@ -31,6 +31,7 @@ enum class Kind : std::uint8_t {
   budget_missed,
   damaged_log,
   copy_behind,
+  earlier_code,
   window_cut,
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "health/harm.hpp"
+
 namespace tw::health {
 namespace {
 
@@ -56,7 +58,8 @@ class VerdictTest : public testing::Test {
                 ElementsAre(testing::FieldsAre(kind, HasSubstr(text), testing::Ne(""), testing::_,
                                                ElementsAre(node), ElementsAre(0))));
     EXPECT_THAT(kinds_at_nodes(), ElementsAre(kind));
-    EXPECT_EQ(survey_.copies_current(), kind != Kind::damaged_log);
+    EXPECT_EQ(survey_.copies_current(),
+              kind != Kind::damaged_log && kind != Kind::code && kind != Kind::earlier_code);
     status(0, node) = before;
   }
 
@@ -102,6 +105,30 @@ TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
       0, [](auto& s) { s.standing.cut_off = {1}; }, Kind::cut_off, "CUT OFF from shard 1");
   expect_trouble(
       0, [](auto& s) { s.quarantined = {{}}; }, Kind::quarantine, "QUARANTINED: guard");
+}
+
+TEST_F(VerdictTest, NoDiskMayGoWhileCodeIsNeededThatItWouldLack) {
+  expect_trouble(
+      0, [](auto& s) { s.code.moving = 0; }, Kind::earlier_code, "EARLIER CODE, until guard has moved");
+  expect_trouble(
+      0, [](auto& s) { s.code.refusal = "it failed"; }, Kind::code, "REFUSED");
+  expect_trouble(
+      1, [](auto& s) { s.code.lacking = 7; }, Kind::code, "n1 LACKS THE CODE");
+}
+
+TEST_F(VerdictTest, EarlierCodeDoesNotHoldARestartUp) {
+  const Verdict before = verdict();
+  status(0, 0).code.moving = 0;
+  EXPECT_THAT(harm_since(before, verdict()).passing, testing::IsEmpty());
+}
+
+TEST_F(VerdictTest, ALeaderThatLacksCodeIsNotWaitedFor) {
+  status(0, 0).serving = false;
+  status(0, 0).code.lacking = 7;
+  const Verdict found = verdict();
+  EXPECT_EQ(found.troubles.at(1).text, "shard 0 has NO LEADER");
+  EXPECT_THAT(found.troubles.at(1).advice,
+              HasSubstr("Copy code/0000000000000007 into the data folder of n0"));
 }
 
 TEST_F(VerdictTest, WhatShardsHaveInCommonIsSaidOnce) {

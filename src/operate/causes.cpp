@@ -89,10 +89,22 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
       !node.empty())
     return {"clock", fmt::format("{}; the clock of {} is far off", text, node), "Set that clock right.",
             node};
+  const auto lacking = std::ranges::find_if(
+      shard.copies, [](const auto& copy) { return copy.status && copy.status->code.lacking; });
+  const std::string down = first([](const auto& copy) { return !copy.status; });
+  // A node that is down comes first, since it may have the code.
+  if (lacking != shard.copies.end() && down.empty()) {
+    const std::string& node = survey.nodes[lacking->node].entry.name;
+    return {"code", text,
+            fmt::format("Copy code/{} into the data folder of {} from a node that has it, or start it with "
+                        "that module.",
+                        code_name(*lacking->status->code.lacking), node),
+            node};
+  }
   if (shard.copies.size() == 1 && shard.copies[0].status)
     return {"takeover", text, "It is starting. Ask again in a moment.",
             survey.nodes[shard.copies[0].node].entry.name};
-  if (const std::string node = first([](const auto& copy) { return !copy.status; }); !node.empty()) {
+  if (const std::string& node = down; !node.empty()) {
     std::string advice = fmt::format("Start {} again, or mend its network.", node);
     if (shard.copies.size() > 1) {
       advice += fmt::format(

@@ -191,8 +191,9 @@ struct CodeStatus {
   std::vector<CodeId> own;  // What the copy's process was started with. Empty if the copy can never lead.
   std::optional<CodeId> lacking;  // It cannot lead without this.
   // From a leader:
-  std::vector<CodeId> running;  // In the federates that are not in quarantine.
-  std::string refusal;          // Why its own code could not take one of them over.
+  std::vector<CodeId> running;          // In the federates that are not in quarantine.
+  std::string refusal;                  // Why its own code could not take one of them over.
+  std::optional<std::uint32_t> moving;  // A federate that a replay would still need earlier code for.
 };
 
 struct ShardStatus {

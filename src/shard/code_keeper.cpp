@@ -115,7 +115,10 @@ void CodeKeeper::move_on(std::uint32_t federate) {
   if (!runs_code(member)) return;
   try {
     const order::Handover handover = order::hand_to_own_code(parts_.state, federate);
-    if (!handover.refusal) return parts_.engine.note(handover.note);
+    if (!handover.refusal) {
+      parts_.tables.moved_at[federate] = parts_.gate.open_index();
+      return parts_.engine.note(handover.note);
+    }
     if (!refusal_.empty()) return;
     refusal_ = fmt::format("{} keeps the code {}, since with the code {} {}",
                            parts_.spec.federates[federate].name, code_name(parts_.state.made_by[federate]),
@@ -124,6 +127,17 @@ void CodeKeeper::move_on(std::uint32_t federate) {
   } catch (const order::SaveFailed& failure) {
     parts_.engine.quarantine(federate, member.floor, std::string{order::save_failure} + failure.what());
   }
+}
+
+std::optional<std::uint32_t> CodeKeeper::moving() const {
+  const auto is_sound = [this](std::uint32_t federate) { return runs_code(parts_.state.members[federate]); };
+  // Without agreement nothing moves, and each other copy says itself if it lacks the code that runs.
+  if (const auto next = std::ranges::find_if(behind_, is_sound); agreed_ && next != behind_.end())
+    return *next;
+  for (const auto& [federate, index] : parts_.tables.moved_at) {
+    if (is_sound(federate)) return federate;
+  }
+  return std::nullopt;
 }
 
 std::vector<CodeId> CodeKeeper::running() const {

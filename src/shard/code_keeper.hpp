@@ -26,6 +26,9 @@ class CodeKeeper {
   Duration poll(Duration now);
   /// The code of the federates that are not in quarantine.
   [[nodiscard]] std::vector<CodeId> running() const;
+  /// A federate that is about to move, or has not been saved since it did. A disk that was replaced now would
+  /// lack the code to replay it.
+  [[nodiscard]] std::optional<std::uint32_t> moving() const;
   /// Why the own code could not take some federate over. It keeps the code that it has.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
 

@@ -309,6 +309,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.bound = parts_.tables.lease.bound;
   status.code.running = running_code();
   status.code.refusal = code_keeper_.refusal();
+  status.code.moving = code_keeper_.moving();
   status.backlogs = backlogs();
   status.window_cut = seat_.trimmer.window_cut();
   for (const InboundLinkSpec& link : seat_.spec.inbound) {

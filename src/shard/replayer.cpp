@@ -84,6 +84,10 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
+      [&](const history::NewCode& move) {
+        if (state_.made_by.at(move.federate) != unknown_code) tables_.moved_at[move.federate] = entry.index;
+        replay_(move);
+      },
       [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
       [&](const Replayed auto& record) { replay_(record); }};
   history::scan_batch(*entry.payload, visit);

@@ -142,6 +142,9 @@ void Snapshotter::finish() {
     // Copies learn of the round from the header of a later batch, so make sure that there is one.
     parts_.after_fresh_commit([this] {
       covered_activity_ = activity_at_start_;
+      std::erase_if(parts_.tables.moved_at, [this](const auto& moved) {
+        return moved.second < parts_.tables.last_snapshots[moved.first];
+      });
       stage_ = Stage::idle;
     });
   });

@@ -28,6 +28,8 @@ struct Tables {
   history::Lease lease;
   history::Remake remake;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
+  /// The entries in which federates left earlier code, until a committed round has saved them since.
+  std::map<std::uint32_t, Index> moved_at;
 };
 
 }  // namespace tw::shard

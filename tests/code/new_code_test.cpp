@@ -1,5 +1,7 @@
 // New code on real nodes: after a crash of them all, and in rolling restarts.
 
+#include <regex>
+
 #include "clients/fixture.hpp"
 
 namespace tw::test {
@@ -268,6 +270,37 @@ TEST_F(NewCode, NodesThatHaveLostTheEarlierCodeSaySoAndGoOnOnceItIsCopiedIn) {
   fs::copy(folder_ / "backup", data / "node1/code", fs::copy_options::recursive);
   await_health();
   await_sums(150);
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
+}
+
+TEST_F(NewCode, APinnedShardSurvivesADiskThatIsReplacedAsSoonAsStatusAllows) {
+  put(1);
+  launch(3, R"(
+federate.counter.type = "Counter"
+federate.adder = { type = "Adder", pin = 0 }
+federate.printer = { type = "Printer", deadline = "20s" }
+connect = [{ from = "counter", to = "adder", apart = true }, { from = "adder", to = "printer", apart = true }]
+)");
+  await_sums(30);
+  kill_all();
+  put(2);
+  for (NodeId node = 0; node < 3; ++node) run_node(node);
+  await("either go-ahead", [&] {
+    Program& status = command({"status", "--copies", "--json"});
+    return status.exit_code() == 0 ||
+           json::parse(status.out().empty() ? "{}" : status.out()).value("healthy", false);
+  });
+  kill_node(0);
+  fs::remove_all(folder_ / "tagwarden-data/node0");
+  std::smatch ticket;
+  const std::string said = programs_.front().out();
+  ASSERT_TRUE(std::regex_search(said, ticket, std::regex{"[0-9a-f]{32,}"})) << said;
+  Program& init = command({"init", "books.toml", "--name=node0", "--replace=" + ticket.str()});
+  ASSERT_EQ(init.exit_code(), 0) << init.err();
+  run_node(0);
+  await_health();
+  await_sums(30);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
 }

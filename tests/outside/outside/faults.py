@@ -72,13 +72,7 @@ class Faults:
         time.sleep(self.dice.choice([0, 0.02, 0.1, 0.3, 1, 3]))
 
     def await_health(self) -> None:
-        def current() -> bool:
-            if self.nodes.copies_current():
-                return True
-            self.nodes.bring_lacking_code()
-            return False
-
-        wait_for("every copy to be current", self.patience_s, current)
+        wait_for("every copy to be current", self.patience_s, self.nodes.copies_current)
 
     def now(self) -> int:
         """As a tag time."""

@@ -109,16 +109,6 @@ class Nodes:
         return bool(status.get("copies_current")) and not any(
             trouble["kind"] in ("quarantine", "clock", "no_room") for trouble in status["troubles"])
 
-    def bring_lacking_code(self) -> None:
-        """As `status` advises (docs/new-code.md). A replaced disk has only the present module."""
-        for trouble in self.target.ask("status").get("troubles", []):
-            if trouble["kind"] == "code" and (advised := re.search(r"Copy (code/\w+)", trouble["advice"])):
-                for name in trouble["nodes"]:
-                    lacking = self.data / name / advised[1]
-                    if not lacking.exists() and (kept := next(self.data.glob(f"*/{advised[1]}"), None)):
-                        shutil.copytree(kept, lacking)
-                        note(self.record, "code brought", node=name)
-
     def keep_logs(self, names: list[str]) -> None:
         """For `note_leases`, which takes too long to run while the nodes are down."""
         kept = self.backup_of(f"killed-{len(self.kept_logs)}")

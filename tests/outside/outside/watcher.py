@@ -36,10 +36,18 @@ class Watcher:
         asked_ns = time.time_ns()
         status = self.target.ask("status")
         shards = status.get("shards", [])
+
+        def troubled(*kinds: str) -> set[int]:
+            return {shard for trouble in status.get("troubles", []) if trouble["kind"] in kinds
+                    for shard in trouble["shards"]}
+
+        # Such a shard may not lose a disk yet, but it must go on deciding.
+        moving = troubled("earlier_code") - troubled(
+            "unreachable", "silent_worker", "halted", "copy_behind", "damaged_log")
         self.latest = {
             "asked_ns": asked_ns, "healthy": bool(status.get("healthy")),
             "troubles": [trouble["text"] for trouble in status.get("troubles", [])[:5]],
             "down": [node["name"] for node in status.get("nodes", []) if not node["up"]],
-            "current": [shard["id"] for shard in shards if shard["copies_current"]],
+            "current": [shard["id"] for shard in shards if shard["copies_current"] or shard["id"] in moving],
             "quarantined": [each for shard in shards for each in shard["quarantined"]]}
         note(self.folder, "status", **self.latest)
