@@ -204,6 +204,7 @@ TEST_F(NewCode, ARollingRestartDeploysItAndAnotherRollsItBack) {
     restart(0);
     await_sums(30);
   }
+  await_health();
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2, 1));
   EXPECT_THAT(quarantines(), IsEmpty());
@@ -229,6 +230,9 @@ TEST_F(NewCode, ARestartThatBringsAQuarantineFailsAndTheFixLosesNothing) {
   EXPECT_THAT(restart(2, {"--trial=2s"}).out(), HasSubstr("QUARANTINED: adder"));
   put(2);
   restart(0);
+  await("current copies in spite of the quarantine", [&] {
+    return command({"status", "--copies"}).exit_code() == 0;
+  });
   EXPECT_EQ(command({"release", "adder"}).exit_code(), 0);
   await_sums(30);
   finish();
