@@ -1,6 +1,7 @@
 #include "os/cut_files.hpp"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -35,7 +36,7 @@ void on_bus_error(int signal, siginfo_t* info, void* /*context*/) {
     if (file.empty()) continue;
     for (const std::string_view text : {{"tagwarden: "}, file, {" is cut short, or cannot be read\n"}})
       std::ignore = ::write(STDERR_FILENO, text.data(), text.size());
-    ::_exit(1);
+    ::syscall(SYS_exit_group, 1);  // The program has an `_exit` of its own, which a handler may not call.
   }
   ::raise(signal);
 }

@@ -103,7 +103,7 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   consensus_->receive(copy, message, now);
   if (consensus_->leader() == copy) {
     standby_.on_leader_heard(now);
-    if (!last_before_leaders_) last_before_leaders_ = last;
+    if (!first_leader_) first_leader_ = {consensus_->term(), last};
   }
   step_down_if_deposed();
 }
@@ -248,14 +248,14 @@ bool Replica::take_over() {
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
   clock_check_.keep_up_with(rebuilt->replayer->state());
-  if (!last_before_leaders_) last_before_leaders_ = log_.last();
-  const Seat seat{spec_,       self_.node,
-                  options_,    clock_.started(),
-                  log_,        housekeeper_.trimmer(),
-                  *consensus_, roll_,
-                  clock_,      pressure_,
-                  network_,    observer_,
-                  counters_,   consensus_->committed() <= *last_before_leaders_};
+  if (!first_leader_) first_leader_ = {consensus_->term(), log_.last()};
+  // A leader may have refilled this copy with earlier entries, and died before it committed one of its own.
+  const Index committed = std::max(consensus_->committed(), log_.first() - 1);
+  const bool is_first =
+      committed <= first_leader_->last_before || log_.term_at(committed) < first_leader_->term;
+  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,     housekeeper_.trimmer(),
+                  *consensus_, roll_,      clock_,   pressure_,        network_, observer_,
+                  counters_,   is_first};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);

@@ -102,8 +102,12 @@ class Replica {
   bool retiring_ = false;
   bool drained_ = false;
   std::optional<CodeId> lack_told_;
-  std::optional<Index> last_before_leaders_;  // With what it pulled from other copies as it recovered.
-  std::set<ClientId> clients_;                // Those that the leader has served.
+  struct FirstLeader {
+    Term term;
+    Index last_before;  // With what this copy pulled from others as it recovered.
+  };
+  std::optional<FirstLeader> first_leader_;
+  std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
   bool stalled_ = false;
   std::optional<std::string> halted_;

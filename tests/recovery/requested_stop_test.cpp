@@ -2,6 +2,7 @@
 
 #include "client/stop_tally.hpp"
 #include "recovery/relay.hpp"
+#include "storage/log_reader.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -112,6 +113,32 @@ TEST(EarlierStop, IsEndedByANewDiskThatIsFilledFromATrimmedLogAndThenLeads) {
     relay.start_all();
     relay.run_until(22900ms);
     relay.expect_exact(23s, 2001 + 101);
+  }
+}
+
+TEST(EarlierStop, IsEndedByANewDiskWhoseFirstLeaderDiesBeforeItHasEndedIt) {
+  for (const NodeId first : {0, 1}) {
+    for (Duration lasts{}; lasts < 3ms; lasts += 300us) {
+      SCOPED_TRACE(fmt::format("node {} for {} ns", first, lasts.count()));
+      Relay relay{3, "retention.replay_window = \"200ms\"\n"};
+      relay.run_until(3900ms);
+      ASSERT_TRUE(relay.stop_at({4s}));
+      const ShardId shard = relay.find("counter").shard;
+      const std::vector<WorkerAddress>& copies = relay.plan().shards[shard].copies;
+      for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+      relay.host(copies[1 - first].node).wipe();
+      relay.run_until(5s);
+      relay.options.resume_at = 6s;
+      const Index last = storage::LogReader{relay.host(copies[first].node).volumes().at(shard).disk}.last();
+      relay.start_all();
+      while (relay.now() < 5500ms && relay.host(copies[first].node).log(shard)->last() <= last)
+        relay.run_for(50us);
+      relay.run_for(lasts);
+      relay.kill(copies[first].node);
+      relay.start(copies[first].node);
+      relay.run_until(6900ms);
+      relay.expect_exact(7s, 401 + 101);
+    }
   }
 }
 
