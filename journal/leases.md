@@ -134,3 +134,13 @@ The plan lists these federates. Letting senders say so on the link was dropped, 
 A lease that 0.1.0 left did cover those steps, so it binds everybody once more: a lease has a second bound, for the edge, which only the first leader to find such a lease sets.
 
 A sender with three copies and no pin is still waited for, and after a full restart it waits for all three. `why` had advised to vouch for one of the two that remain. On real nodes that ended nothing: the other still waited. It now names both.
+
+### What it costs
+
+Timed in turn with 0.1.0 on an idle 32-core machine, three runs each; [the manual](../docs/performance.md#against-010) has the table. The plain port has no edge, and its lag did not move. It takes 5% more CPU,
+which includes the scrub, the count of owed work and everything else since; those were not timed apart.
+
+With `--pinned` the price is real: twice to three times the median lag, a fifth more CPU, and no healthy run on the shared disk. Each fusion is at the edge, and a step at the edge makes its whole batch a decision,
+so nearly every batch of those shards waits for a sync. The cure is for only what depends on such a step to wait. That was not built.
+
+The first timing was unfair to the new build, whose runs each followed a heavy one on the same disk. The second had neither, but met a busy host on which 0.1.0 missed too. Both agree on the lag and the CPU.

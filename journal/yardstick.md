@@ -57,3 +57,17 @@ One run each of 4 to 10 s, with logs in memory, on a 32-core host whose load fro
 | Scattered `random`, `jitter` | 1.4 and 2.1 million | 47%, 28% | 9.4, 9.0 |
 | Scattered `burst`, `hub`, `c` | 3.7, 1.6 and 2.0 million | 0% | 5.8 to 8.8 |
 | `far`, and scattered `sites` | 500,000 and 2.8 million | 0%, with lags of 17 s and 9 s | 2.4, 2.6 |
+
+## A first look at the cost of unaligned tags
+
+A throw-away build of 0.1.0 let each worker wake only so often, after a burst of eight, and seal once a round. `jitter` on 8 nodes, 500,000 messages a second, logs in memory, one run each on a loaded machine. All were 100% on time.
+
+| Least time between wake-ups | Cores | µs a message | Lag p50, p99.9 in ms | Packets a second |
+|---|---|---|---|---|
+| None | 6.6 | 13.0 | 1.4, 2.7 | 26,400 |
+| 0.5 ms | 4.1 | 8.1 | 1.9, 3.9 | 47,100 |
+| 1 ms | 3.6 | 7.2 | 3.1, 6.5 | 26,900 |
+| 2 ms | 2.8 | 5.5 | 5.8, 11.0 | 15,900 |
+
+So wake-ups are about half of the cost, and spacing them does not reach 4 µs by itself. At 1 ms a third of the samples were still the kernel's. The largest function of ours was the calendar's tree, which has a page for each distinct tag,
+and malloc and free together took about as much again.
