@@ -337,6 +337,19 @@ These are all the runs of two rounds or more with `--more-clients --more-faults`
 | Earlier code copied by hand | Not yet done | Not yet done | 2 | 0 |
 | Broken | `progress` and `new code`, as above | Nothing | Nothing | Nothing |
 
+### On five machines and a recorder
+
+One run at each commit, with buffered writes. A power loss of all five was a freeze and then five cuts within about 2 s. Neither run broke a promise, nor did a local run of two rounds at 9cb4077.
+
+| | 047e3b8, 344 s | 9cb4077, 241 s |
+|---|---|---|
+| Power losses of all five; of one | 6; 6 | 3; 4 |
+| Of the first, those followed by other code; by a pinned sender that stayed away | 2; 1 | 2; 1 |
+| Partitions; pauses | 3; 2 | 3; 2 |
+| Messages saved | 102,993 | 71,988 |
+
+In the second, a disk was emptied at the first go-ahead after new code, and its shard recovered unaided. With the first came a control in which a sync did nothing. It broke `saved is kept` 718 times, so those cuts do drop writes.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
