@@ -125,8 +125,7 @@ class Rig {
     sites_[id].has_work = true;
     for (const InboundLinkSpec& link : host.spec().inbound) {
       Host& sender = *sites_[link.from].host;
-      sender.engine().frontiers().repeat_for(
-          *std::ranges::find(sender.spec().outbound, id, &OutboundLinkSpec::to));
+      sender.repeat_for(*std::ranges::find(sender.spec().outbound, id, &OutboundLinkSpec::to));
       sites_[link.from].has_work = true;
     }
   }
@@ -203,7 +202,7 @@ class Rig {
           send(wire, due, [=](order::Engine& engine) { engine.frontiers().advance(channel, moved.second); });
       }
       for (const order::LoopReport& report : news.loop_reports)
-        send(wire, due, [=](order::Engine& engine) { engine.frontiers().hear(from, report); });
+        send(wire, due, [=](order::Engine& engine) { engine.frontiers().hear(from, {&report, 1}); });
     }
   }
 

@@ -1,0 +1,45 @@
+#pragma once
+
+// Where a chain of waits can end, in words, with what to do about it.
+
+#include <optional>
+#include <string>
+
+#include "client/survey.hpp"
+
+namespace tw::operate {
+
+struct Cause {
+  std::string kind;  // docs/operations.md lists them.
+  std::string text;
+  std::string advice;
+  std::string node;  // The one to look at, if there is one.
+};
+
+/// A federate as its leader told of it.
+struct FederateView : protocol::Explanation {
+  ShardId shard_id = 0;
+  std::string node;
+};
+
+/// The shard's copies have been asked, and none serves.
+Cause why_leaderless(const client::Survey& survey, ShardId shard);
+
+std::string quarantine_advice(const std::string& federate);
+
+/// What holds the federate whatever its inputs do. `horizon` is how far it should have got.
+std::optional<Cause> why_held(const FederateView& seen, Time horizon);
+
+/// It has an overdue event, and waits for no input.
+Cause why_slow(const FederateView& seen);
+
+/// What lies between a sender that has done its part and a reader that has not heard, if anything does.
+std::optional<Cause> why_undelivered(const FederateView& sender, const FederateView& reader,
+                                     const protocol::Awaited& input);
+
+/// From the verdict on the input's last tardy message.
+Cause why_tardy(const FederateView& reader, const protocol::Awaited& input, const std::string& sender_node);
+
+Cause why_overran(const FederateView& seen);
+
+}  // namespace tw::operate

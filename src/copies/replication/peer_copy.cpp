@@ -1,0 +1,238 @@
+#include "replication/peer_copy.hpp"
+
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::replication {
+
+PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now)
+    : local_(settings, log, std::move(send), now), disk_(disk_state_at_start(settings.origin, log)) {
+  if (disk_ == DiskState::vouched || (disk_ == DiskState::used && settings.origin == Origin::kept)) {
+    local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
+    election_.join();
+  } else {
+    recovery_.emplace(local_, disk_, settings.origin == Origin::created && never_written(log));
+  }
+}
+
+bool PeerCopy::is_peer(CopyId copy) const {
+  return copy < local_.settings().copies && copy != local_.settings().self;
+}
+
+bool PeerCopy::begin_step(Duration now) {
+  if (!halted_ && local_.log().failure()) halt(*local_.log().failure());
+  if (!halted_) local_.begin_step(now);
+  return !halted_;
+}
+
+void PeerCopy::halt(std::string reason) {
+  halted_ = std::move(reason);
+  leadership_.reset();
+  intake_.reset();
+  election_.reset();
+}
+
+void PeerCopy::adopt(Term term) {
+  if (term <= local_.term()) return;
+  local_.save_vote(term, none);
+  election_.reset();
+  if (leadership_) election_.hold_back();
+  leadership_.reset();
+  if (intake_ && intake_->pull() == from_leader) intake_.reset();
+}
+
+void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
+  if (!is_peer(from)) throw DecodeError("a replication message came from no other copy of the shard");
+  const Message head = take_message(message);
+  if (!begin_step(now)) return;
+  local_.heard(from, head);
+  std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
+                        [&](const auto& other) { on(from, other); }},
+             head);
+}
+
+void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
+  if (append.pull != from_leader) {
+    if (!pulls_.accept(from, append)) return;
+    adopt(append.term);
+  } else if (append.term < term()) {
+    local_.send(from, Ack{.term = term()});
+    return;
+  } else {
+    adopt(append.term);
+    if (leadership_) return halt("two copies lead in one term, so more than one disk was old at once");
+    pulls_.ask(false);
+    if (disk_ == DiskState::vouched) disk_ = DiskState::used;
+  }
+
+  if (!intake_ || !intake_->takes(from, append.pull)) intake_.emplace(local_, from, append.pull);
+  intake_->on_append(append, body);
+  if (append.pull == from_leader)
+    election_.follow(from, {append.heir, intake_->answered_until(), append.next_within});
+  if (!recovery_ && intake_->has_made_whole()) local_.become_whole();
+  if (intake_->contradicted()) {
+    halt("the leader's log contradicts committed entries, so more than one disk was old at once");
+  } else if (append.take_over && can_lead() && end_of(local_.log()) >= append.end) {
+    // A leader that could write nothing has not cut off what this copy had from an earlier one.
+    intake_.reset();
+    election_.stand(Cause::handed_over);
+  }
+}
+
+void PeerCopy::on(CopyId from, const Ack& ack) {
+  adopt(ack.term);
+  if (ack.pull != from_leader) {
+    pulls_.on_ack(from, ack);
+  } else if (leadership_ && ack.term == term()) {
+    leadership_->on_ack(from, ack);
+  }
+}
+
+void PeerCopy::on(CopyId from, const VoteRequest& request) {
+  if (recovery_) return;
+  if (!request.trial) adopt(request.term);
+  if (!leadership_) election_.on_request(from, request);
+}
+
+void PeerCopy::on(CopyId from, const VoteReply& reply) {
+  adopt(reply.term);
+  // An heir does not wait for the entries of the leader that it found late.
+  if (election_.witness().value_or(from) == from) pulls_.saw(from, reply.end);
+  election_.on_reply(from, reply);
+}
+
+void PeerCopy::on(CopyId from, const Hello& hello) {
+  // Incarnations have no order, because an old disk would repeat a number. A stale Hello voids good
+  // acknowledgements too, which costs one round trip.
+  Acquaintance& known = acquaintances_[from];
+  if (known.incarnation != hello.incarnation) {
+    known = {hello.incarnation, known.incarnation != 0};
+    forget(from);
+  }
+  local_.send(from, Report{hello, term(), end_of(local_.log()), disk_, known.knew_another, local_.whole()});
+}
+
+void PeerCopy::on(CopyId from, const Report& report) {
+  if (!recovery_) return;
+  adopt(report.term);
+  if (recovery_->on_report(from, report)) pulls_.saw(from, report.end);
+}
+
+void PeerCopy::on(CopyId from, const Pull& pull) {
+  if (!leadership_) pulls_.on_pull(from, pull);
+}
+
+void PeerCopy::suspect(CopyId copy, Duration now) {
+  if (!is_peer(copy) || !begin_step(now)) return;
+  election_.lose(copy);
+  if (leadership_) leadership_->suspect(copy);
+}
+
+void PeerCopy::forget(CopyId copy) {
+  election_.lose(copy);
+  if (leadership_) leadership_->on_restarted(copy);
+}
+
+void PeerCopy::replace(CopyId copy, Duration now) {
+  if (!begin_step(now)) return;
+  if (!is_peer(copy)) return halt("it has moved to another node");
+  forget(copy);
+  if (recovery_) recovery_.emplace(local_, disk_, false);
+}
+
+Duration PeerCopy::poll(Duration now) {
+  if (!begin_step(now)) return forever;
+  if (recovery_ && recovery_->poll()) {
+    if (recovery_->lost_nothing_held()) local_.become_whole();
+    recovery_.reset();
+    disk_ = DiskState::used;
+    election_.join();
+  }
+  if (!leadership_) poll_as_follower();
+  if (leadership_ && !leadership_->poll(retiring_ || reluctant_)) {
+    leadership_.reset();
+    local_.step_again();
+  }
+  return local_.end_poll();
+}
+
+bool PeerCopy::catch_up(Duration now, const Quantum& quantum) {
+  return leadership_ && begin_step(now) && leadership_->catch_up(quantum);
+}
+
+void PeerCopy::poll_as_follower() {
+  const Term term_before = term();
+  // It may have the only log that can win, so it cannot stay out for good.
+  if (!reluctant_ || recovery_ || election_.leader()) {
+    others_turn_until_ = forever;
+  } else {
+    others_turn_until_ = std::min(others_turn_until_, local_.now() + 2 * local_.settings().election_timeout);
+  }
+  const bool won = election_.poll(eligible(), ready_);
+  if (won || term() != term_before) intake_.reset();
+  // An heir, or the one copy that can lead a pinned shard, fetches a better log instead of yielding to it.
+  const bool must_lead = election_.witness() || (local_.settings().pinned && election_.canvassing());
+  pulls_.ask((recovery_ ? recovery_->needs_entries() : must_lead) && !election_.leader());
+  if (pulls_.asking()) {
+    election_.withdraw();
+  } else if (can_lead()) {
+    election_.stand_again();
+  }
+  if (won) {
+    pulls_.stop_serving();
+    disk_ = DiskState::used;
+    leadership_.emplace(local_);
+    const auto [voter, end] = election_.voter();
+    leadership_->feed_after(voter, end);
+    return;
+  }
+  pulls_.serve();
+  if (intake_) intake_->poll({.counts = !recovery_, .can_lead = can_lead(), .ready = ready_});
+}
+
+bool PeerCopy::eligible() const {
+  if (recovery_ || retiring_ || !local_.has_room()) return false;
+  if (reluctant_ && local_.now() < others_turn_until_) return false;
+  return local_.settings().pinned ? local_.settings().self == 0 : holds_all_needed(local_.log());
+}
+
+bool PeerCopy::can_lead() const { return eligible() && holds_all_needed(local_.log()); }
+
+std::optional<CopyId> PeerCopy::leader() const {
+  return leadership_ ? local_.settings().self : election_.leader();
+}
+
+std::optional<CopyId> PeerCopy::heir() const {
+  const CopyId named = leadership_ ? leadership_->heir() : election_.heir();
+  return named < local_.settings().copies ? std::optional{named} : std::nullopt;
+}
+
+Status PeerCopy::status() const {
+  if (halted_) return {Role::halted, 0, *halted_};
+  if (recovery_) return recovery_->status();
+  if (leadership_) return leadership_->status();
+  if (pulls_.asking()) return {Role::candidate, 0, "fetching a better log before it leads"};
+  if (election_.canvassing() || election_.standing()) {
+    return {Role::candidate, 0, "waiting for another copy's vote"};
+  }
+  if (local_.log().disk_full()) return {Role::follower, 0, "its disk is full"};
+  if (!election_.leader()) return {Role::follower, 0, "waiting for a leader"};
+  return {Role::follower, 0, holds_all_needed(local_.log()) ? "" : "catching up"};
+}
+
+bool PeerCopy::accepts_proposals() const { return leadership_ && leadership_->accepts_proposals(); }
+
+Index PeerCopy::propose(SharedBytes payload, Index needed_from, Awaited awaited) {
+  invariant(leading(), "only a leader proposes");
+  const Index index = local_.log().last() + 1;
+  local_.await(index, awaited);
+  local_.append({.index = index, .term = term(), .needed_from = needed_from, .payload = std::move(payload)},
+                local_.awaiting());
+  // The owner's first entry has made up for whatever the log lacked.
+  local_.become_whole();
+  election_.forget_voter();
+  return index;
+}
+
+}  // namespace tw::replication

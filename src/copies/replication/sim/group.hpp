@@ -1,0 +1,156 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <random>
+#include <vector>
+
+#include "replication/membership.hpp"
+#include "replication/messages.hpp"
+#include "replication/sim/checker.hpp"
+#include "replication/sim/memory_log.hpp"
+
+namespace tw::replication::sim {
+
+inline constexpr Duration heartbeat = std::chrono::milliseconds{10};
+inline constexpr Duration election_timeout = std::chrono::milliseconds{50};
+
+struct Shape {
+  std::uint32_t copies = 3;
+  bool pinned = false;
+  std::uint64_t seed = 1;
+  std::uint32_t spares = 0;  // Machines to which copies can move.
+  Duration allowance{};
+
+  [[nodiscard]] std::uint32_t machines() const { return copies + spares; }
+};
+
+struct Weather {
+  Duration least_delay{};
+  Duration most_delay{};
+  double loss = 0;
+  double doubling = 0;
+  double straying = 0;  // The chance that a message takes several election timeouts.
+  Duration per_byte{};  // Of an entry. What is sent after it waits for it.
+};
+
+/// Each reading is a nanosecond later than the last, so a quantum of N of those lasts for N entries.
+class CountingClock final : public Clock {
+ public:
+  Time local() override { return monotonic(); }
+  Duration monotonic() override { return ++now_; }
+  Duration busy() override { return now_; }
+
+ private:
+  Duration now_{};
+};
+
+/// One machine with its disk, and an owner that proposes, trims and thins as a shard would.
+struct Member {
+  MemoryLog log;
+  std::optional<Membership> membership;
+  std::unique_ptr<Consensus> consensus;  // Null while the machine is down, or holds no copy.
+  bool up = false;
+  Roster known;  // The latest that it has been told of since it started.
+  bool paused = false;
+  Duration send_delay{};
+  bool disk_stuck = false;
+  bool writes = true;              // An owner that lacks the code cannot.
+  int entries_per_quantum = 1000;  // A step has one quantum for catching up.
+  Duration sync_time{};
+  Duration next_sync{};
+  Duration wake_at{};
+  Term proposed_in = 0;
+};
+
+/// A shard's copies on a simulated network, checked after every step. A violation throws Error. Its CopyIds
+/// are machines, which is the same until a copy moves.
+class Group {
+ public:
+  /// Nothing runs until it is started.
+  explicit Group(Shape shape = {});
+
+  void start(CopyId copy, Origin origin);
+  void start_all(Origin origin);
+  /// Unsynced writes are lost.
+  void power_off(CopyId copy);
+  /// Starts the copy again on that disk.
+  void restart(CopyId copy, Origin origin, MemoryLog::Image disk);
+  void restart(CopyId copy, Origin origin = Origin::restarted);
+  /// Tells the others that their connections to `copy` broke.
+  void suspect(CopyId copy);
+
+  /// Asks the leader to move the copy on one machine to another. Returns whether it will propose that.
+  bool move(CopyId from, CopyId to);
+  /// A committed roster reaches that machine by some other way than the shard's own frames.
+  void tell(CopyId machine, const Roster& roster);
+  /// A move has been asked for or logged, and may still be committed.
+  [[nodiscard]] bool may_move_yet() const;
+  /// All that have been committed, by version.
+  [[nodiscard]] const std::vector<Roster>& rosters() const { return rosters_; }
+
+  void cut(CopyId from, CopyId to) { cut_[from][to] = true; }
+  void isolate(CopyId copy);
+  void heal() { cut_ = {}; }
+
+  /// Advances a millisecond.
+  void step();
+  void run(Duration time);
+  /// Returns whether `done` came true within `limit`.
+  bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::seconds{5});
+
+  Member& member(CopyId copy) { return members_[copy]; }
+  Consensus& operator[](CopyId copy) { return *members_[copy].consensus; }
+  [[nodiscard]] const Shape& shape() const { return shape_; }
+  [[nodiscard]] Duration now() const { return now_; }
+  /// The running leader of the latest term.
+  [[nodiscard]] std::optional<CopyId> leader() const;
+  [[nodiscard]] Index committed() const { return checker_.committed(); }
+
+  /// How many disks would keep all that is committed through a power loss.
+  [[nodiscard]] int safe_disks() const;
+
+  Weather weather;
+  std::uint32_t proposals_per_step = 1;
+  std::size_t payload_bytes = 16;
+  Awaited awaited;
+  /// How many committed entries the owners need. By default they need all, and never trim.
+  std::optional<Index> needed_entries;
+  bool trims = true;
+  /// Sees each message as it is sent. It is lost unless this returns true.
+  std::function<bool(CopyId from, CopyId to, const Message&)> filter;
+
+ private:
+  struct Packet {
+    CopyId from;
+    Bytes bytes;
+  };
+
+  void transmit(CopyId from, WorkerAddress address, ByteView stamp, ByteView head, const SharedBytes& body);
+  void replace_disk(CopyId copy, MemoryLog::Image disk);
+  /// Starts or drops the machine's copy, as its roster says.
+  void take_seat(CopyId machine, Origin origin);
+  [[nodiscard]] const Roster& roster_at(const Member& member, Index index) const;
+  [[nodiscard]] Roster next_roster(const Member& member);
+  void adopt_committed_roster(Member& member);
+  bool chance(double probability);
+  bool deliver(CopyId to);
+  bool propose(Member& member);
+  void tidy(Member& member) const;
+  void step(CopyId copy);
+
+  Shape shape_;
+  std::mt19937_64 random_;
+  Duration now_{};
+  std::array<Member, most_machines> members_;
+  std::array<std::multimap<Duration, Packet>, most_machines> inboxes_;
+  std::array<std::array<bool, most_machines>, most_machines> cut_{};
+  std::array<std::array<Duration, most_machines>, most_machines> busy_until_{};
+  std::uint64_t proposals_ = 0;
+  std::vector<Roster> rosters_;
+  std::map<std::uint64_t, Roster> roster_from_;  // By proposal: the roster in force from that one on.
+  std::optional<std::pair<CopyId, CopyId>> wanted_move_;
+  Checker checker_;
+};
+
+}  // namespace tw::replication::sim

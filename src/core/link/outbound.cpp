@@ -1,0 +1,207 @@
+#include "link/outbound.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tw::link {
+namespace {
+
+constexpr std::size_t small_parcel = std::size_t{16} << 10U;
+
+/// Sorts single-channel frontiers, and joins equal neighbours.
+void join_runs(std::vector<FrontierRun>& runs) {
+  const auto before = [](const FrontierRun& a, const FrontierRun& b) {
+    return a.first != b.first ? a.first < b.first : a.frontier > b.frontier;
+  };
+  if (!std::is_sorted(runs.begin(), runs.end(), before)) std::sort(runs.begin(), runs.end(), before);
+  std::size_t kept = 0;
+  for (const FrontierRun single : runs) {
+    const std::uint32_t end = kept == 0 ? 0 : runs[kept - 1].first + runs[kept - 1].count;
+    if (single.first < end) continue;
+    if (kept > 0 && single.first == end && single.frontier == runs[kept - 1].frontier) {
+      ++runs[kept - 1].count;
+    } else {
+      runs[kept++] = single;
+    }
+  }
+  runs.resize(kept);
+}
+
+}  // namespace
+
+Outbound::Outbound(const OutboundLinkSpec& spec, Duration hop, Epoch epoch, const SenderState& sender,
+                   history::Receipt& receipt, Retry hello_retry, Wire& wire)
+    : spec_(spec),
+      wait_for_company_(hop * 3 / 4),
+      epoch_(epoch),
+      sender_(sender),
+      receipt_(receipt),
+      wire_(wire),
+      furthest_sent_(epoch - 1),
+      last_message_(epoch - 1),
+      hello_retry_(hello_retry) {}
+
+bool Outbound::still_has(const history::LinkPosition& position, const storage::Log& log) const {
+  const Index furthest = position.furthest();
+  if (furthest == position.committed() || furthest + 1 < log.first()) return true;
+  return furthest <= log.last() && log.term_at(furthest) == position.term;
+}
+
+void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::Log& log, Duration now) {
+  const history::LinkPosition& position = subscribe.position;
+  if (position.uncommitted > position.index || position.furthest() < position.index ||
+      position.committed() > subscribe.seen)
+    throw DecodeError("a subscription contradicts itself");
+  check_ranges(subscribe.overtaken, subscribe.seen);
+  if (subscribe.seen > furthest_sent_) {
+    return wire_.found_behind(fmt::format("shard {} has seen its entries {} to {}, and it no longer has them",
+                                          spec_.to, furthest_sent_ + 1, subscribe.seen));
+  }
+  if (position.term > sender_.term)
+    return wire_.found_behind(fmt::format("shard {} has heard from a later leader", spec_.to));
+  const bool rewinds = !still_has(position, log);
+  const bool lost_repayment =
+      !subscribe.overtaken.empty() && subscribe.overtaken.front().after < receipt_.clear;
+  if ((!rewinds && position.index < receipt_.position) || lost_repayment ||
+      subscribe.session.receiver < acknowledged_by_) {
+    return wire_.send(from, spec_.to, Ahead{receipt_, acknowledged_by_, sender_.term});
+  }
+  // A copy that an operator has vouched for may lead in an earlier term than one that was lost.
+  const bool is_left_over =
+      subscribe.session.term < session_.term && now >= subscribed_at_ + silence_limit && !grant(now);
+  if (subscribe.session <= session_ && !is_left_over) return;
+  subscribed_at_ = now;
+  receiver_ = from;
+  session_ = subscribe.session;
+  grant_ = subscribe.grant;
+  live_ = false;
+  serial_ = bytes_sent_ = bytes_acknowledged_ = bytes_at_repayment_ = 0;
+  // Only a parcel with messages moves the position, so on a quiet link the receiver has seen far more.
+  const Index had = rewinds ? position.committed() : std::max(position.index, subscribe.seen);
+  through_ = std::max({had, receipt_.position, receipt_.clear});
+  rewound_ = rewinds;
+  ahead_through_ = rewinds ? 0 : position.furthest();
+  origin_ = 0;
+  if (rewinds) subscribe.closed_before = Time::min();
+  overtaken_ = OvertakenEntries{subscribe, spec_.channels.size()};
+  messages_.clear();
+  frontiers_.clear();
+  announced_.clear();
+  loop_reports_.clear();
+  send_at_ = now;
+}
+
+void Outbound::receive(const Ack& ack, Duration now) {
+  if (ack.session != session_ || ack.sender != epoch_) return;
+  if (ack.receipt.clear > furthest_sent_ || ack.bytes > bytes_sent_) return;
+  receipt_ = {std::max(receipt_.position, ack.receipt.position), std::max(receipt_.clear, ack.receipt.clear)};
+  bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
+  overtaken_.close_before(ack.closed_before);
+  if (ack.bytes == bytes_acknowledged_) grant_ = ack.grant;
+  heard_at_ = now;
+  acknowledged_by_ = std::max(acknowledged_by_, session_.receiver);
+}
+
+void Outbound::defer(Index first, Index through) {
+  if (first <= ahead_through_) return;
+  // The end of a range may have no message, but must stay in the log until the receiver has been told so.
+  if (overtaken_.defer(first, through)) last_message_ = std::max(last_message_, through);
+}
+
+std::optional<Index> Outbound::owed() const {
+  if (overtaken_.empty() || bytes_acknowledged_ < bytes_at_repayment_) return std::nullopt;
+  return overtaken_.next();
+}
+
+void Outbound::repay_message(Index index, Time ready, std::uint32_t position, Tag tag, ByteView payload) {
+  if (!overtaken_.covers(position)) return;
+  // A message that was stale when it was logged is the sender's fault, however long it has waited since.
+  const Time date = index >= epoch_ && ready - tag.time < long_outage ? ready : forever;
+  history::Writer& portion = overtaken_.portion();
+  if (std::exchange(repayment_dated_, date) != date || portion.empty()) portion.clock(date);
+  portion.arrive(position, tag, payload);
+}
+
+void Outbound::finish_repaying(Index index, Duration now) {
+  // Whatever has been added goes first, and with it the ranges as they were.
+  if (has_news()) send_parcel(now);
+  if (!overtaken_.repaid(index)) return;
+  Parcel parcel{session_, epoch_, ++serial_, through_, overtaken_.take_change(), true};
+  send(parcel, overtaken_.portion(), now);
+  bytes_at_repayment_ = bytes_sent_;
+}
+
+std::optional<Index> Outbound::wanted(Index released) const {
+  if (!receiver_ || live_ || through_ >= released || in_flight() >= grant_.bytes) return std::nullopt;
+  return through_ + 1;
+}
+
+bool Outbound::check_caught_up(Index released) {
+  if (!receiver_ || live_ || through_ < released || in_flight() >= grant_.bytes) return false;
+  return live_ = true;
+}
+
+Duration Outbound::flush(Index released, Duration now) {
+  if (receipt_.clear >= last_message_) receipt_.clear = released;
+  // What the receiver has committed may be trimmed, so never go back to it.
+  through_ = std::max(through_, receipt_.clear);
+  if (!receiver_) return call(now);
+  if (has_news())
+    send_at_ = std::min(send_at_, messages_.size() < small_parcel ? sent_at_ + spec_.spacing : now);
+  if (!announced_.empty()) send_at_ = std::min(send_at_, sent_at_ + wait_for_company_);
+  if (now >= send_at_) send_parcel(now);
+  return send_at_;
+}
+
+Duration Outbound::call(Duration now) {
+  if (receiver_) return forever;
+  if (now >= send_at_) {
+    for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.to, Hello{epoch_});
+    send_at_ = hello_retry_.next_after(now);
+  }
+  return send_at_;
+}
+
+bool Outbound::has_news() const {
+  return rewound_ || !messages_.empty() || !frontiers_.empty() || !loop_reports_.empty() ||
+         overtaken_.changed();
+}
+
+void Outbound::send(Parcel& parcel, history::Writer& messages, Duration now) {
+  parcel.uncommitted = through_ - std::min(through_, sender_.committed);
+  parcel.ahead = ahead_through_ - std::min(ahead_through_, through_);
+  parcel.term = sender_.term;
+  parcel.rewound = std::exchange(rewound_, false);
+  wire_.send(*receiver_, spec_.to, parcel, messages.view());
+  furthest_sent_ = std::max(furthest_sent_, through_);
+  bytes_sent_ += messages.size();
+  sent_at_ = now;
+  send_at_ = now + keepalive;
+  messages.clear();
+}
+
+void Outbound::send_parcel(Duration now) {
+  join_runs(frontiers_);
+  Parcel parcel{session_,
+                epoch_,
+                ++serial_,
+                through_,
+                overtaken_.take_change(),
+                false,
+                std::move(frontiers_),
+                std::move(loop_reports_)};
+  join_runs(announced_);
+  parcel.announced.swap(announced_);
+  send(parcel, messages_, now);
+  origin_ = 0;
+  announced_.swap(parcel.announced);
+  announced_.clear();
+  frontiers_ = std::move(parcel.frontiers);
+  frontiers_.clear();
+  loop_reports_ = std::move(parcel.loop_reports);
+  loop_reports_.clear();
+  if (in_flight() > grant_.bytes) live_ = false;
+}
+
+}  // namespace tw::link

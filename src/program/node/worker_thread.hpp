@@ -1,0 +1,97 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "node/rehearsal/rehearsal.hpp"
+#include "node/side_thread.hpp"
+#include "node/startup/stored_copies.hpp"
+#include "node/witness.hpp"
+#include "shard/worker.hpp"
+
+namespace tw::node {
+
+/// One shard::Worker on a thread of its own, with real sockets, logs and clocks.
+class WorkerThread final : net::Receiver {
+ public:
+  WorkerThread(const Surroundings& surroundings, std::uint32_t number);
+  ~WorkerThread() override;
+
+  /// Not on its own thread. `at_start` is before `start`. Returns false, and throws, as StoredCopies::open
+  /// does.
+  bool open(const ShardSpec& spec, const Roster& roster, bool at_start);
+  /// Not on its own thread. It waits until the copy's files are closed, and returns false if the thread ends
+  /// first.
+  bool drop(ShardId shard);
+  /// The atlas has changed.
+  void follow_moves();
+  net::Transport& transport() { return transport_; }
+  void start();
+
+  /// Ends the thread once its shards have handed over what they can.
+  void retire();
+  /// Ends the thread after its current round.
+  void quit();
+
+  void set_drained(bool drained);
+  /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
+  std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
+
+  [[nodiscard]] bool ended() const { return ended_; }
+
+  /// At most a tenth of a second old.
+  [[nodiscard]] shard::Counters counters() const;
+  /// Whether all its copies have, at some time, passed the restart rule.
+  [[nodiscard]] bool recovered() const { return recovered_; }
+  [[nodiscard]] const metrics::Recorder& recorder() const { return witness_.recorder(); }
+
+ private:
+  void run();
+  const StoredCopy& keep(StoredCopy copy);
+  void add(const StoredCopy& copy);
+  void connect_ahead(const ShardSpec& spec);
+  void loop();
+  void restart_damaged_copies();
+  void heed_verdicts();
+  protocol::ShardStatus status(ShardId shard, bool brief);
+  void publish_counters();
+  void on_halted(const ShardSpec& shard, const std::string& reason);
+
+  void on_peer_frame(WorkerAddress from, ByteView frame) override;
+  void on_peer_connected(WorkerAddress peer) override { worker_->on_peer_connected(peer); }
+  void on_peer_lost(WorkerAddress peer) override { worker_->on_peer_lost(peer); }
+  void on_client_frame(shard::ClientId client, ShardId shard, ByteView frame,
+                       const protocol::Permit& permit) override;
+  void on_client_closed(shard::ClientId client, ShardId shard) override;
+
+  Surroundings around_;
+  WorkerAddress self_;
+  net::EventLoop loop_;
+  net::Transport transport_;
+  os::SystemClock clock_;
+  StoredCopies copies_{around_, [this] { loop_.wake(); }};
+  std::set<ShardId> damaged_;
+  Rehearsal rehearsal_{around_.faults, self_.node, transport_, clock_};
+  Witness witness_{around_, clock_, std::bind_front(&WorkerThread::on_halted, this)};
+  std::unique_ptr<Shelf> shelf_;
+  std::optional<history::Bookmarks> bookmarks_;
+  std::optional<SideThread> side_;
+  SideThread::Verdicts verdicts_;        // Not heeded yet.
+  std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
+
+  bool realtime_ = around_.options.realtime && self_.worker > 0 &&
+                   self_.worker <= around_.station.cluster.nodes[self_.node].threads;
+  bool drained_ = around_.folder.drained();
+  bool retiring_ = false;
+  bool quitting_ = false;
+  std::atomic<bool> ended_ = false;
+
+  std::atomic<bool> recovered_ = false;
+  mutable std::mutex counters_mutex_;
+  shard::Counters counters_;
+  std::jthread thread_;
+};
+
+}  // namespace tw::node

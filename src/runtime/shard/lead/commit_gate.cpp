@@ -1,0 +1,73 @@
+#include "shard/lead/commit_gate.hpp"
+
+#include "base/error.hpp"
+
+namespace tw::shard {
+
+std::size_t CommitGate::seal(order::News news, Time now, Time furthest, bool subscribed) {
+  SharedBytes batch;
+  Index needs = 0;
+  std::vector<std::uint32_t> choosers;
+  if (!batch_.empty()) {
+    const history::Weight weight = batch_.weight();
+    if (weight >= history::Weight::barrier) leases_.barrier(open_index());
+    needs = leases_.commit_needed(open_index(), furthest);
+    const bool early = needs < open_index();
+    if (batch_.noteworthy()) noted_ = open_index();
+    batch = std::make_shared<const Bytes>(batch_.seal({now, round_, noted_}));
+    const replication::Awaited awaited{
+        .held = early,
+        .committed = !early || weight != history::Weight::routine || subscribed || !actions_.empty()};
+    invariant(consensus_.propose(batch, needed_from_, awaited) == ++sealed_,
+              "the log has an entry that its leader did not write");
+    if (early && weight == history::Weight::choice) {
+      choosers = dependence_.choosers_in(*batch);
+      choosers.insert(choosers.end(), choosers_.begin(), choosers_.end());
+    }
+    choosers_.clear();
+  }
+  const std::size_t size = batch ? batch->size() : 0;
+  uncommitted_bytes_ += size;
+  if (batch || !actions_.empty()) uncommitted_.push_back({sealed_, size, std::exchange(actions_, {})});
+  if (batch || !news.empty())
+    waiting_.push_back({sealed_, needs, std::move(batch), std::move(news), std::move(choosers)});
+  return size;
+}
+
+Time CommitGate::waiting_since() const {
+  if (!choices_.empty()) return choices_.front().sealed;
+  const auto oldest =
+      std::ranges::find_if(waiting_, [](const Cleared& each) { return each.batch != nullptr; });
+  return oldest == waiting_.end() ? forever : history::header_of(*oldest->batch).sealed;
+}
+
+std::optional<CommitGate::Cleared> CommitGate::take_cleared(Time now) {
+  while (!choices_.empty() && choices_.front().index <= committed()) choices_.pop_front();
+  if (waiting_.empty() || waiting_.front().index > consensus_.held() ||
+      waiting_.front().needs > consensus_.committed())
+    return std::nullopt;
+  Cleared cleared = std::move(waiting_.front());
+  waiting_.pop_front();
+  cleared_ = cleared.index;
+  if (cleared.batch) times_.add(history::header_of(*cleared.batch).sealed, now);
+  if (!cleared.choosers.empty() && cleared_ > committed()) {
+    dependence_.add(cleared_, std::move(cleared.choosers));
+    choices_.push_back({cleared_, history::header_of(*cleared.batch).sealed});
+  }
+  return cleared;
+}
+
+bool CommitGate::run_committed() {
+  bool ran = false;
+  while (!uncommitted_.empty() && uncommitted_.front().index <= std::min(let_out(), committed())) {
+    const Uncommitted done = std::move(uncommitted_.front());
+    uncommitted_.pop_front();
+    uncommitted_bytes_ -= done.bytes;
+    released_ = done.index;
+    for (const auto& action : done.actions) action();
+    ran |= !done.actions.empty();
+  }
+  return ran;
+}
+
+}  // namespace tw::shard

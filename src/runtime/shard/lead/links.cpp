@@ -1,0 +1,110 @@
+#include "shard/lead/links.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace tw::shard {
+namespace {
+
+/// Nothing that the shard has emitted is tagged later.
+Time furthest_floor(const order::State& state) {
+  Time furthest{};
+  for (const order::Member& member : state.members) furthest = std::max(furthest, member.floor.time);
+  return furthest;
+}
+
+}  // namespace
+
+Links::Links(const LeaderParts& parts, order::Engine& engine, Tables& tables, Term term, link::Epoch epoch,
+             const ClockLog& clocks, Counters& counters, std::function<void(std::string)> halt)
+    : parts_(parts),
+      engine_(engine),
+      clocks_(clocks),
+      counters_(counters),
+      halt_(std::move(halt)),
+      exports_(parts.spec, term, epoch, furthest_floor(parts.state), tables.outbound, *this) {
+  link::Wire& wire = *this;
+  for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
+    const InboundLinkSpec& spec = parts.spec.inbound[link];
+    const auto next_tags = std::span{tables.next_arrivals}.subspan(
+        spec.first_channel - parts.spec.own_channels(), spec.imports.size());
+    inbound_.try_emplace(spec.from, parts.spec, link, term, epoch, tables.inbound[link], next_tags,
+                         tables.overtaken[link], engine, wire);
+  }
+}
+
+link::Inbound& Links::inbound_from(ShardId shard) {
+  const auto found = inbound_.find(shard);
+  if (found == inbound_.end()) throw DecodeError("the plan has no link from that shard");
+  return found->second;
+}
+
+link::Outbound& Links::outbound_to(ShardId shard) {
+  link::Outbound* link = exports_.find(shard);
+  if (link == nullptr) throw DecodeError("the plan has no link to that shard");
+  return *link;
+}
+
+void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now) {
+  if (envelope.kind == Envelope::Kind::parcel) {
+    const link::Parcel parcel = link::unpack_parcel(message);
+    return inbound_from(envelope.from)
+        .receive(from, parcel, message, clocks_.passage(from, envelope.sent), now);
+  }
+  std::visit(
+      Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(from, hello, now); },
+                 [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
+                 [&](const link::Subscribe& subscribe) {
+                   outbound_to(envelope.from).receive(from, subscribe, parts_.log, now);
+                 },
+                 [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack, now); }},
+      history::from_packed<link::Control>(message));
+}
+
+void Links::reconnected(WorkerAddress peer, Duration now) {
+  for (auto& [shard, link] : inbound_) link.reconnected(peer, now);
+}
+
+void Links::sealed(Index index) {
+  for (auto& [shard, link] : inbound_) link.sealed(index);
+}
+
+Duration Links::poll(bool serving, const Quantum& quantum, Duration now) {
+  // A backlog that can still meet deadlines, as after a failover, is live work.
+  const bool served =
+      serving && exports_.catch_up(parts_.log, quantum, engine_.now() - order::Overdue::after);
+  Duration wake = serving ? exports_.flush(engine_.frontiers(), now) : exports_.call(now);
+  if (served) wake = now;
+  for (auto& [shard, link] : inbound_) {
+    wake = std::min(wake, link.poll(parts_.gate.released(), engine_.is_after_stop(), now));
+  }
+  return wake;
+}
+
+void Links::send(WorkerAddress to, ShardId shard, const link::Control& control) {
+  frame_.clear();
+  Envelope{Envelope::Kind::link_control, shard, parts_.spec.id}.pack(frame_);
+  history::AppendBuffer packed;
+  history::put_packed(packed, control);
+  append(frame_, packed.view());
+  counters_.progress_bytes += frame_.size();
+  parts_.network.send(to, frame_, nullptr);
+}
+
+void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, ByteView messages) {
+  frame_.clear();
+  Envelope{Envelope::Kind::parcel, shard, parts_.spec.id, clocks_.now()}.pack(frame_);
+  link::pack(frame_, parcel);
+  counters_.progress_bytes += frame_.size();
+  counters_.data_bytes += messages.size();
+  if (const auto back = inbound_.find(shard); back != inbound_.end()) back->second.allow_piggyback();
+  parts_.network.send(to, frame_,
+                      messages.empty() ? nullptr : std::make_shared<const Bytes>(copy_of(messages)));
+}
+
+void Links::found_behind(std::string evidence) {
+  // A deposed leader is behind as well, and harmlessly. Only one that can still commit has lost data.
+  parts_.after_fresh_commit(
+      [this, evidence = std::move(evidence)] { halt_("its disk is out of date: " + evidence); });
+}
+
+}  // namespace tw::shard

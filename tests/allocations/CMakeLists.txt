@@ -1,0 +1,1 @@
+tagwarden_tests(allocations tw_sim)

@@ -1,0 +1,43 @@
+#pragma once
+
+// The two ends of a chain that several test modules share. Each puts its own adder between them.
+
+#include <cstdio>
+#include <tagwarden/module.hpp>
+
+namespace counting {
+
+using namespace std::chrono_literals;
+
+struct Counter : tw::Federate {
+  struct State {
+    std::uint64_t ticks = 0;
+  };
+  struct Params {
+    std::uint64_t stop_after = 0;
+  };
+
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Output<std::uint64_t> count{this, "count"};
+
+  void declare(tw::Reactions<State, Params>& react) const {
+    react.on(tick).writes(count).run(
+        [](State& state, const Params& params, tw::Context context, tw::Writer<std::uint64_t> out) {
+          out.set(++state.ticks);
+          if (state.ticks == params.stop_after) context.request_stop();
+        });
+  }
+};
+
+struct Printer : tw::Sink {
+  tw::Input<std::uint64_t> sum{this, "sum"};
+
+  void declare(tw::Deliveries& deliver) const {
+    deliver.on(sum, [](const tw::Delivery<std::uint64_t>& got) {
+      std::printf("sum %ld %lu\n", got.tag.time.count(), *got);
+      std::fflush(stdout);
+    });
+  }
+};
+
+}  // namespace counting
