@@ -7,36 +7,24 @@ function(tagwarden_add_folders parent)
   endforeach()
 endfunction()
 
-# Builds `sources` into the program `name`_test, linked with the remaining arguments.
-function(tagwarden_test_program name sources)
+# Builds the folder's *_test.cpp files into the program `name`_test, linked with the remaining arguments.
+function(tagwarden_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
   if(NOT TAGWARDEN_TESTS OR NOT sources)
     return()
   endif()
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  set(timeout 600)
-  if(TAGWARDEN_SANITIZE)
-    set(timeout 1800)  # The thread sanitizer makes a long simulation fifty times slower.
-  endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                       PROPERTIES TIMEOUT ${timeout})
+                       PROPERTIES TIMEOUT 600)
 endfunction()
 
-# The same for the folder's own *_test.cpp files.
-function(tagwarden_tests name)
-  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
-  tagwarden_test_program(${name} "${sources}" ${ARGN})
-endfunction()
-
-# Builds the folder and its PARTS, which are folders inside it, into the library tw_`name`, and the tests beside them.
+# Builds the folder into the library tw_`name`, and the tests beside it.
 function(tagwarden_library name)
-  cmake_parse_arguments(ARG "" "" "PARTS;USES;TESTS_USE" ${ARGN})
-  list(TRANSFORM ARG_PARTS APPEND /*.cpp)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp ${ARG_PARTS})
-  set(tests ${sources})
-  list(FILTER tests INCLUDE REGEX "_test\\.cpp$")
+  cmake_parse_arguments(ARG "" "" "USES;TESTS_USE" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
   if(sources)
     add_library(tw_${name} STATIC ${sources})
@@ -48,7 +36,7 @@ function(tagwarden_library name)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
   target_include_directories(tw_${name} ${scope} ${parent})
   target_link_libraries(tw_${name} ${scope} ${ARG_USES})
-  tagwarden_test_program(${name} "${tests}" tw_${name} ${ARG_TESTS_USE})
+  tagwarden_tests(${name} tw_${name} ${ARG_TESTS_USE})
 endfunction()
 
 # Adds the target `product`: the program and the examples, without any tests.

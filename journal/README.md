@@ -9,13 +9,10 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Ordering](ordering.md) | How does one thread run 20,000 federates that share no current tag? |
 | [Frontiers](frontiers.md) | How does silence travel without a null message on each edge, or round a loop? |
 | [Budgets](budgets.md) | How do maxwaits follow from a deadline, without stacking? |
-| [Knock-ons](knock-ons.md) | Why did one timeout still cause the next? |
 | [Holds](holds.md) | How does a timeout fire on time in the middle of a sweep? When is an overrun recorded, and excused? |
-| [Causes](causes.md) | Why did 20 seeds in 102,000 hold a tag too long, or name the wrong cause? |
 | [Endless microsteps](microsteps.md) | How do readers go on, and who is the culprit? |
 | [Skew](skew.md) | How are clocks' offsets measured, and used? |
 | [Placement](placement.md) | Which federates go on which node? |
-| [Racks and sites](racks.md) | Where do copies go when neighbours share a switch? |
 
 | Saving and recovering | The question |
 |---|---|
@@ -23,17 +20,10 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Scrubbing](scrubbing.md) | How is decay found where nobody reads, and mended without emptying a copy? |
 | [Commit and release](commit-and-release.md) | What may leave a shard, and when? How does it recover and stop? |
 | [Leases](leases.md) | What may leave before it is on disk? |
-| [Choices](choices.md) | What must wait for a timeout's commit, and what may pass it? |
 | [Replication](replication.md) | How do copies agree when a disk may be old or empty? |
-| [Failover](failover.md) | How does a follower get ready within 100 ms? Replaced by the heir. |
-| [The heir](heir.md) | When does it take over, and what keeps false alarms from breeding? |
-| [The warm heir](warm-heir.md) | What stands between its election and the next decision? |
-| [Moving a copy](moving.md) | How does a copy change nodes with no keeper of the placement, and when does it by itself? |
-| [Large states](large-states.md) | How is a state of 60 MiB saved while its federate runs on? |
+| [Failover](failover.md) | How does a follower get ready within 100 ms? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |
-| [One credit](credit.md) | What slows links, clients and timers down, without a deadlock? |
-| [The ticks of an outage](skipping.md) | Which timers skip, and from when? |
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
@@ -48,8 +38,6 @@ Each file records one decision: the problem, the options with their numbers, wha
 | The network | The question |
 |---|---|
 | [Transport](transport.md) | What holds a 40 ms budget under packet loss? |
-| [Windows](windows.md) | How much may be on its way to another site, or to a copy that is behind? |
-| [Hops](hops.md) | Who notices that a hop takes longer than the plan assumed? |
 | [Security](security.md) | Who may call, and what does TLS or a flood cost? |
 | [Threads](threads.md) | Which threads are there, and how do they sleep? |
 
@@ -57,20 +45,12 @@ Each file records one decision: the problem, the options with their numbers, wha
 |---|---|
 | [The baseline](baseline.md), [benchmarks](benchmarks.md) | What is measured, against what, and how? |
 | [The yardstick](yardstick.md) | How is traffic that nobody tuned for made, and when is a decision informed in it? |
-| [Using the machine](machine.md) | How many threads, and how much history, when nobody says? |
 | [Three copies on one disk](one-disk.md) | How few bytes and syncs will do? |
 | [Leases with one copy](one-copy.md) | Why did one copy carry less than three? |
-| [One scheduler, one flush time](scheduler.md) | What runs next, for how long, and when does its batch leave? |
-| [The hot path](hot-path.md) | How many lines, modes and constants does it have, and which could go? |
 | [Sealing](sealing.md) | How long does a batch stay open? |
 | [Waiting for memory](waiting-for-memory.md) | Why did the same work take more CPU on a busy host? |
 | [Wake-ups](wake-ups.md) | Why do four nodes take so much more than one? |
-| [Fixed costs](fixed-costs.md) | What does a shard cost before it does any work, and how many should there be? |
 | [Fan-in and loops](fan-in-and-loops.md) | What was quadratic? |
-| [Scattered shapes](scattered-shapes.md) | What limits each shape when every hop crosses nodes? |
-| [The cost of an event](cost-of-an-event.md) | What made unaligned tags and timeouts dear? |
-| [Following a takeover](following.md) | How does a client miss nothing when its leader, or only its path, fails? |
-| [Twins](twins.md) | Are two brake chains better than a takeover? |
 | [Gateways](gateways.md) | How do half a million readings a second come in through clients? |
 | [Scale](scale.md), [small machines](small-machines.md) | What runs out on hundreds of one-core machines? |
 
@@ -89,13 +69,10 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Verification](verification.md), [long runs](long-runs.md) | How is every message of a run checked? |
 | [The sequential reference](sequential-reference.md) | Is the ordering core right? |
 | [The simulator](simulator.md) | Do the parts keep the promises together, under faults? |
-| [A simulator that charges](charged-simulator.md) | Does a loaded federation get well again after trouble? |
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
-| [What was written twice](written-twice.md) | Which repeats were merged, and which were left apart? |
-| [Chaos](chaos.md) | How are faults drawn and caused? |
 | [The port](port.md) | How is its ledger checked? |
 
 ## Designs that were built and lost

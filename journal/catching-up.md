@@ -64,19 +64,6 @@ At a load average of 55, where the calm port takes more of each core, four more 
 - **Keep an absent receiver's messages in memory**, up to 16 MiB, to spare the reads in the last point below. Built. At scale 0.5 on four nodes bystanders were 97.9, 93.2 and 94.5% on time with it,
   and 89.4, 91.7 and 92.2% without. But the build before all this work had 90.7-98.6% in five runs, so the machine's noise was as large as the gain, and the target is 99.99%.
 
-## The bound comes first
-
-With [a limit for each federate](credit.md#a-limit-for-each-federate) nothing held the horizon while a shard waited to pass its bound. It ran up to 4 s ahead, through ticks that were about to be skipped.
-Heirs also deposed bound leaders for being late, and each new leader had to set up its links again. Now the horizon stays at the bound until the skip, except for events with a maxwait, and an heir gives a bound leader that is logging 250 ms.
-
-| All nodes down for 6 s, scale 0.5, in memory, one run each at a load average of 55 to 95 | Longest gap, s | MiB | Takeovers |
-|---|---|---|---|
-| Before heirs and the new limits (ad3006d), twice | 8.1, 7.4 | 1,006, 854 | |
-| With them | 11.0 | 1,496 | 7 |
-| And these two changes, which were not timed apart | 7.6 | 979 | 3 |
-
-At scale 1 that host starved the threads, and the port was not back after 5 s, with this build or with ad3006d. Seven of its eight takeovers were for lateness. A leader that is past its bound but still far behind is judged like any other.
-
 ## What is left
 
 - Catching up is as quick as one thread for each shard allows, or the disk: at 2.4 times the clock the port writes 1.2 GB/s. A disk that has less than the port needs in calm never catches up.

@@ -141,6 +141,6 @@ Timed in turn with 0.1.0 on an idle 32-core machine, three runs each; [the manua
 which includes the scrub, the count of owed work and everything else since; those were not timed apart.
 
 With `--pinned` the price is real: twice to three times the median lag, a fifth more CPU, and no healthy run on the shared disk. Each fusion is at the edge, and a step at the edge makes its whole batch a decision,
-so nearly every batch of those shards waits for a sync. The cure is for only what depends on such a step to wait, which [came later](choices.md), as did leases that last through timeouts.
+so nearly every batch of those shards waits for a sync. The cure is for only what depends on such a step to wait. That was not built.
 
 The first timing was unfair to the new build, whose runs each followed a heavy one on the same disk. The second had neither, but met a busy host on which 0.1.0 missed too. Both agree on the lag and the CPU.

@@ -54,15 +54,6 @@ So a kept module is loaded from memory, with its own libraries renamed in place 
 
 A kept Python file gets its own `__import__`. Swapping `sys.modules` while it loads would miss an import inside a handler.
 
-## An import inside a handler
-
-The present version used to import from the disk, whenever a handler first asked. A node that had not run the federate yet then took the files that were put there for the next restart, under the name of the code that it had started with.
-Its replay differed, and the takeover quarantined correct code. With no step to compare, it would have made steps that the kept code could not make again.
-
-A node now holds the bytes of the files that it fingerprints, and imports from those. Ten runs at once of the test of Python packages, on three cores, failed 9 times of 20 before, and in none of 40 after.
-
-Importing everything at the start would run files that the program never asks for. Running the present version from its kept copy would rename its modules, and a module is loaded before there is a data folder.
-
 ## Wrong guesses
 
 - The first test for Python tried to lose steps under a lease. Shards in Python have none.

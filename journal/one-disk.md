@@ -63,8 +63,6 @@ What remains is payload: 102 emitted, 42 accepted and 7 for sinks.
 but only for a second at a time. One run of 90 s with leases and the 60 s window, on an otherwise idle machine, left 33 GB and was 43% on time, with lags of up to 7.8 s.
 The first of its large incidents began at 27 s, after about 14 GB. The short window was not run beside it.
 
-The default window has since been made to [give way to the disk](machine.md#history), and the driver sets none.
-
 ## Thirty minutes with the default window
 
 Scale 0.25 on 4 nodes, from before leases, on a machine whose load average was 40 and more throughout. So its 93% on time says little.

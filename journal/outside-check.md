@@ -350,151 +350,6 @@ One run at each commit, with buffered writes. A power loss of all five was a fre
 
 In the second, a disk was emptied at the first go-ahead after new code, and its shard recovered unaided. With the first came a control in which a sync did nothing. It broke `saved is kept` 718 times, so those cuts do drop writes.
 
-## One scheduler, one credit, leases through timeouts, and skips
-
-The promises were listed again after that rewrite. Three new ones can be seen from outside, and `--skipping` checks them. The others are about time or memory, and the README lists them as unchecked.
-
-| Promise | Check |
-|---|---|
-| A skip is logged, and no timer that feeds a `complete` federate skips | `ticks`: each gap must end at a skip that `history` lists, for a timer that may skip |
-| A tick that had left is never skipped | `same content`, at receivers and sinks |
-| What follows a timeout under a lease is the same after a power cut | `same content` and `state`, with the picket's maxwait cut to 20 ms |
-
-Four doctored records test the first two. No bug was planted in the runtime. One wrong guess: that the logs would have every skip at the end. A refilled copy lacks the older entries, so they are listed after each fault.
-
-Five nodes ran on 8-core virtual machines (AMD EPYC) and the clients on a sixth, at 200 messages a second on each port, with TLS and with `O_DIRECT` refused. Publishers had `--timeout 120s`, for the long outages.
-The first two federations ran side by side, under the same faults, in a fixed order. The third run came after the default's threshold went from 1 s to 5 s. **No promise was broken**, and no run that had load was repeated.
-
-| | `15706cc`, seed 1021 | `15706cc`, skipping, seed 1022 | `b6ede0d`, skipping, seed 1024 |
-|---|---|---|---|
-| Load | 256 s | 255 s | 72 s |
-| Ingress messages saved | 152,736 | 152,357 | 42,939 |
-| Deliveries to federates, on time | 1,217,623 | 1,140,617 | 319,155 |
-| Tardy, and of those overtaken | 402,429; 7,740 | 424,828; 4,873 | 131,725; 3,573 |
-| Timeouts | 461,893 | 535,409 | 190,270 |
-| Skips; ticks skipped | None | 74; 44,346 | 15; 11,981 |
-| Deliveries to sinks, and repeats with the same id | 722,190; 1,459 | 704,883; 1,856 | 199,046; 593 |
-| Read by durable subscribers; by cursor | 1,760,112; 1,086,186 | 1,726,543; 1,274,186 | 495,709; 358,406 |
-| Clients killed | 198 | 203 | 44 |
-
-| Fault | The first two | The third |
-|---|---|---|
-| Power loss on all five; on one | 9; 3 | 3; 0 |
-| Of the first, those on slow disks; followed by other code | 2; 1 | 1; 1 |
-| Followed by an old disk; an empty one; a pinned sender that stayed away for 20 s | 1; 1; 1 | |
-| One node killed; all five | 2; 1 | |
-| Pause of one node; of all | 2; 1 | 1; 0 |
-| Partition, both ways; one way | 3; 1 | 1; 0 |
-| Loss, reordering and duplicates on all links; a full disk | 1; 1 | |
-
-- In seed 1022 the picket logged 70,765 timeouts under a lease, and 11 of its shard's outages began within a second of one.
-- With `fdatasync` doing nothing, one power loss at `15706cc` lost a session with 2,175 saved messages, and gave 7,741 failures of `same content`. So unsynced writes were dropped.
-- The first two records were first checked without two hosts' sink files, and failed for it. The figures are from the same records, whole.
-- The hosts' clocks were not set to agree, which may be why there are so many timeouts. No host was destroyed, and no clock was stepped.
-- A rehearsal of 86 s on these machines passed, and so did four short runs with `--skipping` on one machine. A fifth was cut off after 500 s by a limit on its command, with nothing else broken by then.
-- One run of the short test on one machine ended unjudged, because its temporary folder vanished while it ran. What removed it was not found. In another place it passed.
-
-### Simulator seeds on the same machines
-
-At `15706cc`, 20 of the seeds from 40,000,001 to 40,102,000 failed. All fail P3, and none gave a wrong answer. Their [causes](causes.md) have since been found.
-
-| Failure | Seeds |
-|---|---|
-| Nothing explains `recovering`; 20 ms to 6.8 s late | 40001278, 40023283, 40028988, 40038423, 40049373, 40058178, 40077723, 40085432, 40090511 |
-| Nothing explains `busy`; 20 to 40 ms late, and the thread worked throughout | 40023033, 40027986, 40048605, 40050666, 40057800, 40083570, 40096508 |
-| Nothing explains `capped`; 45 ms late | 40030218 |
-| A tag was held 9.6 ms past its maxwait, and no overrun was recorded | 40035109 |
-| Nothing was on record while a tag was held | 40068802 |
-| A tag ran late after its shard had ended the bound for it | 40083888 |
-
-## A skipped tick that a stop seemed to owe
-
-One run with `--skipping` failed `stop`: the lamp "lacked messages through 15.93 s". The sinks' quanta and quick takeovers were suspected, wrongly.
-The lamp had all 1,962 messages of the sentry, through 15.925 s, which is the last tick of the sentry's only sender.
-
-The check also demanded the sender's own last tick before the stop. The sentry ticks every 2 s. The shard was down from 6.96 s, and the timer
-skipped to 14.014 s and logged it, as it should. The stop came before 16 s, so the tick that was demanded, at 14 s, was a skipped one.
-Any run could fail so, if it stopped before the sentry's first tick after a skip.
-
-The tick is now excused only if a logged skip ends after it and by the stop, and the sender is seen to have sent something later. That later message is owed,
-with every one before it, so the sink must still have got past the tick. One doctored record must pass and failed before; five others hold the exception to that.
-Waiting for another tick before the stop would have hidden the mistake, and changed the run.
-
-## Heirs, detours and moves
-
-The promises were listed again after heirs, clients that go through another copy, moves and extensions. None changes what a right answer is, so the checks stayed, and `--moves` adds faults.
-
-| New promise | From outside |
-|---|---|
-| A takeover changes no answer, needed or not | All checks, under pauses of 5 to 150 ms, one-way cuts, delays and slow syncs |
-| A client that alone has lost the leader goes through another copy | `progress`, with pinned leaders, so that no takeover can help |
-| Copies move when asked, and a lost node's are built anew | `progress`: `status` must say so, and a sink must get commands with a second node dead |
-| Nobody listens to an old holder | All checks, after it wakes as a leader or starts on its old files |
-| An `auto` maxwait is raised within its range | Only that answers stay right. The bound is for `verify`. |
-
-With detours taken out of the client, `cut_clients_off` failed. With `repair_after = "forever"`, so did `pause_until_repaired`. No bug was planted in the fence or the takeover.
-
-`cut_clients_off` first wanted the load's durable subscriber to reach a tag from 2 s into the cut. Under ThreadSanitizer, at a load average of 80, it did not in 120 s. A timeout in the detour was suspected, wrongly:
-seven of its processes printed 6,886 messages through one. But it began 27 s behind and was killed every few seconds. Each new process spent [1 s](following.md) before it took the detour, and read again what was not acknowledged.
-On two cores the same check failed while the subscriber's leader was not cut off at all. So it measured the host's speed, which nothing promises.
-
-Now that subscriber must get further than before the cut, and a new one, with no backlog, must get the tag from 2 s into it. With a leader that ignores `Subscribe` by a detour, this fails.
-Under ThreadSanitizer on three cores the old check failed and the new one passed. That run still failed later, as did one on two cores, since federates fell 80-100 s behind. On four cores both checks and the whole run passed.
-
-### What it found
-
-- **A host that was frozen again and again never timed out.** Each thaw gave a tag new grace, however overdue. With five nodes on one core, `decides` failed after 14.8 s. Under `starve=85%`, a maxwait of 200 ms was overrun by 4.3 s. This was older than heirs. Since a tag gets one grace, that overrun is 18 ms, and the run on one core passes.
-- **The advice for a holder lost in mid-move halted the shard.** A leader lost power 0.3 s into a move. `status` said to replace its disk, which made two empty ones. Vouching for the third copy cured it, with nothing lost. The advice is mended.
-- **That window opens unasked.** With `repair_after` at 4 s, a fault met a move 3 times in 9 rounds that counted them. The shard then waits for that node, so the check brings it back.
-- `plan` did not print how far a maxwait may be raised. Now it does.
-- `move --back` cannot undo two copies that have changed places. It says that the node has one already.
-
-### Runs
-
-On one machine, at load averages of 40 to 100, there were seven runs of every `--moves` fault: eleven rounds, with 672 moves and about 1,600 changes of leader. One failed, by the check's own mistake below. A round of `--more-faults` passed.
-
-Five nodes ran on 2-core virtual machines and the clients on a sixth, at 200 messages a second on each port, with TLS and `repair_after = "8s"`. The first run had explicit maxwaits. **No promise was broken.**
-
-| | `019c4eb`, seed 1101 | `775f73b`, seed 1104 | `bbcb4a6`, seed 1105 |
-|---|---|---|---|
-| Load | 273 s | 266 s | 201 s |
-| Ingress messages saved | 163,676 | 157,767 | 118,218 |
-| Deliveries to federates, on time; tardy | 1,430,770; 314,748 | 1,338,287; 332,695 | 1,011,542; 244,330 |
-| Deliveries to sinks; repeats with the same id | 818,699; 206 | 747,127; 448 | 555,573; 150 |
-| Changes of leader that `status` showed; of those, for lateness | 90; 47 | 175; 97 | 102; 55 |
-| Copies moved | 21 | 39 | 28 |
-| Power losses on four or five nodes at once; on one | 1; 2 | 3; 5 | 3; 2 |
-| Of the first, those during a `move` | 1 | 1 | 1 |
-| Partitions; of those, one way; the clients from one node | 4; 2; 1 | 9; 3; 2 | 5; 2; 1 |
-| Pauses of 5 to 49 ms, on each node | 15 | Up to 45 | 30 |
-| Nodes declared lost, and replaced by empty ones | 1 | 1 | 1 |
-
-- In the first, the shard that was lost in mid-move stood for over two minutes, until a disk was vouched for by hand.
-- In the second, a slip in a script kept one node down for 64 s, so two were away at once. The hosts lost their time server, and clocks came up to 12 ms apart. Its last start was with other code.
-- In the third, one node was cut off until its copies were built anew. It then woke alone, after the other four had lost power.
-- With syncs doing nothing, one power loss left every node with a damaged file, and none would start. So unsynced writes were dropped.
-- One more run, at `42621cd`, was not judged. Subscribers of that control had outlived their recorder, and took its messages. A recorder now ends them on SIGTERM.
-
-The check's own mistakes: under a budget the diary rightly skips ticks, so it now has `skip = false`. And a slow machine rightly misses that budget, so the last wait for health allows it.
-
-### Tests that these changes had loosened
-
-| Test | Verdict |
-|---|---|
-| `RandomFaults`: 11 s more for the planned leader to return, with heirs | Too loose. It now gets that time only while it is passed over as late, and 450 ms for each term. 30,000 seeds pass. |
-| `Incidents`: maxwaits of 5 ms for all floating federates | Too wide. Only the two cases that need it keep it, and a new one shows that heirs hide those faults at 15 ms. |
-| `EarlierStop`: 700 ms for a restarted node to follow | It is 200 ms again. The third copy is drained instead. |
-| `Handover`: the return to copy zero | As strict. "Ready" now means warm, and both the wait and readiness are still asserted. |
-| The simulator's hold check | Looser on purpose, and each excuse is still [timed](causes.md). Any leader but the planned one may now hand over. No planted bug has shown that the wait for commits is bounded rightly. |
-| Its incident check | Looser: after two moves of a shard, however far apart, records may be missing. Two lost disks had that effect before. |
-| Its disk faults spare the copies that stay during a move | That is the promise. The test of replication alone ages them too. |
-| `late-feeds` takes the calm's cost over its last second | The same limit, but heirs' replay now counts as calm. |
-| `Threads`, `SharedThread` | They assert new rules as exactly. Replay is no longer owed a share of a full thread. |
-| A stop may take longer behind a ring at its quota; a leader with 16 MiB unsynced may hand over; a skipped tick is not owed at a stop | Each accepts one more case, and only on evidence of it. |
-| The page's outage test waits 2 s before its kills | It asserts the same. |
-
-A wrong guess: that seeds 10739 and 31110 of the random moves went beyond the promise, by emptying a disk while a move was only on the wire. The runtime now [holds such a move back](moving.md), and the test was left as it was.
-
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.

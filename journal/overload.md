@@ -1,7 +1,5 @@
 # Overload
 
-These rules were replaced by [one scheduler](scheduler.md) and [one credit](credit.md).
-
 All runs are single ones with logs in memory, on 12 cores of a virtual machine whose load average was 30 to 150. Only the large differences mean anything.
 
 ## What was wrong

@@ -1,7 +1,7 @@
 # Replication
 
 A shard's log must survive any number of restarts, and one disk at a time that comes back old or empty.
-Failover must fit in 100 ms, and the same code must run in a seeded simulator. The code is in `src/copies/replication`.
+Failover must fit in 100 ms, and the same code must run in a seeded simulator. The code is in `src/replication`.
 
 ## Why not libraft
 
@@ -85,10 +85,13 @@ entries is streamed instead, which keeps the follower's history.
 
 | Limit | Value |
 |---|---|
+| In flight to a follower | 8 MiB; 2 MiB in catch-up |
+| Catch-up rate, while the other follower carries the commits | 64 MB/s plus twice the log's growth |
 | Unsynced at which a follower takes no more, and a leader hands over | 16 MiB |
 | Unsynced at which a leader refuses proposals | 64 MiB |
 
-These are reasoned from the port's load, and not tuned on real disks. The first is also what may be in flight to a follower; [Windows](windows.md#copies) has the rest.
+These are reasoned from the port's load, and not tuned on real disks or links. The windows cap a stream at
+8 MiB, or 2 MiB, for each round trip.
 
 A scenario test found one leak. A follower with a stuck disk looked empty after each skip, so it was sent 1,900
 entries in 500 ms that it could not store. It now reports no room until the skip is durable.

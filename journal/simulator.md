@@ -47,7 +47,7 @@ Each has a test in `tests/recovery`. The rates are rough: most bugs were seen on
 | A node that started with its clock 200 ms ahead, and had it put right, took a new stop for an old one and ended it. | 1 in 25,000 | The start is dated back by the monotonic clock. |
 | A handover straight after a freeze had its overruns recorded as `frozen`. | 1 in 12,000 | An outage is blamed only for its own tags. |
 | A federate that lowered its maxwait while behind made its next tags overdue at a stroke. They were recorded as overruns, often `busy`. | 1 in 12 | The hold counts from the change, as it does from a late arrival. The verifier agrees. |
-| **A reader of old entries got one fetch of a fixed size for each wait for the disk.** A follower or a receiver that fell behind a busy shard never caught up. | 1 in 30,000 | The fetch doubles while its reader keeps waiting, up to eight times. Its test is in `src/copies/storage`. |
+| **A reader of old entries got one fetch of a fixed size for each wait for the disk.** A follower or a receiver that fell behind a busy shard never caught up. | 1 in 30,000 | The fetch doubles while its reader keeps waiting, up to eight times. Its test is in `src/storage`. |
 | **A shard that had reached its stop began a round of snapshots for every message that still arrived.** Each copied the growing backlog. | 1 in 60,000 | Each further round waits a quarter of the time since the first, and 1 s at most. |
 
 The lowered maxwait is a gap in the definition more than in the code: no runtime can run a tag before the maxwait that makes it late has been set.
@@ -247,6 +247,6 @@ Unchanged draws, as the code moved on:
 
 ## What it does not reach
 
-Work took no simulated time in all of the above; it [now does](charged-simulator.md). Sockets, handshakes, threads, the data folder, the client library and code that
+Work takes no simulated time, so P3 is checked for logic and not under load. Sockets, handshakes, threads, the data folder, the client library and code that
 crashes or hangs are outside it. Limits of megabytes, such as the cap on uncommitted work and the links' windows, are never met. A bug that needs three faults
 within milliseconds is still better hunted by the replication tests and the spin model.

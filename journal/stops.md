@@ -15,12 +15,7 @@ Three seconds are counted in the leader's own housekeeping turns, so a leader th
 That is harmless if the coordinator is alive, since it proposes again. With wrong clocks, 4 simulator seeds in 13,500 had a node that only *seemed* to have started later end a stop that was complete.
 So only the first leader since a start applies that rule, and the others wait the three seconds.
 "First" was judged by the log's end when the copy was opened. A new disk that is filled from a trimmed log counts the trimmed entries as committed, so it was not first, and left the stop standing. When the next stop moved it,
-the shard ran the ticks of the whole pause: the port's ledger was wrong after a wipe in 2 runs of 109. A copy that was only behind, or filled from a whole log, did not show it. Going by the log's end when the copy first heard of a leader needed a second patch, for a leader that refilled it and died.
-
-Indexes and commits were the wrong evidence. Each entry already names its leader, by its term, and a leader's first entry either keeps a stop or ends it. So the rule now applies if the log's last term is before the first in which this process
-has led or heard a leader. That holds for format 1 too. It differs in one case: a node that restarts and follows the stop's leader now always keeps the stop, where that used to depend on whether the idle leader happened to commit anything.
-
-Logging in the stop which process made it was not built. A copy would have to learn over the wire which processes it has followed, and each leader that keeps the stop would have to log its own. That is what terms are.
+the shard ran the ticks of the whole pause: the port's ledger was wrong after a wipe in 2 runs of 109. A copy that was only behind, or filled from a whole log, did not show it. It now goes by the log's end when the copy first hears of a leader, or leads.
 
 Giving up logs a gap, as a restart does. Letting the timers catch up was the other way. But a node that missed the exit can lead days later, and would then run days of ticks.
 

@@ -44,7 +44,7 @@ The first guess was that workers blocked, on the mapped file of release times or
 2 ms never found one waiting anywhere but in epoll. They are simply full: with three copies each also replays two other
 shards, and a profile has ordering and replay on top, with sockets far down. (Followers [no longer do](failover.md).) The one disk is the other limit. It takes
 550 MB/s of writes, and the report's reading of the logs adds about as much. `up --threads` trades cores for latency; its
-default was 1, and now [follows the load](machine.md).
+default stays 1, so that the plan does not depend on the machine.
 
 ## Measuring from outside
 `wait4` reports a peak of memory that starts at the parent's own, so `up` reads `VmHWM` instead. CPU time is read from the

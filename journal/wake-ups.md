@@ -31,32 +31,3 @@ no more than a quarter of what the shard needs, so the likely cause is that it t
 ## What is left
 
 `--unaligned` is healthy, with a p99.9 of 5 to 6 ms, but takes 4.3 to 4.5 cores against 2.5 to 2.7. Its ticks fall at 200 phases, so its batches are presumably many and small. [Sharing batches](sealing.md#tags-that-are-not-aligned) did not help it.
-
-## What a packet and a turn cost
-
-With unaligned tags a third of the processor time is the kernel's, and the guess was needless system calls. These are shares of all samples, on a loaded 32-core virtual machine.
-
-| | Scale 0.01, unaligned, 4 nodes | Scale 0.4, free-running, 8 nodes |
-|---|---|---|
-| Going to sleep and waking | 16% | 6% |
-| `sendmsg`, over half of it in waking the receiver at the small scale | 18% | 7% |
-| Setting the timer | 1% | 18% |
-| `recvmmsg` | 2% | 2% |
-| `epoll_wait` when it does not sleep, and `epoll_ctl` | 2% | 2% |
-
-So the cost is in how often a worker sleeps, and hardly in how. The timer's 18% came from sleeps of microseconds between close tags. A throw-away build kept wake-ups apart, those of timers too:
-
-| Least time between wake-ups | None | 0.5 ms | 1 ms |
-|---|---|---|---|
-| Free-running: cores, and p99.9 in ms | 8.9, 3.3 | 6.2, 5.0 | 4.8, 9.0 |
-| Scale 0.01: the same | 1.15, 5.0 | 1.09, 7.2 | 0.95, 12.0 |
-
-Over 97% of the transport's packets carried frames, so its acknowledgements already ride along. At scale 0.01 a third of the packets were entries, a third their receipts and a third parcels. That is the least that a batch needs,
-and each cost over 100 µs with its wake-up and its turn. Only fewer batches would make that cheap.
-
-| Not built | Why |
-|---|---|
-| An epoll set of our own, in place of Asio's | It would save the last row at most. |
-| `sendmmsg` across peers | Each link has its own socket, and entering the kernel is under 1%. |
-| Boost.ICL for the transport's ranges | To look up and add a packet's number took 71 ns against 11, and with 1% missing 92 against 28. |
-| An Asio pool for a log's threads | A job cost the same, 46 to 48 µs with its wake-up. But a job that is put off needs a timer, and so three more descriptors for each thread. |

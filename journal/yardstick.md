@@ -71,31 +71,3 @@ A throw-away build of 0.1.0 let each worker wake only so often, after a burst of
 
 So wake-ups are about half of the cost, and spacing them does not reach 4 µs by itself. At 1 ms a third of the samples were still the kernel's. The largest function of ours was the calendar's tree, which has a page for each distinct tag,
 and malloc and free together took about as much again.
-
-## What 0.1.0's runtime does
-
-The branch `yardstick-0.1.0` is 825fc35 with the faults `sync=` and `starve=`, and cb4b7fc's drivers, port and shapes. Two things differ from cb4b7fc. Its port has no keys. And its report follows timeouts
-by equal tags alone, so it overstates *informed* wherever sensors run free; that figure is left out here.
-
-The two ran in turn on an idle 32-core machine, three times each, with seeds 7101-7103 and one thread a node. Runs lasted 4 to 8 s, of which the first 2 are not timed, and one that had fallen behind was suspended 2 s after its end.
-The port's logs were on the disk, and those of scale 3 and of the shapes in memory. The port ran without `--verify`. No shape gave a wrong answer. Each range is over the three runs.
-
-| Run | Million messages/s | 0.1.0: on time, % | p99.9, ms | Cores | cb4b7fc: on time, % | p99.9, ms | Cores |
-|---|---|---|---|---|---|---|---|
-| The port, calm, 4 nodes | 2.04 | 100 | 9-17 | 2.8-2.9 | 100 | 9-14 | 2.8-3.1 |
-| `--free-running`, 8 nodes | 2.04 | 0.05-74 | 850-3,900 | 8.7-9.7 | 1-11 | 2,400-5,000 | 9.2-9.6 |
-| `--surge`, 8 nodes | 2.2 | 100 | 12-15 | 5.0-5.5 | 100 | 12-13 | 5.4-5.8 |
-| `--surge 10` | 2.5 | 35-44 | 2,500-3,600 | 5.1-6.2 | 35-41 | 1,600-4,500 | 6.0-6.4 |
-| Every sync 10 ms | 2.04 | 52-66 | 51-52 | 3.4-3.6 | 55-66 | 52-54 | 3.5-3.8 |
-| One node of 8 starved by 70% for 2 s | 2.04 | 95.6-99.9, then 100 | 40-87 | 4.9-5.6 | 94.9-98.2, then 100 | 88-181 | 5.5-6.3 |
-| Scale 3, 4 nodes | 6.1 | 0 | 630-1,600 | 5.7 | 0 | 1,400-2,900 | 5.6-5.7 |
-| Scattered `a` | 1.5 | 100 | 6-26 | 8.5-8.8 | 100 | 7-32 | 8.5-8.8 |
-| `cycles` | 0.70 | 100 | 22-26 | 8.9-9.0 | 100 | 20-23 | 8.9-9.0 |
-| `silent` | 0.26 | 100 | 64-75 | 8.3 | 100 | 66-73 | 8.3 |
-| `random` | 0.88, 1.96, 1.88 | 100, 10, 23 | 5-2,200 | 8.4-9.3 | 99.5, 3, 4 | 50-3,100 | 9.1-9.2 |
-| `jitter` | 2.04 | 58-88 | 66-125 | 9.3-9.4 | 0.8-72 | 71-785 | 9.3-9.4 |
-| `burst` | 3.1-3.6 handled | 0 | 3,000-3,400 | 9.1-9.3 | 0 | 3,000-3,600 | 8.9-9.6 |
-| `hub`, `c` | 1.0-1.3 handled | 0 | | 8.3-8.7 | 0 | | 8.4-8.8 |
-| `far` | 0.02 handled, of 0.5 | 0 | | 2.2 | 0 | | 2.2-2.3 |
-
-In every scattered run on 8 nodes the nodes took about a core each, whatever the load. And cb4b7fc is somewhat dearer than 0.1.0: it used 6-16% more cores in `--surge` and did worse in each pair of `jitter` and `random`. The cause was not looked for.

@@ -138,7 +138,7 @@ groups:
           summary: "{{ $labels.node }} keeps holding tags past their maxwait: {{ $labels.cause }}."
 
       - alert: TagwardenElectionsRecur
-        expr: max by (federation, shard) (changes(tagwarden_shard_term[10m])) > 60
+        expr: max by (federation, shard) (changes(tagwarden_shard_term[10m])) > 5
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing its leader."

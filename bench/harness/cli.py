@@ -12,7 +12,6 @@ from pathlib import Path
 from harrowgate.driver import number_from
 from harrowgate.processes import BUILD
 
-from . import failover as failing, gap as gaps
 from .interfaces import GROUPS
 from .ours import run_shape
 from .peers import DRIVERS
@@ -62,7 +61,7 @@ def shapes(arguments: list[str]) -> bool:
     parser = parser_for("", __doc__, 6, "\n".join([
         "shapes:", *(f"  {name:9} {shape.about} [{shape.size}]" for name, shape in SHAPES.items()),
         "", "other commands, each with a --help:",
-        "  ./dev bench faults | failover | field | gap | interfaces | peers | plot"]))
+        "  ./dev bench faults | field | interfaces | peers | plot"]))
     add = parser.add_argument
     add("shapes", nargs="*", type=one_of(list(SHAPES)), metavar="SHAPE", help="[all]")
     add("--size", type=number_from(int, 1, 200_000), metavar="N", help="[the shape's]")
@@ -123,52 +122,11 @@ def faults(arguments: list[str]) -> bool:
     return port_table(parser, arguments, SETTINGS, COLUMNS)
 
 
-def failover(arguments: list[str]) -> bool:
-    parser = parser_for("failover", "Runs the port while one node fails in each way, and verifies it.", 8)
-    add = parser.add_argument
-    add("faults", nargs="*", type=one_of(list(failing.FAULTS)), metavar="FAULT",
-        help=f"{', '.join(failing.FAULTS)} [all]")
-    add("--nodes", type=number_from(int, 3, 256), action="append", metavar="N", help="repeatable [8 and 4]")
-    add("--port", action="append", default=[], metavar="FLAG",
-        help="for the port, as in --port=--scale=0.25; repeatable")
-    options = parser.parse_args(arguments)
-    trial = Trial(options.seed, options.seconds, options.data)
-
-    def run_all() -> Iterator[Figures]:
-        print(f"seed {trial.seed}\n")
-        table = Table(failing.COLUMNS)
-        for nodes in options.nodes or (8, 4):
-            for name in options.faults or failing.FAULTS:
-                table.add(run := failing.run_fault(name, nodes, trial, options.port))
-                yield run
-
-    return not any(run["failure"] for run in record(options, run_all()))
-
-
 def field(arguments: list[str]) -> bool:
     parser = parser_for("field", "Runs the port as it is deployed, and verifies it.", 8)
     parser.add_argument("--scale", type=number_from(float, 0.001, 5), default=1, metavar="X",
                         help="multiplies each setting's scale [1]")
     return port_table(parser, arguments, FIELD, FIELD_COLUMNS)
-
-
-def gap(arguments: list[str]) -> bool:
-    parser = parser_for("gap", gaps.__doc__, 4)
-    parser.add_argument("systems", nargs="*", type=one_of(list(gaps.SYSTEMS)), metavar="SYSTEM",
-                        help=f"{', '.join(gaps.SYSTEMS)} [all]")
-    parser.add_argument("--runs", type=number_from(int, 1, 100), default=3, metavar="N", help="of each [3]")
-    options = parser.parse_args(arguments)
-    trial = Trial(options.seed, options.seconds, options.data)
-
-    def run_all() -> Iterator[Figures]:
-        table = Table(gaps.COLUMNS)
-        for fault in gaps.FAULTS:
-            for system in list(options.systems or gaps.SYSTEMS) * options.runs:
-                table.add(run := gaps.SYSTEMS[system](fault, trial))
-                yield run
-
-    record(options, run_all())
-    return True
 
 
 def interfaces(arguments: list[str]) -> bool:
@@ -253,7 +211,7 @@ def plot(arguments: list[str]) -> bool:
 
 
 def main(arguments: list[str]) -> int:
-    commands = {each.__name__: each for each in (faults, failover, field, gap, interfaces, peers, plot)}
+    commands = {"faults": faults, "field": field, "interfaces": interfaces, "peers": peers, "plot": plot}
     try:
         if arguments and arguments[0] in commands:
             return 0 if commands[arguments[0]](arguments[1:]) else 1

@@ -27,13 +27,14 @@ class System:
     peer: Peer | None = None
     copies: int = 1
     nodes: int | None = None  # Or one for each stage.
+    threads: int = 1  # Under load.
     workloads: list[str] = field(default_factory=lambda: WORKLOADS)
 
 
 SYSTEMS = {
-    "stages": System("Tagwarden, a node per stage", 18_000),
-    "one-node": System("Tagwarden, one node", 24_000, nodes=1, workloads=WORKLOADS[:4]),
-    "three-copies": System("Tagwarden, three copies", 9000, copies=3),
+    "stages": System("Tagwarden, a node per stage", 18_000, threads=4),
+    "one-node": System("Tagwarden, one node", 24_000, nodes=1, threads=8, workloads=WORKLOADS[:4]),
+    "three-copies": System("Tagwarden, three copies", 9000, copies=3, threads=2),
     "dds": System("Cyclone DDS", 8000, Peer("dds", 2)),
     "jetstream": System("JetStream, one copy", 500, Peer("jetstream", 2, copies=1)),
     "jetstream-3": System("JetStream, three copies", 250, Peer("jetstream", 2, copies=3)),
@@ -56,7 +57,8 @@ def run(system: System, name: str, size: int, trial: Trial) -> Figures:
         figures = run_peer(system.peer, workload.sheet, hops, trial, fault)
     else:
         figures = run_workload(dataclasses.replace(
-            workload, copies=system.copies, nodes=system.nodes or max(workload.nodes, system.copies)), trial)
+            workload, copies=system.copies, nodes=system.nodes or max(workload.nodes, system.copies),
+            threads=system.threads if name == "a" else 1), trial)
     return {"system": system.title, "shape": name, "size": size, "seed": trial.seed} | figures
 
 

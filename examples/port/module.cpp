@@ -9,4 +9,4 @@
 TAGWARDEN_MODULE(port::Lidar, port::Radar, port::Pose, port::Fusion, port::Guard, port::Drive, port::Zone,
                  port::Yard, port::Tally, port::Account, port::Ledger, port::FieldLidar, port::SurgeLidar,
                  port::FieldRadar, port::FieldPose, port::SurgeFusion, port::FreeFusion,
-                 port::FreeSurgeFusion, port::Spreader)
+                 port::FreeSurgeFusion)

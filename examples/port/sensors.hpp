@@ -155,43 +155,4 @@ struct Pose : tw::Federate {
   }
 };
 
-/// Reports a machine's moves in place of its pose. The ledger then does not depend on the pose, whose timer
-/// may leave out the ticks of an outage.
-struct Spreader : tw::Federate {
-  struct Params {
-    std::uint64_t seed = 0;
-    std::uint32_t zone = 0;
-    tw::Duration period = tick;  // Moves fall on the pose's ticks.
-  };
-  using State = Pose::State;
-
-  tw::Timer start{this, "start", {}};
-  tw::Action<> set_down{this, "set_down"};
-  tw::Output<Move> move{this, "move"};
-
-  static State initial(const Params& params, const tw::Self& self) {
-    return Pose::of_machine({params.seed, params.zone}, self.index);
-  }
-
-  void declare(tw::Reactions<State, Params>& react) const {
-    react.on_any(start, set_down)
-        .writes(move, set_down)
-        .run([](const State& state, const Params& params, tw::Tag now, tw::Context self,
-                tw::Writer<Move> moves, tw::Scheduler<tw::Nothing> later) {
-          const std::uint64_t key = state.shuttle.key;
-          if (const auto done =
-                  Pose::move_at(key, self.index(), Pose::locate(state, now.time), params.period))
-            moves.set(*done);
-          later.after(ticks_to_next(key, now.time / params.period) * params.period, {});
-        });
-  }
-
-  static std::int64_t ticks_to_next(std::uint64_t key, std::uint64_t count) {
-    for (std::uint64_t window = count / Pose::ticks_per_move;; ++window) {
-      const std::uint64_t next = window * Pose::ticks_per_move + mix(key, window) % Pose::ticks_per_move;
-      if (next > count) return static_cast<std::int64_t>(next - count);
-    }
-  }
-};
-
 }  // namespace port

@@ -27,16 +27,9 @@ struct DecodeError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-namespace detail {
-
-/// Out of line, so that the checks that lead here are small enough to be inlined.
-[[noreturn, gnu::noinline]] inline void refuse_bytes(const char* why) { throw DecodeError(why); }
-
-}  // namespace detail
-
 /// Removes the first `size` bytes from `in` and returns them.
 inline ByteView take(ByteView& in, std::size_t size) {
-  if (size > in.size()) detail::refuse_bytes("the bytes end in the middle of a value");
+  if (size > in.size()) throw DecodeError("the bytes end in the middle of a value");
   const ByteView front = in.first(size);
   in = in.subspan(size);
   return front;
@@ -121,70 +114,6 @@ void put(std::uint8_t*& out, const T& value) {
   }
 }
 
-template <class T>
-concept FlatSequence = Sequence<T> && layout<typename T::value_type>
-.flat;
-
-// How a value is made of parts, which every encoding shares. An encoding handles numbers, and whatever else
-// it can take in one piece, and passes itself to these two for the rest.
-
-template <class T, class Write>
-[[gnu::always_inline]] inline void write_parts(const T& value, Write write) {
-  if constexpr (Sequence<T> || is_array<T>) {
-    if constexpr (Sequence<T>) write(static_cast<std::uint32_t>(value.size()));
-    for (const typename T::value_type& item : value) write(item);
-  } else if constexpr (is_a<T, std::optional>) {
-    write(value.has_value());
-    if (value) write(*value);
-  } else if constexpr (is_a<T, std::variant>) {
-    write(static_cast<std::uint8_t>(value.index()));
-    std::visit(write, value);
-  } else {
-    static_assert(std::is_aggregate_v<T>, "Tagwarden encodes plain aggregates: no constructors or pointers");
-    boost::pfr::for_each_field(value, write);
-  }
-}
-
-inline constexpr std::size_t all_fields = std::numeric_limits<std::size_t>::max();
-
-/// `read` takes its part from `in`. An aggregate is given only its first `fields`.
-template <class T, class Read>
-[[gnu::always_inline]] inline void read_parts(const ByteView& in, T& value, Read read,
-                                              std::size_t fields = all_fields) {
-  if constexpr (Sequence<T>) {
-    std::uint32_t count = 0;
-    read(count);
-    // Growing item by item keeps a false count from claiming memory.
-    if (count > in.size()) refuse_bytes("a list is longer than its bytes");
-    for (value.clear(); count > 0; --count) {
-      if constexpr (std::is_same_v<typename T::value_type, bool>) {
-        bool item = false;
-        read(item);
-        value.push_back(item);
-      } else {
-        read(value.emplace_back());
-      }
-    }
-  } else if constexpr (is_array<T>) {
-    for (auto& item : value) read(item);
-  } else if constexpr (is_a<T, std::optional>) {
-    bool present = false;
-    read(present);
-    if (!present) return value.reset();
-    read(value.emplace());
-  } else if constexpr (is_a<T, std::variant>) {
-    std::uint8_t index = 0;
-    read(index);
-    if (index >= std::variant_size_v<T>) throw DecodeError("unknown kind " + std::to_string(index));
-    boost::mp11::mp_with_index<std::variant_size_v<T>>(
-        index, [&](auto held) { read(value.template emplace<held>()); });
-  } else {
-    boost::pfr::for_each_field(value, [&](auto& field, auto place) {
-      if (place < fields) read(field);
-    });
-  }
-}
-
 }  // namespace detail
 
 template <class T>
@@ -192,11 +121,23 @@ void encode(Bytes& out, const T& value) {
   if constexpr (detail::layout<T>.fixed) {
     std::uint8_t* room = grow(out, detail::layout<T>.size);
     detail::put(room, value);
-  } else if constexpr (detail::FlatSequence<T>) {
-    encode(out, static_cast<std::uint32_t>(value.size()));
-    append(out, {reinterpret_cast<const std::uint8_t*>(value.data()), value.size() * sizeof value[0]});
+  } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
+    using Item = typename T::value_type;
+    if constexpr (detail::Sequence<T>) encode(out, static_cast<std::uint32_t>(value.size()));
+    if constexpr (detail::layout<Item>.flat) {
+      append(out, {reinterpret_cast<const std::uint8_t*>(value.data()), value.size() * sizeof(Item)});
+    } else {
+      for (const Item& item : value) encode(out, item);
+    }
+  } else if constexpr (detail::is_a<T, std::optional>) {
+    encode(out, value.has_value());
+    if (value) encode(out, *value);
+  } else if constexpr (detail::is_a<T, std::variant>) {
+    encode(out, static_cast<std::uint8_t>(value.index()));
+    std::visit([&](const auto& held) { encode(out, held); }, value);
   } else {
-    detail::write_parts(value, [&](const auto& part) { encode(out, part); });
+    static_assert(std::is_aggregate_v<T>, "Tagwarden encodes plain aggregates: no constructors or pointers");
+    boost::pfr::for_each_field(value, [&](const auto& field) { encode(out, field); });
   }
 }
 
@@ -205,18 +146,42 @@ template <class T>
 void decode(ByteView& in, T& value) {
   if constexpr (std::is_same_v<T, bool>) {
     const std::uint8_t byte = take(in, 1)[0];
-    if (byte > 1) detail::refuse_bytes("a boolean is neither 0 nor 1");
+    if (byte > 1) throw DecodeError("a boolean is neither 0 nor 1");
     value = byte == 1;
   } else if constexpr (detail::layout<T>.flat || detail::Number<T>) {
     std::memcpy(static_cast<void*>(&value), take(in, sizeof value).data(), sizeof value);
-  } else if constexpr (detail::FlatSequence<T>) {
-    std::uint32_t count = 0;
-    decode(in, count);
-    const ByteView items = take(in, count * sizeof value[0]);
-    value.resize(count);
-    if (count > 0) std::memcpy(static_cast<void*>(value.data()), items.data(), items.size());
+  } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
+    using Item = typename T::value_type;
+    auto count = static_cast<std::uint32_t>(value.size());
+    if constexpr (detail::Sequence<T>) decode(in, count);
+    if constexpr (detail::layout<Item>.flat) {
+      const ByteView items = take(in, count * sizeof(Item));
+      if constexpr (detail::Sequence<T>) value.resize(count);
+      if (count > 0) std::memcpy(static_cast<void*>(value.data()), items.data(), items.size());
+    } else if constexpr (detail::Sequence<T>) {
+      // Growing item by item keeps a false count from claiming memory.
+      if (count > in.size()) throw DecodeError("a list is longer than its bytes");
+      value.clear();
+      for (std::uint32_t i = 0; i < count; ++i) {
+        Item item{};
+        decode(in, item);
+        value.push_back(std::move(item));
+      }
+    } else {
+      for (Item& item : value) decode(in, item);
+    }
+  } else if constexpr (detail::is_a<T, std::optional>) {
+    bool present = false;
+    decode(in, present);
+    value.reset();
+    if (present) decode(in, value.emplace());
+  } else if constexpr (detail::is_a<T, std::variant>) {
+    const std::size_t index = take(in, 1)[0];
+    if (index >= std::variant_size_v<T>) throw DecodeError("unknown kind " + std::to_string(index));
+    boost::mp11::mp_with_index<std::variant_size_v<T>>(
+        index, [&](auto held) { decode(in, value.template emplace<held>()); });
   } else {
-    detail::read_parts(in, value, [&](auto& part) { decode(in, part); });
+    boost::pfr::for_each_field(value, [&](auto& field) { decode(in, field); });
   }
 }
 

@@ -13,7 +13,6 @@ from types import ModuleType, TracebackType
 from typing import Any
 
 from ._core import Cause, Declaration, Role
-from ._pinned import pin
 from ._shapes import codec_of, hints_of
 from ._versions import KeptVersion, companions_of
 from .errors import DeclarationError
@@ -39,11 +38,9 @@ def describe(error: BaseException, trace: TracebackType | None) -> str:
 
 
 def companions(file: bytes) -> list[bytes]:
-    """Of a file that has been loaded, relative to its folder. From now on they import as they are now."""
+    """Of a file that has been loaded, relative to its folder."""
     path = Path(os.fsdecode(file))
-    files = companions_of(path)
-    pin(files, path.parent)
-    return [os.fsencode(each.relative_to(path.parent)) for each in files]
+    return [os.fsencode(each.relative_to(path.parent)) for each in companions_of(path)]
 
 
 def load(file: bytes, home: bytes, catalog: object) -> str | None:

@@ -2,8 +2,6 @@
 
 #include <malloc.h>
 
-#include <fmt/format.h>
-
 #include "cases/simulation.hpp"
 #include "link/messages.hpp"
 
@@ -145,33 +143,6 @@ TEST_P(Backlog, AFullDiskIsReportedAndLosesNothing) {
   disk.set_capacity(storage::SimDisk::unlimited);
   finish(40s);
   EXPECT_EQ(lines(seen()), counting(4001, 10ms));
-}
-
-TEST_P(Cost, ManyLoopsShareTheirBatches) {
-  constexpr int players = 2000;
-  std::vector<std::string> phases;
-  phases.reserve(players);
-  for (int player = 0; player < players; ++player) phases.push_back(fmt::format("'{}us'", 10 * player));
-  create(fmt::format(R"(
-    federate.wall = {{ type = "Worker", count = {0}, pin = 1, params.add = 1 }}
-    connect = [{{ from = "player.out", to = "wall" }}, {{ from = "wall", to = "player", microstep = true }}]
-    budget.rally = {{ federates = "player", within = "40ms" }}
-    [federate.player]
-    type = "Player"
-    count = {0}
-    pin = 0
-    timers.tick = {{ period = "20ms", offset = {{ cycle = [{1}] }} }}
-  )",
-                     players, fmt::join(phases, ",")));
-  for (NodeId node = 0; node < 3; ++node) {
-    cluster_->host(node).fastest_sync = cluster_->host(node).slowest_sync = 20us;
-    cluster_->host(node).log_options = {};
-  }
-  cluster_->start_all();
-  finish(200ms);
-  const ShardSpec& walls = cluster_->plan().shards[cluster_->find("wall[0]").shard];
-  EXPECT_EQ(walls.spare, 0ms) << "each round would spend it again";
-  EXPECT_LT(cluster_->history(walls.id).size(), 300ms / shard::flush_time(walls));
 }
 
 }  // namespace

@@ -119,9 +119,7 @@ TEST_P(FieldFault, AKilledSourceIsNotTakenForAnEndOfStream) {
 
 // lingua-franca 1191
 TEST_P(FieldFault, ADeadSensorHoldsBillingButNotTheFederateWithABound) {
-  constexpr Duration sync = 400us;
-  constexpr Duration crossing = 125us;
-  sim::Cluster& cluster = create(R"(
+  sim::Cluster& cluster = launch(R"(
     federate.sensor = { type = "Source", pin = 1 }
     federate.guard = { type = "Monitor", pin = 0, maxwait = "20ms" }
     federate.billing = { type = "Monitor", pin = 0, complete = true }
@@ -130,10 +128,6 @@ TEST_P(FieldFault, ADeadSensorHoldsBillingButNotTheFederateWithABound) {
     connect = [{ from = "sensor", to = "guard" }, { from = "sensor", to = "billing" },
                { from = "guard", to = "probe" }, { from = "billing", to = "bills" }]
   )");
-  cluster.fabric.weather = {.delay = crossing, .jitter = {}};
-  for (NodeId node = 0; node < 3; ++node)
-    cluster.host(node).fastest_sync = cluster.host(node).slowest_sync = sync;
-  cluster.start_all();
   cluster.run_until(950ms);
   cluster.kill(1);
   cluster.run_until(5950ms);
@@ -144,10 +138,7 @@ TEST_P(FieldFault, ADeadSensorHoldsBillingButNotTheFederateWithABound) {
   EXPECT_EQ(lines(seen("bills")), counting(71, 100ms));
   expect_lags(between(seen("bills"), 6100ms, 7s), 0ms, 2 * hop);
   EXPECT_EQ(seen().size(), 71U);
-  // The timeout's commit and then the probe's, and a few turns of the thread.
-  const Duration commit = GetParam() == 1 ? sync : sync + 2 * crossing;
-  expect_lags(seen(), 0ms, 20ms + 2 * commit + 50us);
-  expect_lags(between(seen(), 1s, 5900ms), 20ms + 2 * commit, 20ms + 2 * commit + 50us);
+  expect_lags(seen(), 0ms, 20ms + hop);
   EXPECT_THAT(texts(between(seen(), 1s, 5900ms)), Each("?"));
   EXPECT_EQ(tardy_at("guard").size(), 50U);
 }

@@ -33,11 +33,6 @@ class Incidents : public Lateness {
       for (std::size_t end = 0; (end = connections.find("\" }", end)) != std::string::npos; end += 20)
         connections.insert(end + 1, ", apart = true");
     }
-    // With the longer maxwait an heir takes over in time, so that there is no incident to name.
-    if (floating && outrun_heirs && GetParam() == 3) {
-      for (std::size_t wait = 0; (wait = text.find("15ms")) != std::string::npos;)
-        text.replace(wait, 4, "5ms");
-    }
     create(text + "connect = [" + connections + "]\n", 5).start_all();
     cluster_->run_until(1s);
     return *cluster_;
@@ -57,7 +52,6 @@ class Incidents : public Lateness {
   }
 
   bool floating = false;
-  bool outrun_heirs = false;
 };
 INSTANTIATE_TEST_SUITE_P(Simulated, Incidents, testing::Values(1U, 3U), name_by_copies);
 
@@ -67,7 +61,6 @@ TEST_P(Incidents, ThereIsNoneInCalm) {
 }
 
 TEST_P(Incidents, APauseIsOne) {
-  outrun_heirs = true;
   for (const bool floats : {false, true}) {
     floating = floats;
     settle();
@@ -77,7 +70,6 @@ TEST_P(Incidents, APauseIsOne) {
 }
 
 TEST_P(Incidents, AKillAndTheReturnAreOne) {
-  outrun_heirs = true;
   for (const bool floats : {false, true}) {
     floating = floats;
     settle();
@@ -165,18 +157,6 @@ TEST_P(IncidentsOfCopies, AFederateThatWaitsForADeadNodeIsNotBlamedInItsPlace) {
   EXPECT_THAT(incidents_so_far(), ElementsAre("node0: unreachable"));
   cluster.start(0);
   EXPECT_THAT(outcome(), ElementsAre("node0: down"));
-}
-
-TEST_P(IncidentsOfCopies, AFailureThatHeirsHideIsNone) {
-  floating = true;
-  settle();
-  pause(2, 300ms);
-  EXPECT_THAT(outcome(), ElementsAre());
-  EXPECT_THAT(listed("timeout"), IsEmpty());
-  settle();
-  kill(2, 2s);
-  EXPECT_THAT(outcome(), ElementsAre());
-  EXPECT_THAT(listed("timeout"), IsEmpty());
 }
 
 TEST_P(IncidentsOfCopies, TwoDeadNodesAreNamedAndTheLeadersThatTheyStoppedAreNot) {

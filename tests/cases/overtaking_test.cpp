@@ -13,7 +13,7 @@ using testing::IsEmpty;
 /// The sensor sends 1, 2, 3... every 10 ms. The actuator goes on without it, and reports what came tardy.
 std::string sensor_and_actuator(std::string_view more = "", std::string_view more_connections = "") {
   return fmt::format(R"(
-    federate.sensor = {{ type = "Source", pin = 1, timers.tick = {{ period = "10ms", skip = false }} }}
+    federate.sensor = {{ type = "Source", pin = 1, timers.tick.period = "10ms" }}
     federate.actuator = {{ type = "Actuator", pin = 0, maxwait = "5ms", timers.tick.period = "10ms" }}
     federate.probe = {{ type = "Probe", pin = 0 }}
     federate.reports = {{ type = "Probe", pin = 0 }}
@@ -101,7 +101,7 @@ TEST_P(Overtaking, FreshMessagesComeFirstAndEachOldOneIsTardyOnce) {
 
 TEST_P(Overtaking, ASenderThatCatchesUpLeavesItsStaleTicksForLater) {
   launch(sensor_and_actuator(R"(
-    federate.others = { type = "Source", count = 100, pin = 1, maxwait = "5ms", timers.tick = { period = "1ms", skip = false } })"))
+    federate.others = { type = "Source", count = 100, pin = 1, maxwait = "5ms", timers.tick.period = "1ms" })"))
       .run_until(505ms);
   cluster_->host(1).pause();
   cluster_->run_for(3s);
@@ -114,7 +114,7 @@ TEST_P(Overtaking, ASenderThatCatchesUpLeavesItsStaleTicksForLater) {
 // A batch can be overtaken only if all of it is stale, so no source may run ahead of the others.
 TEST_P(Overtaking, ANewLeaderRunsTheTicksOfAnOutageInOrder) {
   launch(sensor_and_actuator(R"(
-    federate.slow = { type = "Source", pin = 1, maxwait = "5ms", timers.tick = { period = "40ms", skip = false } })"))
+    federate.slow = { type = "Source", pin = 1, maxwait = "5ms", timers.tick.period = "40ms" })"))
       .run_until(505ms);
   cluster_->host(1).kill();
   cluster_->run_for(2s);

@@ -55,7 +55,7 @@ TEST_F(ProcessPattern, EachLateMessageIsReportedWhenTheDelayIsTooShort) {
 }
 
 TEST_F(ProcessPattern, AMessageASecondLateIsNotTardyAtAReceiverWithNoEvents) {
-  prepare(one_link("params.last = 5, timers.tick.skip = false", R"(type = "Collector", maxwait = "0ms")"), 2);
+  prepare(one_link("params.last = 5", R"(type = "Collector", maxwait = "0ms")"), 2);
   run_node(0);
   nodes_[0]->await_text("leads shard");
   std::this_thread::sleep_for(1s);

@@ -91,11 +91,36 @@ class Carried : public testing::Test {
     return sums;
   }
 
+  /// Sends one coin at each of those tags, then promises silence up to `progress`. Returns what the session
+  /// had before.
   protocol::SessionOpened pay(const std::string& port, const std::vector<Time>& tags, Time progress) {
-    return publish(*cluster_, "purse", port, 1, tags, progress, 50ms);
+    const Placement place = cluster_->find(port);
+    std::optional<protocol::SessionOpened> opened;
+    const auto client =
+        cluster_->connect(place.shard, cluster_->leader_of(place.shard).value(), [&](const auto& reply) {
+          if (const auto* news = reply ? std::get_if<protocol::SessionOpened>(&*reply) : nullptr)
+            opened = *news;
+          if (const auto* refused = reply ? std::get_if<protocol::Refused>(&*reply) : nullptr)
+            ADD_FAILURE() << refused->reason;
+        });
+    cluster_->request(client, protocol::OpenSession{"purse"});
+    cluster_->run_for(50ms);
+    std::vector<protocol::PublishItem> items;
+    items.reserve(tags.size() + 1);
+    for (const Time tag : tags) items.push_back({place.federate, to_bytes(std::uint64_t{1}), Tag{tag}});
+    items.push_back({.federate = place.federate, .progress = Tag{progress}});
+    cluster_->request(client, protocol::publish_of(opened.value().saved + 1, items));
+    cluster_->run_for(50ms);
+    cluster_->disconnect(client);
+    cluster_->run_for(10ms);
+    return opened.value();
   }
 
-  Till::State till(const std::string& name) { return saved_state<Till>(*cluster_, code_, name); }
+  Till::State till(const std::string& name) {
+    const change::Atlas atlas{cluster_->plan()};
+    return from_bytes<Till::State>(
+        change::settle(atlas, read_copies(*cluster_, code_)).snapshot(atlas, atlas.find(name)).state);
+  }
 
   abi::Catalog code_ = catalog_of<recovery::Counter, recovery::Adder, recovery::Recorder, Till>();
   std::unique_ptr<sim::Cluster> cluster_;
@@ -191,8 +216,6 @@ TEST_F(Carried, WhatLeftUnderALeaseAndWasLostIsNotSentTwice) {
   Plan planned = plan(file, 3);
   planned.shards[planned.placements.back().shard].lease = {};
   start(planned);
-  cluster_->run_until(549ms);
-  for (NodeId node = 0; node < 3; ++node) cluster_->host(node).stall_log(cluster_->find("adder").shard);
   cluster_->run_until(552ms);
   for (NodeId node = 0; node < 3; ++node) cluster_->lose_power(node);
   expect_sums(56);

@@ -1,9 +1,10 @@
 // A fleet's table is edited between runs, and each member keeps what is its own.
 
-#include "change/mismatches.hpp"
+#include "change/misfits.hpp"
 #include "change/simulated.hpp"
 #include "change/successor.hpp"
 #include "folder/pack.hpp"
+#include "protocol/client_frames.hpp"
 #include "tagwarden/module.hpp"
 
 namespace tw::changes {
@@ -88,7 +89,7 @@ class Fleet : public testing::Test {
     const Plan& before = cluster_->plan();
     config::LoadedFederation loaded =
         config::parse_federation(file, code_, before.cluster, "federation.toml", &before);
-    if (loaded.federation) change::keep_slots(change::PlanLookup{before}, *loaded.federation);
+    if (loaded.federation) change::keep_slots(change::Atlas{before}, *loaded.federation);
     return config::prepare(std::move(loaded), before.cluster).plan;
   }
 
@@ -103,26 +104,45 @@ class Fleet : public testing::Test {
     cluster_ = start_after_change(next, code_, carried, resume - 500ms, resume);
     cluster_->run_until(resume);
     EXPECT_THAT(
-        change::mismatches(
+        change::misfits(
             next,
             config::parse_federation(file, code_, next.cluster, "federation.toml", &next).federation.value()),
         testing::IsEmpty());
     EXPECT_EQ(folder::fingerprint(next_plan(file)), folder::fingerprint(next));
   }
 
-  /// Returns how many messages the port had from its session before.
+  /// Loads that much at each tag, and promises silence up to `progress`. Returns how many messages the port
+  /// had from its session.
   std::uint64_t load(const std::string& key, std::uint64_t amount, const std::vector<Time>& tags,
                      Time progress) {
-    const std::string gate = "gate[" + key + "]";
-    const protocol::SessionOpened opened = publish(*cluster_, "dock", gate, amount, tags, progress, 30ms);
-    const auto port =
-        std::ranges::find(opened.ports, cluster_->find(gate).federate, &history::PortCount::federate);
-    return port == opened.ports.end() ? 0 : port->items;
+    const Placement place = cluster_->find("gate[" + key + "]");
+    std::optional<protocol::SessionOpened> opened;
+    const auto client =
+        cluster_->connect(place.shard, cluster_->leader_of(place.shard).value(), [&](const auto& reply) {
+          if (const auto* news = reply ? std::get_if<protocol::SessionOpened>(&*reply) : nullptr)
+            opened = *news;
+          if (const auto* refused = reply ? std::get_if<protocol::Refused>(&*reply) : nullptr)
+            ADD_FAILURE() << refused->reason;
+        });
+    cluster_->request(client, protocol::OpenSession{"dock"});
+    cluster_->run_for(30ms);
+    std::vector<protocol::PublishItem> items;
+    items.reserve(tags.size() + 1);
+    for (const Time tag : tags) items.push_back({place.federate, to_bytes(amount), Tag{tag}});
+    items.push_back({.federate = place.federate, .progress = Tag{progress}});
+    cluster_->request(client, protocol::publish_of(opened.value().saved + 1, items));
+    cluster_->run_for(30ms);
+    cluster_->disconnect(client);
+    cluster_->run_for(10ms);
+    const auto port = std::ranges::find(opened.value().ports, place.federate, &history::PortCount::federate);
+    return port == opened.value().ports.end() ? 0 : port->items;
   }
 
   template <class T>
   typename T::State state(const std::string& name) {
-    return saved_state<T>(*cluster_, code_, name);
+    const change::Atlas atlas{cluster_->plan()};
+    return from_bytes<typename T::State>(
+        change::settle(atlas, read_copies(*cluster_, code_)).snapshot(atlas, atlas.find(name)).state);
   }
 
   /// Its index at birth and now, its load, and what the office last told it.

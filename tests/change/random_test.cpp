@@ -42,12 +42,12 @@ std::optional<Plan> place(Federation federation, Dice& dice) {
 
 /// Each federate's state is a hash of all that it has ever been given.
 std::map<std::string, Bytes> final_states(sim::Cluster& cluster, const abi::Catalog& code) {
-  const change::PlanLookup lookup{cluster.plan()};
-  change::Settled settled = change::settle(lookup, read_copies(cluster, code));
-  EXPECT_THAT(settled.obstacles, testing::IsEmpty());
+  const change::Atlas atlas{cluster.plan()};
+  change::Standstill still = change::settle(atlas, read_copies(cluster, code));
+  EXPECT_THAT(still.obstacles, testing::IsEmpty());
   std::map<std::string, Bytes> states;
-  for (FederateId id = 0; id < lookup.size() && settled.obstacles.empty(); ++id)
-    states[lookup.federate(id).name] = settled.snapshot(lookup, id).state;
+  for (FederateId id = 0; id < atlas.size() && still.obstacles.empty(); ++id)
+    states[atlas.federate(id).name] = still.snapshot(atlas, id).state;
   return states;
 }
 
@@ -102,7 +102,7 @@ void edit(Federation& federation, Dice& dice) {
 std::uint64_t messages_held(sim::Cluster& cluster, const abi::Catalog& code) {
   std::uint64_t held = 0;
   for (const change::SavedShard& shard :
-       change::settle(change::PlanLookup{cluster.plan()}, read_copies(cluster, code)).shards) {
+       change::settle(change::Atlas{cluster.plan()}, read_copies(cluster, code)).shards) {
     held += shard.owed.size();
     for (const history::Snapshot& snapshot : shard.federates) {
       for (const history::InputSnapshot& input : snapshot.inputs) held += input.queue.size();

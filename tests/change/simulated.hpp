@@ -6,7 +6,6 @@
 
 #include "base/text.hpp"
 #include "change/carry.hpp"
-#include "protocol/client_frames.hpp"
 #include "sim/cluster.hpp"
 
 namespace tw::changes {
@@ -43,7 +42,7 @@ inline std::unique_ptr<sim::Cluster> start_after_change(const Plan& plan, const 
     for (auto& [shard, volume] : cluster->host(node).volumes()) {
       storage::SimRunner runner;
       const auto log = storage::open_log(volume.disk, runner, storage::small_log_options());
-      change::write_seed(*log, carried.seeds.at(shard));
+      change::plant(*log, carried.seeds.at(shard));
       for (; !log->settled() || log->synced() < log->last(); log->poll()) runner.run_all();
     }
   }
@@ -52,41 +51,6 @@ inline std::unique_ptr<sim::Cluster> start_after_change(const Plan& plan, const 
   cluster->options.snapshot_interval = 100ms;
   cluster->start_all();
   return cluster;
-}
-
-/// Sends `value` at each of those tags, then promises silence up to `progress`. It gives each answer `wait`
-/// to come. Returns what the session had before.
-inline protocol::SessionOpened publish(sim::Cluster& cluster, const std::string& session,
-                                       const std::string& port, std::uint64_t value,
-                                       const std::vector<Time>& tags, Time progress, Duration wait) {
-  const Placement place = cluster.find(port);
-  std::optional<protocol::SessionOpened> opened;
-  const auto client =
-      cluster.connect(place.shard, cluster.leader_of(place.shard).value(), [&](const auto& reply) {
-        if (const auto* news = reply ? std::get_if<protocol::SessionOpened>(&*reply) : nullptr)
-          opened = *news;
-        if (const auto* refused = reply ? std::get_if<protocol::Refused>(&*reply) : nullptr)
-          ADD_FAILURE() << refused->reason;
-      });
-  cluster.request(client, protocol::OpenSession{session});
-  cluster.run_for(wait);
-  std::vector<protocol::PublishItem> items;
-  items.reserve(tags.size() + 1);
-  for (const Time tag : tags) items.push_back({place.federate, to_bytes(value), Tag{tag}});
-  items.push_back({.federate = place.federate, .progress = Tag{progress}});
-  cluster.request(client, protocol::publish_of(opened.value().saved + 1, items));
-  cluster.run_for(wait);
-  cluster.disconnect(client);
-  cluster.run_for(10ms);
-  return opened.value();
-}
-
-/// Kills the nodes, and reads the state that a federate has left on their disks.
-template <class T>
-typename T::State saved_state(sim::Cluster& cluster, const abi::Catalog& code, const std::string& name) {
-  const change::PlanLookup lookup{cluster.plan()};
-  return from_bytes<typename T::State>(
-      change::settle(lookup, read_copies(cluster, code)).snapshot(lookup, lookup.find(name)).state);
 }
 
 inline std::string waits(sim::Cluster& cluster) {

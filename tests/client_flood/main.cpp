@@ -6,7 +6,7 @@
 #include <numeric>
 #include <thread>
 
-#include "net/stream/connection.hpp"
+#include "net/connection.hpp"
 #include "protocol/client_messages.hpp"
 #include "protocol/handshake.hpp"
 

@@ -9,8 +9,8 @@ namespace {
 /// Charges flow in and balances out, through whatever a test does to the nodes.
 class UnderLoad : public BooksTest {
  protected:
-  void begin(std::uint32_t nodes, std::string_view federation = two_ledgers) {
-    launch(nodes, federation);
+  void begin(std::uint32_t nodes) {
+    launch(nodes);
     Client client = connect();
     subscription_ = client.subscribe<Balance>({.ports = {"ledger.balance"}});
     publisher_ = client.publisher({.session = "load", .window_bytes = 100'000});
@@ -81,60 +81,6 @@ TEST_F(UnderLoad, EachOfThreeNodesIsPausedInTurn) {
     await_health();
   }
   finish();
-}
-
-constexpr std::string_view ledger_with_a_budget = R"(
-[ingress.gate]
-[federate.ledger]
-type = "Ledger"
-pin = 0
-[[connect]]
-from = "gate"
-to = "ledger"
-[budget.answer]
-federates = "ledger"
-within = "1s"
-)";
-
-TEST_F(UnderLoad, AClientThatNeverReachesTheLeaderGoesThroughAnotherCopy) {
-  faults_ = {"at=0s,node=0,cut=1h,only=clients"};
-  begin(3, ledger_with_a_budget);
-  for (const NodeId node : {1, 2}) {
-    kill_node(node);
-    expect_flow();
-    run_node(node);
-    await_health();
-  }
-  finish();
-}
-
-TEST_F(UnderLoad, EachNodeInTurnIsCutOffFromItsClients) {
-  for (int turn = 0; turn < 300; ++turn)
-    faults_.push_back(fmt::format("at={}ms,node={},cut=150ms,only=clients", 200 * turn, turn % 3));
-  begin(3, ledger_with_a_budget);
-  for (const auto until = std::chrono::steady_clock::now() + 3s; std::chrono::steady_clock::now() < until;)
-    expect_flow();
-  finish();
-}
-
-TEST_F(UnderLoad, StatusAndIncidentsSayWhyTheLeadMoved) {
-  begin(3);
-  const auto says_why = [](const json& listing) {
-    return std::ranges::any_of(listing.at("takeovers"), [](const json& takeover) {
-      return takeover.at("from") == "node0" && takeover.at("cause") == "handed over";
-    });
-  };
-  const auto printed_by = [](Program& program) {
-    program.exit_code();
-    return program.out();
-  };
-  ASSERT_EQ(command({"drain", "node0"}).exit_code(), 0);
-  finish();
-  EXPECT_TRUE(says_why(json::parse(printed_by(command({"status", "--json"})))));
-  EXPECT_THAT(printed_by(command({"status"})), HasSubstr("handed over"));
-  ASSERT_EQ(command({"stop", "--timeout=90s"}).exit_code(), 0);
-  for (Program* node : nodes_) node->exit_code();
-  EXPECT_TRUE(says_why(json::parse(printed_by(start({"incidents", "tagwarden-data", "--json"})))));
 }
 
 TEST_F(UnderLoad, AllThreeNodesAreKilledAtOnce) {

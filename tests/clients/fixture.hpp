@@ -90,10 +90,8 @@ class BooksTest : public ProcessTest {
   }
 
   void run_node(NodeId node) {
-    Arguments arguments{"node", "books.toml", "--cluster=cluster.toml", fmt::format("--name=node{}", node),
-                        "--no-realtime"};
-    for (const std::string& fault : faults_) arguments.push_back("--fault=" + fault);
-    nodes_[node] = &start(arguments);
+    nodes_[node] = &start({"node", "books.toml", "--cluster=cluster.toml", fmt::format("--name=node{}", node),
+                           "--no-realtime"});
   }
 
   void run_all() {
@@ -148,7 +146,6 @@ class BooksTest : public ProcessTest {
 
   std::string module_ = BOOKS_MODULE;
   std::uint32_t copies_ = 3;
-  std::vector<std::string> faults_;
   boost::asio::io_context io_;
   std::vector<launch::ReservedPort> ports_;
   std::vector<std::string> addresses_;

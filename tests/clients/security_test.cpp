@@ -2,9 +2,9 @@
 
 #include <boost/asio/write.hpp>
 
-#include "client/queries.hpp"
+#include "client/canvass.hpp"
 #include "clients/fixture.hpp"
-#include "framing/read_buffer.hpp"
+#include "framing/inlet.hpp"
 #include "protocol/client_frames.hpp"
 #include "protocol/directory.hpp"
 #include "protocol/handshake.hpp"
@@ -22,7 +22,7 @@ class Caller {
   Caller(tcp::socket socket, const fs::path& identity, const protocol::Hello& hello)
       : socket_(std::move(socket)),
         session_(std::make_shared<trust::Credentials>(identity), trust::Session::Side::caller) {
-    incoming_.filled(0, &session_, reader_);
+    inlet_.pour(0, session_, reader_);
     while (!session_.peer()) exchange();
     greeting = ask<protocol::HelloReply>(hello);
   }
@@ -67,12 +67,13 @@ class Caller {
 
   void exchange() {
     write();
-    incoming_.filled(socket_.read_some(incoming_.space(&session_, reader_, 1 << 16)), &session_, reader_);
+    const auto space = inlet_.space(1 << 16);
+    inlet_.pour(socket_.read_some(boost::asio::buffer(space.data(), space.size())), session_, reader_);
   }
 
   tcp::socket socket_;
   trust::Session session_;
-  framing::ReadBuffer incoming_;
+  framing::Inlet inlet_;
   framing::FrameReader reader_{1 << 20};
 };
 

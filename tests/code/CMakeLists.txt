@@ -1,7 +1,6 @@
 foreach(version 1 2 3 4)
   tagwarden_module(versions_${version} module/versions.cpp)
   target_compile_definitions(versions_${version} PRIVATE VERSION=${version})
-  target_include_directories(versions_${version} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 endforeach()
 add_library(slow_syncs MODULE module/slow_syncs.cpp)
 set_target_properties(slow_syncs PROPERTIES CXX_VISIBILITY_PRESET default)

@@ -3,7 +3,6 @@
 #include <regex>
 
 #include "clients/fixture.hpp"
-#include "process/python_counter.hpp"
 
 namespace tw::test {
 namespace {
@@ -20,6 +19,24 @@ connect = [{ from = "counter", to = "adder", apart = true }, { from = "adder", t
 
 // The weight comes from a package beside it, which is not imported before the first step.
 constexpr std::string_view python_chain = R"(
+from dataclasses import dataclass
+from pathlib import Path
+import tagwarden as tw
+
+UNIT = int((Path(__file__).parent / "unit.txt").read_text())
+
+class Counter(tw.Federate):
+    @dataclass
+    class State:
+        ticks: int = 0
+    tick = tw.Timer(period=10_000_000)
+    count = tw.Output(int)
+
+    @tw.on(tick, writes=[count])
+    def step(self):
+        self.state.ticks += 1
+        self.count.set(self.state.ticks)
+
 class Adder(tw.Federate):
     @dataclass
     class State:
@@ -163,7 +180,7 @@ TEST_F(NewCode, APythonFederateReplaysWithThePackagesThatItImportedThen) {
   GTEST_SKIP() << "Python is not built with sanitizers";
 #endif
   module_ = "chain.py";
-  write(module_, python_counter_with(python_chain));
+  write(module_, python_chain);
   write("unit.txt", "1");
   fs::create_directory(folder_ / "tariff");
   write("tariff/rates.py", "WEIGHT = 1");

@@ -1,7 +1,5 @@
-foreach(name misbehaving mended)
-  tagwarden_module(${name} module/misbehaving.cpp)
-  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-endforeach()
+tagwarden_module(misbehaving module/misbehaving.cpp)
+tagwarden_module(mended module/misbehaving.cpp)
 target_compile_definitions(mended PRIVATE MENDED)
 tagwarden_tests(containment tw_launch)
 target_compile_definitions(containment_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"

@@ -2,7 +2,7 @@
 
 #include "base/error.hpp"
 #include "fuzz/targets.hpp"
-#include "net/datagram/courier.hpp"
+#include "net/courier.hpp"
 
 namespace tw::fuzz {
 namespace {

@@ -87,9 +87,7 @@ std::vector<Bytes> sample_messages() {
   std::map<std::size_t, Bytes> by_size;
   for (const Bytes& frame : sample_peer_frames()) {
     ByteView message = frame;
-    if (shard::Envelope::unpack(message).kind != kind) continue;
-    if (kind == Kind::consensus) take(message, 1);  // The stamp of the planned roster.
-    by_size[message.size()] = copy_of(message);
+    if (shard::Envelope::unpack(message).kind == kind) by_size[message.size()] = copy_of(message);
   }
   std::vector<Bytes> messages;
   messages.reserve(by_size.size());

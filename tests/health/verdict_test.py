@@ -177,22 +177,6 @@ class VerdictTest(Rig):
         self.assertEqual(self.command("status", "--copies").returncode, 0)
         self.assertTrue(self.status()["copies_current"])
 
-    def test_a_hop_takes_longer_than_planned(self):
-        self.launch(BRAKES.replace("copies = 1", "copies = 3"), "--nodes=3",
-                    "--fault=at=0s,node=all,delay=10ms")
-
-        def slow_hop():
-            hops = [shard.get("hop") for shard in self.status().get("shards", [])]
-            return next((hop for hop in hops
-                         if hop and hop["crossing_ns"] > 9e6 and hop["commit_ns"] > 19e6), None)
-        hop = eventually("three delays in a hop", slow_hop)
-        self.assertEqual((hop["to"], hop["planned_ns"]), ("node1", 4_000_000))
-        eventually("the note", lambda: re.search(
-            r"a hop from node0 to node1 takes .*, but the plan's hop is 4ms\n  To do: .* set hop = ",
-            self.command("status").stdout))
-        eventually("the metric", lambda: self.total("shard_hop_seconds", self.metrics()) > 0.028)
-        self.await_health()
-
     def test_all_the_drives_stall(self):
         self.launch(BRAKES, "--nodes=2", "--fault=at=1s,federates=drive,delay=1h")
         self.await_trouble("overdue", r"drive.* \(and 3 more of drive\)")

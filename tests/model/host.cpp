@@ -113,16 +113,9 @@ void Host::note_arrival(Channel channel, Tag tag) {
 
 std::pair<std::vector<Host::Message>, order::News> Host::release() {
   order::News news = engine_->frontiers().take_news();
-  for (const Channel channel : std::exchange(to_repeat_, {}))
-    news.frontiers.emplace_back(channel, state_->channels[channel].frontier);
   for (const auto& [channel, frontier] : news.frontiers)
     announced_[channel] = std::max(announced_[channel], frontier);
   return {std::exchange(emitted_, {}), std::move(news)};
-}
-
-void Host::repeat_for(const OutboundLinkSpec& link) {
-  to_repeat_.insert(to_repeat_.end(), link.channels.begin(), link.channels.end());
-  engine_->frontiers().repeat_reports_for(link.to);
 }
 
 void Host::snapshot_a_little() {

@@ -27,8 +27,6 @@ class Host {
   void commit();
   /// What has been emitted since the last call, and the frontiers that follow it.
   std::pair<std::vector<Message>, order::News> release();
-  /// Makes the next news complete for a receiver that has forgotten everything.
-  void repeat_for(const OutboundLinkSpec& link);
 
   /// Logs the next piece of a round of snapshots.
   void snapshot_a_little();
@@ -60,8 +58,7 @@ class Host {
   std::optional<order::Engine> engine_;
   std::vector<Bytes> log_;
   std::vector<Message> emitted_;
-  std::vector<Tag> announced_;  // By channel.
-  std::vector<Channel> to_repeat_;
+  std::vector<Tag> announced_;      // By channel.
   std::vector<Duration> maxwaits_;  // By the log.
   Duration shift_{};                // Likewise.
   std::uint64_t records_ = 0;

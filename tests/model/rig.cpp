@@ -125,7 +125,8 @@ class Rig {
     sites_[id].has_work = true;
     for (const InboundLinkSpec& link : host.spec().inbound) {
       Host& sender = *sites_[link.from].host;
-      sender.repeat_for(*std::ranges::find(sender.spec().outbound, id, &OutboundLinkSpec::to));
+      sender.engine().frontiers().repeat_for(
+          *std::ranges::find(sender.spec().outbound, id, &OutboundLinkSpec::to));
       sites_[link.from].has_work = true;
     }
   }
@@ -202,7 +203,7 @@ class Rig {
           send(wire, due, [=](order::Engine& engine) { engine.frontiers().advance(channel, moved.second); });
       }
       for (const order::LoopReport& report : news.loop_reports)
-        send(wire, due, [=](order::Engine& engine) { engine.frontiers().hear(from, {&report, 1}); });
+        send(wire, due, [=](order::Engine& engine) { engine.frontiers().hear(from, report); });
     }
   }
 

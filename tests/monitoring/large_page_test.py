@@ -47,7 +47,6 @@ def answers():
                          "overdue": 0, "missed": False,
                          "p999_ms": 9, "rounds": [[405 + 5 * one, 4, 9, 0] for one in range(120)]}],
             "classes": [], "nodes": nodes, "incidents": incidents, "incident_count": 999, "has_older": True,
-            "takeovers": [{"at_ns": 10**9, "shard": 3, "from": MARKUP, "to": MARKUP, "cause": "leader late"}],
             "elsewhere": []},
         "incident": incidents[0] | {"edges": [], "records": [
             {"kind": "tardy", "input": MARKUP, "sender": MARKUP, "verdict": "network", "intended": tag,
@@ -79,7 +78,7 @@ class LargePageTest(BrowserRig):
     def setUp(self):
         super().setUp()
         node = http.server.ThreadingHTTPServer(
-            ("127.0.0.1", 0), functools.partial(Node, directory=ROOT / "src/observing/web/page"))
+            ("127.0.0.1", 0), functools.partial(Node, directory=ROOT / "src/web/page"))
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(self.give_site_certificate("node0"))
         node.socket = context.wrap_socket(node.socket, server_side=True, do_handshake_on_connect=False)
@@ -103,7 +102,6 @@ class LargePageTest(BrowserRig):
         self.assertEqual(len(self.texts("#graph .class")), CLASSES)
         self.assertEqual(self.texts("#troubles li p:first-child"), [MARKUP] * 6)
         self.await_text("#trouble-count", "of 500")
-        self.await_text("#takeover-list p", f"Shard 3 went from {MARKUP} to {MARKUP}: leader late")
 
         self.element("#incidents .row").click()
         self.await_text("#record dd", "1.000 s + 2 microsteps")

@@ -81,8 +81,6 @@ class TlsOutageTest(Outages, BrowserRig):
         self.await_text("#node-count", "5 up")
         self.element("#why-name").send_keys("late\n")
         self.await_text("#why h3", "late: running")
-        # On a slow host the nodes start late, and outages under half a second apart count as one.
-        time.sleep(2)
 
         for victim in victims:
             self.kill(victim)

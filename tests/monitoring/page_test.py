@@ -65,20 +65,19 @@ class PageTest(BrowserRig):
         self.element("#why-name").send_keys("merger\n")
         self.await_text("#why h3", "merger: ")
 
-        # A busy host may add incidents of its own, larger ones too, or take the blame for this one.
-        def one_as_the_command_has_it():
-            for number, incident in enumerate(self.incidents(), 1):
+        # A busy host may add incidents of its own, or take the blame for this one.
+        def largest_as_the_command_has_it():
+            for incident in self.incidents()[:1]:
                 counts = f"{incident['timeouts']} timeouts, {incident['tardy']} tardy"
                 cause = f"{incident['node_name']}: {incident['cause']}"
                 for place, row in enumerate(self.texts("#incidents .row")):
                     if incident["tardy"] >= 10 and counts in row and cause in row:
-                        return incident, number, place
-        incident, number, place = eventually("the incident", one_as_the_command_has_it)
+                        return incident, place
+        incident, place = eventually("the incident", largest_as_the_command_has_it)
         self.element(f"#incidents .row:nth-child({place + 1})").click()
         self.await_text("#records-note", f" of {incident['tardy']}.")
         self.element("#records .row:nth-child(3)").click()
-        listed = self.tagwarden("incidents", self.data, f"--list={number}", "--json")
-        records = map(json.loads, listed.splitlines())
+        records = map(json.loads, self.tagwarden("incidents", self.data, "--list=1", "--json").splitlines())
         third = [record for record in records if record["kind"] == "tardy"][2]
         intended, delivered, verdict = self.texts("#record dd")[:3]
         self.assertEqual([round(1e9 * float(text.split()[0])) for text in (intended, delivered)],
@@ -98,20 +97,12 @@ class PageTest(BrowserRig):
         file = eventually("the trace", lambda: next(
             (file for file in self.folder.glob("incident-*.json") if file.stat().st_size), None))
         self.check_trace(json.loads(file.read_text()), incident)
-        self.check_trace(json.loads(self.tagwarden("incidents", self.data, f"--trace={number}")), incident)
+        self.check_trace(json.loads(self.tagwarden("incidents", self.data, "--trace=1")), incident)
         self.assertEqual(self.browser.get_log("browser"), [])
 
         up.terminate()
         self.assertEqual(up.wait(), 0)
         self.await_text("#health", "No news")
-
-    def test_a_takeover_is_listed_with_its_cause(self):
-        self.run_nodes(3)
-        self.sign_in(1)
-        self.await_text("#node-count", "3 up")
-        subprocess.run([TAGWARDEN, "drain", "node0", "--cluster", self.cluster], check=True)
-        self.await_text("#takeovers", "from node0 to node")
-        self.await_text("#takeovers", "handed over")
 
     def test_stalled_federates_turn_the_verdict_and_leave_no_green_share(self):
         self.run_nodes(1)

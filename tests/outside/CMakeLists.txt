@@ -8,22 +8,9 @@ add_test(NAME outside.power_cuts_with_other_code_or_a_lost_sender
          COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 5 --rounds 1 --rate 50 --more-faults
                  --only kill_all_and_start_other_code --only kill_all_and_lose_a_sender
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-add_test(NAME outside.skips_after_power_cuts
-         COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50 --skipping
-                 --only kill_all_under_lease --only kill_all_and_keep_a_sender_away
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-add_test(NAME outside.takeovers_and_detours
-         COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50 --moves
-                 --only pause_leaders_briefly --only cut_clients_off
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-add_test(NAME outside.moves_and_repairs
-         COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 5 --rounds 1 --rate 50 --moves
-                 --only kill_all_in_mid_move --only lose_for_good --only pause_until_repaired
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 add_test(NAME outside.endless_microsteps COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --runaway
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set(tests outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
-          outside.skips_after_power_cuts outside.takeovers_and_detours outside.moves_and_repairs
           outside.endless_microsteps)
 # This tests the checker, which is Python.
 if(NOT TAGWARDEN_SANITIZE)

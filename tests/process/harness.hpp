@@ -140,8 +140,7 @@ within = "50ms"
     std::map<std::int64_t, std::set<std::uint64_t>> sums;
     for (const Program& program : programs_) {
       std::istringstream lines{program.out()};
-      // A last line with no end is still being written.
-      for (std::string line, word; std::getline(lines, line) && !lines.eof();) {
+      for (std::string line, word; std::getline(lines, line);) {
         std::int64_t tag = 0;
         std::uint64_t sum = 0;
         if (std::istringstream{line} >> word >> tag >> sum && word == "sum") sums[tag].insert(sum);

@@ -69,9 +69,6 @@ class Running : public ProcessTest {
 
   /// Returns its tag, once every shard has it or has passed it.
   Time begin_stop_and_die() {
-    // After a late start the last tag is far behind the clock, and the stop would be over before it is
-    // killed.
-    await("health", [&] { return start({"status", "--cluster=cluster.toml"}).exit_code() == 0; });
     const Time tag = last_tag() + 2s;
     Program& stop = start({"stop", "--cluster=cluster.toml", fmt::format("--at={}ns", tag.count())});
     await("the stop", [&] {

@@ -1,1 +1,1 @@
-tagwarden_tests(recovery tw_sim tw_client tw_health tw_replay)
+tagwarden_tests(recovery tw_sim tw_client tw_health)

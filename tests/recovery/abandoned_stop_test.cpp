@@ -84,24 +84,5 @@ TEST_P(AbandonedStop, IsNotOneWhoseCoordinatorStillWaits) {
   relay.expect_exact(500ms, 51);
 }
 
-// As after a start by a clock that was far ahead.
-TEST(Gaps, OneThatEndsBeforeAnEarlierOneIsLoggedAsItIsKept) {
-  Relay relay{3};
-  const auto restart = [&](Time resume_at) {
-    for (NodeId node = 0; node < 3; ++node) relay.kill(node);
-    relay.run_for(100ms);
-    relay.options.resume_at = resume_at;
-    relay.start_all();
-  };
-  relay.run_until(500ms);
-  for (const ShardSpec& shard : relay.plan().shards) relay.ask(shard.id, protocol::StopAt{{5s}});
-  restart(8s);
-  relay.run_until(900ms);
-  ASSERT_TRUE(relay.stop_at({1s}));
-  restart(2s);
-  relay.run_until(2500ms);
-  relay.expect_exact(3s, 301);
-}
-
 }  // namespace
 }  // namespace tw::recovery

@@ -6,7 +6,6 @@
 
 #include "audit/verifier.hpp"
 #include "recovery/relay.hpp"
-#include "recovery/timed_adder.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -14,11 +13,26 @@ namespace {
 using testing::IsEmpty;
 using testing::Not;
 
+/// Passes on at each tick the sum of what it has had in time.
+struct Fuser : Federate {
+  struct State {
+    std::uint64_t sum = 0;
+  };
+  Timer tick{this, "tick", {.period = 10ms}};
+  Input<std::uint64_t> count{this, "count"};
+  Output<std::uint64_t> sum{this, "sum"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).run([](State& state, Event<std::uint64_t> value) { state.sum += *value; });
+    react.on(tick).writes(sum).run([](State& state, Writer<std::uint64_t> out) { out.set(state.sum); });
+  }
+};
+
 /// lidar -> relay -> guard -> brake -> recorder, each on a node of its own. The relay waits without limit.
 class Chain : public sim::Cluster {
  public:
   explicit Chain(const std::string& lidar_settings)
-      : sim::Cluster(file(lidar_settings), catalog_of<Counter, Adder, TimedAdder, Recorder>(), 7, 3) {
+      : sim::Cluster(file(lidar_settings), catalog_of<Counter, Adder, Fuser, Recorder>(), 7, 3) {
     outside = {};
     start_all();
     run_until(505ms);
@@ -60,8 +74,8 @@ class Chain : public sim::Cluster {
     return fmt::format(R"(
       federate.lidar = {{ type = "Counter"{} }}
       federate.relay = {{ type = "Adder" }}
-      federate.guard = {{ type = "TimedAdder", maxwait = "20ms" }}
-      federate.brake = {{ type = "TimedAdder", maxwait = "40ms" }}
+      federate.guard = {{ type = "Fuser", maxwait = "20ms" }}
+      federate.brake = {{ type = "Fuser", maxwait = "40ms" }}
       federate.recorder = {{ type = "Recorder", deadline = "1s" }}
       connect = [{{ from = "lidar.count", to = "relay.count" }}, {{ from = "relay.sum", to = "guard.count" }},
                  {{ from = "guard.sum", to = "brake.count" }}, {{ from = "brake.sum", to = "recorder.sum" }}]
@@ -158,16 +172,7 @@ TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
   EXPECT_GT(holds[0].overrun.held, 2s);
   EXPECT_EQ(holds[0].input, 0U);
   const auto status = std::get<protocol::ShardStatus>(chain.ask(shard, protocol::GetStatus{}).value());
-  // The power cut may also have taken a step, which was then made again late.
-  const std::size_t ended = chain.records<history::Overrun>(shard).size();
-  EXPECT_LE(ended, 1U);
-  // A status counts from when its leader took over.
-  std::size_t ended_under_leader = 0;
-  for (const storage::Entry& entry : chain.history(shard)) {
-    if (entry.term == status.term)
-      history::scan_batch(*entry.payload, [&](const history::Overrun&) { ++ended_under_leader; });
-  }
-  EXPECT_EQ(status.overruns, ended_under_leader + 1);
+  EXPECT_EQ(status.overruns, 1U);
   const std::size_t& counted = chain.happenings.overruns[chain.shard_of("guard").federates[guard].id];
   // Each leader counts it once.
   std::set<Term> leaders;
@@ -176,7 +181,7 @@ TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
       if (!holding.holds.empty()) leaders.insert(entry.term);
     });
   }
-  EXPECT_EQ(counted, ended + leaders.size());
+  EXPECT_EQ(counted, leaders.size());
   audit::Verifier verifier{chain.plan()};
   for (const storage::Entry& entry : chain.history(shard)) verifier.feed(shard, entry);
   const audit::Findings findings = verifier.finish_alone(shard, false);

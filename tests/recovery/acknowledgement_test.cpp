@@ -1,7 +1,7 @@
 #include "link/inbound.hpp"
 #include "link/outbound.hpp"
 #include "recovery/relay.hpp"
-#include "shard/recover/replayer.hpp"
+#include "shard/replayer.hpp"
 #include "storage/sim/log_rig.hpp"
 
 namespace tw::recovery {
@@ -30,7 +30,7 @@ TEST(Acknowledgement, ANewSenderIsNotToldHowFarTheOldOneHadGot) {
   order::Engine engine{fresh.state(), batch, {}};
   shard::Tables& tables = fresh.tables();
   FarEnd sender;
-  link::Inbound inbound{spec,   0,     1, 1, tables.inbound[0], tables.next_arrivals, tables.overtaken[0],
+  link::Inbound inbound{spec,   0,     1, tables.inbound[0], tables.next_arrivals, tables.overtaken[0],
                         engine, sender};
   const auto receive = [&](link::Parcel parcel) {
     parcel.session = sender.session;
@@ -41,7 +41,7 @@ TEST(Acknowledgement, ANewSenderIsNotToldHowFarTheOldOneHadGot) {
   inbound.poll(0, false, {});
   receive({.sender = 1, .through = 12, .uncommitted = 2, .term = 1});
   // The sender loses its entries 11 and 12, and leads again before the receiver has sealed its batch.
-  inbound.receive({}, link::Hello{11}, {});
+  inbound.receive(link::Hello{11}, {});
   inbound.sealed(1);
   inbound.poll(1, false, {});
   receive({.sender = 11, .through = 12, .term = 2, .rewound = true});
@@ -57,11 +57,11 @@ TEST(Acknowledgement, ANewSenderIsNotToldHowFarTheOldOneHadGot) {
 
 TEST(Acknowledgement, OneForAnEarlierLeaderIsIgnoredThoughItsSessionIsTheSame) {
   const OutboundLinkSpec spec{.channels = {0}};
-  const link::SenderState sender{2};
+  const link::Tenure tenure{2};
   const storage::LogRig rig;
   history::Receipt receipt;
   FarEnd receiver;
-  link::Outbound outbound{spec, 4ms, 11, sender, receipt, link::Retry{10ms}, receiver};
+  link::Outbound outbound{spec, 11, tenure, receipt, receiver};
   const link::SessionId session{1, 1};
   outbound.receive({}, link::Subscribe{.session = session}, *rig.log, {});
   outbound.note_message(12);
@@ -72,42 +72,6 @@ TEST(Acknowledgement, OneForAnEarlierLeaderIsIgnoredThoughItsSessionIsTheSame) {
   EXPECT_EQ(receipt.clear, 0U);
   outbound.receive(link::Ack{.session = session, .receipt = {12, 12}, .sender = 11}, {});
   EXPECT_EQ(receipt.clear, 12U);
-}
-
-class NextReceiver : public testing::Test {
- protected:
-  /// Returns whether the link then goes on from that subscription.
-  bool subscribes(link::SessionId session, Duration now = {}) {
-    const Index seen = ++subscriptions;
-    outbound.receive({}, link::Subscribe{.session = session, .seen = seen, .grant = {1}}, *rig.log, now);
-    return outbound.wanted(20) == seen + 1;
-  }
-
-  const OutboundLinkSpec spec{.channels = {0}};
-  const link::SenderState sender{2};
-  const storage::LogRig rig;
-  history::Receipt receipt;
-  FarEnd receiver;
-  link::Outbound outbound{spec, 4ms, 11, sender, receipt, link::Retry{10ms}, receiver};
-  Index subscriptions = 0;
-};
-
-TEST_F(NextReceiver, MayHaveALowerEpochThanOneThatNeverCommitted) {
-  EXPECT_TRUE(subscribes({.receiver = 9, .attempt = 5, .term = 2}));
-  EXPECT_TRUE(subscribes({.receiver = 8, .attempt = 1, .term = 3}));
-  EXPECT_FALSE(subscribes({.receiver = 9, .attempt = 6, .term = 2}));
-}
-
-TEST_F(NextReceiver, MayNotHaveALowerEpochThanOneThatAcknowledged) {
-  const link::SessionId session{.receiver = 9, .attempt = 1, .term = 2};
-  EXPECT_TRUE(subscribes(session));
-  outbound.receive(link::Ack{.session = session, .sender = 11, .grant = {1}}, {});
-  EXPECT_FALSE(subscribes({.receiver = 8, .attempt = 1, .term = 3}));
-}
-
-TEST_F(NextReceiver, MayHaveALowerTermOnceTheLastHasLongBeenSilent) {
-  EXPECT_TRUE(subscribes({.receiver = 9, .attempt = 1, .term = 5}));
-  EXPECT_TRUE(subscribes({.receiver = 9, .attempt = 1, .term = 3}, link::silence_limit));
 }
 
 }  // namespace

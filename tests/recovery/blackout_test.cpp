@@ -36,23 +36,20 @@ struct Lookout : Federate {
   }
 };
 
-/// A lookout on node 0 reads a camera there, and a counter elsewhere. All nodes have just been dead.
+/// A lookout on node 0 reads a camera there, and a counter elsewhere. All nodes have just been dead for 4 s.
 class Blackout : public Relay {
  public:
-  explicit Blackout(Duration outage = 4s, bool skips = false)
-      : Relay(fmt::format(R"(
+  Blackout()
+      : Relay(R"(
 [federate.camera]
 type = "Camera"
-timers.tick.skip = {0}
 pin = 0
 [federate.lookout]
 type = "Lookout"
-timers.tick.skip = {0}
 maxwait = "20ms"
 pin = 0
 [federate.counter]
 type = "Counter"
-timers.tick.skip = false
 [[apart]]
 federates = ["counter", "lookout"]
 [[connect]]
@@ -62,14 +59,13 @@ to = "lookout.frame"
 from = "counter.count"
 to = "lookout.count"
 )",
-                          skips),
               catalog_of<Camera, Lookout, Counter>(), 3) {
     run_until(blackout_began);
     for (NodeId node = 0; node < 3; ++node) {
       kill(node);
       host(node).log_options = {};
     }
-    run_for(outage);
+    run_for(4s);
   }
 
   void set_syncs(Duration length) {
@@ -96,18 +92,6 @@ TEST(Blackout, ASourceDoesNotBuryAReaderThatALeaseMakesWait) {
     ADD_FAILURE() << violation.text;
 }
 
-TEST(Blackout, TicksThatWillBeSkippedDoNotRunWhileTheShardIsShortOfItsBound) {
-  Blackout site{6s, true};
-  site.start_all();
-  site.out_of_reach = site.find("lookout").shard;
-  site.run_for(1s);
-  ASSERT_GT(site.status_of("camera").bound, blackout_began);
-  EXPECT_LE(site.filmed_through(), site.status_of("camera").bound);
-  site.out_of_reach.reset();
-  site.run_for(300ms);
-  EXPECT_GE(site.filmed_through(), site.now() - 100ms);
-}
-
 TEST(Blackout, ASourceIsNotHeldForASenderThatStaysAway) {
   Blackout site;
   site.start_all();
@@ -117,7 +101,7 @@ TEST(Blackout, ASourceIsNotHeldForASenderThatStaysAway) {
 }
 
 TEST(Blackout, WhenDisksStallTicksWaitForAWhileAndThenGainOnTheClock) {
-  Blackout site{12s};
+  Blackout site;
   site.set_syncs(50ms);
   site.start_all();
   site.run_for(500ms);
@@ -131,10 +115,10 @@ TEST(Blackout, WhenDisksStallTicksWaitForAWhileAndThenGainOnTheClock) {
 }
 
 TEST(Blackout, NothingIsOvertakenOnItsWayToAShardThatIsFarBehind) {
-  Blackout site{24s};
+  Blackout site;
   site.set_syncs(80ms);
   site.start_all();
-  site.set_lag("counter", 24s);
+  site.set_lag("counter", 4s);
   site.run_for(2s);
   ASSERT_LT(site.filmed_through(), site.now() - 1s);
   const ShardId shard = site.find("lookout").shard;

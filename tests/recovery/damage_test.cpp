@@ -134,23 +134,10 @@ TEST_F(Decay, ThatCannotBeMendedHasItsCopyRefilled) {
   EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
 }
 
-TEST_F(Decay, ThatKeepsALeaderFromRefillingACopyMakesItHandOver) {
-  start(3, with_a_backlog);
-  const NodeId emptied = relay->plan().shards[shard].copies[2].node;
-  relay->kill(emptied);
-  relay->host(emptied).wipe(shard);
-  spoil(0, 20, true);
-  relay->run_for(a_few_passes);
-  relay->start(emptied);
-  relay->run_for(10s);
-  EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
-  EXPECT_EQ(read_back(2), 1U);
-}
-
 TEST_F(Decay, InTheOnlyLogThatHasAnEntryDoesNotKeepTheOthersFromRecovering) {
   start(3);
   const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
-  for (const WorkerAddress copy : copies) relay->isolate(copy.node);  // So no other copy comes to lead.
+  relay->isolate(copies[0].node);
   const Index shared = relay->host(copies[0].node).log(shard)->last();
   relay->run_for(40ms);
   for (const WorkerAddress copy : copies) relay->kill(copy.node);
@@ -169,40 +156,12 @@ TEST_F(Decay, ThatCannotBeMendedNeverEmptiesTwoCopies) {
   start(3, with_a_backlog);
   ASSERT_TRUE(relay->stop_at({2s}));
   for (const std::size_t copy : {0, 1}) spoil(copy, 20, true);
-  // So both know of it when they ask. One that finds it later is rightly refilled after the other.
-  for (const WorkerAddress copy : relay->plan().shards[shard].copies) relay->isolate(copy.node);
-  relay->run_for(a_few_passes);
-  relay->heal();
   relay->run_for(a_few_passes);
   for (const std::size_t copy : {0, 1}) {
     EXPECT_EQ(volume(copy).repairs, 0U);
     EXPECT_THAT(damage_shown(copy), HasSubstr("damaged"));
   }
   EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
-}
-
-TEST_F(Decay, ThatTwoCopiesFindInTurnEmptiesOneAtATime) {
-  int refills = 0;
-  for (const Duration between : {0s, 30s}) {
-    start(3, with_a_backlog);
-    ASSERT_TRUE(relay->stop_at({2s}));
-    const auto end_of = [&](std::size_t copy) {
-      const storage::Log* log = relay->host(relay->plan().shards[shard].copies[copy].node).log(shard);
-      return log == nullptr ? 0 : log->synced();
-    };
-    const Index end = std::min(end_of(0), end_of(1));
-    const auto watch = [&](Duration length) {
-      for (const Time until = relay->now() + length; relay->now() < until; relay->run_for(1ms))
-        ASSERT_GE(std::max(end_of(0), end_of(1)), end);
-    };
-    spoil(0, 20, true);
-    watch(between);
-    spoil(1, 20, true);
-    watch(a_few_passes);
-    refills += static_cast<int>(volume(0).repairs + volume(1).repairs);
-    EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
-  }
-  EXPECT_GT(refills, 0);
 }
 
 }  // namespace

@@ -1,8 +1,22 @@
 #include "recovery/relay.hpp"
-#include "recovery/timed_adder.hpp"
 
 namespace tw::recovery {
 namespace {
+
+/// An adder that has a tick of its own, so that it can time its input out.
+struct TimedAdder : Federate {
+  struct State {
+    std::uint64_t sum = 0;
+  };
+  Timer tick{this, "tick", {.period = 10ms}};
+  Input<std::uint64_t> count{this, "count"};
+  Output<std::uint64_t> sum{this, "sum"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).run([](State& state, Event<std::uint64_t> value) { state.sum += *value; });
+    react.on(tick).writes(sum).run([](State& state, Writer<std::uint64_t> out) { out.set(state.sum); });
+  }
+};
 
 /// An adder whose only events of its own are far apart.
 struct SeldomAdder : Federate {
@@ -189,8 +203,7 @@ TEST(Lease, ABoundEndsOnceItsTagsHaveRunAgain) {
 
 TEST(Lease, ABoundOutlastsTheQuarantineOfAFederateThatIsShortOfIt) {
   std::string file = relay_file();
-  const std::string counter = "\"Counter\"\ntimers.tick.skip = false";
-  file.replace(file.find(counter), counter.size(), "\"Winder\"");
+  file.replace(file.find("Counter"), 7, "Winder");
   Relay relay{file, catalog_of<Winder, Adder, Recorder>(), 3};
   relay.run_until(585ms);
   for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);

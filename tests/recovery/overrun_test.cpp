@@ -2,7 +2,6 @@
 
 #include "audit/listing.hpp"
 #include "order/engine.hpp"
-#include "recovery/listener.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -152,14 +151,6 @@ TEST(Overrun, EachFreezeHasItsOwnGrace) {
   EXPECT_EQ(excuses.cause_of(200ms, 6ms, 10ms), history::OverrunCause::busy);
 }
 
-TEST(Overrun, AHandoverIsBlamedForItsOwnTagsThoughALongerFreezeCameBefore) {
-  order::Excuses excuses;
-  excuses.lose(history::OverrunCause::frozen, 500ms);
-  excuses.lose(history::OverrunCause::capped, 45ms);
-  EXPECT_EQ(excuses.cause_of(0ms, 545ms, 1ms), history::OverrunCause::frozen);
-  EXPECT_EQ(excuses.cause_of(520ms, 26ms, 1ms), history::OverrunCause::capped);
-}
-
 TEST(Overrun, ABoundExcusesNothingAtTheEdge) {
   const abi::Catalog catalog = catalog_of<Counter>();
   const sim::Cluster cluster{R"(federate.counter = { type = "Counter", count = 2, maxwait = "0ms" })",
@@ -181,112 +172,21 @@ TEST(Overrun, ABoundExcusesNothingAtTheEdge) {
   EXPECT_EQ(causes, (std::vector{history::OverrunCause::recovering, history::OverrunCause::frozen}));
 }
 
-TEST(Overrun, ABoundThatHasLetGoIsNotBlamedForAFreeze) {
-  ListenerRig rig{R"(maxwait = "15ms", timers.tick.period = "10ms")", std::vector<std::uint32_t>{}};
-  order::Engine& engine = rig.engine;
-  engine.bind({.bound = 5ms, .edge_bound = Time::min()});
-  engine.promise(rig.port, Tag{5ms});
-  engine.set_time(100ms);
-  engine.excuse(history::OverrunCause::frozen, 100ms);
-  for (const Time now : {100ms, 115ms}) rig.run_at(now);
-  const auto causes = rig.causes();
-  EXPECT_EQ(causes.at(0ms), history::OverrunCause::recovering);
-  EXPECT_EQ(causes.at(10ms), history::OverrunCause::frozen);
-}
-
-TEST(Overrun, AnEarlierFreezeIsNotBlamedForWhatQueuesBehindABound) {
-  ListenerRig rig{R"(maxwait = "1ms", timers.tick.period = "10ms")", std::vector<std::uint32_t>{}};
-  order::Engine& engine = rig.engine;
-  engine.bind({.bound = 5ms, .edge_bound = Time::min()});
-  engine.set_time(200ms);
-  engine.excuse(history::OverrunCause::frozen, 200ms);
-  for (Time now = 200ms; now < 350ms; now += 500us) {
-    engine.set_time(now);
-    if (now == 300ms) engine.promise(rig.port, Tag{1s});
-    engine.run(now);
-  }
-  const auto causes = rig.causes();
-  EXPECT_EQ(causes.at(250ms), history::OverrunCause::recovering);
-}
-
-TEST(Overrun, ABoundIsNotBlamedForAMessageThatCameDuringAHandover) {
-  ListenerRig rig{R"(maxwait = "1ms")", std::vector<std::uint32_t>{}};
-  order::Engine& engine = rig.engine;
-  engine.bind({.bound = 5ms, .edge_bound = Time::min()});
-  engine.set_time(100ms);
-  engine.promise(rig.port, Tag{5ms});
-  while (engine.run(100ms)) {
-  }
-  engine.set_time(130ms);
-  engine.publish(rig.port, Tag{50ms}, to_bytes(std::uint64_t{1}));
-  engine.set_time(145ms);
-  engine.excuse(history::OverrunCause::capped, 45ms);
-  while (engine.run(145ms)) {
-  }
-  const auto causes = rig.causes();
-  EXPECT_EQ(causes.at(0ms), history::OverrunCause::recovering);
-  EXPECT_EQ(causes.at(50ms), history::OverrunCause::capped);
-}
-
-struct Repeater : Federate {
+struct Listener : Federate {
   struct State {};
-  Input<std::uint64_t> in{this, "in"};
-  Input<std::uint64_t> own{this, "own"};
-  Output<std::uint64_t> out{this, "out"};
-  Timer first{this, "first", {.period = 10s}};
-  Timer second{this, "second", {.period = 10s}};
+  Input<std::uint64_t> count{this, "count"};
+  Timer tick{this, "tick", {.period = 1s}};
 
   void declare(Reactions<State>& react) const {
-    react.on_any(first, second, in, own).writes(out).run([](State&, Writer<std::uint64_t>) {});
+    react.on_any(tick, count).run([](State& /*state*/) {});
   }
 };
 
-TEST(Overrun, ATagCloseBehindAnotherDoesNotWaitOutABacklogInItsLoop) {
-  const abi::Catalog catalog = catalog_of<Repeater>();
-  const sim::Cluster cluster{R"(
-    federate.behind = { type = "Repeater" }
-    federate.punctual = { type = "Repeater", maxwait = "4ms", timers.first.offset = "1s", timers.second.offset = "1000002us" }
-    connect = [{ from = "behind", to = "punctual.in" }, { from = "punctual", to = "behind.in", after = "5ms" },
-               { from = "punctual", to = "punctual.own", microstep = true },
-               { from = "behind", to = "behind.own", microstep = true }])",
-                             catalog, 1, 1};
-  storage::SimShelf shelf;
-  order::State state{cluster.plan().shards[0], catalog, shelf};
-  history::Writer batch;
-  order::Engine engine{state, batch, -10ms};
-  // Only live work gets a turn, so the other's first tick can run all the while, and never does.
-  for (Time now = 999ms; now < 1009ms; now += 400us) {
-    engine.set_time(now);
-    for (int visits = 0; visits < 20; ++visits) engine.run(now, order::Scope::live);
-  }
-  std::vector<Time> ran;
-  history::scan_records(batch.view(), [&](const history::Step& step) { ran.push_back(step.tag.time); });
-  EXPECT_EQ(ran, (std::vector<Time>{1s, 1s + 2us}));
-}
-
-TEST(Overrun, ALimitEndsWithTheStepThatSetsAMaxwait) {
-  const abi::Catalog catalog = catalog_of<Fidget>();
-  const sim::Cluster cluster{
-      R"(federate.fidget = { type = "Fidget", maxwait = "forever", maxwait_range = ["0ms", "forever"] })",
-      catalog, 1, 1};
-  storage::SimShelf shelf;
-  order::State state{cluster.plan().shards[0], catalog, shelf};
-  history::Writer batch;
-  order::Engine engine{state, batch, 1s};
-  engine.limit_overdue(0, 5ms);
-  while (engine.run(1s)) {
-  }
-  EXPECT_EQ(engine.furthest(), Tag{1s});
-}
-
-TEST(Overrun, TicksThatWereLeftToBeSkippedAreSkippedWhenAMessageComes) {
+TEST(Overrun, ABoundThatHasLetGoIsNotBlamedForAFreeze) {
   const abi::Catalog catalog = catalog_of<Listener>();
-  const sim::Cluster cluster{R"(
-    ingress = { port = { tags = "client" }, away = { tags = "client" } }
-    federate.listener = { type = "Listener", maxwait = "0ms", timers.tick = { period = "10ms", skip = true } }
-    federate.bound = { type = "Listener", maxwait = "1ms" }
-    connect = [{ from = "port", to = "listener" }, { from = "away", to = "bound" }]
-    together = [{ federates = ["listener", "bound", "port", "away"] }])",
+  const sim::Cluster cluster{R"(ingress.port = { tags = "client" }
+                                federate.listener = { type = "Listener", maxwait = "15ms", timers.tick.period = "10ms" }
+                                connect = [{ from = "port", to = "listener" }])",
                              catalog, 1, 1};
   ShardSpec shard = cluster.plan().shards[0];
   shard.edges = std::vector<std::uint32_t>{};
@@ -294,99 +194,20 @@ TEST(Overrun, TicksThatWereLeftToBeSkippedAreSkippedWhenAMessageComes) {
   order::State state{shard, catalog, shelf};
   history::Writer batch;
   order::Engine engine{state, batch, -10ms};
-  const std::uint32_t port = cluster.find("port").federate;
   engine.bind({.bound = 5ms, .edge_bound = Time::min()});
-  engine.promise(port, Tag{5ms});
-  engine.set_time(10s);
-  engine.excuse(history::OverrunCause::frozen, 10s);
-  for (Time now = 10s; now < 10055ms; now += 1ms) {
+  engine.promise(cluster.find("port").federate, Tag{5ms});
+  engine.set_time(100ms);
+  engine.excuse(history::OverrunCause::frozen, 100ms);
+  for (const Time now : {100ms, 115ms}) {
     engine.set_time(now);
-    if (now == 10053ms) engine.publish(port, Tag{now}, to_bytes(std::uint64_t{1}));
     while (engine.run(now)) {
     }
-  }
-  std::vector<Time> ran;
-  history::scan_records(batch.view(), [&](const history::Step& step) {
-    if (step.federate == cluster.find("listener").federate) ran.push_back(step.tag.time);
-  });
-  EXPECT_EQ(ran, (std::vector<Time>{0ms, 10053ms}));
-}
-
-TEST(Overrun, AWaitForInputsAfterARecoveryDoesNotMakeUpForIt) {
-  const abi::Catalog catalog = catalog_of<Listener>();
-  const sim::Cluster cluster{R"(ingress.port = { tags = "client" }
-                                federate.listener = { type = "Listener", maxwait = "2ms", timers.tick.period = "10ms" }
-                                connect = [{ from = "port", to = "listener" }])",
-                             catalog, 1, 1};
-  storage::SimShelf shelf;
-  order::State state{cluster.plan().shards[0], catalog, shelf};
-  history::Writer batch;
-  order::Engine engine{state, batch, 205ms};
-  ASSERT_EQ(engine.holds_over(100ms).size(), 1U);
-  while (engine.run(205ms)) {
-  }
-  // Each step takes 2 ms, so the tags from just after the takeover queue behind those of the gap.
-  for (Time now = 207ms; now < 300ms;) {
-    const std::uint64_t before = engine.activity();
-    engine.set_time(now);
-    if (!engine.run(now) || engine.activity() != before) now += 2ms;
   }
   std::map<Time, history::OverrunCause> causes;
   history::scan_records(batch.view(),
                         [&](const history::Overrun& overrun) { causes[overrun.tag.time] = overrun.cause; });
-  EXPECT_EQ(causes.at(210ms), history::OverrunCause::recovering);
-}
-
-TEST(Overrun, AnEarlierLeadersFastClockHidesNone) {
-  const abi::Catalog catalog = catalog_of<Listener>();
-  const sim::Cluster cluster{R"(ingress.port = { tags = "client" }
-                                federate.listener = { type = "Listener", maxwait = "10ms", timers.tick.offset = "1s" }
-                                connect = [{ from = "port", to = "listener" }])",
-                             catalog, 1, 1};
-  const Placement port = cluster.find("port");
-  storage::SimShelf shelf;
-  order::State state{cluster.plan().shards[port.shard], catalog, shelf};
-  history::Writer batch;
-  order::Engine{state, batch, 500ms}.publish(port.federate, {}, to_bytes(std::uint64_t{1}));
-  order::Engine engine{state, batch, 100ms};
-  engine.set_time(120ms);
-  while (engine.run(120ms)) {
-  }
-  std::vector<Duration> held;
-  history::scan_records(batch.view(), [&](const history::Overrun& overrun) { held.push_back(overrun.held); });
-  EXPECT_EQ(held, std::vector<Duration>{20ms});
-}
-
-struct Heavy : Federate {
-  struct State {};
-  Timer tick{this, "tick", {.period = 10ms}};
-  Output<std::string> load{this, "load"};
-
-  void declare(Reactions<State>& react) const {
-    react.on(tick).writes(load).run(
-        [](State&, Writer<std::string> out) { out.set(std::string(100'000, 'x')); });
-  }
-};
-
-TEST(Overrun, ACatchUpThatWaitsForItsCommitsIsCapped) {
-  sim::Cluster cluster{R"(federate.heavy = { type = "Heavy", maxwait = "1ms", timers.tick.skip = false }
-                          subscriber.books.from = "heavy.load")",
-                       catalog_of<Heavy>(), 1, 1};
-  cluster.host(0).log_options = {};
-  cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = 100ms;
-  cluster.start_all();
-  cluster.run_until(500ms);
-  cluster.host(0).pause();
-  cluster.run_until(3s);
-  cluster.host(0).resume();
-  // The freeze would account for any shorter wait.
-  cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = 1500ms;
-  cluster.run_until(6s);
-  cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = 1ms;
-  cluster.run_until(9s);
-  std::set<history::OverrunCause> causes;
-  for (const history::Overrun& overrun : cluster.records<history::Overrun>(0)) causes.insert(overrun.cause);
-  EXPECT_EQ(causes, (std::set{history::OverrunCause::frozen, history::OverrunCause::capped}));
+  EXPECT_EQ(causes.at(0ms), history::OverrunCause::recovering);
+  EXPECT_EQ(causes.at(10ms), history::OverrunCause::frozen);
 }
 
 /// A listener waits 21 ms for tag 0. At 20 ms a tick begins that keeps the shard busy for 30 ms.

@@ -75,7 +75,6 @@ inline std::string relay_file(const std::string& head = "") {
   return head + R"(
 [federate.counter]
 type = "Counter"
-timers.tick.skip = false
 [federate.adder]
 type = "Adder"
 [federate.recorder]
@@ -101,12 +100,6 @@ class Relay : public sim::Cluster {
 
   Relay(const std::string& file, const abi::Catalog& catalog, std::uint32_t copies)
       : sim::Cluster(file, catalog, 3, copies) {
-    outside = {};
-    options.snapshot_interval = 100ms;
-    start_all();
-  }
-
-  Relay(const Plan& planned, const abi::Catalog& catalog) : sim::Cluster(planned, catalog) {
     outside = {};
     options.snapshot_interval = 100ms;
     start_all();

@@ -72,14 +72,14 @@ TEST(ReplayOfSlowReactions, YieldsItsThreadWellWithinAHeartbeat) {
   sim::Cluster cluster{R"(federate.plodder = { type = "Plodder", maxwait = "10ms" })", catalog_of<Plodder>(),
                        3, 3};
   Plodder::timeline = &cluster.timeline;
-  cluster.options.snapshot_interval = 4s;  // Before the first round, the side thread would replay.
+  cluster.options.snapshot_interval = 1h;
   cluster.start_all();
-  cluster.run_until(7s);
+  cluster.run_until(3s);
   const ShardId shard = cluster.find("plodder").shard;
   const NodeId first = cluster.leader_of(shard).value();
   EXPECT_LT(Plodder::most_in_a_turn, 10);
   cluster.kill(first);
-  while (!cluster.leader_of(shard) && cluster.now() < 14s) cluster.run_for(1ms);
+  while (!cluster.leader_of(shard) && cluster.now() < 10s) cluster.run_for(1ms);
   EXPECT_NE(cluster.leader_of(shard).value(), first);
   EXPECT_LT(Plodder::most_in_a_turn, 10);
 }

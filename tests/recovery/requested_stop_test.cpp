@@ -142,24 +142,6 @@ TEST(EarlierStop, IsEndedByANewDiskWhoseFirstLeaderDiesBeforeItHasEndedIt) {
   }
 }
 
-TEST(EarlierStop, IsNotOneWhoseLeaderARestartedNodeHasFollowed) {
-  Relay relay{3};
-  ASSERT_TRUE(relay.stop_at({500ms}));
-  relay.run_for(1s);
-  const ShardId shard = relay.find("counter").shard;
-  const std::vector<WorkerAddress>& copies = relay.plan().shards[shard].copies;
-  relay.kill(copies[1].node);
-  relay.start(copies[1].node);
-  // The third copy has become the heir meanwhile, and would take over.
-  relay.host(copies[2].node).post_to_all([](shard::Worker& worker) { worker.set_drained(true); });
-  relay.run_for(200ms);
-  relay.kill(copies[0].node);
-  relay.run_for(500ms);
-  ASSERT_EQ(relay.leader_of(shard), copies[1].node);
-  EXPECT_TRUE(relay.records<history::Gap>(shard).empty());
-  EXPECT_EQ(relay.status_of("counter").stop, Tag{500ms});
-}
-
 TEST(PlannedStop, IsSeenThroughByAnotherShardsNodeIfTheFirstIsDown) {
   Relay relay{1};
   relay.options.stop_at = Tag{500ms};

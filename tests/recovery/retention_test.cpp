@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "recovery/relay.hpp"
-#include "shard/retain/trimmer.hpp"
+#include "shard/trimmer.hpp"
 #include "storage/sim/log_rig.hpp"
 
 namespace tw::recovery {
@@ -22,22 +22,6 @@ TEST(Retention, TheLogStaysFlat) {
   relay.run_until(20s);
   EXPECT_LT(stored(relay, "counter"), 2 * early);
   relay.expect_exact(21s, 2101);
-}
-
-TEST(Retention, AfterARestartTheOldWindowGoesAsTheNewOneComes) {
-  Relay relay{3, "retention.replay_window = \"10s\"\n"};
-  relay.run_until(15s);
-  const std::uint64_t calm = stored(relay, "counter");
-  for (NodeId node = 0; node < 3; ++node) relay.kill(node);
-  relay.run_for(100ms);
-  relay.start_all();
-  for (const Time time : {17s, 20s, 24s}) {
-    relay.run_until(time);
-    EXPECT_LT(stored(relay, "counter"), calm * 5 / 4);
-    const auto steps = relay.records<history::Step>(relay.find("counter").shard);
-    EXPECT_LE(steps.front().tag.time, time - 10s);
-  }
-  relay.expect_exact(25s, 2501);
 }
 
 TEST(Retention, AStalledReceiverPinsOnlyItsOwnMessages) {

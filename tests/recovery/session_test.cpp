@@ -1,5 +1,5 @@
 #include "recovery/relay.hpp"
-#include "shard/serve/ingress_sessions.hpp"
+#include "shard/ingress_desk.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -22,22 +22,6 @@ TEST(Session, APublisherThatWasReplacedCannotComeBackEvenAfterAFailover) {
   EXPECT_TRUE(opens(2, true));
 }
 
-TEST(Session, AnOpeningThatWasHeldUpOnAnAbandonedConnectionDoesNotTakeItBack) {
-  Relay relay{3};
-  relay.run_until(100ms);
-  const ShardId shard = relay.find("adder").shard;
-  std::vector<protocol::Reply> replies;
-  const auto current = relay.connect(shard, relay.leader_of(shard).value(),
-                                     [&](const auto& reply) { replies.push_back(reply.value()); });
-  relay.request(current, protocol::OpenSession{.name = "gate", .holder = 1, .attempt = 2});
-  relay.run_for(50ms);
-  relay.ask(shard, protocol::OpenSession{.name = "gate", .holder = 1, .attempt = 1});
-  relay.request(current, protocol::GetProgress{});
-  relay.run_for(50ms);
-  ASSERT_EQ(replies.size(), 2);
-  EXPECT_TRUE(std::holds_alternative<protocol::PortProgress>(replies.back()));
-}
-
 TEST(Session, ThoseThatCrashedPublishersLeftBehindMakeRoomForNewOnes) {
   Relay relay{1};
   relay.run_until(100ms);
@@ -48,7 +32,7 @@ TEST(Session, ThoseThatCrashedPublishersLeftBehindMakeRoomForNewOnes) {
   };
   relay.request(connect(), protocol::OpenSession{name(0)});
   const auto crashing = connect();
-  for (std::size_t number = 1; number < shard::IngressSessions::max_sessions; ++number)
+  for (std::size_t number = 1; number < shard::IngressDesk::max_sessions; ++number)
     relay.request(crashing, protocol::OpenSession{name(number)});
   relay.run_for(1s);
 
@@ -59,29 +43,6 @@ TEST(Session, ThoseThatCrashedPublishersLeftBehindMakeRoomForNewOnes) {
   EXPECT_TRUE(opens("gate", false));
   EXPECT_TRUE(opens(name(0), true));
   EXPECT_FALSE(opens(name(1), true));
-}
-
-TEST(DurableSubscriber, ALeaderThatCannotCommitDoesNotSayThatItsMessagesAreGone) {
-  Relay relay{3, "retention.replay_window = \"100ms\"\n[subscriber.books]\nfrom = \"adder.sum\"\n"};
-  relay.run_until(3s);
-  const ShardId shard = relay.find("adder").shard;
-  const NodeId leader = relay.leader_of(shard).value();
-  std::optional<history::Cursor> first;
-  history::Cursor last;
-  bool refused = false;
-  const auto client = relay.connect(shard, leader, [&](const std::optional<protocol::Reply>& reply) {
-    if (const auto* start = std::get_if<protocol::Subscribed>(&reply.value())) first = start->cursor;
-    if (const auto* news = std::get_if<protocol::Messages>(&*reply)) last = news->after;
-    refused |= std::holds_alternative<protocol::Refused>(*reply);
-  });
-  relay.request(client, protocol::Subscribe{.durable = "books"});
-  relay.run_for(100ms);
-  relay.isolate(leader);
-  // The next leader never hears of this, and tells the subscriber to resume from the first.
-  relay.request(client, protocol::Acknowledge{last});
-  relay.request(client, protocol::Subscribe{.durable = "books", .cursor = first});
-  relay.run_for(100ms);
-  EXPECT_FALSE(refused);
 }
 
 TEST(DurableSubscriber, ALeaderThatCannotCommitDoesNotSayWhereItResumes) {

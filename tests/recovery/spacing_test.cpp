@@ -64,29 +64,6 @@ TEST(CommitSpacing, ALeaderSealsFewerBatchesWhileItsDiskIsBehind) {
 
 TEST(CommitSpacing, TicksWithinAQuarterOfAHopShareABatch) { EXPECT_LT(entries(5us, 4ms), 150U); }
 
-TEST(Gathering, ACrowdedLeaderWakesOnlyToFlushAndToRelease) {
-  const std::string file = R"(
-federate.counter = { type = "Counter", count = 6, pin = { start = 1, step = 1 }, timers.tick.period = "200us" }
-federate.adder = { type = "Adder", count = 6, pin = 0 }
-budget.soon = { federates = "adder", within = "40ms" }
-connect = [{ from = "counter.count", to = "adder" }]
-)";
-  sim::Cluster cluster{file, catalog_of<Counter, Adder>(), 7, 1};
-  cluster.set_costs(sim::Costs::measured());
-  for (NodeId node = 0; node < 7; ++node)
-    cluster.host(node).fastest_sync = cluster.host(node).slowest_sync = (node + 1) * 200us;
-  cluster.start_all();
-  cluster.run_until(500ms);
-  const std::uint64_t before = cluster.host(0).usage().at(1).wake_ups;
-  cluster.run_for(500ms);
-  constexpr std::uint64_t flushes = 250;
-  EXPECT_LT(cluster.host(0).usage().at(1).wake_ups - before, flushes * 5 / 2);
-  const auto status = std::get<protocol::ShardStatus>(cluster.ask(0, protocol::GetStatus{}).value());
-  EXPECT_GE(status.furthest.time, status.now - 6ms);
-  ASSERT_TRUE(cluster.stop_at({1100ms}));
-  EXPECT_EQ(cluster.verify(true).violations.count, 0U);
-}
-
 TEST(CatchUp, AShardGainsOnTheClockEvenIfItsCommitsAreSlow) {
   // It logs 11 MB a second, and a sync takes a quarter of a second.
   const std::string file = R"(federate.counter = { type = "Counter", count = 200 })";

@@ -28,13 +28,6 @@ class Cluster::Witness final : public shard::Observer {
 
   void overran(const ShardSpec& shard, const history::Overrun& overrun) override {
     ++cluster_.happenings.overruns[shard.federates[overrun.federate].id];
-    ++cluster_.happenings.overruns_by_node[node_];
-  }
-  void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/) override {
-    ++cluster_.happenings.timeouts;
-  }
-  void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/) override {
-    ++cluster_.happenings.tardy;
   }
   Time release_time() override { return cluster_.now(); }
   void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override {
@@ -89,15 +82,6 @@ Cluster::~Cluster() = default;
 
 shard::Observer& Cluster::observer(NodeId node) { return *witnesses_.at(node); }
 
-void Cluster::on_roster(ShardId shard, const Roster& roster) {
-  Roster& latest = rosters_.at(shard);
-  if (roster.version == latest.version && roster != latest)
-    throw Error("shard {} has two rosters of version {}", shard, roster.version);
-  if (roster.version <= latest.version) return;
-  latest = roster;
-  std::ranges::copy(roster.addresses(), shards_[shard].copies.begin());
-}
-
 Placement Cluster::find(std::string_view federate) const {
   for (const Placement place : plan_.placements) {
     if (plan_.shards[place.shard].federates[place.federate].name == federate) return place;
@@ -141,7 +125,7 @@ void Cluster::forget_process(NodeId node) {
 void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress)) {
   for (NodeId peer = 0; peer < hosts_.size(); ++peer) {
     if (peer == node) continue;
-    fabric.carry(node, peer, 0, [this, node, peer, event] {
+    fabric.carry(node, peer, [this, node, peer, event] {
       for (std::uint32_t worker = 0; worker <= plan_.cluster.nodes[node].threads; ++worker) {
         host(peer).post_to_all([=](shard::Worker& told) { (told.*event)({node, worker}); });
       }
@@ -152,10 +136,6 @@ void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress
 void Cluster::use_packets() {
   wires.emplace(timeline, fabric, std::bind_front(&Cluster::host, this),
                 std::bind_front(&Cluster::deliver, this));
-}
-
-void Cluster::set_costs(const Costs& costs) {
-  for (Host& each : hosts_) each.meter.costs = costs;
 }
 
 void Cluster::reconnect(NodeId node) {
@@ -175,7 +155,7 @@ void Cluster::heal() { fabric.heal(); }
 
 void Cluster::set_lag(std::string_view federate, Duration lag) {
   const Placement place = find(federate);
-  for (const WorkerAddress copy : shards_[place.shard].copies) {
+  for (const WorkerAddress copy : plan_.shards[place.shard].copies) {
     host(copy.node).post(copy.worker,
                          [=](shard::Worker& worker) { worker.set_lag(place.shard, place.federate, lag); });
   }
@@ -195,27 +175,23 @@ void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
   }
   if (wiretap) wiretap(frame);
   if (wires && from.node != to.node) return wires->send(from, to, frame);
-  const std::size_t bytes = frame.size();
-  fabric.carry(from.node, to.node, bytes,
-               [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
-                 host(to.node).post(to.worker, [this, from, to, frame](shard::Worker& worker) {
-                   deliver(worker, from, to.node, *frame);
-                 });
-               });
+  fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
+    host(to.node).post(to.worker,
+                       [this, from, frame](shard::Worker& worker) { deliver(worker, from, *frame); });
+  });
 }
 
-void Cluster::deliver(shard::Worker& to, WorkerAddress from, NodeId at, ByteView frame) {
-  Meter& meter = host(at).meter;
-  meter.charge(meter.costs.frame + meter.costs.copied.of(frame.size()));
+void Cluster::deliver(shard::Worker& to, WorkerAddress from, ByteView frame) const {
   if (arrival_tap) arrival_tap(frame);
   to.on_peer_frame(from, frame);
 }
 
 shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handler) {
-  const std::optional<std::uint32_t> worker = host(node).worker_of(shard);
+  const auto& copies = plan_.shards.at(shard).copies;
+  const auto copy = std::ranges::find(copies, node, &WorkerAddress::node);
   ++last_client_;
-  if (worker) {
-    connections_[last_client_] = {shard, {node, *worker}, std::move(handler)};
+  if (copy != copies.end() && host(node).running()) {
+    connections_[last_client_] = {shard, *copy, std::move(handler)};
   } else {
     timeline.after(client_delay, [handler = std::move(handler)] { handler(std::nullopt); });
   }
@@ -227,10 +203,8 @@ void Cluster::request(shard::ClientId client, const protocol::Request& request) 
     const auto found = connections_.find(client);
     if (found == connections_.end()) return;
     const Connection& connection = found->second;
-    Meter* const meter = &host(connection.worker.node).meter;
     host(connection.worker.node)
-        .post_from_client(connection.worker.worker, [=, shard = connection.shard](shard::Worker& worker) {
-          meter->charge(meter->costs.packet + meter->costs.crossed.of(frame.size()));
+        .post(connection.worker.worker, [=, shard = connection.shard](shard::Worker& worker) {
           worker.on_client_frame(client, shard, frame, protocol::Permit::unlimited());
         });
   });
@@ -241,28 +215,16 @@ void Cluster::disconnect(shard::ClientId client) {
   if (!closed) return;
   const Connection& connection = closed.mapped();
   host(connection.worker.node)
-      .post_from_client(connection.worker.worker, [client, shard = connection.shard](shard::Worker& worker) {
+      .post(connection.worker.worker, [client, shard = connection.shard](shard::Worker& worker) {
         worker.on_client_closed(client, shard);
       });
 }
 
-void Cluster::send(shard::ClientId to, Bytes frame, Time leaves) {
-  const auto open = connections_.find(to);
-  if (open == connections_.end()) return;
-  Connection& connection = open->second;
-  connection.unsent += frame.size();
-  connection.free_at = std::max(connection.free_at, leaves) + client_reads.of(frame.size());
-  timeline.at(connection.free_at + client_delay, [this, to, frame = std::move(frame)] {
+void Cluster::send(shard::ClientId to, Bytes frame) {
+  timeline.after(client_delay, [this, to, frame = std::move(frame)] {
     const auto found = connections_.find(to);
-    if (found == connections_.end()) return;
-    found->second.unsent -= frame.size();
-    ReplyHandler{found->second.handler}(from_bytes<protocol::Reply>(frame));
+    if (found != connections_.end()) ReplyHandler{found->second.handler}(from_bytes<protocol::Reply>(frame));
   });
-}
-
-std::size_t Cluster::unsent(shard::ClientId to) const {
-  const auto found = connections_.find(to);
-  return found == connections_.end() ? 0 : found->second.unsent;
 }
 
 std::optional<protocol::Reply> Cluster::ask(ShardId shard, const protocol::Request& question) {

@@ -46,9 +46,6 @@ struct Happenings {
   std::vector<Release> releases;
   std::map<ShardId, std::vector<protocol::Owing>> behind;  // At each shard's last full status.
   std::map<FederateId, std::size_t> overruns;
-  std::map<NodeId, std::size_t> overruns_by_node;
-  std::uint64_t timeouts = 0;
-  std::uint64_t tardy = 0;
 };
 
 class Cluster : private Surroundings {
@@ -61,10 +58,6 @@ class Cluster : private Surroundings {
   ~Cluster() override;
 
   [[nodiscard]] const Plan& plan() const { return plan_; }
-  /// The plan's, with the copies where the latest rosters have them.
-  [[nodiscard]] const std::vector<ShardSpec>& shards() const { return shards_; }
-  /// The latest that any node has heard of. Empty if the shard has not moved.
-  [[nodiscard]] const Roster& roster(ShardId shard) const { return rosters_.at(shard); }
   [[nodiscard]] Placement find(std::string_view federate) const;
   Host& host(NodeId node) { return hosts_.at(node); }
   [[nodiscard]] Time now() const { return timeline.now(); }
@@ -81,8 +74,6 @@ class Cluster : private Surroundings {
   void reconnect(NodeId node);
   /// From now on, frames between nodes go in packets.
   void use_packets();
-  /// For every host's next start.
-  void set_costs(const Costs& costs);
   void isolate(NodeId node);
   void heal();
   void set_lag(std::string_view federate, Duration lag);
@@ -126,7 +117,6 @@ class Cluster : private Surroundings {
   std::optional<Wires> wires;
   shard::ReplicaOptions options;  // For the nodes that start from now on.
   Happenings happenings;
-  PerKib client_reads;                              // How fast clients take what is sent to them.
   std::function<void(ByteView frame)> wiretap;      // Sees each frame that a worker sends to another.
   std::function<void(ByteView frame)> arrival_tap;  // Sees each one as a worker is handed it.
   std::optional<ShardId> out_of_reach;              // Whatever other shards send it is lost.
@@ -137,23 +127,17 @@ class Cluster : private Surroundings {
     ShardId shard = 0;
     WorkerAddress worker;
     ReplyHandler handler;
-    std::size_t unsent = 0;
-    Time free_at = Time::min();
   };
 
   void send(WorkerAddress from, WorkerAddress to, Bytes frame) override;
-  void send(shard::ClientId to, Bytes frame, Time leaves) override;
-  [[nodiscard]] std::size_t unsent(shard::ClientId to) const override;
-  void deliver(shard::Worker& to, WorkerAddress from, NodeId at, ByteView frame);
+  void send(shard::ClientId to, Bytes frame) override;
+  void deliver(shard::Worker& to, WorkerAddress from, ByteView frame) const;
   shard::Observer& observer(NodeId node) override;
-  void on_roster(ShardId shard, const Roster& roster) override;
   void tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress));
   void forget_process(NodeId node);
   void tell_of_attendance();
 
   Plan plan_;
-  std::vector<ShardSpec> shards_ = plan_.shards;
-  std::vector<Roster> rosters_ = std::vector<Roster>(plan_.shards.size());
   abi::Catalog catalog_;
   std::vector<std::unique_ptr<Witness>> witnesses_;
   std::deque<Host> hosts_;

@@ -2,7 +2,7 @@
 
 namespace tw::sim {
 
-void Fabric::carry(NodeId from, NodeId to, std::size_t bytes, const std::function<void()>& arrive) {
+void Fabric::carry(NodeId from, NodeId to, const std::function<void()>& arrive) {
   constexpr Duration within_a_node = std::chrono::microseconds{5};
   constexpr Duration longest_detour = std::chrono::milliseconds{30};
   if (from == to) return timeline_.after(within_a_node, arrive);
@@ -10,9 +10,7 @@ void Fabric::carry(NodeId from, NodeId to, std::size_t bytes, const std::functio
   const Weather& now = local == local_weather_.end() ? weather : local->second;
   if (!reaches(from, to) || timeline_.chance(now.loss)) return;
 
-  Time& sent = line_free_at_.try_emplace(from, Time::min()).first->second;
-  sent = std::max(sent, timeline_.now()) + sending.of(bytes);
-  const Time due = sent + timeline_.between(now.delay, now.delay + now.jitter);
+  const Time due = timeline_.now() + timeline_.between(now.delay, now.delay + now.jitter);
   const auto detour = [&] { return due + timeline_.between({}, longest_detour); };
   if (timeline_.chance(now.duplication)) timeline_.at(detour(), arrive);
   if (timeline_.chance(now.reordering)) return timeline_.at(detour(), arrive);

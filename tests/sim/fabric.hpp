@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/ids.hpp"
-#include "sim/costs.hpp"
 #include "sim/timeline.hpp"
 
 namespace tw::sim {
@@ -23,7 +22,6 @@ class Fabric {
   explicit Fabric(Timeline& timeline) : timeline_(timeline) {}
 
   Weather weather;
-  PerKib sending;  // How long a node's one line to the others is taken by what it sends.
   void set_weather(NodeId from, NodeId to, const Weather& local) { local_weather_[{from, to}] = local; }
   void clear_local_weather() { local_weather_.clear(); }
 
@@ -33,7 +31,7 @@ class Fabric {
   [[nodiscard]] bool reaches(NodeId from, NodeId to) const { return !cuts_.contains({from, to}); }
 
   /// Calls `arrive` once, twice or never.
-  void carry(NodeId from, NodeId to, std::size_t bytes, const std::function<void()>& arrive);
+  void carry(NodeId from, NodeId to, const std::function<void()>& arrive);
 
  private:
   using Pair = std::pair<NodeId, NodeId>;
@@ -42,7 +40,6 @@ class Fabric {
   std::map<Pair, Weather> local_weather_;
   std::set<Pair> cuts_;
   std::map<Pair, Time> last_arrival_;
-  std::map<NodeId, Time> line_free_at_;
 };
 
 }  // namespace tw::sim

@@ -1,41 +1,57 @@
 #include "sim/probe.hpp"
 
-#include "sim/forwarding_log.hpp"
-
 namespace tw::sim {
 namespace {
 
-class ProbedLog final : public ForwardingLog {
+class ProbedLog final : public storage::Log {
  public:
   ProbedLog(std::unique_ptr<Log> log, LogProbe& probe, NodeId node, ShardId shard)
-      : ForwardingLog(std::move(log)), probe_(probe), node_(node), shard_(shard) {}
+      : log_(std::move(log)), probe_(probe), node_(node), shard_(shard) {}
 
   void poll() override {
-    ForwardingLog::poll();
-    for (reported_ = std::max(reported_, first() - 1); reported_ < ForwardingLog::synced(); ++reported_)
+    log_->poll();
+    for (reported_ = std::max(reported_, first() - 1); reported_ < log_->synced(); ++reported_)
       probe_.synced(node_, shard_, reported_ + 1, term_at(reported_ + 1));
   }
   std::optional<storage::Entry> read(Index index) override {
-    std::optional<storage::Entry> entry = ForwardingLog::read(index);
+    std::optional<storage::Entry> entry = log_->read(index);
     if (entry) probe_.was_read(node_, shard_, *entry);
     return entry;
   }
   void append(storage::Entry entry) override {
     probe_.appended(node_, shard_, entry, term_at(last()));
-    ForwardingLog::append(std::move(entry));
+    log_->append(std::move(entry));
   }
+  void keep_cached_from(Index index) override { log_->keep_cached_from(index); }
+  void gather_writes(bool gather) override { log_->gather_writes(gather); }
   void truncate_after(Index index) override {
     reported_ = std::min(reported_, index);
-    ForwardingLog::truncate_after(index);
+    log_->truncate_after(index);
   }
   void restart_after(Index index, Term term) override {
     reported_ = index;
-    ForwardingLog::restart_after(index, term);
+    log_->restart_after(index, term);
   }
 
-  [[nodiscard]] Index synced() const override { return probe_.syncs_lie ? last() : ForwardingLog::synced(); }
+  void trim_before(Index index) override { log_->trim_before(index); }
+  void thin_before(Index index, storage::Thinner thinner) override { log_->thin_before(index, thinner); }
+  void save_ballot(const storage::Ballot& ballot) override { log_->save_ballot(ballot); }
+  [[nodiscard]] Index first() const override { return log_->first(); }
+  [[nodiscard]] Index last() const override { return log_->last(); }
+  [[nodiscard]] Index synced() const override { return probe_.syncs_lie ? last() : log_->synced(); }
+  [[nodiscard]] Term term_at(Index index) const override { return log_->term_at(index); }
+  [[nodiscard]] Index needed_from() const override { return log_->needed_from(); }
+  [[nodiscard]] const storage::Ballot& ballot() const override { return log_->ballot(); }
+  [[nodiscard]] bool settled() const override { return log_->settled(); }
+  [[nodiscard]] std::uint64_t stored_bytes() const override { return log_->stored_bytes(); }
+  [[nodiscard]] std::uint64_t free_bytes() const override { return log_->free_bytes(); }
+  [[nodiscard]] bool disk_full() const override { return log_->disk_full(); }
+  [[nodiscard]] const std::optional<std::string>& failure() const override { return log_->failure(); }
+  [[nodiscard]] bool damaged() const override { return log_->damaged(); }
+  storage::Repairs* repairs() override { return log_->repairs(); }
 
  private:
+  std::unique_ptr<Log> log_;
   LogProbe& probe_;
   NodeId node_;
   ShardId shard_;

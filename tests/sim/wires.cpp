@@ -1,35 +1,31 @@
 #include "sim/wires.hpp"
 
-#include "net/datagram/flow.hpp"
+#include "net/flow.hpp"
 
 namespace tw::sim {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t ethernet_bytes = 1456;
-constexpr std::size_t burst_bytes = 65'471;
+constexpr std::size_t buffer_bytes = std::size_t{208} << 10U;
 /// About when a real node's TCP connection breaks, if the peer's host is out of reach.
 constexpr Duration longest_silence = 1s;
 
 }  // namespace
 
 struct Wires::End : std::enable_shared_from_this<End> {
-  explicit End(std::size_t buffer_bytes) : courier(shard::max_peer_frame_bytes, buffer_bytes) {}
-
   WorkerAddress self;
   WorkerAddress peer;
   std::weak_ptr<End> other;
-  net::Courier courier;
+  net::Courier courier{shard::max_peer_frame_bytes, buffer_bytes};
   Time pump_at = forever;
 };
 
 std::shared_ptr<Wires::End> Wires::connect(WorkerAddress self, WorkerAddress peer) {
-  const auto end = ends_[{self, peer}] = std::make_shared<End>(buffer_bytes);
+  const auto end = ends_[{self, peer}] = std::make_shared<End>();
   end->self = self;
   end->peer = peer;
-  end->courier.set_datagram_limit(
-      datagram_bytes.value_or(timeline_.chance(0.75) ? ethernet_bytes : burst_bytes), now());
+  end->courier.set_datagram_limit(timeline_.chance(0.75) ? 1456 : 65'471, now());
   return end;
 }
 
@@ -86,26 +82,16 @@ void Wires::pump(End& end, shard::Worker& worker) {
   if (end.courier.due() != forever) wake(end, std::max(end.courier.due(), now()) - uptime);
 }
 
-void Wires::charge_for(const End& end, const Bytes& packet) {
-  Meter& meter = host_(end.self.node).meter;
-  meter.charge(meter.costs.packet + meter.costs.crossed.of(packet.size()));
-}
-
 /// The stream is no more reliable than datagrams here, which only makes it harder.
 void Wires::launch(const End& from, net::Route route, Bytes packet) {
-  charge_for(from, packet);
-  const std::size_t bytes = packet.size();
   ++tally.packets;
   tally.by_stream += route == net::Route::stream ? 1 : 0;
   const auto receive = [this, route, packet = std::make_shared<const Bytes>(std::move(packet))](
                            End& end, shard::Worker& worker) {
-    charge_for(end, *packet);
-    end.courier.receive(*packet, route, now(),
-                        [&](ByteView frame) { deliver_(worker, end.peer, end.self.node, frame); });
+    end.courier.receive(*packet, route, now(), [&](ByteView frame) { deliver_(worker, end.peer, frame); });
     wake(end, timeline_.now());
   };
-  fabric_.carry(from.self.node, from.peer.node, bytes,
-                [this, to = from.other, receive] { on_thread(to, receive); });
+  fabric_.carry(from.self.node, from.peer.node, [this, to = from.other, receive] { on_thread(to, receive); });
 }
 
 }  // namespace tw::sim

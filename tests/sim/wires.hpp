@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "net/datagram/courier.hpp"
+#include "net/courier.hpp"
 #include "sim/host.hpp"
 
 namespace tw::sim {
@@ -17,7 +17,7 @@ class Wires {
     std::uint64_t given_up = 0;  // Connections that were replaced because nothing came back.
   };
 
-  using Deliver = std::function<void(shard::Worker& to, WorkerAddress from, NodeId at, ByteView frame)>;
+  using Deliver = std::function<void(shard::Worker& to, WorkerAddress from, ByteView frame)>;
 
   Wires(Timeline& timeline, Fabric& fabric, std::function<Host&(NodeId)> host, Deliver deliver)
       : timeline_(timeline), fabric_(fabric), host_(std::move(host)), deliver_(std::move(deliver)) {}
@@ -27,9 +27,6 @@ class Wires {
   void hang_up(NodeId node);
 
   Tally tally;
-  // For the connections that are made from now on.
-  std::optional<std::size_t> datagram_bytes;  // By default each draws its own.
-  std::size_t buffer_bytes = std::size_t{208} << 10U;
 
  private:
   struct End;
@@ -40,7 +37,6 @@ class Wires {
   void wake(End& end, Time time);
   void pump(End& end, shard::Worker& worker);
   void launch(const End& from, net::Route route, Bytes packet);
-  void charge_for(const End& end, const Bytes& packet);
   /// A courier's clock, which is never negative.
   [[nodiscard]] Duration now() const { return timeline_.now() + uptime; }
 

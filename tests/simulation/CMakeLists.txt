@@ -1,4 +1,4 @@
-tagwarden_library(simulation PARTS load USES tw_sim tw_random_federation tw_plan tw_client)
+tagwarden_library(simulation USES tw_sim tw_random_federation tw_plan tw_client)
 
 add_executable(tagwarden-sim main.cpp)
 target_link_libraries(tagwarden-sim PRIVATE tw_simulation CLI11::CLI11)
@@ -22,12 +22,4 @@ if(NOT TAGWARDEN_SANITIZE)
            COMMAND tagwarden-sim --seeds 1..5000 --jobs ${cores} --cpu-seconds 1 --lying-disks --expect release "P2 clients"
                    "P5 wire" "P5 frontiers" "P5 sinks" "P5 subscribers")
   set_tests_properties(simulation.contradictions PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
-endif()
-
-# The troubles that every seed should get through. docs/development.md names the others.
-if(NOT TAGWARDEN_SANITIZE)
-  foreach(trouble calm far blackout late-feeds slow-syncs kill slow-disk)
-    add_test(NAME simulation.load.${trouble} COMMAND tagwarden-sim --load ${trouble} --seeds 1..6 --jobs 1)
-    set_tests_properties(simulation.load.${trouble} PROPERTIES TIMEOUT 1800)
-  endforeach()
 endif()

@@ -37,11 +37,6 @@ void Chronicle::appended(NodeId node, ShardId shard, const storage::Entry& entry
     return compare(node, shard, entry);
   }
   ++written_;
-  if (ByteView batch = *entry.payload; history::take_header(batch).noted == entry.index) {
-    history::scan_records(batch, [&](const history::Move& move) {
-      world_.roster_logged[shard] = std::max(world_.roster_logged[shard], move.roster.version);
-    });
-  }
   Written& written = versions_[shard][entry.index].emplace_back(
       Written{entry, previous_term, node, world_.now(), world_.local_time(node)});
   written.before = find(shard, entry.index - 1, previous_term);
@@ -53,7 +48,6 @@ void Chronicle::synced(NodeId node, ShardId shard, Index index, Term term) {
     return world_.outcome.fail("copies", "node {} holds an entry {} of shard {} that nobody wrote", node,
                                index, shard);
   version->synced_on |= 1U << node;
-  if (node == version->author) version->author_synced_at = std::min(version->author_synced_at, world_.now());
   if (std::popcount(version->synced_on) <= std::ssize(world_.shards()[shard].copies) / 2) return;
   version->safe_at = std::min(version->safe_at, world_.now());
   tips_[shard] = std::max(tips_[shard], {term, index});
@@ -65,10 +59,15 @@ void Chronicle::was_read(NodeId node, ShardId shard, const storage::Entry& entry
 }
 
 History Chronicle::history_of(const ShardSpec& shard) {
+  std::vector<bool> steps_decide;
+  steps_decide.reserve(shard.federates.size());
+  for (const FederateSpec& federate : shard.federates)
+    steps_decide.push_back(shard.types[federate.type].kind == abi::Kind::ingress);
+  for (const std::uint32_t edge : shard.edges.value()) steps_decide[edge] = true;
   for (std::list<Written>& versions : versions_[shard.id]) {
     for (Written& version : versions) {
-      if (shard.lease > Duration{}) version.clearance = Clearance::of(version, version.before, shard);
-      version.opens_at = opens_at(version);
+      if (shard.lease > Duration{}) version.clearance = Clearance::of(version, version.before, steps_decide);
+      version.may_leave_at = may_leave_at(version);
     }
   }
   auto [term, index] = tips_[shard.id];
@@ -78,6 +77,7 @@ History Chronicle::history_of(const ShardSpec& shard) {
     if (version == nullptr) throw Error("shard {} has a hole at entry {}", shard.id, index);
     Written& written = history.entries[index - 1] = *version;
     written.safe_at = safe_at = std::min(safe_at, written.safe_at);
+    written.may_leave_at = std::min(written.may_leave_at, safe_at);
     term = written.previous_term;
   }
   for (const Written& written : history.entries) {

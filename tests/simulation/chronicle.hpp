@@ -17,10 +17,9 @@ struct Written {
   std::uint32_t synced_on = 0;  // A bit for each node.
   Time safe_at = forever;       // When a majority had synced it. It was not committed before.
   Time held_at = forever;       // When a second node had it.
-  Time author_synced_at = forever;
   const Written* before = nullptr;
   Clearance clearance;
-  Time opens_at = forever;  // Known once the run is over.
+  Time may_leave_at = forever;  // Known once the run is over.
 };
 
 struct Sent {
@@ -35,9 +34,12 @@ struct History {
   std::vector<std::vector<Sent>> channels;  // The messages on each of its own.
   std::vector<const Written*> lost;         // Entries that were written, and are not part of it.
 
-  /// `forever` if there is no such entry.
+  /// Both are `forever` if there is no such entry.
   [[nodiscard]] Time safe_at(Index index) const {
     return index == 0 ? Time::min() : index <= entries.size() ? entries[index - 1].safe_at : forever;
+  }
+  [[nodiscard]] Time may_leave_at(Index index) const {
+    return index == 0 ? Time::min() : index <= entries.size() ? entries[index - 1].may_leave_at : forever;
   }
 };
 

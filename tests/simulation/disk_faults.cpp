@@ -7,19 +7,11 @@ namespace tw::simulation {
 void DiskFaults::review() {
   for (const ShardSpec& shard : world_.shards()) {
     Suspect& suspect = suspects_[shard.id];
-    // A former holder has recovered once it knows that it is one.
-    if (const Roster& roster = world_.cluster.roster(shard.id); suspect.node != none && !suspect.damaged &&
-                                                                roster.version > 0 &&
-                                                                roster.copy_on(suspect.node) == none) {
-      const std::map<ShardId, Roster>& known = world_.cluster.host(suspect.node).rosters;
-      if (known.contains(shard.id) && known.at(shard.id) == roster) suspect = {};
-    }
     for (const WorkerAddress copy : shard.copies) {
       const bool doubted = suspect.node == copy.node && !suspect.damaged;
       if (!doubted && joined_.contains({copy.node, shard.id})) continue;
       const auto status = status_of(world_, shard.id, copy.node);
-      if (!status || status->role == "recovering" || status->role == "halted" || status->role == "moved")
-        continue;
+      if (!status || status->role == "recovering" || status->role == "halted") continue;
       joined_.emplace(copy.node, shard.id);
       if (doubted) suspect = {};
     }
@@ -28,21 +20,11 @@ void DiskFaults::review() {
 
 bool DiskFaults::suspect(NodeId node, ShardId shard) {
   const std::vector<WorkerAddress>& copies = world_.shards()[shard].copies;
-  const auto joined = [&](WorkerAddress copy) {
-    const Roster& now = world_.cluster.roster(shard);
-    return joined_.contains({copy.node, shard}) || (now.version > 0 && now.tenure_of(copy.node) > 0);
-  };
+  const auto joined = [&](WorkerAddress copy) { return joined_.contains({copy.node, shard}); };
   NodeId& suspected = suspects_[shard].node;
-  const Roster& roster = world_.cluster.roster(shard);
-  const bool is_holder = std::ranges::count(copies, node, &WorkerAddress::node) > 0;
-  const bool is_newcomer = roster.filling != none && copies[roster.filling].node == node;
-  if (world_.is_moving(shard) && is_holder && !is_newcomer) return false;
   if (copies.size() == 1 || (suspected != none && suspected != node) || !std::ranges::all_of(copies, joined))
     return false;
   suspected = node;
-  if (roster.filling != none)
-    world_.count(is_holder ? "moves: the new holder lost its disk in mid-move"
-                           : "moves: a former holder lost its disk in mid-move");
   lost_[shard].insert(node);
   return true;
 }
@@ -68,7 +50,6 @@ void DiskFaults::put_back(NodeId node) {
     sim::Volume& volume = world_.cluster.host(node).volumes().at(shard);
     volume.disk = old.disk.clone();
     volume.incidents = old.incidents.clone();
-    world_.cluster.host(node).put_back_roster(shard, old);
     volume.lose_power(world_.dice.bits());
     volume.origin = old.origin == replication::Origin::empty ? old.origin : replication::Origin::restarted;
   }

@@ -22,19 +22,13 @@ class DiskFaults {
   void vouch(NodeId node);
   void damage(NodeId node, ShardId shard);
 
-  /// The copy's next holder will have an empty disk, so no other may have forgotten anything.
-  [[nodiscard]] bool may_move(NodeId node, ShardId shard) const {
-    return suspects_[shard].node == none || suspects_[shard].node == node;
-  }
-
   [[nodiscard]] bool was_damaged(NodeId node, ShardId shard) const {
     return suspects_[shard].node == node && suspects_[shard].damaged;
   }
 
-  /// How many of the shard's copies have had an empty, old or damaged disk. Each move brings an empty one.
+  /// How many of the shard's copies have had an empty, old or damaged disk.
   [[nodiscard]] std::size_t copies_lost(ShardId shard) const {
-    return (lost_.contains(shard) ? lost_.at(shard).size() : 0) +
-           (world_.cluster.roster(shard).version + 1) / 2;
+    return lost_.contains(shard) ? lost_.at(shard).size() : 0;
   }
 
  private:

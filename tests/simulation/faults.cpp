@@ -125,18 +125,13 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
     host(node).module = world.module(1);
     host(node).log_options = world.scenario.log_options;
   }
-  world.cluster.options.long_work.from_bytes = world.scenario.large_from_bytes;
   world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
-  world.cluster.set_costs(world.scenario.costs);
-  world.cluster.client_reads = world.scenario.client_reads;
   mend_network();
   world.cluster.start_all();
 }
 
 void Faults::inject() {
-  if (world_.scenario.leased && world_.dice.one_in(3)) return stall_under_leases();
-  if (world_.nodes() > copies_to_move_one && world_.dice.one_in(8)) return move_a_copy();
-  // Every shard that may have a lease has one until the first fault.
+  // Most shards have a lease only until the first fault.
   if (first_fault_ == forever && world_.dice.one_in(5)) {
     world_.cluster.run_for(250ms);
     first_fault_ = world_.now();
@@ -215,81 +210,6 @@ void Faults::lose_power_everywhere() {
   for (NodeId node = 0; node < world_.nodes(); ++node) lose_power(node);
   for (NodeId node = 0; node < world_.nodes(); ++node) {
     if (!world_.dice.one_in(4)) start(node);
-  }
-}
-
-void Faults::stall_under_leases() {
-  random_federation::Dice& dice = world_.dice;
-  sim::Cluster& cluster = world_.cluster;
-  first_fault_ = std::min(first_fault_, world_.now());
-  mend_all();
-  cluster.run_for(dice.pick({30ms, 150ms}));
-  const auto cut_off_a_shard = [&](Duration length) {
-    cluster.out_of_reach = dice.below(world_.shards().size());
-    world_.say("shard {} is out of reach", *cluster.out_of_reach);
-    cluster.run_for(length);
-    if (!dice.one_in(4)) cluster.out_of_reach.reset();
-  };
-  // The longer is enough for its federates to be left out of the lease.
-  if (dice.one_in(3)) cut_off_a_shard(dice.pick({80ms, 600ms}));
-  const Duration fastest = host(0).fastest_sync;
-  const Duration sync = dice.pick({5ms, 20ms, 200ms});
-  // With two slow nodes, some shards may save what others then lose.
-  const bool only_two = dice.one_in(2);
-  const NodeId first = only_two ? any_node() : 0;
-  world_.count("faults: stall under leases");
-  for (NodeId node = 0; node < world_.nodes(); ++node) {
-    if (only_two && node != first && node != (first + 1) % world_.nodes()) continue;
-    world_.say("every sync of node {} takes {}", node, to_text(sync));
-    host(node).fastest_sync = host(node).slowest_sync = sync;
-  }
-  cluster.run_for(cluster.timeline.between(5ms, 80ms));
-  if (dice.one_in(3)) cut_off_a_shard(dice.pick({5ms, 20ms}));
-  cluster.run_for(cluster.timeline.between(0ms, 30ms));
-  for (NodeId node = 0; node < world_.nodes(); ++node) host(node).fastest_sync = fastest;
-  cluster.out_of_reach.reset();
-  disks_.review();
-  if (dice.one_in(4)) return;
-  world_.say("the power fails");
-  dice.one_in(3) ? lose_power(any_node()) : lose_power_everywhere();
-  if (dice.one_in(2)) mend_all();
-}
-
-void Faults::move_a_copy() {
-  random_federation::Dice& dice = world_.dice;
-  const ShardSpec& shard = world_.shards()[dice.below(world_.shards().size())];
-  if (shard.copies.size() != copies_to_move_one) return;
-  first_fault_ = std::min(first_fault_, world_.now());
-  if (!dice.one_in(4)) mend_all();
-  disks_.review();
-  const NodeId from = shard.copies[dice.below(copies_to_move_one)].node;
-  if (!disks_.may_move(from, shard.id)) return;
-  const protocol::MoveCopy request{from, dice.one_in(2) ? none : any_node()};
-  world_.say("the copy of shard {} on node {} is to move", shard.id, from);
-  alibis_[from].may_hand_over_from = std::min(alibis_[from].may_hand_over_from, world_.now());
-  disks_.back_up(from);
-  if (dice.one_in(3) && !(shard.pinned && from == shard.copies[0].node))
-    dice.one_in(2) ? world_.cluster.isolate(from) : host(from).pause();
-  const std::uint32_t before = world_.cluster.roster(shard.id).version;
-  const auto has_moved = [&] { return world_.cluster.roster(shard.id).version > before; };
-  for (const Time limit = world_.now() + 2s; !has_moved() && world_.now() < limit;) {
-    world_.move_asked_at[shard.id] = world_.now();
-    if (!ask_to_move(world_, shard.id, request)) return;
-    for (int waits = 0; waits < 100 && !has_moved(); ++waits) world_.cluster.run_for(1ms);
-  }
-  const std::uint32_t filling = world_.cluster.roster(shard.id).filling;
-  if (filling == none) return;
-  const NodeId to = shard.copies[filling].node;
-  world_.say("it has moved to node {}", to);
-  for (std::uint32_t left = dice.below(3); left > 0; --left) {
-    world_.cluster.run_for(dice.pick({0ms, 1ms, 3ms, 10ms}));
-    const NodeId node = dice.pick({from, from, to, to, any_node()});
-    world_.say("power loss in mid-move: node {}", node);
-    if (node == to && dice.one_in(2)) disks_.back_up(to);
-    lose_power(node);
-    if (const std::uint32_t kind = dice.below(4); kind < 3)
-      kind == 0 ? disks_.wipe(node) : kind == 1 ? disks_.put_back(node) : disks_.vouch(node);
-    start(node);
   }
 }
 

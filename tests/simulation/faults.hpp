@@ -62,10 +62,6 @@ class Faults {
   /// Puts another version of the module on some of the nodes, or on all.
   void deploy();
   void lose_power_everywhere();
-  /// Slows every disk while leases are in force, so that choices stay uncommitted, and then breaks something.
-  void stall_under_leases();
-  /// Asks for a copy to move, and breaks disks or nodes of its shard while it does.
-  void move_a_copy();
   void mend_network();
   void mend(NodeId node);
 

@@ -16,28 +16,20 @@ HeardFrontiers::HeardFrontiers(World& world) : world_(world) {
     other_tap(frame);
     const Envelope envelope = Envelope::unpack(frame);
     if (envelope.kind != Envelope::Kind::link_control) return;
-    const auto control = history::from_packed<link::Control>(frame);
+    const auto control = from_bytes<link::Control>(frame);
     if (const auto* ack = std::get_if<link::Ack>(&control)) on_ack(envelope.from, envelope.to, ack->session);
-    if (const auto* subscribe = std::get_if<link::Subscribe>(&control)) {
-      Session& session = sessions_[{envelope.from, envelope.to, subscribe->session}];
-      if (session.serial == 0) session.is_owed_messages = !subscribe->overtaken.empty();
-    }
   };
 }
 
 void HeardFrontiers::on_parcel(ShardId to, ShardId from, const link::Parcel& parcel) {
   Session& session = sessions_[{to, from, parcel.session}];
   if (parcel.serial <= session.serial) return;
-  session.broken |= parcel.serial != ++session.serial;
+  session.broken |= parcel.serial != ++session.serial || (parcel.overtaken && !parcel.overtaken->empty());
   if (session.broken) return;
   for (const link::FrontierRun& run : parcel.frontiers) {
-    for (std::uint32_t i = 0; i < run.count; ++i) session.too_early.emplace_back(run.first + i, run.frontier);
+    for (std::uint32_t i = 0; i < run.count; ++i)
+      session.unconfirmed.emplace_back(run.first + i, Heard{world_.now(), run.frontier});
   }
-  if (parcel.overtaken) session.is_owed_messages = !parcel.overtaken->empty();
-  if (session.is_owed_messages) return;
-  for (const auto& [place, frontier] : session.too_early)
-    session.unconfirmed.emplace_back(place, Heard{world_.now(), frontier});
-  session.too_early.clear();
 }
 
 void HeardFrontiers::on_ack(ShardId to, ShardId from, link::SessionId id) {

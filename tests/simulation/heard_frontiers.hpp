@@ -21,11 +21,7 @@ class HeardFrontiers {
   };
   struct Session {
     std::uint64_t serial = 0;
-    bool broken = false;  // A parcel was missed.
-    // The handler of an overtaken message may yet schedule an action, so frontiers count once the last has
-    // come.
-    bool is_owed_messages = false;
-    std::vector<std::pair<std::uint32_t, Tag>> too_early;
+    bool broken = false;  // A parcel was missed, or messages were overtaken.
     std::vector<std::pair<std::uint32_t, Heard>> unconfirmed;
   };
 

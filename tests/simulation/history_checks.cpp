@@ -3,7 +3,7 @@
 #include "audit/listing.hpp"
 #include "audit/verifier.hpp"
 #include "base/overloaded.hpp"
-#include "shard/recover/replayer.hpp"
+#include "shard/replayer.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -68,13 +68,10 @@ void check_contents(World& world) {
 void check_sinks(World& world, const std::vector<History>& histories, bool stopped) {
   std::map<Devices::Delivery, Time> unexplained = world.devices.deliveries;
   for (const ShardSpec& shard : world.shards()) {
-    const auto position_of = [&](const FederateSpec& sink) {
-      return static_cast<std::uint32_t>(&sink - shard.federates.data());
-    };
     std::multimap<Devices::Delivery, Time> from_lost_entries;
     for (const Written* lost : histories[shard.id].lost) {
-      scan_deliveries(shard, *lost, [&](const FederateSpec& sink, const Devices::Delivery& delivery) {
-        from_lost_entries.emplace(delivery, may_leave_at(*lost, position_of(sink)));
+      scan_deliveries(shard, *lost, [&](const FederateSpec&, const Devices::Delivery& delivery) {
+        from_lost_entries.emplace(delivery, lost->may_leave_at);
       });
     }
     for (const Written& written : histories[shard.id].entries) {
@@ -82,9 +79,7 @@ void check_sinks(World& world, const std::vector<History>& histories, bool stopp
         const auto given = unexplained.extract(delivery);
         if (!given && stopped)
           world.outcome.fail("P2 sinks", "{} never got its message for {}", sink.name, to_text(delivery.tag));
-        if (given && given.mapped() < may_leave_at(written))
-          world.count("reached: messages to sinks that passed a choice");
-        if (!given || given.mapped() >= may_leave_at(written, position_of(sink))) return;
+        if (!given || given.mapped() >= written.may_leave_at) return;
         const auto [first, last] = from_lost_entries.equal_range(delivery);
         if (std::any_of(first, last, [&](const auto& lost) { return given.mapped() >= lost.second; }))
           return world.count("reached: messages to sinks that were lost and made again");
@@ -131,17 +126,12 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
       [&](const history::Arrive&) { overtaken += overtaken_arrive ? 1 : 0; },
       [&](const history::LinkPosition&) { overtaken_arrive = false; },
       [&](const history::Checkpoint&) { count_if_lacking("overtaking: checkpoints with a range"); },
-      [&](const history::Extension&) { world.count("reached: waits that were extended"); },
       [&](const history::Skip&) { world.count("reached: timers that skipped"); },
       [&](const history::Gap&) { world.count("reached: gaps after a stop"); },
-      [&](const history::Move& move) { world.count(fmt::format("moves: {}", to_text(move.cause))); },
       [&](const history::Resume& resume) {
         count_if_lacking("overtaking: takeovers with a range");
         world.count(resume.node == shard.copies[0].node ? "reached: takeovers by the planned node"
                                                         : "reached: takeovers by another node");
-      },
-      [&](const history::SnapshotEnd& end) {
-        world.count(end.mark != 0 ? "reached: snapshots in pieces" : "reached: marks with no snapshot");
       },
       [&](const history::RoundDone& round) {
         world.count("reached: rounds of snapshots");

@@ -18,7 +18,6 @@ class Records {
   void operator()(const history::Passage& passage) { passage_ = passage; }
   void operator()(const history::Timeout& timeout) { add(timeout, bearing_); }
   void operator()(const history::Tardy& tardy) { add(tardy, bearing_, passage_); }
-  void operator()(const history::Move& move) { add(move); }
   void operator()(const history::Stall& stall) { add(stall); }
   void operator()(const history::Resume& resume) { add(resume); }
 

@@ -13,7 +13,6 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "simulation/load/troubles.hpp"
 #include "simulation/run.hpp"
 
 namespace tw::simulation {
@@ -31,7 +30,6 @@ struct Options {
   rlim_t cpu_seconds = 300;
   Detail detail;
   bool lying_disks = false;
-  std::string load;                // A trouble, in place of random federations and faults.
   std::set<std::string> expected;  // Checkers that must fail.
 };
 
@@ -48,9 +46,7 @@ pid_t launch(const Job& job, const Options& options) {
   const rlimit cpu_seconds{options.cpu_seconds, options.cpu_seconds + 1};
   ::setrlimit(RLIMIT_CPU, &cpu_seconds);
   const Disks disks = options.lying_disks ? Disks::lying : Disks::honest;
-  const Outcome outcome = options.load.empty() ? run_seed(job.seed, options.detail, disks)
-                                               : run_load(options.load, job.seed, options.detail.story);
-  fmt::print(job.outcome.get(), "{}", nlohmann::json(outcome).dump());
+  fmt::print(job.outcome.get(), "{}", nlohmann::json(run_seed(job.seed, options.detail, disks)).dump());
   std::exit(0);
 }
 
@@ -95,10 +91,7 @@ int explore(const Options& options) {
   fmt::print("{} seeds in {:.1f} s, {} failed\n", started, took.count(), failed);
   for (const std::string& checker : awaited) fmt::print("[{}] never failed\n", checker);
   if (!options.expected.empty()) return awaited.empty() ? 0 : 1;
-  if (failed > 0) {
-    fmt::print("To see one again: tagwarden-sim {}--seeds SEED --verbose\n",
-               options.load.empty() ? "" : "--load " + options.load + " ");
-  }
+  if (failed > 0) fmt::print("To see one again: tagwarden-sim --seeds SEED --verbose\n");
   return failed > 0 ? 1 : 0;
 }
 
@@ -116,8 +109,6 @@ int run(int count, char** arguments) {
   Options options;
   std::string seeds = "1..1000";
   app.add_option("--seeds", seeds, "One seed, or FIRST..LAST")->capture_default_str();
-  app.add_option("--load", options.load, "Run loaded ports through this trouble, and check their deadlines")
-      ->check(CLI::IsMember(troubles()));
   app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::Range(1, 512));
   app.add_option("--most-failures", options.most_failures, "Start no more after this many")
       ->check(CLI::PositiveNumber);

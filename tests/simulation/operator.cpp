@@ -44,19 +44,12 @@ std::optional<protocol::ShardStatus> status_of(World& world, ShardId shard, Node
   return as_status(world.cluster.ask(shard, node, protocol::GetStatus{}, 300us));
 }
 
-bool ask_to_move(World& world, ShardId shard, const protocol::MoveCopy& request) {
-  const std::optional<NodeId> leader = world.cluster.leader_of(shard);
-  const auto reply = leader ? world.cluster.ask(shard, *leader, request, 30ms) : std::nullopt;
-  return !reply || !std::holds_alternative<protocol::Refused>(*reply);
-}
-
 bool tend(World& world) {
   bool healthy = true;
   for (const ShardSpec& shard : world.shards()) {
     const auto status = ask_leader(world, shard.id, protocol::GetStatus{});
     if (!status && world.code_changed) bring_code(world, shard);
-    healthy &= status && status->current_copies == shard.copies.size() && !status->stop &&
-               status->roster.filling == none && status->moving.empty();
+    healthy &= status && status->current_copies == shard.copies.size() && !status->stop;
     if (!status || status->quarantined.empty()) continue;
     healthy = false;
     world.say("release {}", shard.federates[status->quarantined[0].federate].name);

@@ -28,7 +28,4 @@ void abandon_stop(World& world);
 /// Every copy's state, for a failure's message.
 std::string survey(World& world);
 
-/// Returns false if the leader refuses.
-bool ask_to_move(World& world, ShardId shard, const protocol::MoveCopy& request);
-
 }  // namespace tw::simulation

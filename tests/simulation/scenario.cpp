@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "base/text.hpp"
 #include "plan/planner.hpp"
 #include "random_federation/dice.hpp"
 #include "random_federation/generator.hpp"
-#include "shard/recover/side_thread.hpp"
 #include "storage/sim/sim_runner.hpp"
 
 namespace tw::simulation {
@@ -17,11 +14,11 @@ namespace {
 using namespace std::chrono_literals;
 using random_federation::Dice;
 
-void add_settings(Federation& federation, std::uint32_t nodes, bool leased, Dice& dice) {
+void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
   const int slowdown = dice.pick({1, 2, 4, 4});
   const bool pins = dice.one_in(3);
   const bool own_copies = dice.one_in(5);
-  const bool deadlines = dice.one_in(2) || leased;
+  const bool deadlines = dice.one_in(2);
   for (FederateId id = 0; id < federation.federates.size(); ++id) {
     FederateDecl& federate = federation.federates[id];
     abi::TypeInfo& type = federation.types[federate.type];
@@ -38,69 +35,33 @@ void add_settings(Federation& federation, std::uint32_t nodes, bool leased, Dice
   federation.retention.replay_window = dice.pick<Duration>({0ms, 0ms, 50ms, 300ms, 4s});
 }
 
-sim::Costs draw_costs(Dice& dice) {
-  if (dice.one_in(4)) return {};
-  sim::Costs costs = sim::Costs::measured().with_federates_times(dice.pick({1, 1, 1, 1, 20, 100}));
-  costs.one_core = dice.one_in(4);
-  return costs;
-}
+}  // namespace
 
-Scenario draw(std::uint64_t seed, bool leased) {
+Scenario make_scenario(std::uint64_t seed) {
   Dice dice{seed * 0x9E3779B97F4A7C15};
   auto [federation, catalog] = random_federation::generate(
       seed, {.most_federates = dice.pick({3U, 5U, 8U}), .timeouts = !dice.one_in(4)});
   const std::uint32_t nodes = dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
-  add_settings(federation, nodes, leased, dice);
+  add_settings(federation, nodes, dice);
   random_federation::part_at_random(federation, seed);
   const bool bulky = dice.one_in(8);
   if (!bulky && dice.one_in(8)) federation.retention.quota_bytes = 48 * std::uint64_t{1024};
 
-  Cluster cluster{.nodes = std::vector<NodeSpec>(nodes), .copies = dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
-  cluster.repair_after = seed % 2 == 0 ? 250ms : cluster.repair_after;
+  const Cluster cluster{.nodes = std::vector<NodeSpec>(nodes), .copies = dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
   plan::Outcome planned = plan::make_plan(federation, cluster);
   if (!planned.plan) {
     federation.apart.clear();  // Pins can contradict them.
     planned = plan::make_plan(federation, cluster);
   }
-  for (ShardSpec& shard : planned.plan.value().shards) {
-    for (FederateSpec& federate : shard.federates) federate.grace = 2 * federate.maxwait.leeway;
-  }
   return {.federation = std::move(federation),
           .catalog = std::move(catalog),
           .plan = std::move(planned.plan).value(),
           .snapshot_interval = dice.pick({10ms, 50ms, 200ms}),
-          .large_from_bytes = seed % 5 == 1 ? 12 + seed % 64 : shard::LongWork{}.from_bytes,
           .log_options = dice.one_in(4)
                              ? storage::LogOptions{.min_segment_bytes = 4096, .max_segment_bytes = 16384}
                              : storage::small_log_options(),
           .fair_weather = {.delay = dice.pick({100us, 100us, 1000us}), .jitter = dice.pick({50us, 500us})},
-          .costs = draw_costs(dice),
-          .client_reads = {dice.pick({0us, 0us, 10us})},
           .bulky = bulky};
-}
-
-/// Whether a leased shard sends to others from two federates, of which one can time out.
-bool lets_messages_pass(const ShardSpec& shard) {
-  std::set<std::uint32_t> writers;
-  for (const OutboundLinkSpec& link : shard.outbound) {
-    for (const Channel channel : link.channels) writers.insert(shard.writer_of(channel));
-  }
-  return shard.lease > 0s && writers.size() > 1 && std::ranges::any_of(writers, [&](std::uint32_t writer) {
-           return !shard.federates[writer].inputs.empty() &&
-                  shard.federates[writer].maxwait.initial != forever;
-         });
-}
-
-}  // namespace
-
-Scenario make_scenario(std::uint64_t seed) {
-  if (seed % 5 != 3) return draw(seed, false);
-  // Few have that by chance, since most cycles cross shards.
-  for (std::uint64_t attempt = 0;; ++attempt) {
-    Scenario scenario = draw(seed + (attempt << 40U), true);
-    scenario.leased = true;
-    if (std::ranges::any_of(scenario.plan.shards, lets_messages_pass)) return scenario;
-  }
 }
 
 std::string describe(const Scenario& scenario) {
@@ -108,8 +69,6 @@ std::string describe(const Scenario& scenario) {
   std::string text = random_federation::describe(scenario.federation);
   text += fmt::format("replay window {}, quota {}, snapshots every {}\n", to_text(retention.replay_window),
                       retention.quota_bytes, to_text(scenario.snapshot_interval));
-  text += fmt::format("a step costs {}{}\n", to_text(scenario.costs.step),
-                      scenario.costs.one_core ? ", on one core" : "");
   for (const ShardSpec& shard : scenario.plan.shards) {
     text += fmt::format("shard {} ({}{}) on nodes", shard.id, shard.realtime ? "realtime" : "bulk",
                         shard.pinned ? ", pinned" : "");

@@ -12,13 +12,9 @@ struct Scenario {
   abi::Catalog catalog;
   Plan plan;
   Duration snapshot_interval{};
-  std::size_t large_from_bytes = 0;  // When it is small, states and queues are saved in pieces.
   storage::LogOptions log_options;
   sim::Weather fair_weather;
-  sim::Costs costs;
-  sim::PerKib client_reads;
-  bool bulky = false;   // Clients send messages so large that a short backlog makes a straggler.
-  bool leased = false;  // It was picked for having a lease, under which some messages can pass a timeout.
+  bool bulky = false;  // Clients send messages so large that a short backlog makes a straggler.
 };
 
 Scenario make_scenario(std::uint64_t seed);

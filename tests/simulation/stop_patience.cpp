@@ -23,26 +23,13 @@ StopPatience::StopPatience(World& world)
     : world_(world), start_(world.now()), furthest_(world.devices.furthest) {
   const auto downstream = downstream_of_each(world.scenario.federation);
   const std::vector<Placement>& places = world.cluster.plan().placements;
-  fed_by_shard_.resize(world.shards().size());
   for (FederateId id = 0; id < downstream.size(); ++id) {
-    fed_by_shard_[places[id].shard].insert(id);
-    fed_by_shard_[places[id].shard].insert(downstream[id].begin(), downstream[id].end());
     const bool on_ring = std::ranges::any_of(downstream[id], [&](FederateId other) {
       return downstream[other].contains(id) && places[other].shard != places[id].shard;
     });
     held_up_by_.push_back(on_ring ? downstream[id] : std::set<FederateId>{});
   }
   deadlines_.assign(downstream.size(), start_ + patience);
-}
-
-void StopPatience::renew(const std::set<FederateId>& federates) {
-  for (const FederateId federate : federates) deadlines_[federate] = world_.now() + patience;
-}
-
-bool StopPatience::is_at_quota(const ShardSpec& shard) const {
-  const std::optional<NodeId> leader = world_.cluster.leader_of(shard.id);
-  const storage::Log* log = leader ? world_.cluster.host(*leader).log(shard.id) : nullptr;
-  return log != nullptr && log->stored_bytes() >= shard.retention.quota_bytes;
 }
 
 bool StopPatience::lasts() {
@@ -53,11 +40,8 @@ bool StopPatience::lasts() {
       world_.outcome.fail("liveness", "f{} ran {} only {} into the stop, and no ring held it up", id,
                           to_text(tag), to_text(now - start_));
     }
-    if (tag.time + overdue_after >= now || held_up_by_[id].empty()) continue;
-    renew(held_up_by_[id]);
-    for (const ShardSpec& shard : world_.shards()) {
-      if (fed_by_shard_[shard.id].contains(id) && is_at_quota(shard)) renew(fed_by_shard_[shard.id]);
-    }
+    if (tag.time + overdue_after >= now) continue;
+    for (const FederateId waiting : held_up_by_[id]) deadlines_[waiting] = now + patience;
   }
   return now < std::min(std::ranges::max(deadlines_), start_ + most_renewals * patience);
 }

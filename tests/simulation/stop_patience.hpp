@@ -8,8 +8,7 @@ namespace tw::simulation {
 inline constexpr Duration patience = std::chrono::seconds{30};
 
 /// How long a stop may take. A ring of federates across shards can be slower than real time, so while it
-/// works off overdue tags it earns more time: for itself and for what it feeds. So does a shard that
-/// runs or feeds the ring, but only while it is at its quota and must wait for it.
+/// works off overdue tags it earns more time: for itself and for what it feeds, and for nobody else.
 class StopPatience {
  public:
   /// The stop begins now.
@@ -19,14 +18,10 @@ class StopPatience {
   [[nodiscard]] bool lasts();
 
  private:
-  void renew(const std::set<FederateId>& federates);
-  [[nodiscard]] bool is_at_quota(const ShardSpec& shard) const;
-
   World& world_;
   Time start_;
   std::map<FederateId, Tag> furthest_;
-  std::vector<std::set<FederateId>> fed_by_shard_;  // Its own federates, and all that they feed.
-  std::vector<std::set<FederateId>> held_up_by_;    // Empty unless that federate is on such a ring.
+  std::vector<std::set<FederateId>> held_up_by_;  // Empty unless that federate is on such a ring.
   std::vector<Time> deadlines_;
 };
 

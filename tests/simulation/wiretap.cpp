@@ -1,6 +1,5 @@
 #include "simulation/wiretap.hpp"
 
-#include "base/overloaded.hpp"
 #include "link/messages.hpp"
 #include "shard/envelope.hpp"
 
@@ -17,31 +16,6 @@ std::optional<Tag> last_tag(const Written& last, Channel channel) {
     });
   }
   return found;
-}
-
-/// Nothing if it has no messages.
-std::optional<Index> earliest_entry(const link::Parcel& parcel, ByteView messages) {
-  std::optional<Index> earliest;
-  Index entry = parcel.through;
-  history::scan_records(messages, Overloaded{[&](const history::Origin& origin) { entry = origin.entry; },
-                                             [&](const history::Arrive&) {
-                                               earliest = std::min(earliest.value_or(entry), entry);
-                                             }});
-  return earliest;
-}
-
-const Written* find_lost(const History& history, Index index, Term term) {
-  const auto found = std::ranges::find_if(history.lost, [&](const Written* written) {
-    return written->entry.index == index && written->entry.term == term;
-  });
-  return found == history.lost.end() ? nullptr : *found;
-}
-
-/// When all of that entry could first leave, as the leader of that term had it.
-Time may_leave_whole_at(const History& history, Index index, Term term) {
-  if (const Written* lost = find_lost(history, index, term)) return may_leave_at(*lost);
-  if (index == 0) return Time::min();
-  return index <= history.entries.size() ? may_leave_at(history.entries[index - 1]) : forever;
 }
 
 /// Whether a later leader was bound past every step of that entry, be its inputs late or not.
@@ -63,9 +37,8 @@ Wiretap::Wiretap(World& world) : world_(world) {
 }
 
 std::optional<Wiretap::Carried> Wiretap::last_cleared(const std::vector<Carried>& parcels, Index clear) {
-  const auto last = std::find_if(parcels.rbegin(), parcels.rend(),
-                                 [clear](const Carried& parcel) { return parcel.earliest <= clear; });
-  return last == parcels.rend() ? std::nullopt : std::optional{*last};
+  const auto later = std::ranges::upper_bound(parcels, clear, {}, &Carried::through);
+  return later == parcels.begin() ? std::nullopt : std::optional{*std::prev(later)};
 }
 
 void Wiretap::hear(ByteView frame) {
@@ -73,7 +46,7 @@ void Wiretap::hear(ByteView frame) {
   if (!envelope.between_shards()) return;
   const auto [kind, to, from, sent, beacon] = envelope;
   if (kind == shard::Envelope::Kind::link_control) {
-    const auto control = history::from_packed<link::Control>(frame);
+    const auto control = from_bytes<link::Control>(frame);
     if (const auto* ack = std::get_if<link::Ack>(&control)) {
       receipts_.push_back(
           {world_.now(), from, to, ack->receipt.position,
@@ -84,25 +57,13 @@ void Wiretap::hear(ByteView frame) {
   const auto& channels =
       std::ranges::find(world_.shards()[from].outbound, to, &OutboundLinkSpec::to)->channels;
   const link::Parcel parcel = link::unpack_parcel(frame);
-  if (const std::optional<Index> earliest = earliest_entry(parcel, frame); earliest && !parcel.repays) {
-    carried_[{from, to, parcel.session, parcel.sender}].push_back(
-        {*earliest, parcel.through, parcel.ahead, parcel.term});
-  }
-  std::uint64_t& unbroken = unbroken_serials_[{from, to, parcel.session, parcel.sender}];
-  if (parcel.serial == unbroken + 1) ++unbroken;
-  Claim claim{.time = world_.now(),
-              .shard = from,
-              .through = parcel.through,
-              .furthest = parcel.through + parcel.ahead,
-              .term = parcel.term};
+  if (!frame.empty() && !parcel.repays)
+    carried_[{from, to, parcel.session, parcel.sender}].push_back({parcel.through, parcel.term});
+  Claim claim{.time = world_.now(), .shard = from, .through = parcel.through, .term = parcel.term};
   const auto add = [&](std::uint32_t position, Tag tag, std::optional<std::uint64_t> content) {
     claim.channel = channels.at(position);
     claim.tag = tag;
     claim.content = content;
-    std::optional<Tag>& last = last_messages_[{envelope.from, envelope.to, claim.channel}];
-    if (content) last = std::max(last.value_or(tag), tag);
-    // A receiver takes no parcel that follows a lost one, whose messages were not heard here either.
-    claim.last_message = parcel.serial <= unbroken ? last : Tag::never();
     claims_.push_back(claim);
   };
   history::scan_records(frame, [&](const history::Arrive& message) {
@@ -113,21 +74,19 @@ void Wiretap::hear(ByteView frame) {
   }
 }
 
-void Wiretap::check(const Claim& claim, const History& history, const Milestones& milestones) {
+void Wiretap::check(const Claim& claim, const History& history) {
   const auto fail = [&](const char* checker, std::string_view what) {
     world_.outcome.fail(checker, "at {}, shard {} sent {} {} on {} (through entry {}), {}",
                         to_text(claim.time), claim.shard, claim.content ? "a message for" : "the frontier",
                         to_text(claim.tag), world_.shards()[claim.shard].channel_name(claim.channel),
                         claim.through, what);
   };
-  if (may_leave_whole_at(history, claim.through, claim.term) > claim.time)
+  const auto found_lost = std::ranges::find_if(history.lost, [&](const Written* written) {
+    return written->entry.index == claim.through && written->entry.term == claim.term;
+  });
+  const Written* lost = found_lost == history.lost.end() ? nullptr : *found_lost;
+  if ((lost != nullptr ? lost->may_leave_at : history.may_leave_at(claim.through)) > claim.time)
     fail("release", "before that entry was on a majority of disks or under a lease");
-  const Tag told_before = claim.content ? claim.tag.next() : claim.tag;
-  if (milestones.may_pass_at(claim.term, claim.channel, told_before) > claim.time)
-    fail("release", "before its step was under a lease, with every choice that it rests on safe");
-  if (claim.content && claim.furthest > claim.through)
-    world_.count("reached: messages beside one that waited");
-  const Written* lost = find_lost(history, claim.furthest, claim.term);
   if (lost != nullptr && !was_made_up_for(*lost, history))
     fail("lease", "which was lost, and no later leader was bound to run it again");
   if (lost != nullptr) world_.count("reached: messages and frontiers from entries that were then lost");
@@ -135,38 +94,31 @@ void Wiretap::check(const Claim& claim, const History& history, const Milestones
   if (claim.content) {
     const auto found = std::ranges::lower_bound(sent, claim.tag, std::less{}, &Sent::tag);
     if (found == sent.end() || found->tag != claim.tag || found->content != claim.content ||
-        (lost == nullptr && found->entry > claim.furthest))
+        (lost == nullptr && found->entry > claim.through))
       fail("P5 wire", "which its history does not have");
   } else {
     const auto next = lost != nullptr ? std::ranges::upper_bound(sent, last_tag(*lost, claim.channel),
                                                                  std::less{}, &Sent::tag)
-                                      : std::ranges::upper_bound(sent, claim.furthest, {}, &Sent::entry);
+                                      : std::ranges::upper_bound(sent, claim.through, {}, &Sent::entry);
     if (next != sent.end() && next->tag < claim.tag)
       fail("P5 frontiers", fmt::format("and entry {} has a message for {}", next->entry, to_text(next->tag)));
-    // Past the link's position, only a message that has gone ahead may be behind a frontier.
-    const auto unsent = std::max(std::ranges::upper_bound(sent, claim.through, {}, &Sent::entry),
-                                 std::ranges::upper_bound(sent, claim.last_message, std::less{}, &Sent::tag));
-    if (lost == nullptr && unsent != sent.end() && unsent->tag < claim.tag)
-      fail("P5 frontiers", fmt::format("before the message for {}", to_text(unsent->tag)));
   }
 }
 
 void Wiretap::check_receipts(const ShardSpec& shard, const History& history) {
   std::map<ShardId, std::map<Index, Time>> saved_at;
-  std::map<std::tuple<ShardId, Term, Index, Index>, Time> parcels_saved_at;
+  std::map<std::tuple<ShardId, Term, Index>, Time> parcels_saved_at;
   for (const Written& written : history.entries) {
     history::scan_batch(*written.entry.payload, [&](const history::LinkPosition& position) {
-      parcels_saved_at.try_emplace(
-          {shard.inbound.at(position.link).from, position.term, position.index, position.ahead},
-          written.safe_at);
+      parcels_saved_at.try_emplace({shard.inbound.at(position.link).from, position.term, position.index},
+                                   written.safe_at);
       saved_at[shard.inbound.at(position.link).from].emplace(position.index, written.safe_at);
     });
   }
   for (const Receipt& receipt : receipts_) {
     if (receipt.shard != shard.id) continue;
     if (const std::optional<Carried>& parcel = receipt.cleared) {
-      const auto saved =
-          parcels_saved_at.find({receipt.sender, parcel->term, parcel->through, parcel->ahead});
+      const auto saved = parcels_saved_at.find({receipt.sender, parcel->term, parcel->through});
       if (saved == parcels_saved_at.end() || saved->second > receipt.time)
         world_.outcome.fail("release",
                             "at {}, shard {} cleared entry {} of shard {}, whose messages it had not saved",
@@ -199,9 +151,7 @@ void Wiretap::count_backlogs(const std::vector<History>& histories) {
 }
 
 void Wiretap::check(const std::vector<History>& histories) {
-  std::vector<Milestones> milestones;
-  for (const ShardSpec& shard : world_.shards()) milestones.emplace_back(shard, histories[shard.id]);
-  for (const Claim& claim : claims_) check(claim, histories[claim.shard], milestones[claim.shard]);
+  for (const Claim& claim : claims_) check(claim, histories[claim.shard]);
   for (const ShardSpec& shard : world_.shards()) check_receipts(shard, histories[shard.id]);
   const auto messages =
       std::ranges::count_if(claims_, [](const Claim& claim) { return claim.content.has_value(); });

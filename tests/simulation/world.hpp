@@ -23,21 +23,12 @@ struct World {
     };
   }
 
-  [[nodiscard]] const std::vector<ShardSpec>& shards() const { return cluster.shards(); }
+  [[nodiscard]] const std::vector<ShardSpec>& shards() const { return cluster.plan().shards; }
   [[nodiscard]] NodeId nodes() const { return static_cast<NodeId>(cluster.plan().cluster.nodes.size()); }
   [[nodiscard]] Time now() const { return cluster.now(); }
   Time local_time(NodeId node) { return now() + cluster.host(node).time_offset(); }
   sim::Module module(CodeId version) { return {version, attach(scenario, devices, version)}; }
   void count(const std::string& what, std::uint64_t more = 1) { outcome.counts[what] += more; }
-
-  /// A copy of that shard is being filled, or may be about to move.
-  [[nodiscard]] bool is_moving(ShardId shard) const {
-    const Roster& roster = cluster.roster(shard);
-    const auto logged = roster_logged.find(shard);
-    const auto asked = move_asked_at.find(shard);
-    return roster.filling != none || (logged != roster_logged.end() && logged->second > roster.version) ||
-           (asked != move_asked_at.end() && now() < asked->second + std::chrono::seconds{4});
-  }
 
   template <class... Arguments>
   void say(fmt::format_string<Arguments...> text, Arguments&&... arguments) const {
@@ -53,8 +44,6 @@ struct World {
   Devices devices;
   sim::Cluster cluster;
   Outcome outcome;
-  std::map<ShardId, Time> move_asked_at;
-  std::map<ShardId, std::uint32_t> roster_logged;  // The highest version in any log, committed or not.
   bool code_changed = false;
   bool troubled = true;  // Until the faults end, clients misbehave too.
 };

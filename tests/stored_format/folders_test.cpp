@@ -1,7 +1,7 @@
 // Data folders that format 1 wrote stay readable, and a federation goes on from them.
 
 #include "folder/files.hpp"
-#include "node/startup/create.hpp"
+#include "node/create.hpp"
 #include "storage/log_reader.hpp"
 #include "storage/sim/log_rig.hpp"
 #include "storage/state_file.hpp"

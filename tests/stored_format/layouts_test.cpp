@@ -11,7 +11,7 @@
 #include "change/files.hpp"
 #include "gather/usage.hpp"
 #include "history/excerpt.hpp"
-#include "node/startup/arithmetic.hpp"
+#include "node/arithmetic.hpp"
 #include "storage/state_file.hpp"
 #include "tagwarden/describe.hpp"
 
@@ -75,8 +75,7 @@ class Formats : public testing::TestWithParam<std::uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Layouts, Formats, testing::Values(1U, 2U));
 
 TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
-  const std::string since_format_2 =
-      GetParam() < 2 ? "" : Layouts::of<node::LastArithmetic, folder::ShardRoster>(GetParam());
+  const std::string since_format_2 = GetParam() < 2 ? "" : Layouts::of<node::LastArithmetic>(GetParam());
   const std::string now =
       since_format_2 +
       Layouts::of<folder::Label, Plan, folder::NodePlan, storage::State, storage::SegmentHeader,

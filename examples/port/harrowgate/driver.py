@@ -11,7 +11,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from .chaos import draw_faults
 from .files import write_federation
 from .gateways import Gateways, summary
 from .home import Home, Refusal, Settings
@@ -41,29 +40,19 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--nodes", type=number_from(int, 1, 256), metavar="N", help="node processes [4]")
     add("--copies", type=number_from(int, 1, 3), metavar="N", help="of each shard, at most one a node [3]")
     add("--threads", type=number_from(int, 1, 64), metavar="N",
-        help="of each node, for shards with deadlines [by the load]")
+        help="of each node, for shards with deadlines [1]")
     add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
     add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
     add("--free-running", action="store_true", default=None,
         help="give each sensor its own phase, period and jitter, and each zone and guard its own phase")
     add("--surge", type=number_from(int, 2, 1000), nargs="?", const=3, metavar="N",
         help="for 3 s in every 10, the five largest zones send N times the readings, and larger scans [3]")
-    # Brakes come back seconds sooner after an outage. It is off because the reference port has no such
-    # federates; turn it on to see how a terminal should be wired (journal/skipping.md).
-    add("--spreaders", action="store_true", default=None,
-        help="report moves from a federate of their own, so that poses may skip the ticks of an outage")
     add("--pinned", action="store_true", default=None, help="pin sensors and drives to their nodes")
-    # It rides out a fault with no takeover, and has the shorter tail. It is off because it doubles the work,
-    # which small machines cannot bear; turn it on to compare it with heirs (journal/twins.md).
-    add("--twins", action="store_true", default=None,
-        help="run two pinned brake chains on different nodes, and take the first command")
     add("--gateways", type=number_from(int, 0, 1000), metavar="N",
         help="move sensors and drives out into N client processes [0]")
     add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
     add("--fault", action="append", default=[], metavar="SPEC",
         help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
-    add("--chaos", type=number_from(int, 0, 2**63 - 1), metavar="SEED",
-        help="draw one fault at a time, every 2-4 s, on any node")
     add("--verify", action="store_true", help="check every message, and every ledger statement")
     add("--watched", action="store_true",
         help="keep the page open in Chromium, Prometheus scraping, and a subscriber to 100 brakes")
@@ -75,10 +64,10 @@ def parse(arguments: list[str]) -> argparse.Namespace:
 
 
 def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any],
-                 suspended: bool, works_while_stopped: bool) -> list[str]:
+                 suspended: bool) -> list[str]:
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
                                functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
-                               works_while_stopped,
+                               works_while_stopped="gateways" in report,
                                logged=clients.statements_left_behind())
     if verdict.problems and home.was_suspended.exists():
         print("port: an earlier run was suspended. A shard that missed its stop has since caught up through "
@@ -99,9 +88,8 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     settings = home.settle({name: value for name, value in asked.items() if value is not None})
     layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
                      settings.surge or 1)
-    federation = write_federation(layout, home.folder,
-                                  settings.nodes if settings.pinned or settings.twins else None,
-                                  settings.gateways > 0, settings.spreaders, settings.twins)
+    federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
+                                  min(settings.copies, settings.nodes), settings.gateways > 0)
     gateways = Gateways(home, layout, settings.gateways, options.fault)
     gateways.certify()
     watchers = Watchers(home, layout)
@@ -111,13 +99,10 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         if options.watched:
             watchers.start()
 
-    faults = options.fault
-    if options.chaos is not None:
-        faults = faults + draw_faults(options.chaos, settings.nodes, options.run_for)
     report_file = home.next_report()
     code, clients = run_cluster(home, layout, [
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
-        f"--report={report_file}", *(f"--fault={fault}" for fault in faults),
+        f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
         *([f"--threads={options.threads}"] if options.threads else []),
         *(["--verify"] if options.verify else [])], on_ready)
@@ -129,16 +114,13 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     report: dict[str, Any] = json.loads(text or "{}")
     if not report and not clients:
         report_file.unlink(missing_ok=True)
-    if report:
-        report["faults"] = faults
     if report and settings.gateways:
         report["gateways"] = at_gateways
         print(summary(at_gateways))
         if report["budgets"]["avoid"]["timed_by_clients"] != report["budgets"]["avoid"]["owed"]:
             failures.append("some drives never got a command, so their figures are the nodes'")
     if report and clients and options.verify:
-        failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED,
-                                 settings.gateways > 0 or settings.spreaders)
+        failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED)
     if code == EXIT_SUSPENDED:
         home.was_suspended.touch()
     for failure in failures[:10]:

@@ -14,24 +14,26 @@ Row = dict[str, object]
 
 SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
+DEFAULT_WINDOW_S = 60
+LOG_BYTES_A_SECOND_FOR_A_MACHINE = 65_000
+HISTORY_BYTES = 9_000_000_000
 
-def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None,
-                     gateways: bool = False, spreaders: bool = False, twins: bool = False) -> Path:
-    """With `pinned_nodes`, sensors and drives are pinned across that many nodes. `twins` needs it."""
+
+def replay_window_s(layout: Layout, copies: int) -> int:
+    """Every copy is on this one disk, so the window shrinks until all of them fit in HISTORY_BYTES."""
+    rate = len(layout.ahead) * copies * LOG_BYTES_A_SECOND_FOR_A_MACHINE
+    return max(5, min(DEFAULT_WINDOW_S, HISTORY_BYTES // rate))
+
+
+def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, copies: int = 1,
+                     gateways: bool = False) -> Path:
+    """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
     folder.mkdir(parents=True, exist_ok=True)
-    machines = list(machine_rows(layout, pinned_nodes))
-    pins: list[Row] = [{} for _ in layout.zones]
-    if twins and pinned_nodes:
-        for row in machines:
-            row |= twin_pins(int(str(row["node"])), pinned_nodes)
-        pins = [{key: machines[zone.machines.start][key] for key in ("node", "twin_node")}
-                for zone in layout.zones]
-    write_table(folder / "machines.csv", machines)
+    write_table(folder / "machines.csv", list(machine_rows(layout, pinned_nodes)))
     write_table(folder / "zones.csv", [
         {"phase": f"{zone.phase_ns}ns",
          "first_stage": number // 2 * CHAIN_LENGTH,
-         "last_stage": (number // 2 + 1) * CHAIN_LENGTH - 1,
-         **pins[number]}
+         "last_stage": (number // 2 + 1) * CHAIN_LENGTH - 1}
         for number, zone in enumerate(layout.zones)])
     write_table(folder / "tallies.csv", [
         {"last_bookings": json.dumps(tally.last_bookings)} for tally in layout.tallies])
@@ -39,10 +41,6 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None,
         {"tally": number, "slot": slot, "account": account}
         for number, tally in enumerate(layout.tallies) for slot, account in enumerate(tally.accounts)])
     parts = ["in_gateways.toml" if gateways else "in_nodes.toml"]
-    if spreaders:
-        parts.append("spreaders.toml")
-    if twins:
-        parts.append("twins.toml")
     if layout.surges:
         parts.append("surge.toml")
     vehicles = string.Template("\n".join((TEMPLATE.parent / "vehicles" / part).read_text() for part in parts))
@@ -51,19 +49,11 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None,
     path = folder / "federation.toml"
     path.write_text(string.Template(TEMPLATE.read_text()).substitute(
         seed=layout.seed, yard_stages=len(layout.zones) // 2 * CHAIN_LENGTH, accounts=layout.accounts,
-        fusion=fusion_keys(layout), pin='pin = { column = "node" }\n' if twins else "",
+        window=replay_window_s(layout, copies), fusion=fusion_keys(layout),
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
-            fusion=fusion_keys(layout),
-            drives='federates = ["drive", "twin_drive"]\nfirst_of = 2' if twins else 'federates = "drive"',
-            outside=outside, mover="spreader" if spreaders else "pose")))
+            outside=outside)))
     return path
-
-
-def twin_pins(home: int, nodes: int) -> Row:
-    """Half way round the ring. The first chain's drive has no fail-safe, since its twin may be at work."""
-    twin = home + nodes // 2
-    return {"twin_node": twin % nodes, "twin_lidar_node": (twin + 1) % nodes, "command_period": ""}
 
 
 def sensor_keys(layout: Layout, sensor: str, timer: str) -> str:

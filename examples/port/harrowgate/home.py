@@ -28,18 +28,11 @@ class Settings:
     gateways: int = 0
     free_running: bool = False
     surge: int = 0  # Its factor.
-    spreaders: bool = False
-    twins: bool = False
 
     def __post_init__(self) -> None:
-        for flag, given in (("--free-running", self.free_running), ("--surge", self.surge),
-                            ("--spreaders", self.spreaders), ("--twins", self.twins)):
+        for flag, given in (("--free-running", self.free_running), ("--surge", self.surge)):
             if given and self.gateways:
                 raise Refusal(f"{flag} changes the sensors in the nodes, and --gateways moves them out")
-        if self.twins and self.nodes < 4:
-            raise Refusal("--twins needs 4 nodes or more, since each chain is on two")
-        if self.twins and self.surge:
-            raise Refusal("--twins does not go with --surge, which parts the drives into two budgets")
 
 
 class Home:

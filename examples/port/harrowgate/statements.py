@@ -31,7 +31,6 @@ def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
     books = Books(layout, [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans)
     due = statement_times(spans)
     seen: dict[int, int] = {}
-    made_ns: dict[int, int] = {}
     received = 0
     for line, was_printed in itertools.chain(((line, True) for line in lines),
                                              ((line, False) for line in logged)):
@@ -44,7 +43,6 @@ def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
                 verdict.problems.append(f"{label} came twice with different contents")
             continue
         seen[time_ns] = digest
-        made_ns[time_ns] = message.get("clock_ns", time_ns)
         if due[verdict.checked:verdict.checked + 1] != [time_ns]:
             verdict.problems.append(f"{label} is not the next one due")
             return verdict
@@ -59,9 +57,7 @@ def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
         verdict.problems += (f"{label}: {fault}" for fault in differences(statement, books, verdict.checked))
 
     verdict.awaited = len(due) - received
-    # The subscriber cannot have a statement before it is made, which may have to wait for a node.
-    long_due = (verdict.awaited > 0
-                and made_ns.get(due[received], due[received]) < spans[-1].stopped_ns - SECOND_NS)
+    long_due = verdict.awaited > 0 and due[received] < spans[-1].stopped_ns - SECOND_NS
     missing = due[received if long_due else verdict.checked:]
     if missing and not suspended:
         verdict.problems.append(f"{len(missing)} statements never came, from {missing[0] / SECOND_NS:g} s on")

@@ -59,14 +59,6 @@ class StatementsTest(unittest.TestCase):
         messages[5]["value"]["moves"] += 1
         self.assertIn("statement 6 at 9 s: moves", problems(messages[:4], logged=messages))
 
-    def test_a_statement_that_was_made_only_at_the_stop_may_be_left_to_the_log(self) -> None:
-        messages = honest_messages()
-        late = [{**message, "clock_ns": messages[-1]["tag"]["time_ns"] + 10**9} for message in messages]
-        self.assertEqual(problems(messages[:3], logged=late), "")
-        self.assertIn("statements never came", problems(messages[:3], logged=late[:4]))
-        prompt = [{**message, "clock_ns": message["tag"]["time_ns"] + 10**6} for message in messages]
-        self.assertIn("3 statements never came", problems(messages[:3], logged=prompt))
-
     def test_catches_two_contents_for_one_tag(self) -> None:
         messages = honest_messages() + honest_messages()[-1:]
         messages[-1]["value"]["moves"] += 1

@@ -6,9 +6,8 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <tagwarden/module.hpp>
 #include <thread>
-
-#include "process/module/counting.hpp"
 
 using namespace std::chrono_literals;
 
@@ -59,6 +58,19 @@ struct Mischief {
   }
 };
 
+struct Counter : tw::Federate {
+  struct State {
+    std::uint64_t ticks = 0;
+  };
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Output<std::uint64_t> count{this, "count"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(tick).writes(count).run(
+        [](State& state, tw::Writer<std::uint64_t> out) { out.set(++state.ticks); });
+  }
+};
+
 struct Adder : tw::Federate {
   struct State {
     std::uint64_t sum = 0;
@@ -78,8 +90,16 @@ struct Adder : tw::Federate {
   }
 };
 
-struct Printer : counting::Printer {
+struct Printer : tw::Sink {
   using Params = Mischief;
+  tw::Input<std::uint64_t> sum{this, "sum"};
+
+  void declare(tw::Deliveries& deliver) const {
+    deliver.on(sum, [](const tw::Delivery<std::uint64_t>& got) {
+      std::printf("sum %ld %lu\n", got.tag.time.count(), *got);
+      std::fflush(stdout);
+    });
+  }
 };
 
 struct Bystander : tw::Sink {
@@ -141,7 +161,7 @@ class WrappingType final : public tw::abi::Type {
 extern "C" [[gnu::visibility("default")]] std::uint32_t tagwarden_abi_version() { return tw::abi::version; }
 
 extern "C" [[gnu::visibility("default")]] void tagwarden_catalog(tw::abi::Catalog& catalog) {
-  catalog = tw::catalog_of<counting::Counter, Bystander>();
+  catalog = tw::catalog_of<Counter, Bystander>();
   for (auto& type : tw::catalog_of<Adder, Printer>().types)
     catalog.types.push_back(std::make_shared<WrappingType>(type));
 }

@@ -23,10 +23,6 @@ def check_progress(record: Record, verdict: Verdict) -> None:
         verdict.checked[f"faults: {event['kind']}"] += 1
     for event in record.events("leases"):
         verdict.checked["shards killed under a lease"] += len(event["shards"])
-    for event in record.events("takeover"):
-        verdict.checked[f"takeovers: {event['cause']}"] += 1
-    for _ in record.events("moved"):
-        verdict.checked["copies moved"] += 1
 
 
 def check(record: Record, skew: int) -> Verdict:
@@ -55,7 +51,7 @@ def check(record: Record, skew: int) -> Verdict:
             verdict.fail("no gap", f"{name} ends before the horizon")
         check_steps(name, federate, echoes, verdict)
         check_editions(name, echoes, edition, verdict)
-        check_ticks(name, federate, echoes, stops, record.skips(name), verdict)
+        check_ticks(name, federate.period, echoes, stops, verdict)
         for slot, connection in enumerate(federate.inputs):
             check_connection(name, slot, connection, streams[connection.sender], echoes, horizon, verdict)
     for name in record.cursor_subscribers():

@@ -44,24 +44,15 @@ def check_editions(name: str, echoes: list[Message], last_given: int | None, ver
         verdict.fail("new code", f"{name} ends with edition {echoes[-1].edition} in place of {last_given}")
 
 
-def check_ticks(name: str, federate: Federate, echoes: list[Message], stops: list[int], skips: set[int],
-                verdict: Verdict) -> None:
-    """Ticks may be left out only from a stop on, or up to the end of a logged skip."""
-    if skips and not federate.may_skip:
-        verdict.fail("ticks", f"{name} must catch up, and skipped to {min(skips)}")
-    due, period = 0, federate.period
+def check_ticks(name: str, period: int, echoes: list[Message], stops: list[int], verdict: Verdict) -> None:
+    """Ticks may be left out only from a stop on."""
+    due = 0
     for echo in echoes:
         after_stop = any(due - period <= stop < due for stop in stops)
         if echo.ticked:
-            time = echo.tag[0]
-            skipped = time > due and any(time - period < until <= time for until in skips)
-            in_phase = time % period == 0 and echo.tag[1] == 0
-            if echo.tag != (due, 0) and not (in_phase and (after_stop or skipped)):
+            if echo.tag != (due, 0) and not (after_stop and echo.tag[0] % period == 0 and echo.tag[1] == 0):
                 verdict.fail("ticks", f"{name} ticked at {echo.tag} in place of {due}")
-            elif skipped:
-                verdict.checked["skips"] += 1
-                verdict.checked["ticks skipped"] += (time - due) // period
-            due = time + period
+            due = echo.tag[0] + period
 
 
 def check_connection(name: str, slot: int, connection: Connection, sent: list[Message], echoes: list[Message],

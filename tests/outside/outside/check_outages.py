@@ -76,11 +76,7 @@ def check_drained(record: Record, name: str, streams: Streams, earlier: Tag, sto
     owed = [echo.tag for echo in sent[-1:]]
     if any(echo.ticked for echo in sent):
         period = record.wiring.federates[sender].period
-        tick = stop.tag[0] // period * period
-        # A skipped tick gives way only to a later message, which is owed with all that came before it.
-        skipped = any(tick < until <= stop.tag[0] for until in record.skips(sender))
-        if not (skipped and sent[-1].tag[0] > tick):
-            owed.append((tick, 0))
+        owed.append((stop.tag[0] // period * period, 0))
     given = {got.tag: got.token[0] for got in record.deliveries(name) if got.wall_ns < stop.until_ns}
     if any(tag not in given for tag in owed) or len(given) != max(given.values(), default=0):
         verdict.fail("stop", f"{name} lacked messages through {stop.tag} when the nodes exited")

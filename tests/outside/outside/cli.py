@@ -13,12 +13,10 @@ from .check import check
 from .clients import Target
 from .editions import next_edition
 from .faults import MODULE, Faults, network_faults
-from .moves import REPAIR_AFTER, Moves, brief_network_faults
 from .nodes import Nodes
 from .record import Record, note
 from .recorder import Load, Recorder, Stuck
 from .runaway import record_runaway
-from .variants import DERIVED, SKIPPING, write_variant
 from .wiring import MS
 
 HERE = Path(__file__).resolve().parent.parent
@@ -28,25 +26,18 @@ SECONDS_A_ROUND, WITH_MORE_FAULTS = 45, 100  # Roughly. It only spreads the netw
 
 
 def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, more_faults: bool,
-              only: list[str], skipping: bool, moves: bool, load: Load) -> Path:
+              only: list[str], load: Load) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
     federation = FEDERATION
-    if skipping:
-        federation = write_variant(FEDERATION, SKIPPING, work / FEDERATION.name)
-    elif moves:
-        federation = write_variant(FEDERATION, DERIVED, work / FEDERATION.name)
-    elif more_faults:
-        federation = Path(shutil.copy(FEDERATION, work))
     if more_faults:  # Some of them change the module, so the nodes need their own.
+        federation = Path(shutil.copy(FEDERATION, work))
         shutil.copy(program.parent.parent / "lib" / MODULE, work)
-    nodes = Nodes(program, federation, work / "data", folder, count, copies,
-                  REPAIR_AFTER if moves else None)
-    faults = (Moves if moves else Faults)(nodes, load.seed, load.patience_s, more_faults, only, skipping)
+    nodes = Nodes(program, federation, work / "data", folder, count, copies)
+    faults = Faults(nodes, load.seed, load.patience_s, more_faults, only)
     if not only:
-        seconds = rounds * (WITH_MORE_FAULTS if more_faults or moves else SECONDS_A_ROUND)
-        draw = brief_network_faults if moves else network_faults
-        nodes.network_faults = draw(load.seed, count, max(load.seconds, seconds))
+        seconds = rounds * (WITH_MORE_FAULTS if more_faults else SECONDS_A_ROUND)
+        nodes.network_faults = network_faults(load.seed, count, max(load.seconds, seconds))
     note(folder, "network", faults=nodes.network_faults)
 
     def deal() -> None:
@@ -58,7 +49,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     try:
         for name in nodes.names:
             nodes.start(name)
-        recorder = Recorder(nodes.target, federation, folder, load)
+        recorder = Recorder(nodes.target, FEDERATION, folder, load)
         with ThreadPoolExecutor(1) as pool:
             dealing = pool.submit(deal)
             recorder.run(more_faults=lambda: not dealing.done())
@@ -68,8 +59,6 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
         note(folder, "stuck", what="a node did not exit after the stop")
     finally:
         nodes.close()
-    if skipping:
-        nodes.note_skips()
     return folder
 
 
@@ -102,8 +91,7 @@ def local(options: argparse.Namespace) -> int:
         folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
     else:
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
-                           options.more_faults, options.only, options.skipping, options.moves,
-                           load_of(options))
+                           options.more_faults, options.only, load_of(options))
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -115,21 +103,14 @@ def record(options: argparse.Namespace) -> int:
     if options.runaway:
         record_runaway(target, RUNAWAY, options.folder, options.patience)
         return 0
-    recorder = Recorder(target, options.federation, options.folder, load_of(options))
+    recorder = Recorder(target, FEDERATION, options.folder, load_of(options))
     signal.signal(signal.SIGUSR1, lambda *_: recorder.end_load())
-    # So that its clients end too. They would take the messages of the next federation at these addresses.
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     recorder.run()
     return 0
 
 
 def edition(options: argparse.Namespace) -> int:
     print(f"{options.module} is now edition {next_edition(options.module, options.from_ns)}.")
-    return 0
-
-
-def variant(options: argparse.Namespace) -> int:
-    write_variant(FEDERATION, options.changes, options.file)
     return 0
 
 
@@ -155,18 +136,14 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--more-faults", action="store_true",
                       help="add other code, a sender that stays away, a killed stop and decay")
-    step.add_argument("--moves", action="store_true",
-                      help="deal takeovers, moves and repairs instead; moves need five nodes and 3 copies")
     step.add_argument("--only", action="append", default=[], metavar="FAULT",
                       help="deal just this one, such as kill_all, on a sound network; may be repeated")
-    step.add_argument("--skipping", action="store_true", help="leave timers to skip, as by default")
     step.add_argument("--work", type=Path, help="where to make the run's folder")
     step.add_argument("--keep", action="store_true", help="keep that folder even if the check passes")
     step.set_defaults(step=local)
     step = steps.add_parser("record", parents=[load], help="load a new, running federation, then stop it")
     step.add_argument("folder", type=Path, help="where to write the record")
     step.add_argument("--cluster", type=Path, required=True, help="the cluster file, for its addresses")
-    step.add_argument("--federation", type=Path, default=FEDERATION, help="the file that the nodes run")
     step.set_defaults(step=record)
     step = steps.add_parser("check", parents=[clocks], help="check a record, with the sinks' files put in it")
     step.add_argument("folder", type=Path)
@@ -175,10 +152,6 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("module", type=Path)
     step.add_argument("--from-ns", type=int, default=0, help="the tag time from which it differs")
     step.set_defaults(step=edition)
-    for name, changes, option in (("skipping", SKIPPING, "--skipping"), ("derived", DERIVED, "--moves")):
-        step = steps.add_parser(name, help=f"write the federation file of `local {option}`")
-        step.add_argument("file", type=Path)
-        step.set_defaults(step=variant, changes=changes)
     return top
 
 

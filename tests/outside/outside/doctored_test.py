@@ -7,7 +7,6 @@ import signal
 import tempfile
 import time
 import unittest
-from dataclasses import replace
 from pathlib import Path
 from threading import Thread
 from typing import Callable
@@ -17,8 +16,7 @@ from .cli import FEDERATION, run_runaway
 from .nodes import Nodes
 from .record import Json, Record, note, whole_lines
 from .recorder import Load, Recorder
-from .variants import SKIPPING, write_variant
-from .wiring import MS, SECOND, read_wiring
+from .wiring import MS, SECOND
 
 PROGRAM = Path(os.environ["TAGWARDEN_PROGRAM"])
 Lines = list[Json]
@@ -159,31 +157,6 @@ class DoctoredRecords(Doctoring):
     def test_a_lost_tick(self) -> None:
         self.doctor("pulse", lambda lines: lines[9]["value"].update(ticked=False))
         self.assert_caught("ticks", "pulse")
-
-    def skip_a_tick(self, name: str, logged: bool) -> None:
-        """With timers left to the default."""
-        skipping = write_variant(FEDERATION, SKIPPING, self.record.folder / "federation.toml")
-        self.record.wiring = read_wiring(skipping)
-        until_ns = self.read(name)[10]["tag"]["time_ns"]
-        self.doctor(name, lambda lines: lines[9]["value"].update(ticked=False))
-        self.write("history", [{"federate": name, "until_ns": until_ns}] if logged else [], "skips")
-
-    def test_a_logged_skip_is_allowed(self) -> None:
-        self.skip_a_tick("beat", logged=True)
-        self.assertNotIn("ticks", check(self.record, 5 * MS).broken)
-
-    def test_a_skip_that_was_not_logged(self) -> None:
-        self.skip_a_tick("beat", logged=False)
-        self.assert_caught("ticks", "beat ticked at")
-
-    def test_a_skip_that_a_complete_federate_would_miss(self) -> None:
-        self.skip_a_tick("pulse", logged=True)
-        self.assert_caught("ticks", "pulse must catch up")
-
-    def test_a_skipped_tick_that_had_left(self) -> None:
-        self.skip_a_tick("beat", logged=True)
-        self.doctor("beat", lambda lines: lines.pop(9))
-        self.assert_caught("same content", "never sent")
 
     def test_a_gap_for_a_durable_subscriber(self) -> None:
         self.doctor("ledger", lambda lines: lines.pop(9))
@@ -366,42 +339,6 @@ class DoctoredRecords(Doctoring):
         for path in self.record.folder.rglob("printer.*.sink"):
             path.write_text("".join([row for row in whole_lines(path) if int(row.split()[1]) < last_tick]))
         self.assert_caught("stop", "printer lacked")
-
-    def miss_the_last_tick(self, skip_ends_after_ns: int | None) -> int:
-        """Gives the sentry a period by which its last tick before the stop never came. Returns that tick."""
-        tick: int = self.record.events("stop")[0]["tag"]["time_ns"] * 2 // 3 | 1
-        federates = self.record.wiring.federates
-        federates["sentry"] = replace(federates["sentry"], period=tick, may_skip=True)
-        if skip_ends_after_ns is not None:
-            self.write("history", [{"federate": "sentry", "until_ns": tick + skip_ends_after_ns}], "skips")
-        return tick
-
-    def test_a_stop_does_not_owe_a_tick_that_was_skipped(self) -> None:
-        self.miss_the_last_tick(MS)
-        self.assertNotIn("stop", check(self.record, 5 * MS).broken)
-
-    def test_a_stop_owes_a_tick_with_no_logged_skip(self) -> None:
-        self.miss_the_last_tick(None)
-        self.assert_caught("stop", "lamp lacked")
-
-    def test_a_stop_owes_the_tick_at_which_a_skip_ends(self) -> None:
-        self.miss_the_last_tick(0)
-        self.assert_caught("stop", "lamp lacked")
-
-    def test_a_skip_after_a_stop_does_not_excuse_it(self) -> None:
-        self.miss_the_last_tick(3600 * SECOND)
-        self.assert_caught("stop", "lamp lacked")
-
-    def test_a_stop_owes_what_follows_a_skipped_tick(self) -> None:
-        self.miss_the_last_tick(MS)
-        self.doctor_sink("lamp", self.read("sentry")[-1]["value"]["sent"]["n"], lambda _: [])
-        self.assert_caught("stop", "lamp lacked")
-
-    def test_a_skip_does_not_excuse_a_sender_that_ends_before_it(self) -> None:
-        tick = self.miss_the_last_tick(MS)
-        kept = sum(line["tag"]["time_ns"] < tick for line in self.read("sentry"))
-        self.doctor("sentry", lambda lines: lines.__delitem__(slice(kept, None)))
-        self.assert_caught("stop", "lamp lacked")
 
     def test_a_wild_tag_saved(self) -> None:
         note(self.record.folder, "exit", output="meter.00000.wild", code=0, said="")

@@ -18,7 +18,6 @@ MODULE = "witness.so"
 BEAT_PIN = 3
 
 SCRUBBED_WITHIN_S = 11
-SKIPS_AFTER_S = 5
 
 
 def network_faults(seed: int, count: int, seconds: float) -> list[str]:
@@ -37,31 +36,26 @@ def network_faults(seed: int, count: int, seconds: float) -> list[str]:
 class Faults:
     """Deals from a shuffled deck, so that every kind comes once before any comes twice."""
 
-    def __init__(self, nodes: Nodes, seed: int, patience_s: float, more: bool, only: list[str],
-                 skipping: bool) -> None:
-        self.nodes, self.patience_s, self.skipping = nodes, patience_s, skipping
+    def __init__(self, nodes: Nodes, seed: int, patience_s: float, more: bool, only: list[str]) -> None:
+        self.nodes, self.patience_s = nodes, patience_s
         self.dice = random.Random(f"{seed} faults")
-        self.deck = self.kinds(more)
-        if unknown := set(only) - {fault.__name__ for fault in self.deck}:
-            raise Stuck(f"there is no fault {min(unknown)}, or it needs --more-faults or --moves")
-        self.deck = [fault for fault in self.deck if not only or fault.__name__ in only]
-        if nodes.copies < 3:
-            lose_disks = (self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
-                          self.decay)
-            self.deck = [fault for fault in self.deck if fault not in lose_disks]
-
-    def kinds(self, more: bool) -> list[Callable[[str], None]]:
-        deck: list[Callable[[str], None]] = [
+        self.deck: list[Callable[[str], None]] = [
             self.kill, self.kill_two, self.kill_all, self.kill_while_recovering, self.terminate, self.pause,
             self.pause_all, self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
             self.stop_and_start, self.kill_all_under_lease, self.kill_two_under_lease,
             self.kill_all_and_keep_a_sender_away]
         if more:
-            deck += [
+            self.deck += [
                 self.overwrite_module, self.kill_all_and_start_other_code, self.restart_with_other_code,
                 self.kill_in_turn_for_other_code, self.kill_all_and_lose_a_sender, self.kill_a_stop_and_all,
                 self.decay]
-        return deck
+        if unknown := set(only) - {fault.__name__ for fault in self.deck}:
+            raise Stuck(f"there is no fault {min(unknown)}, or it needs --more-faults")
+        self.deck = [fault for fault in self.deck if not only or fault.__name__ in only]
+        if nodes.copies < 3:
+            lose_disks = (self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
+                          self.decay)
+            self.deck = [fault for fault in self.deck if fault not in lose_disks]
 
     def run(self, rounds: int) -> None:
         for _ in range(rounds):
@@ -70,8 +64,6 @@ class Faults:
                 victim = self.dice.choice(self.nodes.names)
                 note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
                 fault(victim)
-                if self.skipping:
-                    self.nodes.note_skips()
         self.await_health()
         self.nodes.note_leases()  # It is slow, and between faults would give the nodes a rest.
 
@@ -149,11 +141,11 @@ class Faults:
         self.bring_back(neighbours)
 
     def kill_all_and_keep_a_sender_away(self, _: str) -> None:
-        """For longer than a lease, and then the sentry's next tick, take; or than it takes to skip."""
+        """For longer than a lease, and then the sentry's next tick, take."""
         sender = self.nodes.names[BEAT_PIN % len(self.nodes.names)]
         self.kill_under_lease(self.nodes.names)
         self.bring_back([name for name in self.nodes.names if name != sender])
-        time.sleep(SKIPS_AFTER_S + 1.5 if self.skipping else 3.5)
+        time.sleep(3.5)
         self.nodes.start(sender)
 
     def kill_all_and_lose_a_sender(self, _: str) -> None:

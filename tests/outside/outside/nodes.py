@@ -37,7 +37,7 @@ def free_ports(count: int) -> list[int]:
 
 class Nodes:
     def __init__(self, program: Path, federation: Path, data: Path, record: Path, count: int,
-                 copies: int = 3, repair_after: str | None = None) -> None:
+                 copies: int = 3) -> None:
         self.federation, self.data, self.record, self.copies = federation, data, record, copies
         self.names = [f"host{number}" for number in range(count)]
         self.target = Target(program, data / "cluster.toml")
@@ -49,8 +49,7 @@ class Nodes:
         self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
         data.mkdir(parents=True)
         record.mkdir(parents=True, exist_ok=True)
-        settings = f"copies = {copies}\n" + (f'repair_after = "{repair_after}"\n' if repair_after else "")
-        self.target.cluster.write_text(settings + "".join(
+        self.target.cluster.write_text(f"copies = {copies}\n" + "".join(
             f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
             for name, port in zip(self.names, free_ports(count))))
         subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
@@ -72,9 +71,9 @@ class Nodes:
         command = self.command("node", "--name", name, "--no-realtime", *faults)
         with (home / "node.log").open("ab") as log:
             # A group of its own: the kernel hangs up on all of a group that is orphaned while one is paused.
-            self.running[name] = self.parent.submit(lambda: subprocess.Popen(
-                ["setpriv", "--pdeathsig=KILL", *command], cwd=home, process_group=0,
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log)).result()
+            self.running[name] = self.parent.submit(
+                subprocess.Popen, ["setpriv", "--pdeathsig=KILL", *command], cwd=home, process_group=0,
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log).result()
 
     def end(self, names: list[str], how: signal.Signals | None, patience_s: float) -> None:
         """With no signal, waits for them to exit by themselves."""
@@ -126,13 +125,6 @@ class Nodes:
             last = {lease["shard"]: lease for lease in map(json.loads, listing.splitlines())}
             note(self.record, "leases", shards=[shard for shard, lease in last.items() if lease["until_ns"]])
             shutil.rmtree(kept)
-
-    def note_skips(self) -> None:
-        """A copy that is refilled lacks the older records, so this is done after each fault."""
-        folders = [self.data / name for name in self.names]
-        with (self.record / "history.skips").open("a") as file:
-            subprocess.run([self.target.program, "history", *folders, "--kind", "skip"], stdout=file,
-                           stderr=subprocess.DEVNULL)
 
     def backup_of(self, name: str) -> Path:
         return self.data.with_name(f"{self.data.name}-backups") / name

@@ -10,7 +10,6 @@ PORT.RUN.wild        the same for a line with a tag that is far ahead
 PORT.RUN.forged      the same for a replay of the session in which saved lines were changed or swapped
 events.jsonl         the diary: clients' starts and exits, faults, stops, and what `status` said
 HOST/SINK.*.sink     what each process's instance of a sink was given
-[HOST/]*.skips       what `history --kind skip` printed, with --skipping
 """
 
 import json
@@ -136,11 +135,6 @@ class Record:
 
     def runs(self, name: str, kind: str) -> list[Path]:
         return sorted(self.folder.glob(f"{name}.*.{kind}"))
-
-    def skips(self, federate: str) -> set[int]:
-        """Where each that was logged ends."""
-        logged = (json.loads(line) for path in self.folder.rglob("*.skips") for line in whole_lines(path))
-        return {skip["until_ns"] for skip in logged if skip["federate"] == federate}
 
     def cursor_subscribers(self) -> list[str]:
         return sorted({path.name.split(".")[0] for path in self.runs("*", "cursor")})

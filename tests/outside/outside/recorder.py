@@ -142,7 +142,7 @@ class Recorder:
         def unhealthy() -> bool:
             if time.time_ns() > since_ns + self.load.patience_s * SECOND:
                 raise Stuck(f"waited {self.load.patience_s:g} s for a healthy status after the last fault")
-            return not self.watcher.says_well(since_ns)
+            return not self.watcher.says(since_ns, healthy=True)
 
         self.load_while(unhealthy)
 

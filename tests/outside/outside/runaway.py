@@ -52,7 +52,7 @@ def check_runaway(record: Record, skew: int, verdict: Verdict) -> None:
     reader = record.wiring.federates[READER]
     echoes = durable_stream(record, READER, verdict)
     check_steps(READER, reader, echoes, verdict)
-    check_ticks(READER, reader, echoes, [], set(), verdict)
+    check_ticks(READER, reader.period, echoes, [], verdict)
     check_sink(record, SINK, {READER: echoes}, HORIZON, skew, verdict)
     check_health(record, skew, verdict)
     check_quarantines(record, {CULPRIT}, verdict)

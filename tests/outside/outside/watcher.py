@@ -12,8 +12,6 @@ class Watcher:
     def __init__(self, target: Target, folder: Path) -> None:
         self.target, self.folder = target, folder
         self.latest: Json = {"asked_ns": 0}
-        self.takeovers: list[Json] = []
-        self.places: dict[int, set[str]] = {}
         self.ended = threading.Event()
         self.thread = threading.Thread(target=self.watch, daemon=True)
 
@@ -28,12 +26,6 @@ class Watcher:
         """Whether that is the answer to a question from after that time."""
         latest = self.latest
         return bool(latest["asked_ns"] > since_ns and latest["healthy"] == healthy)
-
-    def says_well(self, since_ns: int) -> bool:
-        """Healthy, but perhaps for a budget, which a slow machine rightly misses."""
-        latest = self.latest
-        return bool(latest["asked_ns"] > since_ns
-                    and (latest["healthy"] or latest["kinds"] == ["budget_missed"]))
 
     def watch(self) -> None:
         while not self.ended.is_set():
@@ -55,22 +47,7 @@ class Watcher:
         self.latest = {
             "asked_ns": asked_ns, "healthy": bool(status.get("healthy")),
             "troubles": [trouble["text"] for trouble in status.get("troubles", [])[:5]],
-            "kinds": sorted({trouble["kind"] for trouble in status.get("troubles", [])}),
             "down": [node["name"] for node in status.get("nodes", []) if not node["up"]],
             "current": [shard["id"] for shard in shards if shard["copies_current"] or shard["id"] in moving],
             "quarantined": [each for shard in shards for each in shard["quarantined"]]}
         note(self.folder, "status", **self.latest)
-        self.note_changes(status)
-
-    def note_changes(self, status: Json) -> None:
-        """They show what the faults reached, and no promise is judged by them."""
-        for takeover in status.get("takeovers", []):
-            if takeover not in self.takeovers:
-                self.takeovers.append(takeover)
-                note(self.folder, "takeover", **takeover)
-        for shard in status.get("shards", []):
-            if shard["leader"]:
-                places = {copy["node"] for copy in shard["copies"]}
-                for name in places - self.places.get(shard["id"], places):
-                    note(self.folder, "moved", shard=shard["id"], to=name)
-                self.places[shard["id"]] = places

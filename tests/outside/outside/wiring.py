@@ -12,8 +12,6 @@ SECOND = 1000 * MS
 
 
 def duration(text: str) -> int:
-    if text == "auto":
-        return 0  # All that the file tells of such a maxwait is that it is finite.
     match = re.fullmatch(r"(\d+)(ms|s)", text)
     if not match:
         raise ValueError(f"{text!r} is not a whole number of ms or s")
@@ -35,7 +33,6 @@ class Connection:
 class Federate:
     period: int
     inputs: list[Connection]  # In source order, so a position is a slot.
-    may_skip: bool
 
 
 @dataclass(frozen=True)
@@ -75,27 +72,13 @@ def read_wiring(path: Path) -> Wiring:
                     int(entry.get("microstep", False)), min(map(duration, waits), default=None)))
         return sorted(found, key=lambda connection: source_order.index(connection.sender))
 
-    def with_ancestors(names: set[str]) -> set[str]:
-        senders = {connection.sender for name in names for connection in inputs(name, {})}
-        return names if senders <= names else with_ancestors(names | senders)
-
-    def has_deadline(name: str, declared: dict[str, Any]) -> bool:
-        return "deadline" in declared or any(each.wait is not None for each in inputs(name, declared))
-
-    # As in "Missed ticks" of docs/concepts.md.
-    all_declared = file["federate"].items()
-    urgent = with_ancestors({name for name, declared in all_declared if has_deadline(name, declared)})
-    urgent -= with_ancestors({name for name, declared in all_declared if declared.get("complete")})
-
     federates, sinks = {}, {}
     for name, declared in file["federate"].items():
         if declared["type"] == "Scribe":
             deadline = duration(declared["deadline"]) if "deadline" in declared else None
             sinks[name] = Sink(inputs(name, declared)[0].sender, deadline, "pin" in declared)
         elif declared["type"] != "Spinner":
-            tick = declared["timers"]["tick"]
-            federates[name] = Federate(duration(tick["period"]), inputs(name, declared),
-                                       tick.get("skip", name in urgent))
+            federates[name] = Federate(duration(declared["timers"]["tick"]["period"]), inputs(name, declared))
     ports = file.get("ingress", {})
     return Wiring({name: port.get("tags") == "client" for name, port in ports.items()}, federates, sinks,
                   duration(file["retention"]["replay_window"]),

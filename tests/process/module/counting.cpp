@@ -1,6 +1,29 @@
 // Federates whose right output is easy to state: the printer gets 1, 3, 6, 10...
 
-#include "counting.hpp"
+#include <cstdio>
+#include <tagwarden/module.hpp>
+
+using namespace std::chrono_literals;
+
+struct Counter : tw::Federate {
+  struct State {
+    std::uint64_t ticks = 0;
+  };
+  struct Params {
+    std::uint64_t stop_after = 0;
+  };
+
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Output<std::uint64_t> count{this, "count"};
+
+  void declare(tw::Reactions<State, Params>& react) const {
+    react.on(tick).writes(count).run(
+        [](State& state, const Params& params, tw::Context context, tw::Writer<std::uint64_t> out) {
+          out.set(++state.ticks);
+          if (state.ticks == params.stop_after) context.request_stop();
+        });
+  }
+};
 
 struct Adder : tw::Federate {
   struct State {
@@ -16,4 +39,15 @@ struct Adder : tw::Federate {
   }
 };
 
-TAGWARDEN_MODULE(counting::Counter, Adder, counting::Printer)
+struct Printer : tw::Sink {
+  tw::Input<std::uint64_t> sum{this, "sum"};
+
+  void declare(tw::Deliveries& deliver) const {
+    deliver.on(sum, [](const tw::Delivery<std::uint64_t>& got) {
+      std::printf("sum %ld %lu\n", got.tag.time.count(), *got);
+      std::fflush(stdout);
+    });
+  }
+};
+
+TAGWARDEN_MODULE(Counter, Adder, Printer)

@@ -1,0 +1,205 @@
+#include "audit/listing.hpp"
+
+#include "base/json.hpp"
+#include "module/json.hpp"
+#include "skew/text.hpp"
+
+namespace tw::audit {
+namespace {
+
+Listing::Json to_json(history::Offset offset) {
+  if (offset.bound == forever) return {{"offset_ns", nullptr}, {"bound_ns", nullptr}};
+  return {{"offset_ns", offset.value.count()}, {"bound_ns", offset.bound.count()}};
+}
+
+Listing::Json to_json(const history::Passage& passage) {
+  Listing::Json json{
+      {"node", passage.sender}, {"sent_ns", passage.sent.count()}, {"arrived_ns", passage.arrived.count()}};
+  json.update(to_json(passage.offset));
+  return json;
+}
+
+Listing::Json to_json(const history::Overrun& overrun) {
+  return {
+      {"tag", tag_json(overrun.tag)}, {"held_ns", overrun.held.count()}, {"cause", to_text(overrun.cause)}};
+}
+
+}  // namespace
+
+const std::set<std::string>& record_kinds() {
+  static const std::set<std::string> kinds{"step",    "message", "effect", "timeout", "tardy",
+                                           "overrun", "maxwait", "end",    "skip",    "quarantine",
+                                           "release", "leader",  "stop",   "gap",     "shift",
+                                           "stall",   "lease",   "code",   "holding"};
+  return kinds;
+}
+
+std::string_view to_text(history::OverrunCause cause) {
+  switch (cause) {
+    case history::OverrunCause::recovering:
+      return "recovering";
+    case history::OverrunCause::frozen:
+      return "frozen";
+    case history::OverrunCause::capped:
+      return "capped";
+    case history::OverrunCause::busy:
+      return "busy";
+  }
+  return "unknown";
+}
+
+Listing::Listing(const Graph& graph, const ShardSpec& shard, const Filter& filter,
+                 std::function<void(const Json&)> print)
+    : graph_(graph),
+      wiring_(shard),
+      filter_(filter),
+      print_(std::move(print)),
+      channel_names_(wiring_.channels()) {}
+
+void Listing::feed(const storage::Entry& entry) {
+  entry_ = entry.index;
+  ByteView records = *entry.payload;
+  clock_ = history::take_header(records).sealed;
+  history::scan_records(records, [this](const auto& record) -> decltype(this->on(record)) { on(record); });
+}
+
+bool Listing::wanted(std::string_view kind, std::uint32_t federate) const {
+  return (federate == none || filter_.federates[wiring_.federate(federate).id]) &&
+         filter_.kinds.contains(kind);
+}
+
+void Listing::list(std::string_view kind, std::uint32_t federate, const Json& details) {
+  if (!wanted(kind, federate)) return;
+  Json line{{"kind", kind}};
+  if (federate != none) line["federate"] = wiring_.federate(federate).name;
+  line.update(details);
+  line.update({{"clock_ns", clock_.count()}, {"shard", wiring_.spec().id}, {"entry", entry_}});
+  print_(line);
+}
+
+void Listing::list_late(std::string_view kind, std::uint32_t federate, Json details) {
+  details.update(to_json(bearing_.offset));
+  details["cluster_ns"] = (clock_ + bearing_.offset.value).count();
+  details["reference"] = bearing_.reference == none ? Json() : Json(bearing_.reference);
+  details["shift_ns"] = wiring_.federate(federate).maxwait.share_of(bearing_.shift).count();
+  list(kind, federate, details);
+}
+
+void Listing::on(const history::Bearing& bearing) {
+  if (std::exchange(bearing_, bearing).shift == bearing.shift) return;
+  Json details{{"shift_ns", bearing.shift.count()}};
+  details.update(to_json(bearing.offset));
+  list("shift", none, details);
+}
+
+void Listing::on(const history::Lease& lease) {
+  const auto time = [](Time at) { return at == Time::min() ? Json() : Json(at.count()); };
+  list("lease", none, {{"until_ns", time(lease.until)}, {"bound_ns", time(lease.bound)}});
+}
+
+void Listing::on(const history::Stall& stall) {
+  list("stall", none, {{"from_ns", stall.from.count()}, {"until_ns", stall.until.count()}});
+}
+
+Listing::Json Listing::connection(std::uint32_t federate, std::uint32_t input) const {
+  Json json{{"input", wiring_.input_name(federate, input)}};
+  json["sender"] = graph_.federate(graph_.sources(wiring_.federate(federate).id)[input].sender).name;
+  return json;
+}
+
+void Listing::on(const history::Step& step) {
+  if (!wanted("step", step.federate)) return;
+  list("step", step.federate,
+       {{"tag", tag_json(step.tag)}, {"phase", step.second_phase ? 2 : 1}, {"consumed", step.consumed}});
+}
+
+void Listing::on(const history::Emit& emit) {
+  const std::uint32_t writer = wiring_.route(emit.channel).writer;
+  if (!wanted("message", writer)) return;
+  const std::vector<OutputSpec>& outputs = wiring_.federate(writer).outputs;
+  std::size_t port = 0;
+  while (emit.channel >= outputs[port].first_channel + outputs[port].width) ++port;
+  std::string& name = channel_names_[emit.channel];
+  if (name.empty()) name = wiring_.spec().channel_name(emit.channel);
+  list("message", writer,
+       {{"output", name},
+        {"tag", tag_json(emit.tag)},
+        {"value", module::to_json(wiring_.type(writer).outputs[port].schema, emit.payload)}});
+}
+
+void Listing::on(const history::Effect& effect) {
+  if (!wanted("effect", effect.federate)) return;
+  Json details = connection(effect.federate, effect.input);
+  const Source& source = graph_.sources(wiring_.federate(effect.federate).id)[effect.input];
+  const Schema& schema = graph_.type(source.sender).outputs[source.output].schema;
+  details.update({{"tag", tag_json(effect.tag)},
+                  {"tardy", effect.tardy},
+                  {"value", module::to_json(schema, effect.payload)}});
+  list("effect", effect.federate, details);
+}
+
+void Listing::on(const history::Timeout& timeout) {
+  if (!wanted("timeout", timeout.federate)) return;
+  Json details = connection(timeout.federate, timeout.input);
+  details.update({{"tag", tag_json(timeout.event)},
+                  {"from", tag_json(timeout.from)},
+                  {"until", tag_json(timeout.until)}});
+  list_late("timeout", timeout.federate, details);
+}
+
+void Listing::on(const history::Tardy& tardy) {
+  if (!wanted("tardy", tardy.federate)) return;
+  Json details = connection(tardy.federate, tardy.input);
+  details.update({{"intended", tag_json(tardy.intended)}, {"delivered", tag_json(tardy.delivered)}});
+  details["verdict"] = skew::to_text(tardy.verdict);
+  details["passage"] = passage_.sender == none ? Json() : to_json(passage_);
+  list_late("tardy", tardy.federate, details);
+}
+
+void Listing::on(const history::Overrun& overrun) {
+  if (wanted("overrun", overrun.federate)) list_late("overrun", overrun.federate, to_json(overrun));
+}
+
+void Listing::on(const history::Holding& holding) {
+  for (const auto& [overrun, input] : holding.holds) {
+    if (!wanted("holding", overrun.federate)) continue;
+    Json details = to_json(overrun);
+    if (input != none) details.update(connection(overrun.federate, input));
+    list_late("holding", overrun.federate, details);
+  }
+}
+
+void Listing::on(const history::MaxwaitChange& change) {
+  list("maxwait", change.federate, {{"maxwait_ns", change.maxwait.count()}});
+}
+
+void Listing::on(const history::EndOfStream& end) { list("end", end.federate, Json::object()); }
+
+void Listing::on(const history::Skip& skip) {
+  const std::vector<abi::TimerInfo>& timers = wiring_.type(skip.federate).timers;
+  list("skip", skip.federate,
+       {{"timer", timers[Wiring::known(skip.timer, timers.size())].name}, {"until_ns", skip.until.count()}});
+}
+
+void Listing::on(const history::Quarantine& quarantine) {
+  list("quarantine", quarantine.federate, {{"tag", tag_json(quarantine.tag)}, {"reason", quarantine.reason}});
+}
+
+void Listing::on(const history::Release& release) { list("release", release.federate, Json::object()); }
+
+void Listing::on(const history::NewCode& note) {
+  list("code", note.federate, {{"code", code_name(note.code)}});
+}
+
+void Listing::on(const history::Resume& resume) {
+  bearing_ = {};
+  list("leader", none, {{"node", resume.node}, {"term", resume.term}});
+}
+
+void Listing::on(const history::StopAt& stop) { list("stop", none, {{"tag", tag_json(stop.tag)}}); }
+
+void Listing::on(const history::Gap& gap) {
+  list("gap", none, {{"stopped_ns", gap.stopped.count()}, {"resumed_ns", gap.resumed.count()}});
+}
+
+}  // namespace tw::audit

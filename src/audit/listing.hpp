@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "audit/graph.hpp"
+#include "audit/wiring.hpp"
+#include "history/batch.hpp"
+#include "storage/log.hpp"
+
+namespace tw::audit {
+
+/// Every kind of record that can be listed.
+const std::set<std::string>& record_kinds();
+
+/// Turns one shard's records into JSON, with names in place of ids.
+class Listing {
+ public:
+  using Json = nlohmann::ordered_json;
+
+  struct Filter {
+    std::set<std::string, std::less<>> kinds;
+    std::vector<bool> federates;  // By FederateId. Records about the whole shard always pass.
+  };
+
+  /// `graph`, `shard` and `filter` outlive the listing.
+  Listing(const Graph& graph, const ShardSpec& shard, const Filter& filter,
+          std::function<void(const Json&)> print);
+
+  /// Throws DecodeError.
+  void feed(const storage::Entry& entry);
+
+ private:
+  void on(const history::ClockReading& reading) { clock_ = reading.now; }
+  void on(const history::Bearing& bearing);
+  void on(const history::Passage& passage) { passage_ = passage; }
+  void on(const history::Stall& stall);
+  void on(const history::Lease& lease);
+  void on(const history::Step& step);
+  void on(const history::Emit& emit);
+  void on(const history::Effect& effect);
+  void on(const history::Timeout& timeout);
+  void on(const history::Tardy& tardy);
+  void on(const history::Overrun& overrun);
+  void on(const history::Holding& holding);
+  void on(const history::MaxwaitChange& change);
+  void on(const history::EndOfStream& end);
+  void on(const history::Skip& skip);
+  void on(const history::Quarantine& quarantine);
+  void on(const history::Release& release);
+  void on(const history::NewCode& note);
+  void on(const history::Resume& resume);
+  void on(const history::StopAt& stop);
+  void on(const history::Gap& gap);
+
+  [[nodiscard]] bool wanted(std::string_view kind, std::uint32_t federate = none) const;
+  void list(std::string_view kind, std::uint32_t federate, const Json& details);
+  [[nodiscard]] Json connection(std::uint32_t federate, std::uint32_t input) const;
+
+  /// Lists a record with its place on the cluster's timeline.
+  void list_late(std::string_view kind, std::uint32_t federate, Json details);
+
+  const Graph& graph_;
+  Wiring wiring_;
+  const Filter& filter_;
+  std::function<void(const Json&)> print_;
+  std::vector<std::string> channel_names_;  // Filled in as they are needed.
+  Index entry_ = 0;
+  Time clock_{};
+  history::Bearing bearing_;
+  history::Passage passage_;
+};
+
+std::string_view to_text(history::OverrunCause cause);
+
+}  // namespace tw::audit

@@ -1,0 +1,283 @@
+#include "audit/shard_check.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "audit/fingerprint.hpp"
+
+namespace tw::audit {
+
+ShardCheck::ShardCheck(const ShardSpec& spec, const std::vector<LinkCheck*>& inbound,
+                       const std::vector<LinkCheck*>& outbound, std::vector<bool> never_times_out)
+    : scene_(spec),
+      never_times_out_(std::move(never_times_out)),
+      quarantined_(spec.federates.size()),
+      state_known_(spec.federates.size(), 1) {
+  for (LinkCheck* link : inbound) inbound_.emplace_back(link);
+  for (LinkCheck* link : outbound) outbound_.push_back({link, {}});
+}
+
+void ShardCheck::feed(const storage::Entry& entry) {
+  if (entry.thin) return;
+  scene_.entry = entry.index;
+  try {
+    ByteView records = *entry.payload;
+    const history::BatchHeader header = history::take_header(records);
+    if (entry.index != coverage_.last + 1) {
+      start_over(entry.index);
+      coverage_.checked_after = scene_.clock = header.sealed;
+    }
+    history::scan_records(records, [this](const auto& record) -> decltype(this->on(record)) { on(record); });
+    hold_.end_entry(header.sealed);
+  } catch (const DecodeError& error) {
+    scene_.flag(Promise::delivery, "the entry cannot be read: {}", error.what());
+  }
+  if (coverage_.first == 0) coverage_.first = entry.index;
+  coverage_.last = entry.index;
+  for (Outbound& out : outbound_) {
+    if (out.bundle.count > 0) out.link->sent(entry.index, std::exchange(out.bundle, {}));
+  }
+}
+
+void ShardCheck::start_over(Index entry) {
+  settle();
+  if (coverage_.first != 0) ++coverage_.holes;
+  std::ranges::fill(state_known_, 0);
+  tables_known_ = false;
+  content_.interrupt();
+  hold_.interrupt();
+  for (Arrivals& in : inbound_) in.forget_position();
+  for (Outbound& out : outbound_) out.link->sender_starts_at(entry);
+}
+
+bool ShardCheck::judged(std::uint32_t federate) {
+  if (state_known_[Wiring::known(federate, state_known_.size())] != 0) return true;
+  leave_unchecked(0);
+  return false;
+}
+
+void ShardCheck::leave_unchecked(std::uint64_t messages) {
+  coverage_.messages_unchecked += messages;
+  coverage_.checked_after = std::max(coverage_.checked_after, scene_.clock);
+}
+
+void ShardCheck::settle() {
+  if (const Route* route = std::exchange(undecided_.route, nullptr)) {
+    for (const Receiver& to : route->receivers)
+      deliver(to, {to.delay.apply(undecided_.tag), undecided_.fingerprint, undecided_.arrived, to.input},
+              undecided_.overtaken);
+  }
+  for (const history::Tardy& stray : verdicts_) {
+    if (!judged(stray.federate) || delivery_.tardy_at_last(stray)) continue;
+    scene_.flag(Promise::tardiness, "{} has a tardy record for {}, but no such message came",
+                scene_.wiring.input_name(stray.federate, stray.input), to_text(stray.intended));
+  }
+  verdicts_.clear();
+  delivery_.settle_effects();
+}
+
+void ShardCheck::deliver(const Receiver& to, Delivery message, bool overtaken) {
+  const auto own = std::ranges::stable_partition(verdicts_, [&](const history::Tardy& verdict) {
+    return verdict.federate != to.federate || verdict.input != to.input || verdict.intended != message.tag;
+  });
+  if (judged(to.federate)) {
+    ++coverage_.messages_checked;
+    const bool closed = tardy_.closed(to, message.tag);
+    message.postponed = closed && own.empty() && quarantined_[to.federate];
+    tardy_.on(to, message.tag, !own.empty() || message.postponed, overtaken);
+    if (!own.empty()) {
+      delivery_.tardy(to, message, own);
+    } else if (message.postponed) {
+      delivery_.enqueue(to, message);
+    } else if (!closed) {
+      order_.on_time(to, message.tag);
+      delivery_.enqueue(to, message);
+    }
+  } else {
+    leave_unchecked(1);
+  }
+  verdicts_.erase(own.begin(), own.end());
+}
+
+void ShardCheck::on(const history::Step& step) {
+  settle();
+  content_.on(step);
+  if (!judged(step.federate)) return;
+  const std::span<const Delivery> waiting = delivery_.take(step);
+  for (const Delivery& message : waiting) tardy_.on_consumed(step.federate, message);
+  hold_.on(step, order_.on(step, waiting), delivery_.first_arrival(step, waiting));
+}
+
+void ShardCheck::on(const history::Emit& emit) {
+  settle();
+  content_.on(emit);
+  undecided_ = {&scene_.wiring.route(emit.channel), emit.tag, fingerprint(emit.payload), scene_.clock};
+  for (const LinkSlot& slot : undecided_.route->links)
+    outbound_[slot.link].bundle.add({1, fingerprint(undecided_.fingerprint, emit.tag, slot.position)});
+}
+
+void ShardCheck::on(const history::Arrive& arrive) {
+  settle();
+  content_.on(arrive, overtaken_arrive_);
+  undecided_ = {&scene_.wiring.route(arrive.channel), arrive.tag, fingerprint(arrive.payload), scene_.clock,
+                overtaken_arrive_};
+  const LinkSlot& slot = undecided_.route->links.front();
+  inbound_[slot.link].add(fingerprint(undecided_.fingerprint, arrive.tag, slot.position));
+}
+
+void ShardCheck::on(const history::Effect& effect) {
+  if (judged(effect.federate)) delivery_.on(effect);
+}
+
+void ShardCheck::on(const history::Timeout& timeout) {
+  settle();
+  const Receiver& to = scene_.wiring.receiver(timeout.federate, timeout.input);
+  if (never_times_out_[to.federate]) {
+    scene_.flag(Promise::hold, "{} timed out {}, though a complete federate depends on it", scene_.name(to),
+                to_text(timeout.event));
+  }
+  if (!judged(to.federate)) return;
+  hold_.on(timeout);
+  tardy_.on(timeout);
+}
+
+void ShardCheck::on(const history::Tardy& verdict) {
+  std::ignore = scene_.wiring.receiver(verdict.federate, verdict.input);
+  verdicts_.push_back(verdict);
+  order_.on_tardy();
+}
+
+void ShardCheck::on(const history::Stamp& stamp) {
+  if (!judged(stamp.federate)) return;
+  order_.on(stamp);
+  hold_.on(stamp);
+}
+
+void ShardCheck::on(const history::MaxwaitChange& change) {
+  if (judged(change.federate)) hold_.on(change);
+}
+
+void ShardCheck::on(const history::EndOfStream& end) {
+  if (!judged(end.federate)) return;
+  order_.on(end);
+  content_.on(end);
+}
+
+void ShardCheck::on(const history::Skip& skip) {
+  if (judged(skip.federate)) order_.on(skip);
+}
+
+void ShardCheck::on(const history::StopAt& stop) {
+  order_.on(stop);
+  hold_.let_go();
+}
+
+void ShardCheck::on(const history::Gap& gap) {
+  order_.on(gap);
+  hold_.let_go();
+}
+
+void ShardCheck::on(const history::Quarantine& quarantine) {
+  quarantined_[Wiring::known(quarantine.federate, quarantined_.size())] = true;
+}
+
+void ShardCheck::on(const history::Release& release) {
+  settle();
+  quarantined_[Wiring::known(release.federate, quarantined_.size())] = false;
+  hold_.let_go();
+}
+
+void ShardCheck::on(const history::Overtaken& overtaken) {
+  inbound_[Wiring::known(overtaken.link, inbound_.size())].set_lacking(!overtaken.ranges.empty());
+  overtaken_arrive_ = overtaken.arriving;
+}
+
+void ShardCheck::on(const history::LinkPosition& position) {
+  Arrivals& in = inbound_[Wiring::known(position.link, inbound_.size())];
+  overtaken_arrive_ = false;
+  if (in.goes_back(position)) {
+    scene_.flag(Promise::delivery, "its link from shard {} went back from entry {} to {}",
+                scene_.wiring.spec().inbound[position.link].from, *in.position(), position.index);
+  }
+  if (const auto unchecked = in.reach(position, scene_.entry, scene_.clock)) leave_unchecked(*unchecked);
+}
+
+void ShardCheck::on(const history::Snapshot& snapshot) {
+  settle();
+  if (judged(snapshot.federate)) return delivery_.compare(snapshot);
+  if (!tables_known_) return;
+  order_.restore(snapshot);
+  delivery_.restore(snapshot);
+  hold_.restore(snapshot);
+  tardy_.restore(snapshot);
+  state_known_[snapshot.federate] = 1;
+}
+
+void ShardCheck::on(const history::Checkpoint& checkpoint) {
+  if (tables_known_) return;
+  if (checkpoint.inbound.size() != inbound_.size())
+    throw DecodeError("a checkpoint has the wrong number of links");
+  order_.restore(checkpoint);
+  for (Arrivals& in : inbound_) in.set_lacking(false);
+  for (const history::Overtaken& overtaken : checkpoint.overtaken) on(overtaken);
+  for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
+    if (!inbound_[link].position()) on(checkpoint.inbound[link]);
+  }
+  quarantined_.assign(quarantined_.size(), false);
+  for (const history::Quarantine& quarantine : checkpoint.quarantined) on(quarantine);
+  tables_known_ = true;
+}
+
+void ShardCheck::finish(bool stop_completed, Findings& findings) {
+  settle();
+  for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
+    if (stop_completed) inbound_[link].confirm_all();
+    coverage_.messages_unchecked += inbound_[link].unconfirmed();
+    if (inbound_[link].loose() == 0) continue;
+    if (inbound_[link].waits_for_more()) {
+      leave_unchecked(inbound_[link].loose());
+      if (tables_known_) findings.with_gaps.insert(scene_.wiring.spec().id);
+      continue;
+    }
+    scene_.flag(Promise::delivery,
+                "{} arrivals from shard {} have no link position, so they would come again",
+                inbound_[link].loose(), scene_.wiring.spec().inbound[link].from);
+  }
+  if (stop_completed && !order_.stop() && tables_known_ && coverage_.last != 0)
+    scene_.flag(Promise::order, "its history does not end in a stop");
+  for (std::uint32_t federate = 0; federate < state_known_.size(); ++federate) {
+    if (state_known_[federate] == 0) continue;
+    if (stop_completed && order_.stop() && !quarantined_[federate]) {
+      order_.expect_done(federate, *order_.stop());
+      delivery_.expect_done(federate, *order_.stop());
+    }
+    if (!quarantined_[federate]) finish_hold(federate);
+    findings.pending += delivery_.waiting(federate);
+  }
+  findings.shards[scene_.wiring.spec().id] = coverage_;
+  findings.violations.add(std::exchange(scene_.violations, {}));
+}
+
+void ShardCheck::finish_hold(std::uint32_t federate) {
+  Delivery next{.tag = order_.next_own_event(federate)};
+  if (const Delivery* message = delivery_.next(federate); message != nullptr && message->tag < next.tag)
+    next = *message;
+  if (next.tag > order_.stop().value_or(Tag::never())) return;
+  coverage_.overrunning += hold_.finish(federate, next.tag.time, next.arrived) ? 1 : 0;
+}
+
+void ShardCheck::expect(Channel import, Tag sent, bool stop_completed, Findings& findings) {
+  const std::optional<Tag> arrived = last_message(import);
+  // In a trimmed history, a channel with no arrival may have had it before the start.
+  if (arrived ? *arrived >= sent : coverage_.first != 1) return;
+  for (const Receiver& to : scene_.wiring.route(import).receivers) {
+    const Tag tag = to.delay.apply(sent);
+    const bool overtaken = order_.passed(to, tag) && !tardy_.closed(to, tag);
+    const bool stranded = stop_completed && order_.stop() >= tag && !quarantined_[to.federate];
+    if (state_known_[to.federate] == 0 || !(overtaken || stranded)) continue;
+    scene_.flag(Promise::delivery, "the message for {} at {} never arrived", scene_.name(to), to_text(tag));
+  }
+  findings.violations.add(std::exchange(scene_.violations, {}));
+}
+
+}  // namespace tw::audit

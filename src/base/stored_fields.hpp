@@ -1,0 +1,81 @@
+#pragma once
+
+// A stored struct grows only at its end. One that has grown says how many fields it had:
+//
+//   static constexpr std::size_t format_1_fields = 4;
+//
+// Data in that format gives the later fields their defaults.
+
+#include <algorithm>
+
+#include "base/format_version.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw {
+
+template <class T>
+concept GrownSinceFormatOne = requires {
+  T::format_1_fields;
+};
+
+template <class T>
+constexpr std::size_t stored_fields(std::uint32_t format) {
+  if constexpr (GrownSinceFormatOne<T>) {
+    if (format == 1) return T::format_1_fields;
+  }
+  return boost::pfr::tuple_size_v<T>;
+}
+
+template <class T, class Visit>
+void for_each_stored_field(T& value, std::uint32_t format, const Visit& visit) {
+  boost::pfr::for_each_field(value, [&](auto& field, std::size_t place) {
+    if (place < stored_fields<T>(format)) visit(field);
+  });
+}
+
+/// The earliest format in which `T`, with all that it holds, is as it is now.
+template <class T>
+constexpr std::uint32_t format_of() {
+  if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
+    return format_of<typename T::value_type>();
+  } else if constexpr (GrownSinceFormatOne<T>) {
+    return 2;
+  } else if constexpr (std::is_aggregate_v<T>) {
+    return []<std::size_t... Field>(std::index_sequence<Field...>) {
+      return std::max({1U, format_of<boost::pfr::tuple_element_t<Field, T>>()...});
+    }
+    (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
+  } else {
+    return 1;
+  }
+}
+
+/// As `decode`, for what was written in `format`.
+template <class T>
+void decode_stored(ByteView& in, T& value, std::uint32_t format) {
+  if constexpr (format_of<T>() == 1) {
+    decode(in, value);
+  } else if constexpr (detail::is_a<T, std::vector>) {
+    for (auto left = from_bytes<std::uint32_t>(take(in, sizeof(std::uint32_t))); left > 0; --left)
+      decode_stored(in, value.emplace_back(), format);
+  } else if constexpr (detail::is_a<T, std::optional>) {
+    if (from_bytes<bool>(take(in, 1))) decode_stored(in, value.emplace(), format);
+  } else {
+    for_each_stored_field(value, format, [&](auto& field) { decode_stored(in, field, format); });
+  }
+}
+
+/// As `from_bytes`, but it throws Error, naming `what`.
+template <class T>
+T from_stored(ByteView bytes, std::uint32_t format, std::string_view what) {
+  try {
+    T value{};
+    decode_stored(bytes, value, format);
+    if (!bytes.empty()) throw DecodeError("bytes are left over after the value");
+    return value;
+  } catch (const DecodeError& error) {
+    throw Error("{} was written by a different build of Tagwarden: {}", what, error.what());
+  }
+}
+
+}  // namespace tw

@@ -1,0 +1,28 @@
+#pragma once
+
+// Moves what a stopped federation has saved into the shards of another plan. It does no I/O of its own.
+
+#include "change/review.hpp"
+#include "change/seed.hpp"
+#include "change/standstill.hpp"
+
+namespace tw::change {
+
+/// What the user has agreed to lose: patterns of federates as they were, or durable subscribers' names.
+struct Drops {
+  std::vector<std::string> state;
+  std::vector<std::string> messages;
+  std::vector<std::string> slots;  // These keep their states although their slots shift.
+};
+
+struct Carried {
+  Review review;
+  std::vector<Seed> seeds;  // By new shard. There are none if it is refused, or changes nothing.
+};
+
+/// `copies` are of the shards of `before`, and `code` is the module of `after`. Throws Error if a drop names
+/// nothing.
+Carried carry(const Plan& before, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
+              const Drops& drops, Shelf& shelf);
+
+}  // namespace tw::change

@@ -1,0 +1,221 @@
+#include <algorithm>
+
+#include "change/crossing.hpp"
+#include "order/snapshot.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::change {
+namespace {
+
+/// A periodic timer keeps to its grid. One that ticks once, and is too late for that, does so on resuming.
+Time first_tick_after(Time stop, const TimerSpec& timer) {
+  if (timer.offset > stop) return timer.offset;
+  if (timer.period == Duration{}) return history::Gap{stop}.deferred();
+  return later_by(stop - (stop - timer.offset) % timer.period, timer.period);
+}
+
+template <class Item>
+bool same_names(const std::vector<Item>& a, const std::vector<Item>& b) {
+  return std::ranges::equal(a, b, {}, &Item::name, &Item::name);
+}
+
+template <class Note>
+const Note* note_on(const std::vector<Note>& notes, std::uint32_t federate) {
+  const auto found = std::ranges::lower_bound(notes, federate, {}, &Note::federate);
+  return found != notes.end() && found->federate == federate ? &*found : nullptr;
+}
+
+bool has_state(const history::Snapshot& saved, const Unreadable* unreadable) {
+  return unreadable != nullptr || !saved.state.empty() || !saved.actions.empty() || saved.open_tag;
+}
+
+/// One federate that is there before and after.
+class Survivor {
+ public:
+  Survivor(const Crossing& crossing, FederateId was, FederateId is)
+      : crossing_(crossing),
+        old_shard_(crossing.still.shards[crossing.before.shard(was).id]),
+        old_position_(crossing.before.plan().placements[was].federate),
+        old_spec_(crossing.before.federate(was)),
+        spec_(crossing.after.federate(is)),
+        old_type_(crossing.before.type(was)),
+        type_(crossing.after.type(is)),
+        saved_(old_shard_.federates[old_position_]),
+        heir_(crossing.heir(is)) {}
+
+  /// `heir_` is as a new federate's would be, and so is `member`. Whatever happens it repeats no tag.
+  void carry(order::State& state, Inheritance& shard) {
+    heir_.floor = std::max(heir_.floor, saved_.floor);
+    if (old_type_.kind == abi::Kind::ingress && type_.kind == abi::Kind::ingress) return carry_port();
+    const Unreadable* unreadable = note_on(old_shard_.unreadable, old_position_);
+    std::optional<std::string> objection = objection_to_state(unreadable);
+    if (!objection) objection = load_state(state);
+    if (objection) {
+      if (has_state(saved_, unreadable)) crossing_.lose_state(old_spec_.name, std::move(*objection));
+      return;
+    }
+    heir_.ended = saved_.ended;
+    heir_.open_tag = saved_.open_tag;
+    carry_maxwait();
+    carry_timers();
+    carry_actions();
+    if (const history::Quarantine* note = note_on(old_shard_.tables.quarantined, old_position_)) {
+      shard.tables.quarantined.push_back({heir_.federate, note->tag, note->reason});
+      ++crossing_.review.kept.quarantined;
+    }
+  }
+
+ private:
+  void carry_port() {
+    heir_.ended = saved_.ended;
+    // A client that is behind the stop may still catch up.
+    heir_.floor =
+        old_spec_.ingress.client_tags ? saved_.floor : std::max(heir_.floor, Tag{old_shard_.tables.ceiling});
+  }
+
+  [[nodiscard]] std::optional<std::string> objection_to_state(const Unreadable* unreadable) const {
+    if (old_type_.name != type_.name || old_type_.kind != type_.kind)
+      return fmt::format("it was a {}, and is now a {}", old_type_.name, type_.name);
+    if (unreadable != nullptr)
+      return unreadable->reason + ". --old-module names the code that can run them again";
+    const auto replies = [](const abi::PortInfo& port) { return std::pair{port.name, port.reply}; };
+    if (saved_.open_tag &&
+        !(std::ranges::equal(old_type_.inputs, type_.inputs, {}, replies, replies) &&
+          same_names(old_type_.timers, type_.timers) && same_names(old_type_.actions, type_.actions)))
+      return "it is in the middle of a tag, and its ports have changed";
+    const bool migrates = old_type_.state_version != type_.state_version;
+    if (crossing_.lineage.shifted_slots(spec_.id) > 0 && !saved_.state.empty() && !migrates &&
+        !crossing_.may_shift.contains(old_spec_.name)) {
+      return fmt::format(
+          "its slots shift, so what it holds for one connection would pass to another. If it holds nothing "
+          "by slot, keep it with --shift-slots '{}'",
+          old_spec_.name);
+    }
+    return std::nullopt;
+  }
+
+  /// Through the new code, so that a migration that fails does so now, and is made once for all copies.
+  std::optional<std::string> load_state(order::State& state) {
+    const std::unique_ptr<abi::Instance>& instance = state.members[heir_.federate].instance;
+    if (!instance || saved_.state_version == never_ran) return std::nullopt;
+    Bytes converted;
+    const auto failure = state.attempt(heir_.federate, [&] {
+      instance->load(saved_.state, saved_.state_version);
+      instance->save(converted);
+    });
+    if (failure) return "the new code cannot load it: " + failure->reason;
+    heir_.state = std::move(converted);
+    ++crossing_.review.kept.states;
+    if (saved_.state_version != heir_.state_version) ++crossing_.review.kept.migrated;
+    return std::nullopt;
+  }
+
+  /// One that the federate chose for itself stands, as far as the file still allows.
+  void carry_maxwait() {
+    if (saved_.maxwait != old_spec_.maxwait.initial)
+      heir_.maxwait = std::clamp(saved_.maxwait, spec_.maxwait.least, spec_.maxwait.most);
+  }
+
+  void carry_timers() {
+    for (std::size_t timer = 0; timer < spec_.timers.size(); ++timer) {
+      Time& tick = heir_.next_ticks[timer];
+      const std::uint32_t old = position_named(old_type_.timers, type_.timers[timer].name);
+      if (saved_.ended) {
+        tick = forever;
+      } else if (old != none && old_spec_.timers[old].period == spec_.timers[timer].period) {
+        const bool spent =
+            saved_.next_ticks[old] == forever && spec_.timers[timer].offset <= crossing_.still.stop.time;
+        if (spent || old_spec_.timers[old].offset == spec_.timers[timer].offset)
+          tick = saved_.next_ticks[old];
+      }
+    }
+  }
+
+  void carry_actions() {
+    std::map<std::string, std::size_t> lost;
+    for (history::ScheduledAction& action : saved_.actions) {
+      const abi::PortInfo& old = old_type_.actions[action.action];
+      const std::uint32_t position = position_named(type_.actions, old.name);
+      if (position == none || !same_shape(old, type_.actions[position])) {
+        ++lost[old.name];
+        continue;
+      }
+      heir_.actions.push_back({action.tag, static_cast<std::uint16_t>(position), std::move(action.payload)});
+    }
+    crossing_.review.kept.actions += heir_.actions.size();
+    for (const auto& [name, count] : lost)
+      crossing_.lose_messages(old_spec_.name, count,
+                              fmt::format("its action {} is gone, or has another type", name));
+  }
+
+  const Crossing& crossing_;
+  SavedShard& old_shard_;
+  std::uint32_t old_position_;
+  const FederateSpec& old_spec_;
+  const FederateSpec& spec_;
+  const abi::TypeInfo& old_type_;
+  const abi::TypeInfo& type_;
+  history::Snapshot& saved_;
+  history::Snapshot& heir_;
+};
+
+history::Snapshot newcomer(const Crossing& crossing, order::State& state, std::uint32_t federate) {
+  const FederateSpec& spec = state.spec.federates[federate];
+  history::Snapshot snapshot{.federate = federate};
+  try {
+    if (state.broken.contains(federate)) throw order::SaveFailed(state.broken.at(federate).reason);
+    snapshot = order::take_snapshot(state, federate);
+  } catch (const order::SaveFailed& failure) {
+    crossing.review.obstacles.push_back(
+        fmt::format("the new code fails for {}: {}", spec.name, failure.what()));
+  }
+  snapshot.next_ticks.clear();
+  for (const TimerSpec& timer : spec.timers)
+    snapshot.next_ticks.push_back(first_tick_after(crossing.still.stop.time, timer));
+  // Any other federate has no floor, so that nothing is tardy for it that a slow sender has yet to send.
+  if (crossing.after.type(spec.id).kind == abi::Kind::ingress) snapshot.floor = crossing.still.stop.next();
+  return snapshot;
+}
+
+/// A quarantined federate's timers may still be short of earlier stops.
+std::vector<history::Gap> earlier_gaps(const Standstill& still) {
+  std::map<Time, Time> resumed;
+  for (const SavedShard& shard : still.shards) {
+    for (const history::Gap& gap : shard.tables.gaps)
+      resumed[gap.stopped] = std::min(std::max(resumed[gap.stopped], gap.resumed), still.stop.time);
+  }
+  std::vector<history::Gap> gaps;
+  for (const auto& [stopped, until] : resumed) {
+    if (until > (gaps.empty() ? stopped : std::max(stopped, gaps.back().resumed)))
+      gaps.push_back({stopped, until});
+  }
+  return gaps;
+}
+
+}  // namespace
+
+void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& shelf) {
+  const std::vector<history::Gap> gaps = earlier_gaps(crossing.still);
+  for (const ShardSpec& shard : crossing.after.plan().shards) {
+    order::State state{shard, code, shelf};
+    Inheritance& heir = crossing.heirs[shard.id];
+    order::save_tables(state, heir.tables);
+    heir.tables.gaps = gaps;
+    heir.tables.ceiling = crossing.still.stop.time + Duration{1};
+    for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
+      heir.federates.push_back(newcomer(crossing, state, federate));
+      const FederateSpec& spec = shard.federates[federate];
+      if (const FederateId was = crossing.lineage.predecessor(spec.id); was != none)
+        Survivor{crossing, was, spec.id}.carry(state, heir);
+    }
+  }
+  for (FederateId was = 0; was < crossing.before.size(); ++was) {
+    const Placement place = crossing.before.plan().placements[was];
+    const SavedShard& shard = crossing.still.shards[place.shard];
+    if (crossing.successor(was) == none &&
+        has_state(shard.federates[place.federate], note_on(shard.unreadable, place.federate)))
+      crossing.lose_state(crossing.before.federate(was).name, "it is removed");
+  }
+}
+
+}  // namespace tw::change

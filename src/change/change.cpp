@@ -1,0 +1,226 @@
+#include "change/change.hpp"
+
+#include <future>
+#include <random>
+#include <set>
+
+#include "change/successor.hpp"
+#include "folder/directory_turn.hpp"
+#include "module/load.hpp"
+#include "storage/file_shelf.hpp"
+
+namespace tw::change {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// In the folder that holds the nodes' folders. No node's name has a dot.
+constexpr const char* local_pack = "change.pack";
+
+Cluster new_cluster(const Options& options, Cluster stored) {
+  if (!options.cluster.empty()) return config::read_cluster(options.cluster);
+  if (options.nodes && *options.nodes != stored.nodes.size()) {
+    const std::uint32_t threads = stored.nodes.front().threads;
+    stored.nodes = config::local_cluster(*options.nodes).nodes;
+    for (NodeSpec& node : stored.nodes) node.threads = threads;
+  }
+  stored.copies = options.copies.value_or(stored.copies);
+  for (NodeSpec& node : stored.nodes) node.threads = options.threads.value_or(node.threads);
+  return stored;
+}
+
+/// New code can stand in for the old if it does the same, which the replay checks.
+OldCode old_code(const Options& options, const abi::Catalog* fallback) {
+  if (!options.old_modules.empty()) return [code = module::load_all(options.old_modules)] { return code; };
+  return [fallback] {
+    if (fallback == nullptr) throw Error("the export was given no module");
+    return *fallback;
+  };
+}
+
+void require_every_node(const Cluster& cluster, const std::vector<Export>& exports, const Options& options) {
+  std::set<std::string_view> absent;
+  for (const NodeSpec& node : cluster.nodes) absent.insert(node.name);
+  for (const Export& each : exports) {
+    if (each.identity != exports.front().identity) {
+      throw Error("{} and {} are not of the same federation and generation", exports.front().folder.node,
+                  each.folder.node);
+    }
+    if (absent.erase(each.folder.node) == 0) throw Error("node {} is there twice", each.folder.node);
+  }
+  for (const std::string& name : options.without) {
+    if (absent.erase(name) == 0) throw Error("--without: {} is not a node that is missing", name);
+  }
+  if (!absent.empty()) {
+    throw Error("the data of node {0} is missing. If it is lost for good, say --without {0}",
+                *absent.begin());
+  }
+}
+
+Carried carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
+                      const Options& options) {
+  require_every_node(before.cluster, exports, options);
+  options.progress(fmt::format("carrying {} federates over to {} shards", before.placements.size(),
+                               after.plan.shards.size()));
+  std::vector<SavedShard> copies;
+  for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
+  const bool running =
+      std::ranges::any_of(copies, [](const SavedShard& copy) { return copy.tables.stop == no_stop_yet; });
+  Carried carried = carry(before, std::move(copies), after.plan, after.catalog, options.drops,
+                          *storage::open_shelf(fs::temp_directory_path()));
+  carried.review.running = running;
+  carried.review.stop = std::max(carried.review.stop, Tag{});
+  carried.review.generation = exports.front().identity.generation + (carried.review.edits.empty() ? 0 : 1);
+  return carried;
+}
+
+Manifest write_pack(const fs::path& pack, const std::vector<Export>& exports, const Plan& plan,
+                    const std::vector<Seed>& seeds) {
+  Manifest manifest{exports.front().identity, exports.front().identity};
+  manifest.after.plan_fingerprint = folder::fingerprint(plan);
+  ++manifest.after.generation;
+  manifest.after.change = std::random_device{}();
+  for (const Export& each : exports) manifest.exported.push_back(each.folder);
+  for (const NodeSpec& node : plan.cluster.nodes) manifest.nodes.push_back(node.name);
+  folder::Packer{plan}.write(pack);
+  for (ShardId shard = 0; shard < seeds.size(); ++shard)
+    folder::store(pack / seed_file(shard), seeds[shard], folder::seed_of(manifest.after, shard));
+  folder::store(pack / manifest_file, manifest, manifest_seed);
+  return manifest;
+}
+
+void discard(const fs::path& pack) {
+  if (fs::remove(pack / manifest_file)) storage::open_disk(pack)->sync_names();
+  fs::remove_all(pack);
+}
+
+void install_all(const fs::path& data, const Progress& progress) {
+  const fs::path pack = data / local_pack;
+  const auto manifest = folder::load<Manifest>(pack / manifest_file, manifest_seed);
+  // Old nodes that leave come last, so that the directory never looks unused.
+  std::vector<std::string> nodes = manifest.nodes;
+  for (const Frozen& old : manifest.exported) {
+    if (std::ranges::count(manifest.nodes, old.node) == 0) nodes.push_back(old.node);
+  }
+  for (const std::string& node : nodes) {
+    const bool retired = install(pack, data / node, node) == Installed::retired;
+    progress(fmt::format("{} {}", retired ? "retired" : "installed", node));
+  }
+  discard(pack);
+}
+
+std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders, const OldCode& code,
+                                 bool running) {
+  const std::size_t threads = std::min<std::size_t>(folders.size(), std::thread::hardware_concurrency());
+  std::vector<Export> exports(folders.size());
+  std::vector<std::future<void>> readers;
+  readers.reserve(threads);
+  for (std::size_t first = 0; first < threads; ++first) {
+    readers.push_back(std::async(std::launch::async, [&, first] {
+      for (std::size_t next = first; next < folders.size(); next += threads)
+        exports[next] = read_folder(folders[next], code, running);
+    }));
+  }
+  for (std::future<void>& reader : readers) reader.get();
+  return exports;
+}
+
+/// Returns whether it froze the folders and wrote the pack.
+bool prepare_in_place(const fs::path& data, const Options& options, Review& review) {
+  const std::vector<folder::FolderView> folders = folder::find_folders({data});
+  std::vector<folder::DataFolder> held;
+  bool running = false;
+  for (const folder::FolderView& view : folders) {
+    if (view.path() != data / view.node_name())
+      throw Error(
+          "{} is the folder of {}; --data takes the folder that holds one for each node, under its name",
+          view.path().string(), view.node_name());
+    if (options.dry_run) {
+      running = running || folder::is_in_use(view.path());
+    } else {
+      held.emplace_back(view.path(), folder::Expected{.may_be_frozen = true});
+    }
+  }
+  const Plan before = folders.front().load_plan();
+  options.progress("planning " + options.federation.string());
+  const config::Prepared after =
+      prepare_successor(before, options.federation, new_cluster(options, before.cluster));
+  options.progress(fmt::format("reading the folders of {} nodes", folders.size()));
+  std::vector<Export> exports = read_folders(folders, old_code(options, &after.catalog), running);
+  Carried carried = carry_exports(before, exports, after, options);
+  review = std::move(carried.review);
+  if (options.dry_run || carried.seeds.empty()) return false;
+
+  for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
+  discard(data / local_pack);
+  write_pack(data / local_pack, exports, after.plan, carried.seeds);
+  return true;
+}
+
+}  // namespace
+
+Review change_in_place(const fs::path& data, const Options& options) {
+  const storage::Descriptor lock =
+      options.dry_run ? storage::Descriptor{-1} : folder::take_turn_in(data, options.progress);
+  if (fs::exists(data / local_pack / manifest_file)) {
+    if (options.dry_run)
+      throw Error("an earlier change in {} was cut short. Run it again without --dry-run", data.string());
+    options.progress("finishing the change that was cut short");
+    install_all(data, options.progress);
+  }
+  Review review;
+  review.made = prepare_in_place(data, options, review);
+  if (review.made) install_all(data, options.progress);
+  return review;
+}
+
+std::size_t cancel(const fs::path& path) {
+  if (folder::is_data_folder(path)) return thaw(path) ? 1 : 0;
+  const storage::Descriptor lock = folder::take_turn_in(path);
+  if (fs::exists(path / local_pack / manifest_file))
+    throw Error("the change in {} is past the point of no return. Run `tagwarden change` again to finish it",
+                path.string());
+  const auto folders = folder::find_folders({path});
+  return std::ranges::count_if(folders, [](const folder::FolderView& folder) { return thaw(folder.path()); });
+}
+
+void export_folder(const fs::path& path, const fs::path& file, const Options& options) {
+  const storage::Descriptor lock =
+      options.dry_run ? storage::Descriptor{-1} : folder::take_turn_in(path, options.progress);
+  std::optional<folder::DataFolder> held;
+  if (!options.dry_run) held.emplace(path, folder::Expected{.may_be_frozen = true});
+  const folder::FolderView folder{path};
+  options.progress(fmt::format("reading the {} shards of {}", folder.shard_ids().size(), folder.node_name()));
+  Export saved = read_folder(folder, old_code(options, nullptr), !held && folder::is_in_use(path));
+  for (const SavedShard& shard : saved.shards) {
+    if (!shard.trouble.empty())
+      options.progress(fmt::format("shard {} needs another copy: {}", shard.id, shard.trouble));
+  }
+  if (held) saved.folder = freeze(*held);
+  folder::store(file, saved, export_seed);
+}
+
+Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const Options& options) {
+  if (!options.dry_run && fs::exists(pack / manifest_file))
+    throw Error("{} holds a change already, which some nodes may have installed", pack.string());
+  std::vector<Export> exports;
+  std::optional<Plan> before;
+  for (const fs::path& file : files) {
+    const Export& each = exports.emplace_back(folder::load<Export>(file, export_seed));
+    if (!options.dry_run && each.folder.token == 0) throw Error("{} comes from a dry run", file.string());
+    if (!before && !each.plan.empty())
+      before = folder::unpack<Plan>(each.plan, each.identity.plan_fingerprint, file);
+  }
+  if (!before) throw Error("the exports of some nodes are missing: none of these has a copy of shard 0");
+  options.progress("planning " + options.federation.string());
+  const config::Prepared after =
+      prepare_successor(*before, options.federation, new_cluster(options, before->cluster));
+  Carried carried = carry_exports(*before, exports, after, options);
+  Combined combined{std::move(carried.review)};
+  if (options.dry_run || carried.seeds.empty()) return combined;
+  combined.identity = write_pack(pack, exports, after.plan, carried.seeds).after;
+  combined.review.made = true;
+  return combined;
+}
+
+}  // namespace tw::change

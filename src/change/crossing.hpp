@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+
+#include "change/carry.hpp"
+#include "change/lineage.hpp"
+
+namespace tw::change {
+
+/// What the parts of `carry` work on.
+struct Crossing {
+  const Atlas& before;
+  const Atlas& after;
+  Standstill& still;  // What has been carried is moved out of it.
+  std::vector<Inheritance>& heirs;
+  Review& review;
+  const Lineage& lineage;
+  std::set<std::string> may_shift;  // Federates, as they were, whose states do not depend on their slots.
+
+  void lose_state(const std::string& name, std::string reason) const {
+    review.losses.push_back({Saved::state, name, 0, std::move(reason)});
+  }
+  void lose_messages(const std::string& name, std::size_t count, std::string reason) const {
+    if (count > 0) review.losses.push_back({Saved::messages, name, count, std::move(reason)});
+  }
+  /// The same federate after the change, or `none`.
+  [[nodiscard]] FederateId successor(FederateId was) const { return lineage.successor(was); }
+  [[nodiscard]] history::Snapshot& heir(FederateId is) const {
+    const Placement place = after.plan().placements[is];
+    return heirs[place.shard].federates[place.federate];
+  }
+};
+
+// In this order:
+
+/// Each federate's state, timers, actions and quarantine.
+void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& shelf);
+/// Queued messages, timeouts that are still ahead, and what sinks have not had.
+void carry_inputs(const Crossing& crossing);
+/// Sessions and durable subscribers.
+void carry_clients(const Crossing& crossing);
+/// Finds new connections that could bring a `complete` federate a tag that it has passed.
+void guard_complete_federates(const Crossing& crossing);
+
+}  // namespace tw::change

@@ -1,0 +1,175 @@
+#include "change/moved_rows.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <unordered_map>
+
+#include "config/value.hpp"
+#include "model/member_name.hpp"
+#include "module/json.hpp"
+
+namespace tw::change {
+namespace {
+
+using Members = std::vector<FederateId>;
+using Banks = std::map<std::string_view, Members>;
+using Marks = std::vector<std::uint64_t>;  // One for each member.
+
+struct Move {
+  std::size_t from = 0;
+  std::size_t to = 0;
+};
+
+Banks banks_of(const Atlas& atlas) {
+  Banks banks;
+  for (FederateId id = 0; id < atlas.size(); ++id) banks[bank_of(atlas.federate(id).name)].push_back(id);
+  return banks;
+}
+
+/// A row that has left its place and stands in another. An edit that makes a row like one that stays is no
+/// move.
+std::optional<Move> find_move(const Marks& before, const Marks& after) {
+  std::unordered_map<std::uint64_t, std::size_t> left;
+  for (std::size_t row = 0; row < before.size(); ++row) {
+    if (row >= after.size() || after[row] != before[row]) left.emplace(before[row], row);
+  }
+  for (std::size_t row = 0; row < after.size(); ++row) {
+    if (row < before.size() && after[row] == before[row]) continue;
+    if (const auto found = left.find(after[row]); found != left.end()) return Move{found->second, row};
+  }
+  return std::nullopt;
+}
+
+bool share_any(const Marks& before, const Marks& after) {
+  const std::set<std::uint64_t> known{before.begin(), before.end()};
+  return std::ranges::any_of(after, [&](std::uint64_t mark) { return mark != 0 && known.contains(mark); });
+}
+
+/// A bank on one side of the change.
+struct Side {
+  const Atlas& atlas;
+  const Banks& banks;
+  const Members& members;
+
+  [[nodiscard]] Marks marks(std::uint64_t RowMarks::*which) const {
+    Marks all;
+    for (const FederateId id : members) all.push_back(atlas.federate(id).row.*which);
+    return all;
+  }
+};
+
+using Columns = std::map<std::string, std::vector<std::string>>;
+
+/// What is left of a table in the plan. `id_before` numbers the peers alike on both sides.
+template <class Number>
+Columns settings_of(const Side& side, const Number& id_before) {
+  const Atlas& atlas = side.atlas;
+  Columns columns;
+  for (const FederateId id : side.members) {
+    const FederateSpec& spec = atlas.federate(id);
+    const abi::TypeInfo& type = atlas.type(id);
+    if (!type.params.nodes.empty()) {
+      const nlohmann::json params = module::to_json(type.params, spec.params);
+      for (const auto& [name, value] : params.items())
+        columns["param " + name].push_back(value.is_string() ? value.template get<std::string>()
+                                                             : value.dump());
+    }
+    for (std::size_t timer = 0; timer < spec.timers.size(); ++timer) {
+      columns["offset " + type.timers[timer].name].push_back(
+          std::to_string(spec.timers[timer].offset.count()));
+      columns["period " + type.timers[timer].name].push_back(
+          std::to_string(spec.timers[timer].period.count()));
+    }
+    // Pins count round the cluster, so with another number of nodes they cannot be compared.
+    columns[fmt::format("pin of {}", atlas.plan().cluster.nodes.size())].push_back(
+        atlas.shard(id).pinned ? std::to_string(atlas.shard(id).copies.front().node) : "");
+    std::set<FederateId> hubs;
+    const auto note = [&](FederateId peer) {
+      if (side.banks.at(bank_of(atlas.federate(peer).name)).size() != side.members.size())
+        hubs.insert(id_before(peer));
+    };
+    for (const audit::Source& source : atlas.sources(id)) note(source.sender);
+    for (const FederateId receiver : atlas.receivers(id)) note(receiver);
+    columns["hubs"].push_back(fmt::format("{}", fmt::join(hubs, " ")));
+  }
+  return columns;
+}
+
+void blend(Marks& marks, const std::vector<std::string>& cells) {
+  for (std::size_t row = 0; row < cells.size(); ++row)
+    marks[row] = std::hash<std::string>{}(fmt::format("{} {}", marks[row], cells[row]));
+}
+
+std::optional<Move> find_move_by_settings(const Lineage& lineage, const Side& before, const Side& after) {
+  const Columns old_columns = settings_of(before, std::identity{});
+  Marks old_marks(before.members.size());
+  Marks new_marks(after.members.size());
+  const std::size_t common = std::min(old_marks.size(), new_marks.size());
+  bool any_changed = false;
+  for (const auto& [name, cells] :
+       settings_of(after, [&](FederateId is) { return lineage.predecessor(is); })) {
+    const auto old = old_columns.find(name);
+    if (old == old_columns.end()) continue;
+    // A column that stays in place may be a cycle or a step, and says nothing, unless it has the rows' names.
+    if (std::ranges::equal(std::span{cells}.first(common), std::span{old->second}.first(common))) {
+      if (std::ranges::all_of(cells, config::is_word) &&
+          std::set(cells.begin(), cells.end()).size() == cells.size())
+        return std::nullopt;
+      continue;
+    }
+    blend(old_marks, old->second);
+    blend(new_marks, cells);
+    any_changed = true;
+  }
+  return any_changed ? find_move(old_marks, new_marks) : std::nullopt;
+}
+
+/// By the best evidence that both plans have. One from before rows were marked has only their settings.
+std::optional<Move> find_move(const Lineage& lineage, const Side& before, const Side& after) {
+  const Marks old_labels = before.marks(&RowMarks::label);
+  const Marks new_labels = after.marks(&RowMarks::label);
+  if (share_any(old_labels, new_labels)) return find_move(old_labels, new_labels);
+  const Marks old_rows = before.marks(&RowMarks::whole);
+  const Marks new_rows = after.marks(&RowMarks::whole);
+  // A column that counts the rows hides those that have closed a gap.
+  if (const auto move = find_move(old_rows, new_rows);
+      move || (share_any(old_rows, new_rows) && new_rows.size() >= old_rows.size()))
+    return move;
+  return find_move_by_settings(lineage, before, after);
+}
+
+}  // namespace
+
+std::vector<std::string> find_moved_rows(const Lineage& lineage) {
+  const Banks old_banks = banks_of(lineage.before);
+  const Banks new_banks = banks_of(lineage.after);
+  std::vector<std::string> sentences;
+  for (const auto& [name, members] : new_banks) {
+    const auto old = old_banks.find(name);
+    if (old == old_banks.end()) continue;
+    const FederateSpec& first = lineage.after.federate(members.front());
+    if (lineage.before.federate(old->second.front()).keyed()) {
+      if (!first.keyed())
+        sentences.push_back(fmt::format(
+            "{} has lost its key, by which its members are known. Put it back, or give the bank another name",
+            name));
+      continue;
+    }
+    if (first.row.whole == 0) continue;
+    if (const auto move = find_move(lineage, {lineage.before, old_banks, old->second},
+                                    {lineage.after, new_banks, members})) {
+      sentences.push_back(
+          fmt::format("rows have moved in the table of {0}: that of {0}[{1}] stands where that of {0}[{2}] "
+                      "belongs, so one member would get what another has saved. "
+                      "Put the table back as it was, give the bank a `key` column in a change of its own, "
+                      "and then edit the table",
+                      name, move->from, move->to));
+    }
+  }
+  return sentences;
+}
+
+}  // namespace tw::change

@@ -1,0 +1,174 @@
+#include "change/standstill.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/text.hpp"
+
+namespace tw::change {
+namespace {
+
+void choose_copies(const Plan& plan, std::vector<SavedShard> copies, Standstill& still) {
+  const auto rank = [](const SavedShard& copy) {
+    return std::tuple{copy.term, copy.last, copy.trouble.empty()};
+  };
+  still.shards.resize(plan.shards.size(), {.trouble = "its log is empty"});
+  std::vector<std::size_t> heard(plan.shards.size());
+  for (SavedShard& copy : copies) {
+    heard.at(copy.id) += copy.last > 0 ? 1 : 0;
+    if (rank(copy) > rank(still.shards[copy.id])) still.shards[copy.id] = std::move(copy);
+  }
+  for (const ShardSpec& shard : plan.shards) {
+    const SavedShard& best = still.shards[shard.id];
+    // One of that many was in the majority that committed the last entry.
+    const std::size_t needed = (shard.copies.size() + 1) / 2;
+    if (heard[shard.id] < needed) {
+      still.obstacles.push_back(
+          fmt::format("{} of the {} copies of shard {} have a history here, and {} must", heard[shard.id],
+                      shard.copies.size(), shard.id, needed));
+    } else if (!best.trouble.empty()) {
+      still.obstacles.push_back(
+          fmt::format("the latest copy of shard {} cannot be read: {}", shard.id, best.trouble));
+    } else if (!best.tables.stop) {
+      still.obstacles.push_back(fmt::format("the history of shard {} does not end in a stop", shard.id));
+    } else {
+      still.stop = std::max(still.stop, *best.tables.stop);
+    }
+  }
+  for (const SavedShard& shard : still.shards) {
+    if (shard.tables.stop.value_or(still.stop) == still.stop) continue;
+    still.obstacles.push_back(fmt::format("shard {} stopped at {}, and another at {}", shard.id,
+                                          to_text(shard.tables.stop.value_or(Tag{})), to_text(still.stop)));
+  }
+}
+
+void enqueue(std::vector<history::QueuedMessage>& queue, Tag tag, const Bytes& payload) {
+  queue.insert(std::ranges::upper_bound(queue, tag, std::less{}, &history::QueuedMessage::tag),
+               {tag, payload});
+}
+
+/// Does for one shard what its links would have done after the next start.
+void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still) {
+  SavedShard& receiver = still.shards[spec.id];
+  const Channel first_import = spec.own_channels();
+  std::vector<std::vector<const history::QueuedMessage*>> lacking(spec.all_channels());
+  for (std::uint32_t link = 0; link < spec.inbound.size(); ++link) {
+    const ShardId from = spec.inbound[link].from;
+    const SavedShard& sender = still.shards[from];
+    const history::LinkPosition& position = receiver.tables.inbound[link];
+    const auto outbound = std::ranges::find(plan.shards[from].outbound, spec.id, &OutboundLinkSpec::to);
+    const history::Receipt receipt = sender.tables.outbound[outbound - plan.shards[from].outbound.begin()];
+    if (position.committed() > sender.last ||
+        (position.uncommitted == 0 && position.index < receipt.position)) {
+      still.obstacles.push_back(fmt::format(
+          "shards {} and {} disagree on what was sent, so some of these disks are old", from, spec.id));
+    }
+
+    history::Ranges overtaken;
+    for (const history::Overtaken& lack : receiver.tables.overtaken) {
+      if (lack.link == link) overtaken = lack.ranges;
+    }
+    boost::unordered_flat_map<Channel, Channel> imports;
+    for (Channel next = spec.inbound[link].first_channel; const Channel channel : outbound->channels)
+      imports[channel] = next++;
+    for (const Sent& sent : sender.sent) {
+      const auto import = imports.find(sent.channel);
+      if (import == imports.end() || sent.entry <= receipt.clear) continue;
+      const auto holds_it = [&](history::Range range) {
+        return range.after < sent.entry && sent.entry <= range.through;
+      };
+      if (sent.message.tag >= receiver.tables.next_arrivals[import->second - first_import] ||
+          (std::ranges::any_of(overtaken, holds_it) &&
+           std::ranges::binary_search(receiver.overtakable, import->second)))
+        lacking[import->second].push_back(&sent.message);
+    }
+  }
+  for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
+    const std::vector<InputSpec>& inputs = spec.federates[federate].inputs;
+    for (std::uint32_t input = 0; input < inputs.size(); ++input) {
+      for (const history::QueuedMessage* message : lacking[inputs[input].channel])
+        enqueue(queue_of(receiver.federates[federate], input), inputs[input].delay.apply(message->tag),
+                message->payload);
+    }
+  }
+}
+
+/// What a sender has lost under a lease it makes again, and only this generation knows that for a repeat.
+void find_repeats_to_come(const Plan& plan, const ShardSpec& spec, Standstill& still) {
+  for (const InboundLinkSpec& link : spec.inbound) {
+    const ShardSpec& sender = plan.shards[link.from];
+    const auto outbound = std::ranges::find(sender.outbound, spec.id, &OutboundLinkSpec::to);
+    const Channel first = link.first_channel - spec.own_channels();
+    auto next_arrival = still.shards[spec.id].tables.next_arrivals.begin() + first;
+    for (const Channel channel : outbound->channels) {
+      const std::uint32_t writer = sender.writer_of(channel);
+      const history::Snapshot& snapshot = still.shards[link.from].federates[writer];
+      const Tag next = *next_arrival++;
+      if (next <= snapshot.floor) continue;
+      still.obstacles.push_back(
+          fmt::format("{} has yet to make again what it sent at {} and then lost with the power",
+                      sender.federates[writer].name, to_text(next.time)));
+      return;
+    }
+  }
+}
+
+/// A quarantined federate cannot reach a stop, nor can those that wait for it or for a silent client. They go
+/// on waiting after the change, which may be their cure.
+void find_unfinished(const Atlas& atlas, Standstill& still) {
+  std::vector<FederateId> silent;
+  for (FederateId id = 0; id < atlas.size(); ++id) {
+    const history::Snapshot& port = still.snapshot(atlas, id);
+    if (atlas.federate(id).ingress.client_tags && !port.ended && port.floor <= still.stop)
+      silent.push_back(id);
+  }
+  for (const SavedShard& shard : still.shards) {
+    for (const history::Quarantine& note : shard.tables.quarantined)
+      silent.push_back(atlas.plan().shards[shard.id].federates[note.federate].id);
+  }
+  const std::vector<bool> excused = atlas.descendants(std::move(silent));
+  for (FederateId id = 0; id < atlas.size(); ++id) {
+    const Tag event = next_event(still.snapshot(atlas, id));
+    // Steps that were lost under a lease must be made again in the shards that know them for repeats.
+    const history::Checkpoint& tables = still.shards[atlas.shard(id).id].tables;
+    const bool may_repeat = event.time < std::max(tables.lease.bound, tables.remake.until);
+    if ((excused[id] && !may_repeat) || event > still.stop) continue;
+    still.obstacles.push_back(fmt::format("{} still holds {}, short of the stop at {}",
+                                          atlas.federate(id).name, to_text(event), to_text(still.stop)));
+  }
+}
+
+}  // namespace
+
+std::vector<history::QueuedMessage>& queue_of(history::Snapshot& snapshot, std::uint32_t input) {
+  const auto after = std::ranges::upper_bound(snapshot.inputs, input, {}, &history::InputSnapshot::input);
+  if (after != snapshot.inputs.begin() && std::prev(after)->input == input) return std::prev(after)->queue;
+  return snapshot.inputs.insert(after, {input})->queue;
+}
+
+Tag next_event(const history::Snapshot& snapshot) {
+  if (snapshot.open_tag) return snapshot.open_tag->tag;
+  Tag next = snapshot.actions.empty() ? Tag::never() : snapshot.actions.front().tag;
+  for (const Time tick : snapshot.next_ticks) next = std::min(next, Tag{tick});
+  for (const history::InputSnapshot& input : snapshot.inputs) {
+    const auto open =
+        std::ranges::lower_bound(input.queue, snapshot.floor, std::less{}, &history::QueuedMessage::tag);
+    if (open != input.queue.end()) next = std::min(next, open->tag);
+  }
+  return next;
+}
+
+Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
+  Standstill still{no_stop_yet};
+  choose_copies(atlas.plan(), std::move(copies), still);
+  // Shards that are at work were each read at another moment, so their links cannot be compared.
+  if (!still.obstacles.empty() || still.stop == no_stop_yet) return still;
+  for (const ShardSpec& shard : atlas.plan().shards) {
+    receive_the_rest(atlas.plan(), shard, still);
+    find_repeats_to_come(atlas.plan(), shard, still);
+  }
+  find_unfinished(atlas, still);
+  return still;
+}
+
+}  // namespace tw::change

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "change/atlas.hpp"
+#include "change/saved_shard.hpp"
+
+namespace tw::change {
+
+/// A stopped federation with nothing on its way: each message is in its receivers' queues.
+struct Standstill {
+  Tag stop;
+  std::vector<SavedShard> shards;
+  std::vector<std::string> obstacles;  // Why it did not stop cleanly. If there are any, the rest is void.
+
+  [[nodiscard]] history::Snapshot& snapshot(const Atlas& atlas, FederateId id) {
+    const Placement place = atlas.plan().placements[id];
+    return shards[place.shard].federates[place.federate];
+  }
+};
+
+/// Takes the best of each shard's `copies`, and hands over the messages between shards.
+Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies);
+
+/// A tardy message is no event: it is handed over at the next start.
+Tag next_event(const history::Snapshot& snapshot);
+
+/// The queue of that input, which is added if need be.
+std::vector<history::QueuedMessage>& queue_of(history::Snapshot& snapshot, std::uint32_t input);
+
+}  // namespace tw::change

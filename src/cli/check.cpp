@@ -1,0 +1,84 @@
+#include <fmt/core.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "base/json.hpp"
+#include "cli/planning_options.hpp"
+#include "config/load.hpp"
+
+namespace tw::cli {
+namespace {
+
+/// The counts are known only if the files are accepted.
+struct Verdict {
+  bool ok = false;
+  std::vector<Problem> problems;
+  std::size_t federates = 0;
+  std::size_t connections = 0;
+  std::size_t shards = 0;
+  std::size_t nodes = 0;
+};
+
+Verdict judge(const PlanningOptions& options) {
+  config::LoadedCluster given{config::local_cluster(options.nodes)};
+  if (!options.cluster_file.empty()) given = config::load_cluster(options.cluster_file);
+  if (!given.cluster) return {.problems = given.problems};
+  config::LoadedFederation loaded = config::load_federation(options.file, *given.cluster);
+  const std::optional<Plan> plan = config::plan_loaded(loaded, *given.cluster);
+  if (!plan) return {.problems = loaded.problems};
+  return {.ok = true,
+          .problems = loaded.problems,
+          .federates = loaded.federation->federates.size(),
+          .connections = loaded.federation->connections.size(),
+          .shards = plan->shards.size(),
+          .nodes = given.cluster->nodes.size()};
+}
+
+void print_json(const Verdict& verdict) {
+  using Json = nlohmann::ordered_json;
+  Json out{{"ok", verdict.ok}, {"problems", Json::array()}};
+  for (const Problem& problem : verdict.problems) {
+    out["problems"].push_back({{"file", problem.file},
+                               {"line", problem.line},
+                               {"warning", problem.warning},
+                               {"text", problem.text}});
+  }
+  if (verdict.ok) {
+    out.update({{"federates", verdict.federates},
+                {"connections", verdict.connections},
+                {"shards", verdict.shards},
+                {"nodes", verdict.nodes}});
+  }
+  fmt::print("{}\n", json_indented(out));
+}
+
+void print_text(const std::string& file, const Verdict& verdict) {
+  fmt::print(stderr, "{}", config::describe(verdict.problems));
+  if (!verdict.ok) return;
+  const auto counted = [](std::size_t count, std::string_view noun) {
+    return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+  };
+  fmt::print("{} is fine: {} and {}, in {} on {}\n", file, counted(verdict.federates, "federate"),
+             counted(verdict.connections, "connection"), counted(verdict.shards, "shard"),
+             counted(verdict.nodes, "node"));
+}
+
+}  // namespace
+
+void add_check(CLI::App& app) {
+  const auto options = std::make_shared<PlanningOptions>();
+  CLI::App* command =
+      app.add_subcommand("check", "List every problem in a federation file, without running it");
+  add_planning_options(*command, *options);
+  command->footer(R"(Example: tagwarden check port.toml --cluster cluster.toml
+
+Exit codes: 0 the files are fine, perhaps with warnings; 1 they have problems, which are listed.)");
+  command->callback([options] {
+    const Verdict verdict = judge(*options);
+    options->json ? print_json(verdict) : print_text(options->file, verdict);
+    if (!verdict.ok) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace tw::cli

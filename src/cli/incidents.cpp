@@ -1,0 +1,177 @@
+#include "report/incidents.hpp"
+
+#include <fmt/chrono.h>
+
+#include "audit/incident_history.hpp"
+#include "base/error.hpp"
+#include "base/json.hpp"
+#include "base/text.hpp"
+#include "cli/command.hpp"
+#include "cli/stored_options.hpp"
+#include "folder/data_folder.hpp"
+#include "report/incident_records.hpp"
+#include "report/trace.hpp"
+
+namespace tw::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Options {
+  std::vector<std::filesystem::path> folders;
+  bool json = false;
+  std::size_t list = 0;
+  std::size_t trace = 0;
+};
+
+std::vector<report::Tally> read_tallies(audit::IncidentHistory& history, const audit::Graph& graph) {
+  std::vector<report::TallyReader> readers;
+  readers.reserve(history.plan().shards.size());
+  for (const ShardSpec& shard : history.plan().shards) readers.emplace_back(graph, shard);
+  for (const std::string& problem :
+       history.read([&](ShardId shard, const storage::Entry&entry) { readers[shard].feed(entry); }))
+    fmt::print(stderr, "tagwarden: {}\n", problem);
+
+  std::vector<report::Tally> tallies;
+  tallies.reserve(readers.size());
+  for (report::TallyReader& reader : readers) tallies.push_back(reader.take());
+  if (const auto missing = std::ranges::count(tallies, forever, &report::Tally::unbroken_since);
+      missing > 0) {
+    fmt::print(stderr, "tagwarden: these folders have none of the history of {} of the {} shards\n", missing,
+               tallies.size());
+  }
+  return tallies;
+}
+
+std::string utc(Duration since_1970) {
+  return fmt::format("{:%FT%T}Z", fmt::gmtime(std::chrono::floor<std::chrono::seconds>(since_1970).count()));
+}
+
+void add_to(Json& all, const audit::IncidentHistory& history,
+            const std::vector<report::Incident>& incidents) {
+  for (const report::Incident& incident : incidents) {
+    all.push_back({{"number", all.size() + 1}});
+    all.back().update(report::to_json(history.plan(), incident));
+    all.back()["from_utc"] = utc(history.origin() + incident.lateness.tags.first);
+  }
+}
+
+void add_long_holds(Json& all, const Plan& plan, const audit::Graph& graph,
+                    const std::vector<report::Tally>& tallies) {
+  for (const ShardSpec& shard : plan.shards) {
+    for (const report::LongHold& stretch : tallies[shard.id].long_holds.stretches)
+      all.push_back(report::to_json(graph, shard, stretch));
+  }
+}
+
+void print_incidents(const Json& all, const Json& long_holds, bool as_json) {
+  if (as_json) return fmt::print("{}\n", json_line(Json{{"incidents", all}, {"overruns", long_holds}}));
+  for (const Json& stretch : long_holds) fmt::print("overrun: {}\n", report::describe_long_hold(stretch));
+  if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
+  for (const Json& incident : all) {
+    fmt::print("{}. {}\n", incident["number"].dump(), report::describe_incident(incident));
+    fmt::print("   {}; {} of the timeouts at that node or its direct neighbours",
+               incident["from_utc"].get<std::string>(), incident["direct_timeouts"].dump());
+    for (const auto& [verdict, count] : incident["verdicts"].items())
+      fmt::print("; {}: {}", verdict, count.dump());
+    fmt::print("\n");
+  }
+}
+
+std::string describe_record(const Json& record) {
+  const auto text = [&](const char* key) { return record.at(key).get<std::string>(); };
+  const auto milliseconds = [&](const char* key) { return record.at(key).get<double>() / 1e6; };
+  return fmt::format("{:.3f} ms +/- {}  {} at {} for {} from {}{}", milliseconds("cluster_ns"),
+                     record.at("bound_ns").is_null() ? "?" : fmt::format("{:.3f}", milliseconds("bound_ns")),
+                     text("kind"), text("input"), to_text(report::tag_of(record)), text("sender"),
+                     record.contains("verdict") ? ": " + text("verdict") : "");
+}
+
+/// Reads the logs again, since the tallies keep only counts. The records are held as text, to be sorted.
+std::vector<std::string> list_records(const Options& options, const audit::Graph& graph,
+                                      const report::Incident& incident,
+                                      const std::function<std::string(const Json&)>& to_line) {
+  audit::IncidentHistory history{options.folders};
+  const audit::Listing::Filter filter = report::IncidentRecords::everything(graph);
+  const report::IncidentRecords records{graph, incident, filter};
+
+  using Lines = std::vector<std::pair<Time::rep, std::string>>;
+  std::vector<Lines> by_shard(history.plan().shards.size());
+  std::map<ShardId, audit::Listing> listings;
+  for (const ShardSpec& shard : history.plan().shards) {
+    if (!records.receivers().contains(shard.id)) {
+      history.pass_over(shard.id);
+      continue;
+    }
+    listings.emplace(shard.id, records.listing(shard, [&, id = shard.id](const Json& record) {
+      by_shard[id].emplace_back(record.at("cluster_ns").get<Time::rep>(), to_line(record));
+    }));
+  }
+  history.read([&](ShardId shard, const storage::Entry& entry) { listings.at(shard).feed(entry); });
+  Lines lines;
+  for (Lines& more : by_shard) std::ranges::move(more, std::back_inserter(lines));
+  std::ranges::stable_sort(lines, {}, [](const auto& line) { return line.first; });
+  std::vector<std::string> texts;
+  texts.reserve(lines.size());
+  for (auto& [time, text] : lines) texts.push_back(std::move(text));
+  return texts;
+}
+
+void print_one(const Options& options, const Plan& plan, const audit::Graph& graph,
+               const std::vector<report::Tally>& tallies, const report::Incident& incident) {
+  if (options.trace > 0) {
+    report::Trace trace{plan, tallies, incident};
+    const auto events_of = std::bind_front(&report::Trace::events_of, &trace);
+    return fmt::print("{}", trace.finish(list_records(options, graph, incident, events_of)));
+  }
+  for (const std::string& line :
+       list_records(options, graph, incident, options.json ? json_line<Json> : describe_record))
+    fmt::print("{}\n", line);
+}
+
+/// Each generation has a plan of its own, and the numbers run on through them all.
+void show_incidents(const Options& options) {
+  const std::size_t number = std::max(options.list, options.trace);
+  Json all = Json::array();
+  Json long_holds = Json::array();
+  for (const auto& folders : folder::find_generations(options.folders)) {
+    audit::IncidentHistory history{folders};
+    const audit::Graph graph{history.plan()};
+    const std::vector<report::Tally> tallies = read_tallies(history, graph);
+    const std::vector<report::Incident> incidents = report::find_incidents(
+        history.plan(), tallies, Time::min(), report::read_absences(history.plan(), folders));
+    if (number > 0 && number <= all.size() + incidents.size()) {
+      return print_one({folders, options.json, options.list, options.trace}, history.plan(), graph, tallies,
+                       incidents[number - all.size() - 1]);
+    }
+    add_to(all, history, incidents);
+    add_long_holds(long_holds, history.plan(), graph, tallies);
+  }
+  if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
+  print_incidents(all, long_holds, options.json);
+}
+
+}  // namespace
+
+void add_incidents(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("incidents", "Group timeouts and tardy messages by their root cause");
+  add_folders(command, options->folders);
+  command.add_flag("--json", options->json, "Print JSON; with --list, one line for each record");
+  command.add_option("--trace", options->trace, "Print that incident as a trace that Perfetto opens")
+      ->type_name("NUMBER")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option("--list", options->list,
+                  "List every timeout and tardy message of that incident, on one timeline")
+      ->excludes("--trace")
+      ->type_name("NUMBER")
+      ->check(CLI::PositiveNumber);
+  command.footer(R"(Example: tagwarden incidents tagwarden-data --list 1
+
+Exit codes: 0 listed, whether or not there are any; 1 an error.)");
+  command.callback([options] { show_incidents(*options); });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,74 @@
+#include "client/canvass.hpp"
+
+#include <sys/resource.h>
+
+#include <atomic>
+
+#include "client/turnstile.hpp"
+
+namespace tw::client {
+
+void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger) {
+  if (errands.empty()) return;
+  raise_open_file_limit();
+  std::vector<std::unique_ptr<Connection>> connections(errands.size());
+  std::size_t unfinished = errands.size();
+  std::promise<void> finished;
+  const std::future<void> all_finished = finished.get_future();
+  std::atomic<Instant> moved_at = steady_now();
+  std::atomic<std::size_t> lingering = 0;
+  timeout = std::min<Duration>(timeout, std::chrono::hours{24});
+  std::optional<Turnstile> turnstile;
+  const auto finish = [&](std::size_t errand) {
+    turnstile->finish(errand);
+    connections[errand].reset();
+    if (--unfinished == 0) finished.set_value();
+  };
+
+  const auto start = [&](std::size_t i) {
+    const auto on_frame = [&, i](ByteView frame) {
+      if (errands[i].answer) return;
+      errands[i].answer = copy_of(frame);
+      moved_at = steady_now();
+      if (linger == Duration{}) return finish(i);
+      ++lingering;
+      turnstile->finish(i);
+    };
+    const auto on_closed = [&, i](const std::string& cause) {
+      errands[i].failure = cause;
+      errands[i].closed = true;
+      if (errands[i].answer) --lingering;
+      finish(i);
+    };
+    connections[i] = std::make_unique<Connection>(hub.io(), hub.topology().address_of(errands[i].node),
+                                                  errands[i].purpose, hub.topology().credentials,
+                                                  &hub.topology(), Connection::Handlers{on_frame, on_closed});
+    append(connections[i]->outgoing(), errands[i].frames);
+    moved_at = steady_now();
+  };
+
+  hub.run([&] {
+    turnstile.emplace(hub.io(), most_handshakes,
+                      std::min<Duration>(timeout / 4, std::chrono::milliseconds{500}), start);
+    for (std::size_t i = 0; i < errands.size(); ++i) turnstile->enqueue(i);
+  });
+  // A thousand handshakes take this thread a while, and that is not the nodes' fault.
+  while (all_finished.wait_until(moved_at.load() + timeout) != std::future_status::ready &&
+         steady_now() < moved_at.load() + timeout)
+    continue;
+  while (lingering > 0 && steady_now() < moved_at.load() + linger)
+    all_finished.wait_for(std::chrono::milliseconds{10});
+  hub.run([&] {
+    turnstile.reset();
+    connections.clear();
+  });
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace tw::client

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/hub.hpp"
+
+namespace tw::client {
+
+/// One request to one node, on a connection of its own.
+struct Errand {
+  NodeId node = 0;
+  Connection::Purpose purpose;
+  Bytes frames;
+
+  std::optional<Bytes> answer;  // The first frame back.
+  std::string failure = "no answer";
+  bool closed = false;  // The call failed, or the node hung up.
+};
+
+template <class Message>
+Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& message) {
+  Errand errand{.node = node, .purpose = std::move(purpose)};
+  framing::append_frame(errand.frames, message);
+  return errand;
+}
+
+/// Runs the errands side by side, and returns when each is answered or has failed, or when all have begun and
+/// none has been answered for `timeout`. Nodes that have answered get `linger` more to hang up.
+void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger = {});
+
+/// With more handshakes under way, each could take so long that it was given up and begun again.
+inline constexpr std::size_t most_handshakes = 32;
+
+/// Lets this process open as many sockets as it is allowed, since it may need some for each of 1,000 nodes.
+void raise_open_file_limit();
+
+}  // namespace tw::client

@@ -1,0 +1,212 @@
+#include "client/leader_link.hpp"
+
+#include <fmt/core.h>
+
+#include "protocol/client_frames.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// After this much silence a socket is replaced, since TCP's own retries back off for minutes.
+constexpr Duration stuck_leader = 10s;
+constexpr Duration stuck_probe = 2s;
+/// A search that lasts longer is an outage and not a failover, and any deposed leader has stepped down.
+constexpr Duration long_search = 1s;
+constexpr Duration slow_retry = 100ms;
+/// By then TCP has resent once in vain.
+constexpr Duration dead_line = 500ms;
+constexpr Duration redial = 150ms;
+/// A busy link needs no ping but for the clock.
+constexpr Duration between_clock_samples = 250ms;
+
+}  // namespace
+
+LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
+                       Handlers handlers)
+    : io_(io),
+      topology_(topology),
+      shard_(shard),
+      options_(options),
+      handlers_(std::move(handlers)),
+      alarm_(io, [this] { tick(); }) {
+  for (const NodeId node : topology.shards.at(shard).copies) copies_.push_back({.node = node});
+  ask(0);
+  alarm_.set(std::min(slow_retry, options_.patience / 5));
+}
+
+void LeaderLink::send(const protocol::Request& request) {
+  if (!leader_) return;
+  leader()->send(request);
+  if (!options_.pings && !owing_since_) owing_since_ = steady_now();
+}
+
+void LeaderLink::reconnect(Duration wait) {
+  if (leader_) drop(*leader_, "");
+  hang_up_on_others();
+  alarm_.set(wait);
+}
+
+Duration LeaderLink::leader_silence() const {
+  if (options_.pings) return leader()->silence();
+  return owing_since_ ? steady_now() - *owing_since_ : Duration{};
+}
+
+bool LeaderLink::searching() const { return !leader_ || leader_silence() > options_.patience; }
+
+std::string LeaderLink::trouble() const {
+  if (!searching())
+    return fmt::format("shard {} on {} is slow", shard_, topology_.nodes[copies_[*leader_].node].name);
+  std::string text;
+  for (const Copy& copy : copies_) {
+    const bool silent = copy.state.empty() || (copy.connection && copy.connection->silence() > long_search);
+    text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", topology_.nodes[copy.node].name,
+                        silent ? "no answer" : copy.state);
+  }
+  return fmt::format("shard {} has no leader within reach ({})", shard_, text);
+}
+
+void LeaderLink::tick() {
+  if (topology_.outdated && !std::exchange(told_outdated_, true)) {
+    protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
+    handlers_.reply(refusal);
+  }
+  if (leader_ && leader_silence() > stuck_leader + options_.patience) drop(*leader_, "");
+  if (leader_ && options_.pings &&
+      (leader()->silence() >= options_.patience / 2 || steady_now() >= clock_due_))
+    ask(*leader_);
+  if (!searching()) {
+    content_at_ = steady_now();
+    // A busy leader falls silent again and again, and a handshake each time would make the nodes busier.
+    if (content_at_ - searched_at_ > long_search) hang_up_on_others();
+    // On a grid, so that all of a client's links wake its thread together.
+    const Duration period = std::clamp<Duration>(options_.patience / 3, 1ms, between_clock_samples);
+    return alarm_.set(period - content_at_.time_since_epoch() % period);
+  }
+  searched_at_ = steady_now();
+  for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    keep_spare(copy);
+    if (copy == leader_) continue;
+    if (copies_[copy].connection && copies_[copy].connection->silence() > stuck_probe) drop(copy, "");
+    ask(copy);
+  }
+  const bool outage = steady_now() - content_at_ > long_search;
+  alarm_.set(outage ? slow_retry : std::min(slow_retry, options_.patience / 5));
+  if (outage && handlers_.troubled) handlers_.troubled(trouble());
+}
+
+std::unique_ptr<Connection> LeaderLink::dial(std::size_t copy) {
+  const auto self = std::make_shared<const Connection*>();
+  const auto is_spare = [this, copy, self] { return copies_[copy].spare.get() == *self; };
+  const auto on_frame = [this, copy, is_spare](ByteView frame) {
+    Copy& target = copies_[copy];
+    const bool takes_over = is_spare();
+    std::unique_ptr<Connection> spare = std::move(target.spare);
+    if (takes_over) {
+      drop(copy, "");
+      target.connection = std::move(spare);
+      target.asked = true;
+    }
+    this->on_frame(copy, frame);
+  };
+  const auto on_closed = [this, copy, is_spare](const std::string& cause) {
+    if (is_spare()) return copies_[copy].spare.reset();
+    drop(copy, cause);
+  };
+  auto connection = std::make_unique<Connection>(io_, topology_.address_of(copies_[copy].node),
+                                                 protocol::ShardPurpose{shard_}, topology_.credentials,
+                                                 &topology_, Connection::Handlers{on_frame, on_closed});
+  *self = connection.get();
+  return connection;
+}
+
+void LeaderLink::keep_spare(std::size_t copy) {
+  Copy& target = copies_[copy];
+  if (!target.connection || !target.asked ||
+      target.connection->dead_air() < (target.connection->reached() ? dead_line : redial))
+    return;
+  if (target.spare && target.spare->silence() < (target.spare->reached() ? stuck_probe : redial)) return;
+  target.spare = dial(copy);
+  target.spare->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
+}
+
+void LeaderLink::ask(std::size_t copy) {
+  Copy& target = copies_[copy];
+  if (!target.connection) {
+    target.asked = false;
+    target.connection = dial(copy);
+  }
+  if (std::exchange(target.asked, true)) return;
+  target.asked_at = boot_time();
+  target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
+}
+
+void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
+  if (handlers_.messages && copy == leader_ && !frame.empty() && frame.front() == protocol::messages_kind)
+    return handlers_.messages(frame);
+  auto reply = from_bytes<protocol::Reply>(frame);
+  const auto* status = std::get_if<protocol::ShardStatus>(&reply);
+  if (std::holds_alternative<protocol::NotLeader>(reply)) {
+    drop(copy, "not the leader");
+  } else if (status != nullptr && (copies_[copy].asked || !status->serving)) {
+    on_status(copy, *status);
+  } else if (copy == leader_) {
+    owing_since_.reset();
+    handlers_.reply(reply);
+  }
+}
+
+void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status) {
+  copies_[copy].asked = false;
+  const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
+  if (copy == leader_) {
+    if (!status.serving) return drop(copy, state);
+    clock_due_ = instant_in(between_clock_samples);
+    return tell_clock(copy, status);
+  }
+  copies_[copy].state = state;
+  const bool current =
+      leader_ ? status.term > term_ : status.term >= term_ || steady_now() - content_at_ > long_search;
+  if (!status.serving || !current) return;
+  if (leader_) drop(*leader_, "");
+  leader_ = copy;
+  term_ = status.term;
+  copies_[copy].state.clear();
+  content_at_ = steady_now();
+  hang_up_on_others();
+  tell_clock(copy, status);
+  clock_due_ = {};  // That sample took as long as the handshake.
+  handlers_.connected(status);
+}
+
+void LeaderLink::tell_clock(std::size_t copy, const protocol::ShardStatus& status) const {
+  if (!handlers_.clock) return;
+  // In the cluster's time, so that one node whose clock is off misleads nobody.
+  const history::Offset offset = status.clock.bearing.offset;
+  const bool measured = offset.bound != forever;
+  handlers_.clock({.asked = copies_[copy].asked_at,
+                   .heard = boot_time(),
+                   .told = status.now + (measured ? offset.value : Duration{}),
+                   .doubt = measured ? offset.bound : Duration{}});
+}
+
+void LeaderLink::drop(std::size_t copy, const std::string& state) {
+  copies_[copy].connection.reset();
+  copies_[copy].spare.reset();
+  copies_[copy].state = state;
+  if (copy != leader_) return;
+  leader_.reset();
+  owing_since_.reset();
+  if (handlers_.lost) handlers_.lost();
+}
+
+void LeaderLink::hang_up_on_others() {
+  for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    if (copy == leader_) continue;
+    copies_[copy].connection.reset();
+    copies_[copy].spare.reset();
+  }
+}
+
+}  // namespace tw::client

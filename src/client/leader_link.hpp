@@ -1,0 +1,100 @@
+#pragma once
+
+// A paused or cut-off leader closes no socket, so silence is the only sign. Hanging up on silence would need
+// a long timeout, or a busy leader would be dropped for nothing. Instead the link keeps the connection and
+// asks the other copies, which costs little if it is wrong. It moves only when one of them leads in a later
+// term.
+//
+// After a break in the network TCP would go on backing off for seconds. So beside a connection that has gone
+// dead the link keeps dialling a spare, and takes that if it is answered first.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/connection.hpp"
+#include "client/federation_clock.hpp"
+#include "protocol/client_messages.hpp"
+
+namespace tw::client {
+
+/// Stays connected to whichever copy leads a shard. Use it on its io_context's thread.
+class LeaderLink {
+ public:
+  struct Options {
+    Duration patience{};
+    /// Without pings, every ShardStatus answers a request of the owner's, and the first is a full one.
+    /// A leader is then silent only while it owes an answer.
+    bool pings = true;
+  };
+
+  /// A handler may call the link, but not destroy it. Only the first two must be given.
+  struct Handlers {
+    /// A new connection: nothing sent before will be answered.
+    std::function<void(const protocol::ShardStatus&)> connected;
+    std::function<void(protocol::Reply&)> reply;
+    /// If it is given, it gets the replies that hold Messages, undecoded.
+    std::function<void(ByteView)> messages;
+    std::function<void()> lost;
+    /// Called now and then while no leader has been heard for some time.
+    std::function<void(const std::string&)> troubled;
+    /// With pings, it hears the leader's clock a few times a second.
+    std::function<void(const ClockSample&)> clock;
+  };
+
+  LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
+             Handlers handlers);
+
+  /// The connection to the leader, or null.
+  [[nodiscard]] Connection* leader() const { return leader_ ? copies_[*leader_].connection.get() : nullptr; }
+
+  /// Sends nothing if there is no leader.
+  void send(const protocol::Request& request);
+
+  /// Hangs up, and looks for the leader again after `wait`.
+  void reconnect(Duration wait);
+
+  /// Whether there is no leader, or a silent one.
+  [[nodiscard]] bool searching() const;
+  /// What each copy last said, or why it could not be reached.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Copy {
+    NodeId node = 0;
+    std::unique_ptr<Connection> connection;
+    std::unique_ptr<Connection> spare;
+    bool asked = false;   // The link's own GetStatus has no answer yet.
+    Duration asked_at{};  // A boot time. A spare may have asked later.
+    std::string state;
+  };
+
+  [[nodiscard]] Duration leader_silence() const;
+  void tick();
+  void ask(std::size_t copy);
+  std::unique_ptr<Connection> dial(std::size_t copy);
+  void keep_spare(std::size_t copy);
+  void on_frame(std::size_t copy, ByteView frame);
+  void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void tell_clock(std::size_t copy, const protocol::ShardStatus& status) const;
+  void drop(std::size_t copy, const std::string& state);
+  void hang_up_on_others();
+
+  boost::asio::io_context& io_;
+  const Topology& topology_;
+  ShardId shard_;
+  Options options_;
+  Handlers handlers_;
+  std::vector<Copy> copies_;
+  std::optional<std::size_t> leader_;
+  Term term_ = 0;
+  bool told_outdated_ = false;
+  Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
+  Instant searched_at_{};
+  Instant clock_due_{};
+  std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
+  Alarm alarm_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/survey.hpp"
+#include "tagwarden/client.hpp"
+
+namespace tw::client {
+
+class Hub;
+
+/// An operator's requests. Each call blocks, and throws ClientError.
+class Operator {
+ public:
+  Operator(const std::vector<std::string>& addresses, const ClientOptions& options);
+  ~Operator();
+  Operator(const Operator&) = delete;
+  Operator& operator=(const Operator&) = delete;
+
+  /// Asks every node at once. Those that are silent for the timeout count as unreachable.
+  Survey survey();
+  /// The nodes and shards, with nobody asked yet.
+  Survey outline();
+  /// Asks just those nodes. `brief` spares their leaders a pass over the federates.
+  void update(Survey& survey, const std::vector<NodeId>& nodes, bool brief);
+
+  /// Sends a Drain or a Restart. Throws Unavailable if the node does not confirm it.
+  void tell(NodeId node, const protocol::Question& order);
+
+  /// The name must be that of exactly one federate.
+  protocol::FederateEntry locate(const std::string& name);
+  /// Nothing if that node does not lead the shard, or does not answer.
+  std::optional<protocol::Explanation> explain(ShardId shard, NodeId leader, const protocol::Explain& asked);
+
+  /// The name of a federate that a status gives by number.
+  std::string federate_name(ShardId shard, std::uint32_t federate);
+
+  struct Released {
+    std::string name;
+    std::optional<history::Quarantine> again;  // It failed as soon as it ran.
+  };
+
+  /// Releases those of the federates that are in quarantine.
+  std::vector<Released> release(const std::string& pattern);
+
+ private:
+  std::unique_ptr<Hub> hub_;
+  std::map<std::pair<ShardId, std::uint32_t>, std::string> names_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,214 @@
+#include "client/outbox.hpp"
+
+#include <fmt/core.h>
+
+#include <boost/mp11/algorithm.hpp>
+
+#include "framing/frame.hpp"
+
+namespace tw::client {
+namespace {
+
+constexpr std::size_t frame_target_bytes = std::size_t{128} << 10U;
+/// Past this many, items gather into larger frames, which spares the node packets.
+constexpr std::size_t max_frames_under_way = 16;
+constexpr std::size_t replayed_receipts_at_once = 4096;
+
+/// An encoded Request that holds a Publish, up to its first item.
+struct PublishHead {
+  std::uint8_t kind = boost::mp11::mp_find<protocol::Request, protocol::Publish>::value;
+  std::uint64_t first_number = 0;
+  std::uint32_t items = 0;
+  std::uint32_t item_bytes = 0;
+};
+
+}  // namespace
+
+void Outbox::add(std::uint64_t number, protocol::ItemView item) {
+  if (differing_port_) return;
+  if (replays_) {
+    Earlier& port = earlier_[item.federate];
+    const std::uint64_t position = port.added++;
+    const bool sorted = position >= port.saved.unsorted();
+    item.mark = {protocol::hash_of(item, sorted ? std::optional{position} : std::nullopt), number};
+    if (position < port.saved.items) return pass_over(number, item, port);
+  }
+  has_news_ = ever_opened_;
+  const std::size_t before = bytes_.size();
+  protocol::put_item(bytes_, item);
+  entries_.push_back({number, static_cast<std::uint32_t>(bytes_.size() - before)});
+}
+
+void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier) {
+  if (earlier.passed.items == 0) ++ports_in_doubt_;
+  earlier.passed.add(protocol::count_of(item));
+  const std::optional<history::ItemsDigest>& saved = earlier.saved.digest;
+  if (!saved && skips_) return;
+  const bool is_last = earlier.passed.items == earlier.saved.items;
+  const history::ItemsDigest passed = earlier.passed.digest.value();
+  // Saved tags rose. For unsorted items, nothing else tells their order.
+  const bool falls = item.tag && *item.tag < earlier.progress;
+  earlier.progress =
+      std::max({earlier.progress, item.tag ? item.tag->next() : Tag{}, item.progress.value_or(Tag{})});
+  if (!saved || falls || passed.first != saved->first || (is_last && passed.sum != saved->sum)) {
+    differing_port_ = item.federate;
+    differing_number_ = number;
+    return;
+  }
+  const bool numbered = earlier.saved.unsorted() == 0;
+  // Only the first item has a hash of its own. The others are known to be equal once their sum is.
+  if (earlier.passed.items == 1 && (!numbered || number == saved->first_number)) {
+    passed_.push(number);
+  } else {
+    if (earlier.held.empty()) doubts_[number] = item.federate;
+    earlier.held.push_back(number);
+  }
+  if (!is_last) return;
+  if (!numbered || passed.numbers == saved->numbers) return confirm(earlier);
+  if (!moved_) moved_ = {number, item.federate, earlier.passed.items};
+  moved_and_held_.push_back(item.federate);
+}
+
+void Outbox::confirm(Earlier& earlier) {
+  --ports_in_doubt_;
+  if (!earlier.held.empty()) doubts_.erase(earlier.held.front());
+  for (const std::uint64_t held : std::exchange(earlier.held, {})) passed_.push(held);
+}
+
+bool Outbox::accept_moved() {
+  for (const std::uint32_t federate : moved_and_held_) confirm(earlier_.at(federate));
+  return !std::exchange(moved_and_held_, {}).empty();
+}
+
+void Outbox::refuse_moved() {
+  const Doubt moved = std::exchange(moved_, {}).value();
+  differing_port_ = moved.federate;
+  differing_number_ = moved.number;
+  moved_and_held_.clear();
+  truncate(ever_sent_ + 1);
+}
+
+void Outbox::add_again() {
+  const Bytes waiting = std::exchange(bytes_, {});
+  ByteView items = waiting;
+  for (const Entry& entry : std::exchange(entries_, {})) add(entry.number, protocol::take_item(items));
+}
+
+std::optional<std::uint64_t> Outbox::oldest() const {
+  std::optional<std::uint64_t> oldest = number_at(first_);
+  const auto include = [&](std::uint64_t number) { oldest = std::min(number, oldest.value_or(number)); };
+  if (!passed_.empty()) include(passed_.top());
+  if (differing_port_) include(differing_number_);
+  return oldest;
+}
+
+std::optional<Outbox::Doubt> Outbox::oldest_doubt() const {
+  if (doubts_.empty()) return std::nullopt;
+  const auto [number, federate] = *doubts_.begin();
+  return Doubt{number, federate, earlier_.at(federate).passed.items};
+}
+
+bool Outbox::can_compare(std::uint32_t federate) const {
+  return earlier_.at(federate).saved.digest.has_value();
+}
+
+history::PortCount Outbox::saved_earlier(std::uint32_t federate) const {
+  const auto port = earlier_.find(federate);
+  return port == earlier_.end() ? history::PortCount{} : port->second.saved;
+}
+
+void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& ports) {
+  if (!std::exchange(ever_opened_, true)) {
+    ever_sent_ = saved;
+    first_ = saved + 1;
+    earlier_.clear();
+    for (const history::PortCount& port : ports) {
+      earlier_[port.federate] = {port};
+      all_earlier_.add(port);
+    }
+    if (replays_) add_again();
+  }
+  if (saved < saved_) {
+    throw ClientError(fmt::format(
+        "the shard had saved {} of its messages and now has {}: it was closed, or a disk was rolled back",
+        saved_, saved));
+  }
+  if (saved > ever_sent_) throw ClientError("another publisher has taken it over");
+  saved_ = saved;
+  sent_entries_ = sent_bytes_ = 0;
+  frame_ends_.clear();
+}
+
+void Outbox::saved(std::uint64_t through) { saved_ = std::max(saved_, std::min(through, ever_sent_)); }
+
+void Outbox::settle(std::vector<Receipt>& receipts) {
+  for (std::size_t given = 0; !passed_.empty(); ++given, passed_.pop()) {
+    if (given == replayed_receipts_at_once) return;
+    receipts.push_back({passed_.top(), true});
+  }
+  for (; !entries_.empty() && first_ <= saved_; ++first_) {
+    const Entry entry = entries_.front();
+    entries_.pop_front();
+    if (!entry.skipped) receipts.push_back({entry.number});
+    head_ += entry.size;
+    if (sent_entries_ > 0) {
+      --sent_entries_;
+      sent_bytes_ -= entry.size;
+    }
+  }
+  while (!frame_ends_.empty() && frame_ends_.front() <= saved_) frame_ends_.pop_front();
+  if (head_ > bytes_.size() / 2) {
+    bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<std::ptrdiff_t>(head_));
+    head_ = 0;
+  }
+}
+
+bool Outbox::take_frame(Bytes& out) {
+  if (sent_entries_ == entries_.size() || frame_ends_.size() >= max_frames_under_way) return false;
+  std::size_t end = sent_entries_;
+  for (std::size_t size = 0; end < entries_.size() && size < frame_target_bytes; ++end)
+    size += entries_[end].size;
+
+  const std::size_t start = out.size();
+  framing::append_frame(out, PublishHead{.first_number = first_ + sent_entries_,
+                                         .items = static_cast<std::uint32_t>(end - sent_entries_)});
+  const std::size_t first_item = out.size();
+  for (; sent_entries_ < end; ++sent_entries_) {
+    const Entry& entry = entries_[sent_entries_];
+    ByteView item = ByteView{bytes_}.subspan(head_ + sent_bytes_, entry.size);
+    sent_bytes_ += entry.size;
+    if (entry.skipped) {
+      const protocol::ItemView refused = protocol::take_item(item);
+      protocol::put_item(
+          out, {.federate = refused.federate, .tag = refused.payload ? std::optional{Tag{}} : std::nullopt});
+    } else {
+      append(out, item);
+    }
+  }
+  for (const std::size_t from : {start + framing::frame_prefix_bytes, first_item}) {
+    const auto size = static_cast<std::uint32_t>(out.size() - from);
+    std::memcpy(&out[from - sizeof size], &size, sizeof size);
+  }
+
+  frame_ends_.push_back(first_ + end - 1);
+  ever_sent_ = std::max(ever_sent_, frame_ends_.back());
+  return true;
+}
+
+std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {
+  if (place < first_ || place - first_ >= entries_.size()) return std::nullopt;
+  return entries_[place - first_].number;
+}
+
+void Outbox::skip(std::uint64_t place) { entries_.at(place - first_).skipped = true; }
+
+void Outbox::truncate(std::uint64_t place) {
+  while (first_ + entries_.size() > place && !entries_.empty()) {
+    bytes_.resize(bytes_.size() - entries_.back().size);
+    entries_.pop_back();
+  }
+  sent_entries_ = entries_.size();
+  sent_bytes_ = bytes_.size() - head_;
+}
+
+}  // namespace tw::client

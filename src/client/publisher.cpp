@@ -1,0 +1,563 @@
+#include "client/publisher.hpp"
+
+#include <fmt/core.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <new>
+#include <set>
+
+#include "base/overloaded.hpp"
+#include "base/random.hpp"
+#include "base/text.hpp"
+#include "client/outbox.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration after_temporary_refusal = 100ms;
+constexpr Duration farewell = 1s;
+constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
+
+std::string unique_session_name() { return fmt::format("~{:016x}{:016x}", random_number(), random_number()); }
+
+void check(const RawPort& port, const Outgoing& message) {
+  const auto refuse = [&](const std::string& cause) { throw ClientError(port.name + ": " + cause); };
+  if (!message.payload && !message.progress) refuse("there is neither a value nor progress to send");
+  if (message.payload && message.payload->size() > max_payload_bytes) {
+    refuse(fmt::format("a payload of {} bytes is over the limit of {}", message.payload->size(),
+                       max_payload_bytes));
+  }
+  if (message.tag && !message.payload) refuse("a tag needs a value");
+  if (port.client_tags && message.payload && !message.tag)
+    refuse("the client tags this port, so a value needs a tag");
+  const Tag progress = message.progress.value_or(Tag{});
+  if (!port.client_tags && (message.tag || (progress != Tag{} && progress != Tag::never()))) {
+    refuse("the node stamps this port, so it takes no tag or progress");
+  }
+  if (message.tag && (message.tag->time < Time{} || message.tag->time == forever)) {
+    refuse(fmt::format("{} is not a possible tag", to_text(*message.tag)));
+  }
+}
+
+/// The tags that a port takes.
+struct Range {
+  Tag first;
+  Time latest{};
+};
+
+/// The session on one shard.
+struct Lane {
+  explicit Lane(const PublisherOptions& options)
+      : outbox(options.replays && !options.session.empty(), options.on_refused != nullptr) {}
+
+  /// The lowest number that the user has not yet been told is saved, but for those in doubt.
+  [[nodiscard]] std::uint64_t unsaved() const {
+    return std::min({reporting, outbox.oldest().value_or(no_number), refused});
+  }
+
+  [[nodiscard]] std::uint64_t in_doubt() const {
+    const std::optional<Outbox::Doubt> doubt = outbox.oldest_doubt();
+    return doubt ? doubt->number : no_number;
+  }
+
+  /// Nothing more will be saved.
+  [[nodiscard]] bool dead() const {
+    return failure && reporting == no_number && !outbox.owes_receipts() && (broken || !outbox.oldest());
+  }
+
+  Outbox outbox;
+  std::unique_ptr<LeaderLink> link;  // For the hub's thread alone.
+  bool open = false;
+  bool pump_posted = false;
+  bool closed = false;
+  bool broken = false;  // The session itself is lost, not just one item.
+  std::exception_ptr failure;
+  std::uint64_t refused = no_number;
+  std::uint64_t reporting = no_number;  // The first number whose callback is running.
+  std::uint64_t progress = 0;           // Changes whenever a waiting caller should be patient again.
+  std::string temporary_refusal;
+  std::optional<protocol::GetProgress> question;  // Asked again on each connection, until it is answered.
+  bool asked = false;
+  std::map<std::uint32_t, Range> answer;  // By federate.
+  bool gathered = false;                  // It has items that `together` holds back.
+};
+
+class SessionPublisher final : public Publisher {
+ public:
+  SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions options)
+      : hub_(std::move(hub)),
+        options_(std::move(options)),
+        session_(options_.session.empty() ? unique_session_name() : options_.session) {}
+
+  ~SessionPublisher() override {
+    if (options_.session.empty()) {
+      std::unique_lock lock(mutex_);
+      begin_closing();
+      changed_.wait_for(lock, farewell, [&] {
+        return find_lane([](const Lane& lane) { return !lane.closed && !lane.broken; }) == nullptr;
+      });
+    }
+    hub_->run([&] {
+      alive_.reset();
+      lanes_.clear();
+    });
+  }
+
+  /// A child of `fork` leaves it as it is.
+  static void operator delete(SessionPublisher* self, std::destroying_delete_t /*unused*/) {
+    if (!self->hub_->home().is_this_one()) return;
+    self->~SessionPublisher();
+    ::operator delete(self);
+  }
+
+  std::vector<RawPort> raw_ports(const std::string& pattern, const Schema* expected) override {
+    protocol::Ports found = hub_->find_ports(protocol::FindPorts{{pattern}}, expected);
+    for (const protocol::PortEntry& entry : found.ports) {
+      if (entry.ingress == protocol::Ingress::no) throw ClientError(entry.name + " is not an ingress port");
+    }
+    const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(found.schemas));
+    return hub_->run([&] {
+      const std::scoped_lock lock(mutex_);
+      std::vector<RawPort> ports;
+      for (protocol::PortEntry& entry : found.ports) {
+        const auto [known, added] = handles_.try_emplace(entry.name, routes_.size());
+        if (added) routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name});
+        ports.push_back({.handle = known->second,
+                         .name = std::move(entry.name),
+                         .client_tags = entry.ingress == protocol::Ingress::client_tags,
+                         .schema = {schemas, &(*schemas)[entry.schema]}});
+      }
+      return ports;
+    });
+  }
+
+  std::uint64_t send(const RawPort& port, const Outgoing& message) override {
+    check(port, message);
+    std::unique_lock lock = enter();
+    Lane* const lane = route_of(port).lane;
+    wait(lock, [&] { return full(*lane) && !failure_ ? lane : nullptr; });
+    return *add(port, message);
+  }
+
+  std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) override {
+    check(port, message);
+    const std::unique_lock lock = enter();
+    return add(port, message);
+  }
+
+  [[nodiscard]] std::uint64_t saved() const override {
+    const std::unique_lock lock = enter();
+    std::uint64_t through = numbered_;
+    for (const auto& [shard, lane] : lanes_)
+      through = std::min({through, lane.unsaved() - 1, lane.in_doubt() - 1});
+    return through;
+  }
+
+  void wait_saved(std::uint64_t number) override {
+    std::unique_lock lock = enter();
+    number = std::min(number, numbered_);
+    do {
+      wait_for_lanes(lock, [&](const Lane& lane) { return lane.unsaved() <= number; });
+    } while (accept_moved());
+    const Lane* const doubted = find_lane([&](const Lane& lane) { return lane.in_doubt() <= number; });
+    if (doubted == nullptr) return;
+    if (failure_) std::rethrow_exception(failure_);
+    const Outbox::Doubt doubt = doubted->outbox.oldest_doubt().value();
+    throw ClientError(
+        fmt::format("session \"{}\" has saved {} messages and declarations of progress for {}, and only {} "
+                    "have come again. They can be compared only all together: send the rest before waiting "
+                    "for them. New input needs a session of another name",
+                    session_, doubted->outbox.saved_earlier(doubt.federate).items,
+                    name_of(*doubted, doubt.federate), doubt.passed));
+  }
+
+  void flush() override { wait_saved(no_number); }
+
+  std::uint64_t saved_earlier(const RawPort& port) override {
+    const history::PortCount count = count_earlier(port);
+    if (port.client_tags && count.unsorted() > 0) {
+      post([this, name = port.name] {
+        hub_->report(
+            fmt::format("what session \"{}\" saved on {} under version 0.1 counts as messages, with any "
+                        "`advance` among it",
+                        session_, name));
+      });
+    }
+    return count.items - count.declarations;
+  }
+
+  bool used_earlier(const RawPort& port) override { return count_earlier(port).items > 0; }
+
+  [[nodiscard]] bool replay_confirmed() const override {
+    const std::unique_lock lock = enter();
+    return std::ranges::all_of(lanes_,
+                               [](const auto& lane) { return lane.second.outbox.replay_confirmed(); });
+  }
+
+  std::vector<Tag> progress(std::span<const RawPort> ports) override {
+    return ask_about(ports, &Range::first);
+  }
+
+  std::vector<Time> latest(std::span<const RawPort> ports) override {
+    return ask_about(ports, &Range::latest);
+  }
+
+  void together(const std::function<void()>& sends) override {
+    const auto let_go = [](SessionPublisher* self) {
+      const std::scoped_lock lock(self->mutex_);
+      --self->gathering_;
+      self->send_gathered();
+    };
+    std::unique_lock lock = enter();
+    ++gathering_;
+    lock.unlock();
+    const std::unique_ptr<SessionPublisher, decltype(let_go)> guard(this, let_go);
+    sends();
+  }
+
+  void close_session() override {
+    flush();
+    std::unique_lock lock = enter();
+    begin_closing();
+    wait_for_lanes(lock, [](const Lane& lane) { return !lane.closed; });
+  }
+
+ private:
+  struct Route {
+    Lane* lane = nullptr;
+    std::uint32_t federate = 0;
+    std::string name;
+  };
+
+  history::PortCount count_earlier(const RawPort& port) {
+    std::unique_lock lock = enter();
+    Lane* const lane = route_of(port).lane;
+    wait(lock, [&] { return lane->outbox.ever_opened() ? nullptr : lane; });
+    return lane->outbox.saved_earlier(route_of(port).federate);
+  }
+
+  template <class End>
+  std::vector<End> ask_about(std::span<const RawPort> ports, End Range::*end) {
+    hub_->require_home();
+    const std::scoped_lock one_at_a_time(asking_);
+    std::unique_lock lock = enter();
+    // A question that timed out is still under way, and its answer must not be taken for this one's.
+    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+    std::map<Lane*, std::set<std::uint32_t>> wanted;
+    for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
+    for (const auto& [lane, federates] : wanted) {
+      lane->question = {{federates.begin(), federates.end()}};
+      post_pump(*lane);
+    }
+    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+    std::vector<End> ends;
+    for (const RawPort& port : ports)
+      ends.push_back(route_of(port).lane->answer.at(route_of(port).federate).*end);
+    return ends;
+  }
+
+  [[nodiscard]] std::unique_lock<std::mutex> enter() const {
+    hub_->require_home();
+    return std::unique_lock(mutex_);
+  }
+
+  // These run on the user's threads, with the lock held.
+
+  [[nodiscard]] const Route& route_of(const RawPort& port) const {
+    if (port.handle >= routes_.size() || routes_[port.handle].name != port.name) {
+      throw ClientError("the port \"" + port.name + "\" did not come from this publisher");
+    }
+    return routes_[port.handle];
+  }
+
+  [[nodiscard]] bool full(const Lane& lane) const { return lane.outbox.bytes() > options_.window_bytes; }
+
+  std::optional<std::uint64_t> add(const RawPort& port, const Outgoing& message) {
+    if (failure_) std::rethrow_exception(failure_);
+    const Route& route = route_of(port);
+    if (full(*route.lane)) return std::nullopt;
+    route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress});
+    check_replay(*route.lane);
+    if (any_moved_) check_turns();
+    if (gathering_ == 0) {
+      post_pump(*route.lane);
+    } else if (!std::exchange(route.lane->gathered, true)) {
+      gathered_.push_back(route.lane);
+    }
+    return numbered_;
+  }
+
+  [[nodiscard]] const std::string& name_of(const Lane& lane, std::uint32_t federate) const {
+    const auto is_it = [&](const Route& each) { return each.lane == &lane && each.federate == federate; };
+    return std::ranges::find_if(routes_, is_it)->name;
+  }
+
+  void check_replay(Lane& lane) {
+    any_moved_ = any_moved_ || lane.outbox.has_moved();
+    const std::optional<std::uint32_t> federate = lane.outbox.differing_port();
+    if (!federate || lane.broken) return;
+    const bool compared = lane.outbox.can_compare(*federate);
+    break_session(
+        lane,
+        fmt::format("the messages for {} {} the {} that it has saved{}, so they do not count as saved. "
+                    "New input needs a session of another name",
+                    name_of(lane, *federate), compared ? "differ from" : "cannot be compared with",
+                    lane.outbox.saved_earlier(*federate).items,
+                    compared ? "" : " (their publisher did not set `replays`, or skipped a refused one)"));
+  }
+
+  /// If the saved items had the numbers from 1 on without a gap, none can have been left out between them. So
+  /// a replay that has moved is in another order.
+  void check_turns() {
+    history::PortCount all;
+    for (const auto& [shard, lane] : lanes_) {
+      if (lane.outbox.all_saved_earlier().items > 0) all.add(lane.outbox.all_saved_earlier());
+    }
+    if (!all.digest || all.digest->numbers != protocol::numbers_through(all.items)) {
+      const bool all_known =
+          find_lane([](const Lane& lane) { return !lane.outbox.ever_opened(); }) == nullptr;
+      if (all_known && find_lane([](const Lane& lane) { return lane.outbox.has_news(); }) != nullptr)
+        accept_moved();
+      return;
+    }
+    for (auto& [shard, lane] : lanes_) {
+      if (!lane.outbox.has_moved()) continue;
+      lane.outbox.refuse_moved();
+      break_session(lane,
+                    fmt::format("the messages for {} come in another order than the saved ones, among "
+                                "those for other ports, so they do not count as saved. New input needs a "
+                                "session of another name",
+                                name_of(lane, lane.outbox.differing_port().value())));
+    }
+  }
+
+  bool accept_moved() {
+    bool any = false;
+    for (auto& [shard, lane] : lanes_) {
+      if (!lane.outbox.accept_moved()) continue;
+      post_pump(lane);
+      any = true;
+    }
+    any_moved_ = false;
+    return any;
+  }
+
+  void post_pump(Lane& lane) {
+    if (!std::exchange(lane.pump_posted, true)) post([this, &lane] { pump(lane); });
+  }
+
+  void send_gathered() {
+    for (Lane* const lane : gathered_) {
+      lane->gathered = false;
+      post_pump(*lane);
+    }
+    gathered_.clear();
+  }
+
+  void begin_closing() {
+    if (std::exchange(closing_, true)) return;
+    if (!failure_) failure_ = std::make_exception_ptr(ClientError("the session is closed"));
+    post([this] {
+      for (auto& [shard, lane] : lanes_) {
+        if (lane.open) lane.link->send(protocol::CloseSession{});
+      }
+    });
+  }
+
+  template <class Work>
+  void post(const Work& work) {
+    boost::asio::post(hub_->io(), [work, alive = std::weak_ptr(alive_)] {
+      if (!alive.expired()) work();
+    });
+  }
+
+  template <class Predicate>
+  Lane* find_lane(Predicate wanted) {
+    for (auto& [shard, lane] : lanes_) {
+      if (wanted(lane)) return &lane;
+    }
+    return nullptr;
+  }
+
+  /// Lanes that can still save are waited for first, so that all receipts are in when a failure is thrown.
+  template <class Predicate>
+  void wait_for_lanes(std::unique_lock<std::mutex>& lock, Predicate unfinished) {
+    wait(lock, [&] {
+      Lane* const alive = find_lane([&](const Lane& lane) { return unfinished(lane) && !lane.dead(); });
+      return alive != nullptr ? alive : find_lane(unfinished);
+    });
+  }
+
+  /// Waits until `blocker` names no lane. Throws if the lane that it names has failed, or stands still too
+  /// long.
+  template <class Blocker>
+  void wait(std::unique_lock<std::mutex>& lock, Blocker blocker) {
+    while (Lane* const lane = blocker()) {
+      send_gathered();
+      if (lane->dead()) std::rethrow_exception(lane->failure);
+      const std::uint64_t before = lane->progress;
+      if (changed_.wait_until(lock, instant_in(hub_->options().timeout),
+                              [&] { return lane->progress != before || blocker() != lane; })) {
+        continue;
+      }
+      const std::string refusal = lane->temporary_refusal;
+      lock.unlock();
+      throw Unavailable(refusal.empty() ? hub_->run([&] { return lane->link->trouble(); }) : refusal);
+    }
+  }
+
+  // These run on the hub's thread.
+
+  Lane& lane_of(ShardId shard) {
+    const auto [position, added] = lanes_.try_emplace(shard, options_);
+    Lane& lane = position->second;
+    if (!added) return lane;
+    lane.link = hub_->link_to(
+        shard, {.connected =
+                    [this, &lane](const protocol::ShardStatus&) {
+                      if (!lane.broken && !lane.closed)
+                        lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened()});
+                    },
+                .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
+                .lost = [&lane] { lane.open = lane.asked = false; }});
+    return lane;
+  }
+
+  void on_reply(Lane& lane, const protocol::Reply& reply) {
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply)) {
+      on_refused(lane, *refused);
+    } else {
+      const std::scoped_lock lock(mutex_);
+      std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened); },
+                            [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
+                            [&](const protocol::PortProgress& told) { on_progress(lane, told); },
+                            [&](const protocol::SessionClosed&) { on_closed(lane); }, [](const auto&) {}},
+                 reply);
+    }
+    pump(lane);
+  }
+
+  static void on_progress(Lane& lane, const protocol::PortProgress& told) {
+    if (!std::exchange(lane.asked, false) || told.tags.size() != lane.question->federates.size() ||
+        told.latest.size() != told.tags.size())
+      throw DecodeError("progress came that was not asked for");
+    for (std::size_t i = 0; i < told.tags.size(); ++i)
+      lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i]};
+    lane.question.reset();
+  }
+
+  void on_closed(Lane& lane) {
+    lane.closed = true;
+    if (!closing_)
+      break_session(lane, "the shard no longer has it: it was closed, or a disk was rolled back");
+  }
+
+  void on_opened(Lane& lane, const protocol::SessionOpened& opened) {
+    if (closing_) return lane.link->send(protocol::CloseSession{});
+    try {
+      lane.outbox.opened(opened.saved, opened.ports);
+      lane.open = true;
+      check_replay(lane);
+      check_turns();
+    } catch (const ClientError& error) {
+      break_session(lane, error.what());
+    }
+  }
+
+  // Hanging up also discards the refusals of the frames that were under way behind this one.
+  void on_refused(Lane& lane, const protocol::Refused& refused) {
+    lane.link->reconnect(refused.temporary ? after_temporary_refusal : Duration{});
+    std::unique_lock lock(mutex_);
+    if (refused.temporary) {
+      lane.temporary_refusal = refused.reason;
+      lock.unlock();
+      return hub_->report(refused.reason);
+    }
+    const std::optional<std::uint64_t> number = lane.outbox.number_at(refused.number);
+    if (!number || *number == last_skipped_) return break_session(lane, refused.reason);
+    const MessageRefused error(*number, refused.reason);
+    if (options_.on_refused) {
+      lane.outbox.skip(refused.number);
+      last_skipped_ = *number;
+      lock.unlock();
+      return options_.on_refused(error);
+    }
+    lane.outbox.truncate(refused.number);
+    lane.refused = *number;
+    fail(lane, std::make_exception_ptr(error));
+  }
+
+  void break_session(Lane& lane, const std::string& cause) {
+    lane.broken = true;
+    fail(lane, std::make_exception_ptr(ClientError(fmt::format("session \"{}\": {}", session_, cause))));
+  }
+
+  void fail(Lane& lane, const std::exception_ptr& failure) {
+    lane.failure = failure;
+    ++lane.progress;
+    if (!failure_) failure_ = failure;
+  }
+
+  /// Sends what can be sent, and tells the user what is saved.
+  void pump(Lane& lane) {
+    std::unique_lock lock(mutex_);
+    lane.pump_posted = false;
+    receipts_.clear();
+    const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
+    lane.outbox.settle(receipts_);
+    const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
+    Connection* const connection = lane.open && !closing_ ? lane.link->leader() : nullptr;
+    while (connection != nullptr && lane.outbox.take_frame(connection->outgoing())) {
+    }
+    if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
+      connection->send(protocol::Request{*lane.question});
+    if (moved) lane.reporting = *oldest;
+    if (lane.outbox.owes_receipts()) post_pump(lane);
+    lock.unlock();
+
+    if (connection != nullptr) connection->flush();
+    if (options_.on_saved) std::ranges::for_each(receipts_, std::ref(options_.on_saved));
+    if (moved) {
+      lock.lock();
+      lane.reporting = no_number;
+      lane.temporary_refusal.clear();
+      ++lane.progress;
+      lock.unlock();
+    }
+    changed_.notify_all();
+  }
+
+  std::shared_ptr<Hub> hub_;
+  const PublisherOptions options_;
+  const std::string session_;
+  const std::uint64_t holder_ = random_number();
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::vector<Receipt> receipts_;
+  std::uint64_t last_skipped_ = 0;
+
+  std::mutex asking_;
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<ShardId, Lane> lanes_;
+  std::vector<Route> routes_;  // By handle.
+  std::map<std::string, std::uint32_t> handles_;
+  std::uint64_t numbered_ = 0;
+  int gathering_ = 0;  // Calls of `together` that are under way.
+  std::vector<Lane*> gathered_;
+  std::exception_ptr failure_;
+  bool closing_ = false;
+  bool any_moved_ = false;  // Some lane's replay has, and is not yet accepted.
+};
+
+}  // namespace
+
+std::unique_ptr<Publisher> make_publisher(std::shared_ptr<Hub> hub, PublisherOptions options) {
+  if (protocol::is_nameless(options.session))
+    throw ClientError("a session's name of 33 bytes may not begin with ~, which marks those that have none");
+  return std::make_unique<SessionPublisher>(std::move(hub), std::move(options));
+}
+
+}  // namespace tw::client

@@ -1,0 +1,281 @@
+#include "client/stop.hpp"
+
+#include <fmt/core.h>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "client/canvass.hpp"
+#include "client/stop_tally.hpp"
+#include "client/turnstile.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration exit_wait = 2s;
+constexpr Duration exit_wait_per_node = 10ms;
+/// A node leaves a stuck worker or driver behind before this.
+constexpr Duration longest_exit = 20s;
+constexpr Duration holding_interval = 500ms;
+constexpr std::size_t most_requests = 64;
+
+/// Polling slows with the number of shards, so that it stays under 5,000 requests a second.
+Duration poll_interval(std::size_t shards) { return 10ms + 200us * shards; }
+
+/// Carries a StopTally's requests to the shards' leaders. It lives on the hub's thread.
+class Coordinator {
+ public:
+  Coordinator(Hub& hub, const StopOptions& options, std::promise<StopResult>& result)
+      : hub_(hub),
+        options_(options),
+        result_(result),
+        shards_(hub.topology().shards.size()),
+        interval_(poll_interval(shards_.size())),
+        patience_(200ms + 2 * interval_),
+        calls_(hub.io(), most_handshakes, patience_, [this](std::size_t shard) { call(shard); }),
+        requests_(hub.io(), most_requests, patience_, [this](std::size_t shard) { send(shard); }),
+        alarm_(hub.io(), [this] { poll(); }) {
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) calls_.enqueue(shard);
+    hub.listen_for_exit(this, [this](protocol::StopOutcome outcome) { finish(outcome); });
+    alarm_.set(interval_);
+  }
+
+  ~Coordinator() { hub_.listen_for_exit(this, nullptr); }
+  Coordinator(const Coordinator&) = delete;
+  Coordinator& operator=(const Coordinator&) = delete;
+
+ private:
+  struct Shard {
+    std::unique_ptr<LeaderLink> link;
+    bool queued = false;
+    bool asked = false;
+    std::string refusal;
+    std::optional<protocol::ShardStatus> greeting;  // Kept until the stop begins.
+    Instant greeted_at;
+  };
+
+  void call(ShardId shard) {
+    ++called_;
+    shards_[shard].link = std::make_unique<LeaderLink>(
+        hub_.io(), hub_.topology(), shard, LeaderLink::Options{.patience = patience_, .pings = false},
+        LeaderLink::Handlers{.connected = [this, shard](const auto& status) { on_connected(shard, status); },
+                             .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
+  }
+
+  /// No tag is proposed until every leader has had its chance to answer. Otherwise the first would reach the
+  /// tag and stand still, with others timing them out, while the last were still being called.
+  void begin_if_all_called() {
+    if (tally_ || finished_ || !calls_.idle()) return;
+    if (options_.at_once) {
+      tally_.emplace(shards_.size(), StopTally::AtOnce{options_.at.value_or(Tag{})});
+    } else {
+      // The calls show how fast this process is, and a request is much less work than a call.
+      tally_.emplace(shards_.size(), options_.at, 50ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
+    }
+    begun_at_ = moved_at_ = steady_now();
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      std::optional<protocol::ShardStatus> status = std::exchange(shards_[shard].greeting, std::nullopt);
+      if (!status) continue;
+      status->now += steady_now() - shards_[shard].greeted_at;
+      on_connected(shard, *status);
+    }
+  }
+
+  void on_connected(ShardId shard, const protocol::ShardStatus& status) {
+    if (!tally_) {
+      shards_[shard].greeting = status;
+      shards_[shard].greeted_at = greeted_at_ = steady_now();
+      calls_.finish(shard);
+      return begin_if_all_called();
+    }
+    shards_[shard].asked = false;
+    if (finished_) return;
+    tally_->connected(shard, status);
+    ask(shard);
+  }
+
+  void on_reply(ShardId shard, const protocol::Reply& reply) {
+    shards_[shard].asked = false;
+    requests_.finish(shard);
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply))
+      shards_[shard].refusal = refused->reason;
+    const auto* status = std::get_if<protocol::ShardStatus>(&reply);
+    if (status == nullptr || !tally_ || finished_) return;
+    shards_[shard].refusal.clear();
+    tally_->answered(shard, *status);
+    if (tally_->complete()) return finish({*tally_->tag(), true});
+    // Waiting for a tag that was chosen to be ahead is no delay. One that keeps being put off is.
+    const Duration ahead = tally_->tag()->time - std::max(status->now, Time{});
+    if (ahead > 0s && (!tally_->raised() || ahead > 3s)) {
+      begun_at_ = std::max(begun_at_, instant_in(ahead));
+      moved_at_ = std::max(moved_at_, begun_at_);
+    }
+  }
+
+  void ask(ShardId shard) {
+    Shard& target = shards_[shard];
+    if (target.link->leader() != nullptr && !target.asked && !std::exchange(target.queued, true))
+      requests_.enqueue(shard);
+  }
+
+  void send(ShardId shard) {
+    Shard& target = shards_[shard];
+    target.queued = false;
+    if (target.link->leader() == nullptr) return requests_.finish(shard);
+    target.asked = true;
+    target.link->send(finished_ ? StopTally::attendance() : tally_->ask(shard));
+  }
+
+  /// Until the nodes have heard that they are to exit, the shards must not take the stop for abandoned.
+  void hold_shards() {
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
+    alarm_.set(holding_interval);
+  }
+
+  void poll() {
+    if (finished_) return hold_shards();
+    begin_if_all_called();
+    const Instant now = steady_now();
+    // The time that this process was held up is not the shards' fault.
+    const Duration held_up = now - std::exchange(polled_at_, now) - interval_ - patience_;
+    if (held_up > 0s && moved_at_ < now) moved_at_ = std::min(now, moved_at_ + held_up);
+    if (!tally_) {
+      if (options_.give_up.stop_requested()) return finish({options_.at.value_or(Tag{}), false});
+    } else {
+      if (std::exchange(headway_, tally_->headway()) != tally_->headway())
+        moved_at_ = std::max(moved_at_, now);
+      if (tally_->complete() || now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
+          options_.give_up.stop_requested()) {
+        return finish({tally_->tag().value_or(Tag{}), tally_->complete()});
+      }
+      for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
+    }
+    if (options_.progress && now >= next_progress_) {
+      next_progress_ = now + 1s;
+      const std::vector<std::string> left = obstacles();
+      if (!left.empty()) {
+        options_.progress(left.size() == 1 ? left[0]
+                                           : fmt::format("{}, and {} more", left[0], left.size() - 1));
+      }
+    }
+    alarm_.set(interval_);
+  }
+
+  /// Unreachable shards come first, since they are the likely cause of the rest.
+  [[nodiscard]] std::vector<std::string> obstacles() const {
+    if (!tally_) return {fmt::format("{} of {} shards have been called", called_, shards_.size())};
+    std::vector<std::string> lines;
+    for (const Shard& shard : shards_) {
+      if (shard.link->searching()) lines.push_back(shard.link->trouble());
+    }
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      if (shards_[shard].link->searching()) continue;
+      if (!shards_[shard].refusal.empty()) {
+        lines.push_back(fmt::format("shard {} refuses: {}", shard, shards_[shard].refusal));
+      }
+      std::ranges::move(tally_->obstacles(shard), std::back_inserter(lines));
+    }
+    return lines;
+  }
+
+  void finish(protocol::StopOutcome outcome) {
+    if (std::exchange(finished_, true)) return;
+    tally_ ? alarm_.set(holding_interval) : alarm_.cancel();
+    StopResult result{.complete = outcome.complete, .tag = outcome.tag};
+    if (!outcome.complete) {
+      result.obstacles = obstacles();
+      if (result.obstacles.empty())
+        result.obstacles.emplace_back("the shards had not all confirmed the stop");
+    }
+    result_.set_value(std::move(result));
+  }
+
+  Hub& hub_;
+  const StopOptions& options_;
+  std::promise<StopResult>& result_;
+  std::vector<Shard> shards_;
+  Duration interval_;
+  Duration patience_;
+  ShardId called_ = 0;
+  Turnstile calls_;
+  Turnstile requests_;
+  Instant created_at_ = steady_now();
+  Instant greeted_at_ = created_at_;  // By the last leader.
+  std::optional<StopTally> tally_;    // Once all have been called.
+  std::uint64_t headway_ = 0;
+  Instant begun_at_;
+  Instant moved_at_;
+  Instant polled_at_ = created_at_;
+  Instant next_progress_ = instant_in(1s);
+  bool finished_ = false;
+  Alarm alarm_;
+};
+
+/// Returns the nodes that may still be running, each with whether it has heard.
+std::map<NodeId, bool> tell_nodes_to_exit(Hub& hub, const StopResult& result, Duration linger) {
+  const protocol::Question exit = protocol::Exit{{result.tag, result.complete}};
+  const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
+  std::vector<Errand> errands;
+  errands.reserve(nodes);
+  for (NodeId node = 0; node < nodes; ++node)
+    errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
+  canvass(hub, errands, exit_wait + exit_wait_per_node * nodes, linger);
+  std::map<NodeId, bool> remaining;
+  for (const Errand& errand : errands) {
+    if (!errand.closed) remaining[errand.node] = errand.answer.has_value();
+  }
+  return remaining;
+}
+
+/// Nodes that have not heard give the stop up in the end, if they are enough to lead a shard.
+void note_remaining(const Topology& topology, const std::map<NodeId, bool>& remaining, StopResult& result) {
+  for (const auto& [node, heard] : remaining) result.remaining.push_back(topology.nodes[node].name);
+  if (!result.complete) return;
+  const auto has_not_heard = [&](NodeId node) { return remaining.contains(node) && !remaining.at(node); };
+  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
+    const std::vector<NodeId>& copies = topology.shards[shard].copies;
+    if (2 * std::ranges::count_if(copies, has_not_heard) <= std::ssize(copies)) continue;
+    result.complete = false;
+    result.obstacles.push_back(fmt::format(
+        "shard {} reached the stop, but may go on, since its nodes did not hear of the exit", shard));
+  }
+}
+
+StopResult coordinate(Hub& hub, const StopOptions& options) {
+  std::promise<StopResult> promise;
+  std::future<StopResult> future = promise.get_future();
+  const auto on_hub_thread = [&hub](Coordinator* ended) { hub.run([&] { delete ended; }); };
+  const std::unique_ptr<Coordinator, decltype(on_hub_thread)> coordinator{
+      hub.run([&] {
+        return new Coordinator{hub, options, promise};
+      }),
+      on_hub_thread};
+  StopResult result = future.get();
+  if (!options.exit_nodes) return result;
+  const auto remaining = tell_nodes_to_exit(hub, result, options.await_exit ? longest_exit : Duration{});
+  if (options.await_exit) hub.run([&] { note_remaining(hub.topology(), remaining, result); });
+  return result;
+}
+
+}  // namespace
+
+StopResult stop_federation(const std::vector<std::string>& addresses, const StopOptions& options) {
+  if (options.at && (options.at->time < Time{} || options.at->time == forever)) {
+    throw Error("{} is not a possible stop tag", to_text(*options.at));
+  }
+  raise_open_file_limit();
+  try {
+    Hub hub(addresses,
+            {.timeout = options.timeout, .on_trouble = options.progress, .identity = options.identity},
+            options.give_up);
+    hub.require_operator();
+    return coordinate(hub, options);
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const ClientError& error) {
+    throw Error("{}", error.what());
+  }
+}
+
+}  // namespace tw::client

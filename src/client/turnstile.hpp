@@ -1,0 +1,57 @@
+#pragma once
+
+// A process that calls a thousand nodes at once makes every answer late, takes that for the nodes' silence,
+// and calls again. With few calls under way, each is answered soon however little processor time it gets.
+
+#include <deque>
+#include <map>
+
+#include "client/alarm.hpp"
+
+namespace tw::client {
+
+/// Starts numbered calls in order, with only so many under way. Use it on its io_context's thread.
+class Turnstile {
+ public:
+  /// A call that has taken `patience` goes on, but gives its place to the next. `start` never runs inside a
+  /// call to this.
+  Turnstile(boost::asio::io_context& io, std::size_t places, Duration patience,
+            std::function<void(std::size_t)> start)
+      : places_(places), patience_(patience), start_(std::move(start)), alarm_(io, [this] { admit(); }) {}
+
+  void enqueue(std::size_t call) {
+    if (waiting_.empty()) alarm_.set({});
+    waiting_.push_back(call);
+  }
+
+  void finish(std::size_t call) {
+    const bool was_full = started_.size() == places_;
+    // Only once, since setting the alarm again would put it off.
+    if (started_.erase(call) > 0 && was_full) alarm_.set({});
+  }
+
+  /// Every call has finished or has had its time.
+  [[nodiscard]] bool idle() const { return waiting_.empty() && started_.empty(); }
+
+ private:
+  void admit() {
+    const Instant now = steady_now();
+    std::erase_if(started_, [&](const auto& call) { return now - call.second >= patience_; });
+    while (!waiting_.empty() && started_.size() < places_) {
+      const std::size_t call = waiting_.front();
+      waiting_.pop_front();
+      started_[call] = now;
+      start_(call);
+    }
+    if (!idle()) alarm_.set(patience_ / 4);
+  }
+
+  std::size_t places_;
+  Duration patience_;
+  std::function<void(std::size_t)> start_;
+  std::deque<std::size_t> waiting_;
+  std::map<std::size_t, Instant> started_;
+  Alarm alarm_;
+};
+
+}  // namespace tw::client

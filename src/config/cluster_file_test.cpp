@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "config/load.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::config {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+TEST(ClusterFile, WhatIsWrittenReadsBack) {
+  Cluster cluster = local_cluster(12);
+  for (std::size_t i = 0; i < cluster.nodes.size(); ++i) cluster.nodes[i].port = 7'400 + i;
+  cluster.nodes[3].host = "::1";
+  cluster.nodes[3].threads = 4;
+  cluster.copies = 2;
+  cluster.hop = 1'250us;
+  cluster.reserve = 0ms;
+  cluster.max_skew = 1s;
+  const LoadedCluster loaded = parse_cluster(cluster_file_text(cluster));
+  ASSERT_EQ(describe(loaded.problems), "");
+  EXPECT_EQ(to_bytes(*loaded.cluster), to_bytes(cluster));
+}
+
+TEST(ClusterFile, ListsEveryProblem) {
+  const LoadedCluster loaded = parse_cluster(R"(copys = 3
+    node = [{ name = "a", host = "h", port = 1 },
+            { name = "a", host = "h", port = 1 },
+            { name = "b", host = "h:1", port = 70000 },
+            { name = "c", host = "h" }])");
+  EXPECT_FALSE(loaded.cluster);
+  EXPECT_EQ(describe(loaded.problems),
+            R"(cluster.toml:1: error: there is no key "copys"; did you mean "copies"?
+cluster.toml:3: error: node: the node at line 2 already has the name a
+cluster.toml:3: error: node: the node at line 2 already has the address h:1
+cluster.toml:4: error: node.host: expected a host name or an address, with no port, not "h:1"
+cluster.toml:4: error: node.port: expected a whole number from 1 to 65535, not 70000
+cluster.toml:5: error: node: the key "port" is missing
+)");
+}
+
+TEST(ClusterFile, ANodesNameIsSafeAsAFolders) {
+  EXPECT_THAT(describe(parse_cluster("node = [{ name = '../a', host = 'h', port = 1 }]").problems),
+              HasSubstr("must start with a letter"));
+}
+
+TEST(ClusterFile, AClusterHasNodes) {
+  EXPECT_THAT(describe(parse_cluster("").problems), HasSubstr("there are no nodes"));
+  EXPECT_THROW(local_cluster(0), Error);
+  EXPECT_THROW(local_cluster(10'001), Error);
+}
+
+}  // namespace
+}  // namespace tw::config

@@ -1,0 +1,109 @@
+#include <functional>
+
+#include "base/installation.hpp"
+#include "base/text.hpp"
+#include "config/draft.hpp"
+#include "config/limits.hpp"
+#include "config/load.hpp"
+#include "config/read_file.hpp"
+#include "module/load.hpp"
+
+namespace tw::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path find_module(const std::string& name, const fs::path& folder) {
+  const std::array candidates{folder / name, installation() / "lib" / name};
+  for (const fs::path& candidate : candidates) {
+    std::error_code ignored;
+    if (fs::is_regular_file(candidate, ignored)) return fs::canonical(candidate);
+  }
+  throw Error("there is no file {}, nor {}", candidates[0].string(), candidates[1].string());
+}
+
+abi::Catalog load_modules(const Value& names, const fs::path& folder, const abi::Catalog* python_types) {
+  std::vector<fs::path> files;
+  for (const std::string& name : as_texts(names)) {
+    if (python_types == nullptr || !module::is_python(name)) files.push_back(find_module(name, folder));
+  }
+  abi::Catalog catalog = module::load_all(files);
+  if (python_types != nullptr) std::ranges::copy(python_types->types, std::back_inserter(catalog.types));
+  return catalog;
+}
+
+std::uint64_t as_size(const Value& size) {
+  if (!size.is_string())
+    throw Error("expected a size with its unit, such as \"16GiB\", not {}", quoted(size));
+  const std::uint64_t bytes = parse_size(as_text(size));
+  if (bytes == 0) throw Error("it must be more than zero");
+  return bytes;
+}
+
+Retention read_retention(const Section& section) {
+  Retention retention;
+  section.allow({"replay_window", "quota", "incidents", "incident_quota"});
+  section.read("replay_window", retention.replay_window, as_wait);
+  section.read("quota", retention.quota_bytes, as_size);
+  section.read("incidents", retention.incidents, as_wait);
+  section.read("incident_quota", retention.incident_quota_bytes, [](const Value& size) {
+    if (as_size(size) < std::uint64_t{1} << 20U) throw Error("it must be at least 1 MiB");
+    return as_size(size);
+  });
+  return retention;
+}
+
+/// `catalog` is null if the file's module is to be loaded.
+LoadedFederation read(const std::function<std::string()>& get_text, const fs::path& file,
+                      const abi::Catalog* catalog, const Cluster& cluster, const Plan* stored,
+                      const abi::Catalog* python_types = nullptr) {
+  Problems problems;
+  problems.add_file(file.string());
+  std::optional<toml::table> document;
+  problems.attempt({}, {}, [&] { document = parse_toml(get_text(), problems); });
+  if (!document) return {.problems = problems.list()};
+
+  const Section root{*document, problems};
+  root.allow({"module", "name", "params", "retention", "federate", "ingress", "connect", "subscriber",
+              "budget", "together", "apart"});
+  LoadedFederation loaded;
+  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored};
+  Federation& federation = draft.federation;
+  federation.name = root.get("name", as_text).value_or(file.stem().string());
+  federation.retention = read_retention(root.child("retention"));
+  if (catalog != nullptr) {
+    loaded.catalog = *catalog;
+  } else {
+    const auto types = root.require(
+        "module", [&](const Value& names) { return load_modules(names, file.parent_path(), python_types); });
+    if (!types) return {.problems = problems.list()};
+    loaded.catalog = *types;
+  }
+
+  if (declare_banks(draft, root)) {
+    expand_banks(draft);
+    mark_rows(draft);
+    read_params(draft, root);
+    read_wiring(draft, root);
+    read_groups(draft, root);
+  }
+  federation.files = problems.files();
+  loaded.problems = problems.list();
+  if (!problems.any()) loaded.federation = std::move(federation);
+  return loaded;
+}
+
+}  // namespace
+
+LoadedFederation load_federation(const fs::path& file, const Cluster& cluster, const Plan* stored,
+                                 const abi::Catalog* python_types) {
+  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster, stored,
+              python_types);
+}
+
+LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,
+                                  const fs::path& file, const Plan* stored) {
+  return read([&] { return std::string{text}; }, file, &catalog, cluster, stored);
+}
+
+}  // namespace tw::config

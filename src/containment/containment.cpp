@@ -1,0 +1,105 @@
+#include "containment/containment.hpp"
+
+#include <fcntl.h>
+#include <pthread.h>
+
+#include <array>
+
+#include "os/priority.hpp"
+#include "os/system_clock.hpp"
+
+namespace tw::containment {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Time is counted in the watchdog's own ticks, so a pause of the process or the host counts for next to
+// nothing.
+constexpr Duration tick = 50ms;
+/// A thread that is blocked this long after a jump waits for a lock that the abandoned call held.
+constexpr Duration longest_stuck = 500ms;
+/// The same for the main thread, which would see to an orderly restart.
+constexpr Duration longest_silence = 4s;
+/// Python code gets this long to heed an exception before it is abandoned like any other.
+constexpr Duration python_grace = 1s;
+
+/// Whether the thread sleeps of its own accord. One that waits for a processor or for a page does not.
+bool is_asleep(const storage::Descriptor& stat) {
+  std::array<char, 64> start{};
+  const ssize_t size = ::pread(stat.get(), start.data(), start.size(), 0);
+  const std::string_view text{start.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
+  return text.find(") S ") != std::string_view::npos;
+}
+
+}  // namespace
+
+Containment::Guard::Guard(Containment& owner) : owner_(owner), trap_(owner.legacy_) {
+  clockid_t cpu_clock{};
+  ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
+  const std::lock_guard lock{owner.mutex_};
+  watch_ = owner.watches_.insert(
+      owner.watches_.end(),
+      {trap_, cpu_clock, storage::Descriptor{::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)}});
+}
+
+Containment::Guard::~Guard() {
+  const std::lock_guard lock{owner_.mutex_};
+  owner_.watches_.erase(watch_);
+}
+
+Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi::Interpreter* interpreter,
+                         bool realtime)
+    : legacy_(legacy) {
+  for (const ShardSpec& shard : shards) {
+    for (const FederateSpec& federate : shard.federates) {
+      time_limits_[federate.id] = federate.time_limit;
+      if (shard.types[federate.type].python) in_python_.insert(federate.id);
+    }
+  }
+  Trap::install(legacy, interpreter);
+  watchdog_ = std::jthread{[this, realtime](const std::stop_token& stop) {
+    ::pthread_setname_np(::pthread_self(), "watchdog");
+    if (realtime) os::set_priority(os::Priority::sync);  // Or a spinning worker could keep it from running.
+    keep_watch(stop);
+  }};
+}
+
+// Nothing here allocates, since an abandoned call may hold the allocator's lock.
+void Containment::keep_watch(const std::stop_token& stop) {
+  std::unique_lock lock{mutex_};
+  for (Duration silence{}; !sleeper_.wait_for(lock, stop, tick, [&] { return stop.stop_requested(); });) {
+    for (Watch& watch : watches_) look_at(watch);
+    silence = heard_.exchange(false) || !legacy_.tainted() ? Duration{} : silence + tick;
+    if (silence > longest_silence) legacy_.restart();
+  }
+}
+
+void Containment::look_at(Watch& watch) {
+  const std::uint64_t call = watch.trap.current_call();
+  if (call == 0) {
+    watch.stuck = watch.trap.has_verdicts() && is_asleep(watch.stat) ? watch.stuck + tick : Duration{};
+    if (watch.stuck > longest_stuck) legacy_.restart();
+    return;
+  }
+  const Duration cpu_time = os::read_clock(watch.cpu_clock);
+  const Duration used = cpu_time - std::exchange(watch.cpu_time, cpu_time);
+  if (std::exchange(watch.call, call) != call) {
+    watch.running = watch.blocked = {};
+    return;
+  }
+  const Duration running = std::min(used, tick);
+  watch.running += running;
+  const bool asleep = is_asleep(watch.stat);
+  if (asleep) watch.blocked += tick - running;
+
+  // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.
+  if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) legacy_.restart();
+  if (watch.running + watch.blocked <= time_limit(call)) return;
+  if (in_python_.contains(order::Calls::federate_of(call)) &&
+      watch.running + watch.blocked - time_limit(call) <= python_grace) {
+    return watch.trap.interrupt_python(call);
+  }
+  watch.trap.interrupt(call, watch.blocked > watch.running ? Offence::blocked : Offence::spun, asleep);
+}
+
+}  // namespace tw::containment

@@ -1,0 +1,79 @@
+#pragma once
+
+// A federate that crashes or hangs would do the same on each copy that took over, so letting the process die
+// is not enough. Instead the thread leaves the call by a jump, order::attempt reports a failure, and the
+// shard commits a quarantine. The jump may leave a lock held or the heap damaged, so the process then
+// restarts.
+
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <mutex>
+#include <span>
+#include <thread>
+
+#include "containment/legacy.hpp"
+#include "containment/trap.hpp"
+#include "model/shard_spec.hpp"
+
+namespace tw::containment {
+
+/// Traps crashes on guarded threads, and runs a watchdog that ends their overlong calls. One for each
+/// process.
+class Containment {
+  struct Watch;
+
+ public:
+  /// While this lasts, the thread that made it is guarded.
+  class Guard {
+   public:
+    explicit Guard(Containment& owner);
+    ~Guard();
+    Guard(const Guard&) = delete;
+    Guard& operator=(const Guard&) = delete;
+
+    /// On this thread since the last call. If they lie untaken, the thread counts as stuck.
+    static std::vector<Verdict> take_verdicts() { return Trap::take_verdicts(); }
+
+   private:
+    Containment& owner_;
+    Trap trap_;
+    std::list<Watch>::iterator watch_;
+  };
+
+  Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi::Interpreter* interpreter,
+              bool realtime);
+
+  Legacy& legacy() { return legacy_; }
+  /// The main thread calls this a few times a second.
+  void still_alive() { heard_ = true; }
+
+ private:
+  struct Watch {
+    Trap& trap;
+    clockid_t cpu_clock{};
+    storage::Descriptor stat;
+    std::uint64_t call = 0;
+    Duration cpu_time{};  // At the last look.
+    Duration running{};
+    Duration blocked{};
+    Duration stuck{};
+  };
+
+  void keep_watch(const std::stop_token& stop);
+  void look_at(Watch& watch);
+  [[nodiscard]] Duration time_limit(std::uint64_t call) const {
+    return time_limits_.at(order::Calls::federate_of(call));
+  }
+
+  Legacy& legacy_;
+  std::map<FederateId, Duration> time_limits_;
+  std::set<FederateId> in_python_;
+  std::atomic<bool> heard_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any sleeper_;
+  std::list<Watch> watches_;
+  std::jthread watchdog_;
+};
+
+}  // namespace tw::containment

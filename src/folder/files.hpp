@@ -1,0 +1,38 @@
+#pragma once
+
+// The files of a data folder. docs/formats.md describes them.
+
+#include <filesystem>
+
+#include "folder/data_folder.hpp"
+#include "folder/packed_file.hpp"
+#include "storage/sealed.hpp"
+
+namespace tw::folder {
+
+inline constexpr const char* label_file = "tagwarden-folder";  // Written last: it makes the folder one.
+inline constexpr const char* plan_file = "plan";
+inline constexpr const char* node_plan_file = "node-plan";
+inline constexpr const char* lock_file = "tagwarden-lock";  // Made first: it claims the directory.
+inline constexpr const char* frozen_file = "frozen";        // A change has read it, so it must not run on.
+inline constexpr const char* drained_file = "drained";
+inline constexpr const char* code_directory = "code";
+// In the directory of a log that the federation was created with, before and after it is first opened.
+inline constexpr const char* unstarted_file = "unstarted";
+inline constexpr const char* started_file = "started";
+
+inline std::string log_directory(ShardId shard) { return fmt::format("shard-{}", shard); }
+
+struct Label {
+  Identity identity;
+  NodeId node = 0;
+  std::string node_name;
+  std::vector<ShardId> shards;
+};
+
+/// Ties a file's checksum to its folder, so that one from another folder is not taken for it.
+inline std::uint64_t seed_of(const Identity& identity, NodeId node) {
+  return storage::checksum(to_bytes(identity), node);
+}
+
+}  // namespace tw::folder

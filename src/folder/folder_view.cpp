@@ -1,0 +1,116 @@
+#include <algorithm>
+#include <set>
+
+#include "folder/files.hpp"
+
+namespace tw::folder {
+namespace {
+
+namespace fs = std::filesystem;
+
+Label load_label(const fs::path& path) {
+  if (!is_data_folder(path)) {
+    std::error_code error;
+    throw Error("{} is not a node's data folder: {}", path.string(),
+                fs::exists(path, error) ? fmt::format("it has no file named {}", label_file)
+                : error                 ? error.message()
+                                        : "it does not exist");
+  }
+  return load<Label>(path / label_file, 0);
+}
+
+std::vector<fs::path> folders_at(const fs::path& path) {
+  if (is_data_folder(path)) return {path};
+  std::vector<fs::path> found;
+  for (const std::string& name : storage::open_disk(path)->list()) {
+    if (is_data_folder(path / name)) found.push_back(path / name);
+  }
+  if (found.empty()) throw Error("{} is not a node's data folder, and holds none", path.string());
+  return found;
+}
+
+}  // namespace
+
+bool is_data_folder(const fs::path& path) {
+  std::error_code error;
+  return fs::is_regular_file(path / label_file, error);
+}
+
+fs::path earlier_generation(const fs::path& folder, std::uint32_t generation) {
+  return folder / fmt::format("generation-{}", generation);
+}
+
+FolderView::FolderView(const fs::path& path) : path_(path) {
+  Label label = load_label(path);
+  identity_ = label.identity;
+  node_ = label.node;
+  node_name_ = std::move(label.node_name);
+  shard_ids_ = std::move(label.shards);
+}
+
+Plan FolderView::load_plan() const { return read_plan(path_, identity_.plan_fingerprint); }
+
+NodePlan FolderView::load_node_plan() const {
+  auto part = load<NodePlan>(path_ / node_plan_file, seed_of(identity_, node_));
+  // A part of format 1 has no edges or ancestries, and it takes the whole plan to find them.
+  if (!part.shards.empty() && !part.shards.front().edges) {
+    const Plan whole = load_plan();
+    for (ShardSpec& shard : part.shards) shard.edges = whole.shards.at(shard.id).edges;
+    part.legend = make_legend(whole);
+  }
+  return part;
+}
+
+fs::path FolderView::log_path(ShardId shard) const {
+  if (!std::ranges::binary_search(shard_ids_, shard)) {
+    throw Error("node {} has no copy of shard {}", node_name_, shard);
+  }
+  return path_ / log_directory(shard);
+}
+
+storage::LogReader FolderView::read_log(ShardId shard) const { return storage::LogReader{log_path(shard)}; }
+
+std::vector<FolderView> find_folders(const std::vector<fs::path>& paths) {
+  std::vector<FolderView> folders;
+  std::set<fs::path> seen;
+  for (const fs::path& path : paths) {
+    for (const fs::path& found : folders_at(path)) {
+      if (!seen.insert(fs::canonical(found)).second) continue;
+      const FolderView& folder = folders.emplace_back(found);
+      if (folder.identity().id == folders.front().identity().id &&
+          folder.identity() != folders.front().identity()) {
+        throw Error(
+            "{} and {} are from different sides of a change. Finish it with `tagwarden change`, or use "
+            "`tagwarden init --replace` for an old disk",
+            folders.front().path().string(), found.string());
+      }
+      if (folder.identity() != folders.front().identity()) {
+        throw Error("{} and {} belong to different federations", folders.front().path().string(),
+                    found.string());
+      }
+    }
+  }
+  std::ranges::stable_sort(folders, {}, &FolderView::node);
+  return folders;
+}
+
+std::vector<std::vector<fs::path>> find_generations(const std::vector<fs::path>& paths) {
+  // A node that a change has retired has nothing but its earlier generations.
+  std::vector<fs::path> places = paths;
+  const std::uint32_t current = find_folders(paths).front().identity().generation;
+  for (const fs::path& path : paths) {
+    for (const std::string& name : storage::open_disk(path)->list()) places.push_back(path / name);
+  }
+  std::vector<std::vector<fs::path>> generations(current);
+  for (std::uint32_t generation = 0; generation < current; ++generation) {
+    for (const fs::path& place : places) {
+      if (fs::path kept = earlier_generation(place, generation); is_data_folder(kept))
+        generations[generation].push_back(std::move(kept));
+    }
+  }
+  std::erase_if(generations, [](const auto& folders) { return folders.empty(); });
+  generations.push_back(paths);
+  return generations;
+}
+
+}  // namespace tw::folder

@@ -1,0 +1,104 @@
+#include "folder/kept_code.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "folder/files.hpp"
+#include "module/load.hpp"
+
+namespace tw::folder {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A node uses what its shards need at every start, so a version goes only if both of these have passed it by.
+constexpr std::size_t earlier_versions = 8;
+constexpr std::chrono::hours of_use{24};
+
+void note_use(const fs::path& kept) { ::utimensat(AT_FDCWD, kept.c_str(), nullptr, 0); }
+
+void copy(const module::Source& source, const fs::path& kept) {
+  if (fs::exists(kept) && module::read_kept(kept).id == source.id) return note_use(kept);
+  const fs::path draft = kept.string() + std::string{storage::draft_suffix};
+  fs::remove_all(kept);
+  fs::remove_all(draft);
+  for (const auto& [name, from] : source.files) {
+    const fs::path to = draft / name;
+    storage::make_directory(to.parent_path());
+    storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), source.read(name));
+  }
+  const std::unique_ptr<storage::Disk> disk = storage::open_disk(kept.parent_path());
+  disk->rename(draft.filename(), kept.filename());
+  disk->sync_names();
+}
+
+void prune(const fs::path& all, const std::set<fs::path>& own) {
+  std::multimap<fs::file_time_type, fs::path> earlier;
+  for (const fs::directory_entry& entry : fs::directory_iterator{all}) {
+    if (!own.contains(entry.path())) earlier.emplace(entry.last_write_time(), entry.path());
+  }
+  for (; earlier.size() > earlier_versions && earlier.begin()->first + of_use < earlier.rbegin()->first;
+       earlier.erase(earlier.begin()))
+    fs::remove_all(earlier.begin()->second);
+}
+
+}  // namespace
+
+void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
+  const fs::path all = folder.path() / code_directory;
+  std::set<fs::path> own;
+  try {
+    for (const auto& type : catalog.types) {
+      const module::Source* source = module::source_of(*type);
+      if (source == nullptr || type->info().kind != abi::Kind::federate) continue;
+      if (const auto [kept, is_new] = own.insert(all / code_name(source->id)); is_new) copy(*source, *kept);
+    }
+    if (!own.empty()) prune(all, own);
+  } catch (const std::exception& error) {
+    throw Error("cannot keep a copy of the module in {}: {}", all.string(), error.what());
+  }
+}
+
+KeptCode::KeptCode(abi::Catalog own, Options options) : own_(std::move(own)), options_(std::move(options)) {
+  for (const auto& type : own_.types) {
+    const module::Source* source = module::source_of(*type);
+    if (source == nullptr) continue;
+    ids_[type->info().name] = source->id;
+    if (std::ranges::count(sources_, source) == 0) sources_.push_back(source);
+  }
+}
+
+CodeId KeptCode::own(std::string_view type) const {
+  const auto found = ids_.find(type);
+  return found == ids_.end() ? unknown_code : found->second;
+}
+
+const abi::Catalog* KeptCode::find(CodeId code) {
+  // Not under the lock, which a thread that is loading Python holds for long.
+  if (std::ranges::count(sources_, code, &module::Source::id) > 0 ||
+      std::ranges::count(options_.stood_in_for, code) > 0)
+    return &own_;
+  const std::lock_guard lock{mutex_};
+  if (const auto found = loaded_.find(code); found != loaded_.end()) return &found->second;
+  for (const fs::path& folder : options_.folders) {
+    if (const abi::Catalog* catalog = load(code, folder / code_directory / code_name(code))) return catalog;
+  }
+  return nullptr;
+}
+
+const abi::Catalog* KeptCode::load(CodeId code, const fs::path& kept) {
+  try {
+    if (refused_.contains(code) || !fs::exists(kept)) return nullptr;
+    const module::Source source = module::read_kept(kept);
+    if (source.id != code) throw Error("its files are damaged, or not all there");
+    if (options_.notes_use) note_use(kept);
+    refused_.insert(code);
+    return &loaded_.emplace(code, module::load_kept(source, sources_)).first->second;
+  } catch (const std::exception& error) {
+    if (refused_.contains(code) || warned_.insert(code).second)
+      options_.warn(fmt::format("the code in {} cannot be used: {}", kept.string(), error.what()));
+    return nullptr;
+  }
+}
+
+}  // namespace tw::folder

@@ -1,0 +1,83 @@
+#include "folder/pack.hpp"
+
+#include "folder/files.hpp"
+#include "model/edges.hpp"
+
+namespace tw::folder {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path part_file(const fs::path& pack, const std::string& node_name) {
+  return pack / (node_name + ".part");
+}
+
+}  // namespace
+
+std::uint64_t fingerprint(const Plan& plan) {
+  Cluster cluster = plan.cluster;
+  for (NodeSpec& node : cluster.nodes) node = {.name = node.name, .threads = node.threads};
+  std::vector<Budget> budgets = plan.budgets;
+  for (Budget& budget : budgets) budget.location = {};
+
+  std::uint64_t sum = 0;
+  const auto cover = [&](const auto& part) { sum = storage::checksum(to_bytes(part), sum); };
+  cover(plan.name);
+  cover(cluster);
+  for (ShardSpec shard : plan.shards) {
+    for (FederateSpec& federate : shard.federates) {
+      federate.time_limit = {};
+      federate.row = {};
+    }
+    cover(shard);
+  }
+  cover(plan.placements);
+  cover(budgets);
+  cover(plan.plain_math);
+  return sum;
+}
+
+Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint)
+    : plan_(plan),
+      fingerprint_(stored_fingerprint),
+      whole_(std::make_shared<const Bytes>(pack_bytes(to_bytes(plan), fingerprint_))),
+      legend_(make_legend(plan)),
+      shards_of_(plan.cluster.nodes.size()) {
+  for (const ShardSpec& shard : plan.shards) {
+    for (const WorkerAddress copy : shard.copies) shards_of_.at(copy.node).push_back(shard.id);
+  }
+}
+
+Kit Packer::kit_for(NodeId node) const {
+  if (node >= shards_of_.size()) throw Error("the plan has no node {}", node);
+  Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math}, whole_};
+  for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
+  return kit;
+}
+
+void Packer::write(const fs::path& pack) const {
+  storage::make_directory(pack);
+  write_file(pack / plan_file, *whole_);
+  for (NodeId node = 0; node < shards_of_.size(); ++node)
+    store(part_file(pack, plan_.cluster.nodes[node].name), kit_for(node).part, 0);
+}
+
+Kit read_kit(const fs::path& pack, const std::string& node_name) {
+  const fs::path file = part_file(pack, node_name);
+  Kit kit{load<NodePlan>(file, 0), std::make_shared<const Bytes>(read_file(pack / plan_file))};
+  const std::vector<NodeSpec>& nodes = kit.part.cluster.nodes;
+  if (kit.part.node >= nodes.size() || nodes[kit.part.node].name != node_name)
+    throw Error("{} is the part of another node", file.string());
+  if (!storage::unseal_body(*kit.whole, kit.part.plan_fingerprint, (pack / plan_file).string()))
+    throw Error("{} is damaged, or is not the plan that {} was cut from", (pack / plan_file).string(),
+                file.string());
+  return kit;
+}
+
+Plan read_plan(const fs::path& pack, std::uint64_t plan_fingerprint) {
+  auto plan = load<Plan>(pack / plan_file, plan_fingerprint);
+  if (!plan.shards.empty() && !plan.shards.front().edges) mark_edges(plan);
+  return plan;
+}
+
+}  // namespace tw::folder

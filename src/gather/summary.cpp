@@ -1,0 +1,78 @@
+#include "gather/summary.hpp"
+
+#include "audit/stored_history.hpp"
+#include "audit/verifier.hpp"
+#include "folder/packed_file.hpp"
+#include "gather/stow.hpp"
+
+namespace tw::gather {
+namespace {
+
+constexpr std::uint64_t summary_seed = 1;  // Tells it from a node's part of a plan.
+
+struct CopyReader {
+  report::TallyReader tally;
+  DigestReader digests;
+  Term last_term = 0;
+  Index last = 0;
+};
+
+}  // namespace
+
+Summary sum_up(const std::filesystem::path& node_folder) {
+  const folder::DataFolder folder{node_folder};  // Its lock shows that the node is not running.
+  Summary summary{.identity = folder.identity(),
+                  .node = folder.node(),
+                  .releases = ReleaseColumns::read(releases_in(node_folder)),
+                  .readings = read_usage(node_folder)};
+
+  audit::StoredHistory history{{node_folder}, false};
+  const Plan& plan = history.plan();
+  const audit::Graph graph{plan};
+  const report::Paths paths{plan, graph};
+  audit::Verifier verifier{plan};
+  std::map<ShardId, CopyReader> readers;
+  for (const ShardId id : folder.shard_ids())
+    readers.emplace(id, CopyReader{{graph, plan.shards[id], &paths}, DigestReader{plan.shards[id]}});
+  summary.damage = history.finish([&](ShardId shard, const storage::Entry& entry) {
+    verifier.feed(shard, entry);
+    CopyReader& reader = readers.at(shard);
+    reader.tally.feed(entry);
+    reader.digests.feed(entry);
+    reader.last_term = entry.term;
+    reader.last = entry.index;
+  });
+
+  const bool stop_completed = !summary.readings.empty() && summary.readings.back().stop_completed;
+  for (auto& [id, reader] : readers) {
+    audit::Findings findings = verifier.finish_alone(id, stop_completed);
+    summary.copies.push_back({id, reader.last_term, reader.last, reader.tally.take(), findings.shards[id],
+                              std::move(findings.violations), findings.pending, reader.digests.take()});
+  }
+  return summary;
+}
+
+void save(const Summary& summary, const std::filesystem::path& file) {
+  Bytes bytes;
+  stow(bytes, summary);
+  folder::write_file(file, folder::pack_bytes(bytes, summary_seed));
+}
+
+Summary load_summary(const std::filesystem::path& file) {
+  const folder::Unpacked unpacked = folder::unpack_bytes(folder::read_file(file), summary_seed, file);
+  ByteView rest = unpacked.body;
+  Summary summary;
+  try {
+    if (unpacked.format != format_version) throw DecodeError("its format is older");
+    unstow(rest, summary, unpacked.format);
+    if (!rest.empty()) throw DecodeError("bytes are left over");
+  } catch (const DecodeError& error) {
+    throw Error(
+        "{} was written by a different build of Tagwarden ({}): run this version's `tagwarden sum-up` on its "
+        "node's folder",
+        file.string(), error.what());
+  }
+  return summary;
+}
+
+}  // namespace tw::gather

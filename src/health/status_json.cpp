@@ -1,0 +1,169 @@
+#include "health/status_json.hpp"
+
+#include <fmt/core.h>
+
+#include "base/json.hpp"
+
+namespace tw::health {
+namespace {
+
+using client::CopyState;
+using client::ShardState;
+using client::Survey;
+using Json = nlohmann::ordered_json;
+
+class StatusJson {
+ public:
+  StatusJson(const Survey& survey, const Verdict& verdict, const FederateName& federate_name)
+      : survey_(survey),
+        verdict_(verdict),
+        federate_name_(federate_name),
+        risks_(restart_risks(survey)),
+        clocks_(clocks(survey)) {}
+
+  Json json() {
+    Json report{{"federation", survey_.name},
+                {"id", fmt::format("{:016x}", survey_.federation)},
+                {"healthy", verdict_.healthy()},
+                {"copies_current", survey_.copies_current()},
+                {"troubles", troubles_json(verdict_, survey_)},
+                {"budgets", Json::array()},
+                {"nodes", Json::array()},
+                {"shards", Json::array()}};
+    for (const protocol::BudgetStanding& budget : verdict_.budgets) {
+      report["budgets"].push_back({{"name", budget.name},
+                                   {"within_ns", budget.within.count()},
+                                   {"owed", budget.owed},
+                                   {"on_time", budget.on_time},
+                                   {"overdue", budget.overdue}});
+    }
+    for (NodeId node = 0; node < survey_.nodes.size(); ++node) report["nodes"].push_back(node_json(node));
+    for (ShardId shard = 0; shard < survey_.shards.size(); ++shard)
+      report["shards"].push_back(shard_json(shard));
+    return report;
+  }
+
+ private:
+  [[nodiscard]] const std::string& name_of(NodeId node) const { return survey_.nodes[node].entry.name; }
+
+  [[nodiscard]] Json clock_json(const protocol::ClockStatus& clock) const {
+    Json alarms = Json::array();
+    for (const auto& [peer, offset] : clock.alarms) {
+      alarms.push_back(
+          {{"peer", name_of(peer)}, {"offset_ns", offset.value.count()}, {"bound_ns", offset.bound.count()}});
+    }
+    return {{"offset_ns", clock.bearing.offset.value.count()},
+            {"bound_ns", clock.bearing.offset.bound.count()},
+            {"shift_ns", clock.bearing.shift.count()},
+            {"far_off", clock.far_off},
+            {"alarms", alarms}};
+  }
+
+  [[nodiscard]] Json node_json(NodeId node) const {
+    const std::optional<std::string>& failure = survey_.nodes[node].failure;
+    return {{"name", name_of(node)},
+            {"address", survey_.nodes[node].address()},
+            {"up", !failure},
+            {"failure", failure ? Json(*failure) : Json()},
+            {"drained", survey_.nodes[node].drained},
+            {"uptime_ns", failure ? Json() : Json(survey_.nodes[node].uptime.count())},
+            {"safe_to_restart", !risks_[node]},
+            {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()},
+            {"clock", clocks_[node] ? clock_json(*clocks_[node]) : Json()}};
+  }
+
+  static Json code_json(const std::vector<CodeId>& codes) {
+    Json names = Json::array();
+    for (const CodeId code : codes) names.push_back(code_name(code));
+    return names;
+  }
+
+  [[nodiscard]] Json copy_json(const CopyState& copy) const {
+    if (!copy.status)
+      return {{"node", name_of(copy.node)}, {"role", "unreachable"}, {"detail", copy.failure}};
+    return {{"node", name_of(copy.node)},
+            {"role", copy.status->role},
+            {"detail", copy.status->detail},
+            {"term", copy.status->term},
+            {"committed", copy.status->committed},
+            {"stored_bytes", copy.status->stored_bytes},
+            {"quota_bytes", copy.status->quota_bytes},
+            {"disk_full", copy.status->disk_full},
+            {"code", code_json(copy.status->code.own)}};
+  }
+
+  void add_progress(Json& report, const protocol::ShardStatus& status) const {
+    constexpr std::array holds{"quota", "uncommitted", "handover", "catching_up"};
+    report["behind"] = Json::array();
+    for (const NodeId node : status.behind) report["behind"].push_back(name_of(node));
+    report["lag_ns"] = status.lag.count();
+    report["waiting"] = status.waiting;
+    report["queued_bytes"] = status.queued_bytes;
+    report["uncommitted_bytes"] = status.uncommitted_bytes;
+    report["hold"] = status.hold == protocol::Hold::free
+                         ? Json()
+                         : Json(holds.at(static_cast<std::size_t>(status.hold) - 1));
+    report["unheard_shards"] = status.unheard;
+    report["timeouts"] = status.timeouts;
+    report["tardy"] = status.tardy;
+    report["overruns"] = status.overruns;
+    report["backlogs"] = Json::array();
+    for (const protocol::Backlog& backlog : status.backlogs) {
+      Json reader = backlog.subscriber.empty() ? Json{{"shard", backlog.receiver}, {"absent", backlog.absent}}
+                                               : Json{{"subscriber", backlog.subscriber}};
+      reader["entries"] = backlog.entries;
+      report["backlogs"].push_back(std::move(reader));
+    }
+  }
+
+  Json shard_json(ShardId id) {
+    const ShardState& shard = survey_.shards[id];
+    Json report{{"id", id},
+                {"healthy", !troubled_.contains(id)},
+                {"copies_current", shard.copies_current()},
+                {"pinned", shard.pinned},
+                {"realtime", shard.realtime},
+                {"federates", shard.federates},
+                {"leader", nullptr},
+                {"copies", Json::array()},
+                {"waits", Json::array()},
+                {"quarantined", Json::array()}};
+    for (const CopyState& copy : shard.copies) report["copies"].push_back(copy_json(copy));
+    if (shard.leader() == nullptr) return report;
+
+    const protocol::ShardStatus& status = *shard.leader()->status;
+    report["leader"] = name_of(shard.leader()->node);
+    report["current_copies"] = status.current_copies;
+    report["code"] = code_json(status.code.running);
+    report["now_ns"] = status.now.count();
+    report["stop"] = status.stop ? tag_json(*status.stop) : Json();
+    add_progress(report, status);
+    for (const protocol::Wait& wait : status.waits) {
+      report["waits"].push_back({{"federate", wait.federate},
+                                 {"tag", tag_json(wait.tag)},
+                                 {"source", wait.source},
+                                 {"ever_heard", wait.ever_heard}});
+    }
+    for (const history::Quarantine& quarantine : status.quarantined) {
+      report["quarantined"].push_back({{"federate", federate_name_(id, quarantine.federate)},
+                                       {"tag", tag_json(quarantine.tag)},
+                                       {"reason", quarantine.reason}});
+    }
+    return report;
+  }
+
+  const Survey& survey_;
+  const Verdict& verdict_;
+  const FederateName& federate_name_;
+  std::set<ShardId> troubled_ = verdict_.troubled_shards();
+  std::vector<std::optional<std::string>> risks_;
+  std::vector<std::optional<protocol::ClockStatus>> clocks_;
+};
+
+}  // namespace
+
+Json status_json(const Survey& survey, const Verdict& verdict, const FederateName& federate_name) {
+  return StatusJson{survey, verdict, federate_name}.json();
+}
+
+}  // namespace tw::health

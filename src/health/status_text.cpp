@@ -1,0 +1,190 @@
+#include "health/status_text.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "client/stop_tally.hpp"
+#include "operate/text.hpp"
+
+namespace tw::health {
+namespace {
+
+using namespace std::chrono_literals;
+using operate::count_of;
+using operate::rough;
+using operate::rough_size;
+using Cells = std::vector<std::string>;
+
+/// Shorter waits are ordinary work.
+constexpr Duration notable_wait = 250ms;
+
+/// Lines under a heading, in columns. If there are too many it keeps the heaviest, in their order.
+class Table {
+ public:
+  explicit Table(Cells heading) : heading_(std::move(heading)) {}
+
+  void add(Cells cells, Duration weight = {}) { rows_.push_back({std::move(cells), weight, rows_.size()}); }
+
+  std::string text(std::size_t most) {
+    if (rows_.empty()) return {};
+    const std::size_t left_out = rows_.size() - std::min(most, rows_.size());
+    std::ranges::stable_sort(rows_, std::greater{}, &Row::weight);
+    rows_.resize(rows_.size() - left_out);
+    std::ranges::sort(rows_, std::less{}, &Row::place);
+    rows_.insert(rows_.begin(), {heading_});
+    std::vector<std::size_t> widths(heading_.size());
+    for (const Row& row : rows_) {
+      for (std::size_t i = 0; i < widths.size(); ++i) widths[i] = std::max(widths[i], row.cells[i].size());
+    }
+    std::string text = "\n";
+    for (const Row& row : rows_) {
+      for (std::size_t i = 0; i + 1 < widths.size(); ++i)
+        text += fmt::format("{:<{}}  ", row.cells[i], widths[i]);
+      text += row.cells.back() + '\n';
+    }
+    if (left_out > 0) text += fmt::format("and {} more that are no worse; --all lists them\n", left_out);
+    return text;
+  }
+
+ private:
+  struct Row {
+    Cells cells;
+    Duration weight{};
+    std::size_t place = 0;
+  };
+
+  Cells heading_;
+  std::vector<Row> rows_;
+};
+
+std::string backlog_text(const protocol::ShardStatus& status) {
+  if (status.backlogs.empty()) return "0";
+  const protocol::Backlog& longest = status.backlogs.front();
+  return fmt::format(
+      "{} for {}", longest.entries,
+      longest.subscriber.empty() ? fmt::format("shard {}", longest.receiver) : longest.subscriber);
+}
+
+/// Troubles in a row that call for the same thing share its line.
+std::string troubles_text(const Verdict& verdict, std::size_t most) {
+  const std::vector<Trouble>& troubles = verdict.troubles;
+  std::string text = troubles.empty() ? "" : "\nTROUBLE\n";
+  const std::size_t shown = std::min(most, troubles.size());
+  for (std::size_t i = 0; i < shown; ++i) {
+    text += troubles[i].text + '\n';
+    if (i + 1 == shown || troubles[i + 1].advice != troubles[i].advice)
+      text += fmt::format("  To do: {}\n", troubles[i].advice);
+  }
+  if (shown < troubles.size())
+    text += fmt::format("and {} more; --all lists them\n", troubles.size() - shown);
+  return text;
+}
+
+std::string budgets_text(const Verdict& verdict, std::size_t most) {
+  Table table{{"BUDGET", "WITHIN", "OWED IN 10s", "ON TIME", "OVERDUE NOW"}};
+  for (const protocol::BudgetStanding& budget : verdict.budgets) {
+    // Rounded down, so that 100% means no miss.
+    const std::uint64_t hundredths = budget.owed == 0 ? 0 : budget.on_time * 10'000 / budget.owed;
+    table.add({budget.name, tw::to_text(budget.within), std::to_string(budget.owed),
+               budget.owed == 0 ? "-" : fmt::format("{}%", static_cast<double>(hundredths) / 100),
+               std::to_string(budget.overdue)},
+              Duration{budget.owed - budget.on_time + budget.overdue});
+  }
+  return table.text(most);
+}
+
+class Report {
+ public:
+  Report(const client::Survey& survey, const Verdict& verdict)
+      : survey_(survey), verdict_(verdict), led_(survey.nodes.size()) {}
+
+  std::string text(std::size_t most) {
+    for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) add_shard(shard);
+    const auto risks = client::restart_risks(survey_);
+    const auto clocks = client::clocks(survey_);
+    for (NodeId node = 0; node < survey_.nodes.size(); ++node) add_node(node, risks[node], clocks[node]);
+    const auto up = std::ranges::count_if(survey_.nodes, [](const auto& node) { return !node.failure; });
+    return fmt::format("{}: {}\n{} of {} up, {} of {} led, {}\n", survey_.name,
+                       verdict_.healthy() ? "healthy" : "NOT HEALTHY", up,
+                       count_of(survey_.nodes.size(), "node"), leaders_,
+                       count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
+           troubles_text(verdict_, most) + budgets_text(verdict_, most) + nodes_.text(most) +
+           shards_.text(most) + waits_.text(most / 2);
+  }
+
+ private:
+  [[nodiscard]] const std::string& name_of(NodeId node) const { return survey_.nodes[node].entry.name; }
+
+  void add_node(NodeId id, const std::optional<std::string>& risk,
+                const std::optional<protocol::ClockStatus>& clock) {
+    const client::NodeState& node = survey_.nodes[id];
+    std::string offset = "-";
+    Duration weight{};
+    if (clock && clock->bearing.offset.bound != forever) {
+      offset =
+          fmt::format("{} +/- {}", rough(-clock->bearing.offset.value), rough(clock->bearing.offset.bound));
+      weight = std::chrono::abs(clock->bearing.offset.value);
+    }
+    weight += (risk ? 1h : 0h) + (node.drained ? 2h : 0h) + (node.failure ? 4h : 0h);
+    const std::string up = node.drained ? "drained" : "up";
+    nodes_.add(
+        {name_of(id), node.address(), node.failure ? "DOWN" : up, node.failure ? "-" : rough(node.uptime),
+         std::to_string(led_[id]), offset, risk ? "no: " + *risk : "yes"},
+        weight);
+  }
+
+  void add_shard(ShardId id) {
+    const client::ShardState& shard = survey_.shards[id];
+    federates_ += shard.federates;
+    std::vector<std::string> holders;
+    holders.reserve(shard.copies.size());
+    for (const client::CopyState& copy : shard.copies)
+      holders.push_back(name_of(copy.node) + (client::trouble_of(survey_, id, copy) ? "!" : ""));
+    Cells cells{std::to_string(id),
+                fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ",pinned" : ""),
+                std::to_string(shard.federates), fmt::format("{}", fmt::join(holders, ","))};
+    const client::CopyState* leader = shard.leader();
+    if (leader == nullptr) {
+      cells.insert(cells.end(), {"NONE", "-", "-", "-", "-", "-"});
+      return shards_.add(cells, forever);
+    }
+    ++leaders_;
+    ++led_[leader->node];
+    const protocol::ShardStatus& status = *leader->status;
+    cells.insert(cells.end(),
+                 {name_of(leader->node), rough(status.lag), std::to_string(status.timeouts),
+                  std::to_string(status.tardy), rough_size(status.stored_bytes), backlog_text(status)});
+    shards_.add(cells, status.lag + (troubled_.contains(id) ? 24h : 0h));
+    add_holds(id, status);
+  }
+
+  void add_holds(ShardId id, const protocol::ShardStatus& status) {
+    if (status.stop) waits_.add({fmt::format("shard {} stops at {}", id, tw::to_text(*status.stop))});
+    for (const protocol::Wait& wait : status.waits) {
+      const Duration waited = status.now - wait.tag.time;
+      if (waited >= notable_wait)
+        waits_.add({fmt::format("{}, for {}", client::describe(wait), rough(waited))}, waited);
+    }
+  }
+
+  const client::Survey& survey_;
+  const Verdict& verdict_;
+  std::set<ShardId> troubled_ = verdict_.troubled_shards();
+  std::vector<std::size_t> led_;  // By node.
+  std::size_t leaders_ = 0;
+  std::size_t federates_ = 0;
+  Table nodes_{{"NODE", "ADDRESS", "STATE", "UP FOR", "LEADS", "CLOCK", "SAFE TO RESTART"}};
+  Table shards_{
+      {"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "BACKLOG"}};
+  Table waits_{{"WAITS, which `tagwarden why FEDERATE` follows to their cause"}};
+};
+
+}  // namespace
+
+std::string status_text(const client::Survey& survey, const Verdict& verdict, std::size_t most) {
+  return Report{survey, verdict}.text(most);
+}
+
+}  // namespace tw::health

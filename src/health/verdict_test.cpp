@@ -1,0 +1,164 @@
+#include "health/verdict.hpp"
+
+#include <gmock/gmock.h>
+
+#include "health/harm.hpp"
+
+namespace tw::health {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::ShardStatus;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Two shards, each with a copy on all three nodes.
+class VerdictTest : public testing::Test {
+ protected:
+  VerdictTest() {
+    for (NodeId node = 0; node < 3; ++node) survey_.nodes.push_back({{"n" + std::to_string(node)}});
+    for (NodeId leader = 0; leader < 2; ++leader) {
+      client::ShardState& shard = survey_.shards.emplace_back(client::ShardState{.realtime = true});
+      for (NodeId node = 0; node < 3; ++node) {
+        shard.copies.push_back({node, ShardStatus{.role = node == leader ? "leader" : "follower",
+                                                  .leader = leader,
+                                                  .current_copies = 3,
+                                                  .serving = node == leader,
+                                                  .now = 100s}});
+      }
+    }
+  }
+
+  ShardStatus& status(ShardId shard, NodeId node) {
+    return survey_.shards[shard].copies[node].status.value();
+  }
+  [[nodiscard]] Verdict verdict() const {
+    return judge(survey_, [](ShardId, std::uint32_t) { return "guard"; });
+  }
+
+  /// As the metrics have them.
+  std::set<Kind> kinds_at_nodes() {
+    const std::vector<ShardSpec> specs{{.id = 0, .realtime = true, .federates = {{"guard"}}}, {.id = 1}};
+    std::set<Kind> kinds;
+    for (NodeId node = 0; node < 3; ++node) {
+      for (const Trouble& trouble :
+           judge_own(node, specs, {{0, status(0, node)}, {1, status(1, node)}}).troubles)
+        kinds.insert(trouble.kind);
+    }
+    return kinds;
+  }
+
+  /// The change alone makes shard 0 unhealthy, for the survey and for the nodes alike.
+  void expect_trouble(NodeId node, const std::function<void(ShardStatus&)>& change, Kind kind,
+                      const std::string& text) {
+    const ShardStatus before = status(0, node);
+    change(status(0, node));
+    const Verdict found = verdict();
+    EXPECT_THAT(found.troubles,
+                ElementsAre(testing::FieldsAre(kind, HasSubstr(text), testing::Ne(""), testing::_,
+                                               ElementsAre(node), ElementsAre(0))));
+    EXPECT_THAT(kinds_at_nodes(), ElementsAre(kind));
+    EXPECT_EQ(survey_.copies_current(),
+              kind != Kind::damaged_log && kind != Kind::code && kind != Kind::earlier_code);
+    status(0, node) = before;
+  }
+
+  client::Survey survey_;
+};
+
+TEST_F(VerdictTest, WhatPassesInAMomentIsHealthy) {
+  ShardStatus& leader = status(0, 0);
+  leader.stop = Tag{99s};
+  leader.log_ahead = 1s;
+  leader.unreleased_for = 1s;
+  leader.unheard = {1};
+  EXPECT_TRUE(verdict().healthy());
+  EXPECT_THAT(kinds_at_nodes(), testing::IsEmpty());
+}
+
+TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
+  expect_trouble(
+      2, [](auto& s) { s.damage = "a bad sum"; }, Kind::damaged_log, "on n2 has a DAMAGED LOG: a bad sum");
+  expect_trouble(
+      0,
+      [](auto& s) {
+        s.window_cut = {60s, 9s};
+      },
+      Kind::window_cut, "from 60s to 9s");
+  expect_trouble(
+      1, [](auto& s) { s.disk_full = true; }, Kind::no_room, "FULL DISK");
+  expect_trouble(
+      1, [](auto& s) { s.clock.far_off = true; }, Kind::clock, "CLOCK FAR OFF: n1");
+  expect_trouble(
+      0, [](auto& s) { s.log_ahead = 50s; }, Kind::log_ahead, "50s past the time on n0");
+  expect_trouble(
+      0,
+      [](auto& s) {
+        s.port_ahead = {"gate", 1h};
+      },
+      Kind::port_ahead, "gate refuses every tag");
+  expect_trouble(
+      0, [](auto& s) { s.stop = Tag{90s}; }, Kind::stopped, "at the stop tag 90s for 10s");
+  expect_trouble(
+      0, [](auto& s) { s.unreleased_for = 3s; }, Kind::commits, "has waited for 3s");
+  expect_trouble(
+      0, [](auto& s) { s.standing.cut_off = {1}; }, Kind::cut_off, "CUT OFF from shard 1");
+  expect_trouble(
+      0, [](auto& s) { s.quarantined = {{}}; }, Kind::quarantine, "QUARANTINED: guard");
+}
+
+TEST_F(VerdictTest, NoDiskMayGoWhileCodeIsNeededThatItWouldLack) {
+  expect_trouble(
+      0, [](auto& s) { s.code.moving = 0; }, Kind::earlier_code, "EARLIER CODE, until guard has moved");
+  expect_trouble(
+      0, [](auto& s) { s.code.refusal = "it failed"; }, Kind::code, "REFUSED");
+  expect_trouble(
+      1, [](auto& s) { s.code.lacking = 7; }, Kind::code, "n1 LACKS THE CODE");
+}
+
+TEST_F(VerdictTest, EarlierCodeDoesNotHoldARestartUp) {
+  const Verdict before = verdict();
+  status(0, 0).code.moving = 0;
+  EXPECT_THAT(harm_since(before, verdict()).passing, testing::IsEmpty());
+}
+
+TEST_F(VerdictTest, ALeaderThatLacksCodeIsNotWaitedFor) {
+  status(0, 0).serving = false;
+  status(0, 0).code.lacking = 7;
+  const Verdict found = verdict();
+  EXPECT_EQ(found.troubles.at(1).text, "shard 0 has NO LEADER");
+  EXPECT_THAT(found.troubles.at(1).advice,
+              HasSubstr("Copy code/0000000000000007 into the data folder of n0"));
+}
+
+TEST_F(VerdictTest, WhatShardsHaveInCommonIsSaidOnce) {
+  using protocol::Obstacle;
+  status(0, 0).standing = {{{"drive", Obstacle::input, 2, "drive[0]", 9s, "guard[0].brake"}},
+                           {{0, "avoid", 40ms, 9, 4}}};
+  status(1, 1).standing = {{{"guard", Obstacle::microsteps, 1, "guard[7]", 3s},
+                            {"drive", Obstacle::input, 3, "drive[7]", 20s, "guard[7].brake"}},
+                           {{0, "avoid", 40ms, 1, 1}}};
+  const Verdict found = verdict();
+  ASSERT_EQ(found.troubles.size(), 2U);
+  EXPECT_EQ(found.troubles[0].text,
+            "OVERDUE: guard[7] is 3s behind, running microstep after microstep of one time");
+  EXPECT_EQ(found.troubles[1].text,
+            "OVERDUE: drive[7] is 20s behind, waiting for guard[7].brake (and 4 more of drive)");
+  EXPECT_THAT(found.troubles[1].shards, ElementsAre(0, 1));
+  EXPECT_THAT(found.budgets, ElementsAre(testing::FieldsAre(0, "avoid", 40ms, 10, 5, 0, "")));
+}
+
+TEST_F(VerdictTest, AShardUnderTheRestartRuleNamesWhatEndsItsWaitAndOwesItsWorkOnce) {
+  client::take_answers(survey_, {{2, "Connection refused"}});
+  for (const NodeId node : {0, 1})
+    status(0, node) = {.role = "recovering", .standing = {{}, {{0, "avoid", 40ms, 500}}}};
+  const Verdict found = verdict();
+  EXPECT_EQ(found.troubles.at(0).text, "n2 is UNREACHABLE: Connection refused");
+  EXPECT_EQ(found.troubles.at(1).text, "shard 0 has NO LEADER");
+  EXPECT_THAT(found.troubles.at(1).advice, HasSubstr("--vouch"));
+  EXPECT_EQ(found.budgets.at(0).owed, 500U);
+  EXPECT_THAT(found.troubled_shards(), ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace tw::health

@@ -1,0 +1,264 @@
+#pragma once
+
+// A batch is the payload of one log entry: a run of records in the order things happened. Messages between
+// shards use the same encoding.
+//
+// Each record starts with a varint: its kind in the low three bits, an id above them. A federate or
+// a channel is given by its distance from the last one.
+
+#include <cstdint>
+#include <utility>
+
+#include "history/notes.hpp"
+#include "history/packed.hpp"
+
+namespace tw::history {
+
+enum class Kind : std::uint8_t {
+  at,     // id: microstep. Then 8 bytes of time. The tag of the records that follow.
+  clock,  // Then 8 bytes of local time. The records that follow happened within `clock_grain` after it.
+  step,   // id: federate. Then a varint: how many messages it consumed. An ingress port steps once a message.
+  replies,  // The same for a second phase.
+  emit,     // id: channel. Then a varint size and the payload. It belongs to the last step.
+  arrive,   // The same for a message accepted from another shard, at the sender's tag.
+  effect,   // id: the input, doubled, plus 1 if tardy. Then a varint federate, size and payload: for a sink.
+  note,     // id: see `note_ids_per_format`. Then a varint size and the packed note.
+};
+
+/// A note's id is its position in Note, plus this for each format after the first up to its own. So one log
+/// can hold the notes of every release that has written to it.
+inline constexpr std::size_t note_ids_per_format = 64;
+static_assert(std::variant_size_v<Note> <= note_ids_per_format);
+
+inline constexpr Duration clock_grain = std::chrono::microseconds{100};
+
+/// Every batch in a log starts with this, in 24 bytes.
+struct BatchHeader {
+  Time sealed{};    // The leader's local time.
+  Index round = 0;  // The last entry with a RoundDone that was committed by then; 0 if there is none.
+  Index noted = 0;  // The last entry with a noteworthy record. It may be this one.
+};
+inline constexpr std::size_t batch_header_bytes = 24;
+
+/// The records that incidents are made of, which are kept for longer than the rest.
+template <class Note>
+inline constexpr bool is_noteworthy =
+    boost::mp11::mp_contains<boost::mp11::mp_list<Timeout, Tardy, Stall, Resume, Holding>, Note>::value;
+
+/// Returns the header, and moves `batch` on to its records.
+inline BatchHeader take_header(ByteView& batch) {
+  return from_bytes<BatchHeader>(take(batch, batch_header_bytes));
+}
+
+/// What the next record is written against. A tick goes through federates and channels in order, so most
+/// ids take a few bits. Every `at` starts afresh, so runs can be joined.
+struct Backdrop {
+  Tag tag = Tag::never();
+  std::uint32_t federate = 0;
+  std::uint32_t channel = 0;
+};
+
+/// Builds a run of records.
+class Writer {
+ public:
+  void clock(Time now) { stamp(Kind::clock, 0, now); }
+
+  void step(std::uint32_t federate, Tag tag, bool second_phase, std::size_t consumed) {
+    at(tag);
+    out_.number(head(second_phase ? Kind::replies : Kind::step, move(last_.federate, federate)), consumed);
+  }
+
+  void emit(std::uint32_t channel, Tag tag, ByteView payload) { message(Kind::emit, channel, tag, payload); }
+  void arrive(std::uint32_t channel, Tag tag, ByteView payload) {
+    message(Kind::arrive, channel, tag, payload);
+  }
+
+  void effect(std::uint32_t federate, std::uint32_t input, bool tardy, Tag tag, ByteView payload) {
+    at(tag);
+    out_.number(head(Kind::effect, std::uint64_t{input} * 2 + (tardy ? 1 : 0)),
+                move(last_.federate, federate), payload.size());
+    out_.bytes(payload);
+  }
+
+  template <class Alternative>
+  void note(const Alternative& note) {
+    constexpr std::size_t position = boost::mp11::mp_find<Note, Alternative>::value;
+    static_assert(position < std::variant_size_v<Note>);
+    if constexpr (is_noteworthy<Alternative>) noteworthy_ = true;
+    weigh(weight_of<Alternative>());
+    out_.number(head(Kind::note, position + note_ids_per_format * (format_of<Alternative>() - 1)));
+    out_.sized([&] { put_packed(out_, note); });
+  }
+
+  void weigh(Weight weight) { weight_ = std::max(weight_, weight); }
+  /// Of its weightiest record.
+  [[nodiscard]] Weight weight() const { return weight_; }
+
+  [[nodiscard]] bool empty() const { return size() == 0; }
+  [[nodiscard]] std::size_t size() const { return out_.size(); }
+  [[nodiscard]] ByteView view() const { return out_.view(); }
+  [[nodiscard]] bool noteworthy() const { return noteworthy_; }
+
+  /// Tells one run from the next.
+  [[nodiscard]] std::uint64_t run() const { return run_; }
+
+  /// Starts a new run, keeping the memory.
+  void clear() {
+    ++run_;
+    weight_ = Weight::routine;
+    out_.clear();
+    noteworthy_ = false;
+    last_ = {};
+  }
+
+  /// The records so far, as a batch for a log. Starts a new run.
+  Bytes seal(const BatchHeader& header) {
+    Bytes batch;
+    batch.reserve(batch_header_bytes + size());
+    encode(batch, header);
+    append(batch, view());
+    clear();
+    return batch;
+  }
+
+ private:
+  static std::uint64_t head(Kind kind, std::uint64_t id) {
+    return id << 3U | static_cast<std::uint8_t>(kind);
+  }
+
+  static std::uint64_t move(std::uint32_t& last, std::uint32_t id) {
+    return zigzag(static_cast<std::int32_t>(id - std::exchange(last, id)));
+  }
+
+  void stamp(Kind kind, std::uint64_t id, Time time) {
+    out_.number(head(kind, id));
+    out_.bytes({reinterpret_cast<const std::uint8_t*>(&time), sizeof time});
+  }
+
+  void at(Tag tag) {
+    if (tag == last_.tag) return;
+    last_ = {tag};
+    stamp(Kind::at, tag.microstep, tag.time);
+  }
+
+  void message(Kind kind, std::uint32_t channel, Tag tag, ByteView payload) {
+    at(tag);
+    out_.number(head(kind, move(last_.channel, channel)), payload.size());
+    out_.bytes(payload);
+  }
+
+  Scribe out_;
+  std::uint64_t run_ = 1;
+  bool noteworthy_ = false;
+  Weight weight_ = Weight::routine;
+  Backdrop last_;
+};
+
+struct ClockReading {
+  Time now{};
+};
+
+struct Step {
+  std::uint32_t federate = 0;
+  Tag tag;
+  bool second_phase = false;
+  std::uint32_t consumed = 0;
+};
+
+struct Emit {
+  std::uint32_t channel = 0;
+  Tag tag;
+  ByteView payload;
+};
+
+struct Arrive {
+  std::uint32_t channel = 0;
+  Tag tag;
+  ByteView payload;
+};
+
+struct Effect {
+  std::uint32_t federate = 0;
+  std::uint32_t input = 0;
+  bool tardy = false;
+  Tag tag;
+  ByteView payload;
+};
+
+/// Reads a run of records one by one. Ids are not checked against any shard. Throws DecodeError.
+class Reader {
+ public:
+  explicit Reader(ByteView records = {}) : in_(records) {}
+
+  [[nodiscard]] bool done() const { return in_.empty(); }
+
+  /// Passes the next record to `visit` if it takes that type: a ClockReading, Step, Emit, Arrive or Effect,
+  /// or one of Note's alternatives. A note that it does not take is not decoded.
+  template <class Visitor>
+  void next(Visitor& visit) {
+    const std::uint64_t head = take_varint(in_);
+    const auto id = static_cast<std::uint32_t>(head >> 3U);
+    const auto kind = static_cast<Kind>(head & 7U);
+    switch (kind) {
+      case Kind::at:
+        last_ = {Tag{from_bytes<Time>(take(in_, sizeof(Time))), id}};
+        return;
+      case Kind::clock:
+        return offer(visit, ClockReading{from_bytes<Time>(take(in_, sizeof(Time)))});
+      case Kind::step:
+      case Kind::replies:
+        return offer(visit, Step{move(last_.federate, id), last_.tag, kind == Kind::replies, number()});
+      case Kind::emit:
+        return offer(visit, Emit{move(last_.channel, id), last_.tag, payload()});
+      case Kind::arrive:
+        return offer(visit, Arrive{move(last_.channel, id), last_.tag, payload()});
+      case Kind::effect:
+        return offer(visit,
+                     Effect{move(last_.federate, number()), id / 2, id % 2 == 1, last_.tag, payload()});
+      case Kind::note:
+        return note(id, visit);
+    }
+  }
+
+ private:
+  template <class Visitor, class Record>
+  static void offer(Visitor& visit, const Record& record) {
+    if constexpr (std::is_invocable_v<Visitor&, const Record&>) visit(record);
+  }
+
+  template <class Visitor>
+  void note(std::uint32_t id, Visitor& visit) {
+    const std::size_t position = id % note_ids_per_format;
+    const auto format = static_cast<std::uint32_t>(id / note_ids_per_format + 1);
+    if (position >= std::variant_size_v<Note> || format > format_version)
+      throw DecodeError("unknown record " + std::to_string(id));
+    const ByteView body = payload();
+    boost::mp11::mp_with_index<std::variant_size_v<Note>>(position, [&](auto held) {
+      using Alternative = std::variant_alternative_t<held, Note>;
+      if constexpr (std::is_invocable_v<Visitor&, const Alternative&>)
+        visit(from_packed<Alternative>(body, format));
+    });
+  }
+
+  static std::uint32_t move(std::uint32_t& last, std::uint32_t distance) {
+    return last += static_cast<std::uint32_t>(unzigzag(distance));
+  }
+  std::uint32_t number() { return static_cast<std::uint32_t>(take_varint(in_)); }
+  ByteView payload() { return take(in_, take_varint(in_)); }
+
+  ByteView in_;
+  Backdrop last_;
+};
+
+template <class Visitor>
+void scan_records(ByteView records, Visitor&& visit) {
+  for (Reader reader{records}; !reader.done();) reader.next(visit);
+}
+
+template <class Visitor>
+void scan_batch(ByteView batch, Visitor&& visit) {
+  take_header(batch);
+  scan_records(batch, std::forward<Visitor>(visit));
+}
+
+}  // namespace tw::history

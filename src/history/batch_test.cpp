@@ -1,0 +1,60 @@
+#include "history/batch.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tw::history {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+TEST(Batch, IsWrittenAsDocumented) {
+  Writer batch;
+  batch.step(3, Tag{10ms}, false, 1);
+  batch.emit(5, Tag{10ms}, Bytes{0xAB, 0xCD});
+  EXPECT_THAT(copy_of(batch.view()),
+              ElementsAre(0x00, 0x80, 0x96, 0x98, 0, 0, 0, 0, 0, 0x32, 0x01, 0x54, 0x02, 0xAB, 0xCD));
+}
+
+TEST(Batch, KeepsIdsThatJumpEitherWayAcrossJoinedRuns) {
+  const std::vector<std::uint32_t> ids{7, 0, 0xFFFF'FFFE, 1, 0x8000'0001, 0x8000'0001, 5};
+  Writer batch;
+  for (const std::uint32_t id : ids) batch.arrive(id, Tag{}, {});
+  Bytes twice = copy_of(batch.view());
+  append(twice, batch.view());
+
+  std::vector<std::uint32_t> read;
+  scan_records(twice, [&](const Arrive& arrive) { read.push_back(arrive.channel); });
+  std::vector<std::uint32_t> expected = ids;
+  expected.insert(expected.end(), ids.begin(), ids.end());
+  EXPECT_EQ(read, expected);
+}
+
+TEST(Batch, KeepsNotesOfAnySizeAndExtremeTimes) {
+  for (const std::size_t size : {0, 60, 100, 128, 16'300, 16'384, 3'000'000}) {
+    const Snapshot snapshot{.federate = none,
+                            .floor = Tag::never(),
+                            .maxwait = forever,
+                            .open_tag = OpenTag{.inputs = ~std::uint64_t{0}},
+                            .next_ticks = {Time::min(), -1ns, 0ns, forever - 1ns},
+                            .inputs = {{.input = 2, .queue = {{Tag{1s, 3}, Bytes{1, 2}}}}},
+                            .state = Bytes(size, 0xEE)};
+    Writer batch;
+    batch.note(snapshot);
+    batch.note(snapshot);
+    std::vector<Bytes> read;
+    scan_records(batch.view(), [&](const Snapshot& each) { read.push_back(to_bytes(each)); });
+    EXPECT_TRUE(read == std::vector(2, to_bytes(snapshot))) << size;
+  }
+}
+
+TEST(Packed, RefusesWhatDoesNotFit) {
+  EXPECT_THROW(from_packed<bool>(Bytes{2}), DecodeError);
+  EXPECT_THROW(from_packed<std::uint16_t>(Bytes{0x80, 0x80, 0x04}), DecodeError);
+  EXPECT_THROW(from_packed<std::vector<Time>>(Bytes{0xFF, 0xFF, 0xFF, 0xFF, 0x7F, 0}), DecodeError);
+  EXPECT_THROW(from_packed<Bytes>(Bytes{3, 1, 2}), DecodeError);
+  EXPECT_THROW(from_packed<Release>(Bytes{1, 0}), DecodeError);
+}
+
+}  // namespace
+}  // namespace tw::history

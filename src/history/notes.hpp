@@ -1,0 +1,371 @@
+#pragma once
+
+// The rarer records of a shard's history. `federate` is a position in ShardSpec::federates, and `input` a
+// position in that federate's inputs. The order of Note's alternatives is part of the stored format.
+
+#include <boost/mp11/algorithm.hpp>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/code_id.hpp"
+#include "base/ids.hpp"
+#include "history/clocks.hpp"
+#include "tagwarden/bytes.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::history {
+
+/// How long past t+W a tag may be held before that is an overrun.
+inline constexpr Duration hold_tolerance = std::chrono::milliseconds{5};
+
+/// A leader looks this often for tags that are being held, and records those that are this far past t+W.
+inline constexpr Duration lasting_hold = std::chrono::milliseconds{100};
+
+/// A leader took over. Its first batch starts with this.
+struct Resume {
+  NodeId node = 0;
+  Term term = 0;
+  Time started{};  // When its process did.
+};
+
+/// While holding `event`, the federate stopped waiting for an input. Its tags in [from, until) count as timed
+/// out, and a message before `until` is tardy from now on. `until` is the tag after `event`, except when a
+/// reply input is closed so that `event` can start: then it is `event`.
+struct Timeout {
+  std::uint32_t federate = 0;
+  std::uint32_t input = 0;
+  Tag event;
+  Tag from;
+  Tag until;
+};
+
+/// A message came too late for this input, and went to the tardy handler instead. This follows the message at
+/// once, unless the federate was quarantined: then it follows the release.
+struct Tardy {
+  std::uint32_t federate = 0;
+  std::uint32_t input = 0;
+  Tag intended;  // With the connection's delay.
+  Tag delivered;
+  Verdict verdict = Verdict::too_close_to_tell;
+};
+
+/// An action that a tardy handler scheduled.
+struct Stamp {
+  std::uint32_t federate = 0;
+  std::uint16_t action = 0;
+  Tag tag;
+  Bytes payload;
+};
+
+enum class OverrunCause : std::uint8_t { recovering, frozen, capped, busy };
+
+/// The step that follows was held for more than the tolerance past t+W, or past its arrival or the
+/// lowering of W if that was later.
+struct Overrun {
+  std::uint32_t federate = 0;
+  Tag tag;
+  Duration held{};  // Past that moment.
+  OverrunCause cause = OverrunCause::busy;
+};
+
+/// An overrun whose step has not run yet.
+struct Hold {
+  Overrun overrun;             // So far.
+  std::uint32_t input = none;  // Of those that it waits for, the furthest behind.
+};
+
+/// All the overruns that have lasted and are still going on, by federate. It replaces the last such record.
+struct Holding {
+  std::vector<Hold> holds;
+};
+
+/// The step before this changed the federate's maxwait.
+struct MaxwaitChange {
+  std::uint32_t federate = 0;
+  Duration maxwait{};
+};
+
+/// The federate's outputs are silent for good.
+struct EndOfStream {
+  std::uint32_t federate = 0;
+};
+
+/// A client promised that its ingress port has nothing more before `tag`.
+struct Progress {
+  std::uint32_t federate = 0;
+  Tag tag;
+};
+
+/// No silence past this time has been promised on the strength of the clock. A later leader stamps above it.
+struct Ceiling {
+  Time time{};
+};
+
+/// It replaces the lease before it.
+struct Lease {
+  /// Steps before this time may be let out before they are on disk, unless they follow a decision that is
+  /// not.
+  Time until = Time::min();
+  /// Steps before this time may have been let out and lost, so no input is timed out for them.
+  Time bound = Time::min();
+  /// The same for federates at the edge, if it is earlier. Only leases of format 1 covered their steps.
+  Time edge_bound = forever;
+
+  static constexpr std::size_t format_1_fields = 2;
+
+  [[nodiscard]] bool in_force() const { return until != Time::min(); }
+};
+
+/// A timer left out its ticks before `until` after an outage.
+struct Skip {
+  std::uint32_t federate = 0;
+  std::uint16_t timer = 0;
+  Time until{};
+};
+
+/// No federate runs past `tag`, until a Gap.
+struct StopAt {
+  static constexpr std::size_t format_1_fields = 1;
+
+  Tag tag;
+  Time made = forever;     // A process that starts after this, or after the tag, ends the stop.
+  bool requested = false;  // By a federate of this shard.
+};
+
+/// The shard went on after a stop. Timers have no ticks after `stopped` and before `resumed`.
+struct Gap {
+  Time stopped{};
+  Time resumed{};
+
+  /// A single tick at this time is put off until `resumed`. A change gives it to a new federate's timer.
+  [[nodiscard]] Time deferred() const { return stopped + Duration{1}; }
+};
+
+struct StopRequest {
+  std::uint32_t federate = 0;
+};
+
+/// The federate runs no more until it is released. Its inputs are kept.
+struct Quarantine {
+  std::uint32_t federate = 0;
+  Tag tag;
+  std::string reason;
+};
+
+struct Release {
+  std::uint32_t federate = 0;
+};
+
+/// The arrivals before this complete what the link's sender had logged through `index`.
+struct LinkPosition {
+  std::uint32_t link = 0;  // In ShardSpec::inbound.
+  Index index = 0;
+  Index uncommitted = 0;   // How many of those entries, the last ones, may yet be lost.
+  Term term = 0;           // Of the sender's leader.
+  bool repeating = false;  // Some were lost, and not all their messages have been made again.
+
+  [[nodiscard]] Index committed() const { return index - uncommitted; }
+};
+
+/// Some of a log's entries.
+struct Range {
+  Index after = 0;
+  Index through = 0;
+};
+using Ranges = std::vector<Range>;
+
+/// From the next LinkPosition on, the link lacks the sender's messages in these ranges, on the channels that
+/// may be overtaken. Each of them will be tardy.
+struct Overtaken {
+  std::uint32_t link = 0;
+  Ranges ranges;
+  bool arriving = false;  // The arrivals up to that LinkPosition are some that it lacked.
+};
+
+/// What a replay of some items is compared against. protocol::digest_of says how it is made.
+struct ItemsDigest {
+  static constexpr std::size_t format_1_fields = 2;
+
+  std::uint64_t first = 0;  // The hash of the first.
+  std::uint64_t sum = 0;    // Of all their hashes.
+  // Where they stand among the session's items on other ports.
+  std::uint64_t first_number = 0;
+  std::uint64_t numbers = 0;
+};
+
+/// An item is a message, or a declaration of progress alone.
+struct PortCount {
+  static constexpr std::size_t format_1_fields = 3;
+
+  std::uint32_t federate = 0;
+  std::uint64_t items = 0;
+  std::optional<ItemsDigest> digest;  // None if any of them went unhashed.
+  std::uint64_t messages = 0;
+  std::uint64_t declarations = 0;
+
+  /// The first items, if format 1 counted them: it kept neither their kinds nor their order.
+  [[nodiscard]] std::uint64_t unsorted() const { return items - messages - declarations; }
+
+  void add(const PortCount& more) {
+    if (items == 0 || !more.digest) {
+      digest = more.digest;
+    } else if (digest) {
+      digest->sum += more.digest->sum;
+      digest->numbers += more.digest->numbers;
+    }
+    items += more.items;
+    messages += more.messages;
+    declarations += more.declarations;
+  }
+};
+
+/// A client's messages are saved through this number.
+struct Session {
+  std::string name;
+  std::uint64_t saved = 0;
+  std::uint64_t holder = 0;  // The publisher that opened it last.
+  bool closed = false;       // It is forgotten.
+  /// What it has saved on each port since its last record; in a checkpoint, in all. A change may take the
+  /// ports to different shards. A session without a name of the user's has none.
+  std::vector<PortCount> ports;
+};
+
+/// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.
+struct Cursor {
+  Index index = 1;
+  std::uint32_t taken = 0;
+  friend auto operator<=>(Cursor, Cursor) = default;
+};
+
+struct SubscriberPosition {
+  std::uint32_t subscriber = 0;  // In ShardSpec::subscribers.
+  Cursor cursor;
+};
+
+struct QueuedMessage {
+  Tag tag;
+  Bytes payload;
+};
+
+struct ScheduledAction {
+  Tag tag;
+  std::uint16_t action = 0;
+  Bytes payload;
+};
+
+/// An input has one of these for each range of tags that timed out and is still ahead. The last has its
+/// queue.
+struct InputSnapshot {
+  std::uint32_t input = 0;
+  Tag timed_out_from;
+  Tag timed_out_until;
+  std::vector<QueuedMessage> queue;
+};
+
+/// A tag whose first phase is done, with what triggered it.
+struct OpenTag {
+  Tag tag;
+  std::uint64_t inputs = 0;
+  std::uint64_t timers = 0;
+  std::uint64_t actions = 0;
+  bool ends_stream = false;
+};
+
+/// One federate, whole, as it stands at this place in the log.
+struct Snapshot {
+  std::uint32_t federate = 0;
+  Tag floor;  // The first tag that it could still start.
+  Duration maxwait{};
+  bool ended = false;
+  std::optional<OpenTag> open_tag;
+  std::vector<Time> next_ticks;
+  std::vector<ScheduledAction> actions;
+  std::vector<InputSnapshot> inputs;
+  std::uint32_t state_version = 0;
+  Bytes state;
+  std::uint32_t spun = 0;      // Of its allowance for microsteps at the time of `floor`.
+  CodeId code = unknown_code;  // It makes the steps that follow.
+
+  static constexpr std::size_t format_1_fields = 10;
+};
+
+/// How far an outbound link's receiver has got.
+struct Receipt {
+  Index position = 0;  // The last entry with messages for it that it has committed.
+  Index clear = 0;     // It needs nothing up to here.
+};
+
+/// Steps before `until` may have been let out and lost, so a federate keeps its code until it is past them.
+struct Remake {
+  Time until = Time::min();  // This, once all are.
+};
+
+/// The shard's own tables. It opens a round of snapshots.
+struct Checkpoint {
+  std::vector<LinkPosition> inbound;
+  std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
+  std::vector<Receipt> outbound;
+  std::vector<Session> sessions;
+  std::vector<Cursor> subscribers;
+  Index sinks_done = 0;  // Sinks have been given everything through this entry.
+  Time ceiling{};
+  Lease lease;
+  std::optional<Tag> stop;
+  std::vector<Gap> gaps;
+  std::vector<Quarantine> quarantined;
+  std::vector<std::uint64_t> loop_messages;  // So far on each channel in a loop, in channel order.
+  std::vector<Overtaken> overtaken;          // For the links that lack anything.
+  Remake remake;
+  Time stop_made = forever;  // These two are as in StopAt.
+  bool stop_requested = false;
+
+  static constexpr std::size_t format_1_fields = 13;
+};
+
+/// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).
+struct Straggler {
+  std::uint32_t federate = 0;
+  Index snapshot = 0;
+};
+
+/// Every federate but the stragglers has a snapshot between the checkpoint's entry and here.
+struct RoundDone {
+  Index checkpoint = 0;
+  std::vector<Straggler> stragglers;
+};
+
+struct SinksDone {
+  Index index = 0;
+};
+
+/// This code makes the federate's steps from here on. It loads the state that the code before it saves.
+struct NewCode {
+  std::uint32_t federate = 0;
+  CodeId code = unknown_code;
+  bool afresh = false;  // There is no state yet, so it starts with its own initial one.
+};
+
+using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
+                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
+                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
+                          Stall, Overtaken, Lease, Holding, NewCode, Remake>;
+
+/// What a record means for letting out the work that follows it.
+enum class Weight : std::uint8_t {
+  routine,   // A later leader would come to the same outcome without it.
+  decision,  // It must be committed first.
+  upset,     // A decision that ends the lease too: an input is late, or the shard is being stopped.
+};
+
+template <class Record>
+constexpr Weight weight_of() {
+  using boost::mp11::mp_contains, boost::mp11::mp_list;
+  using Routine = mp_list<Overrun, MaxwaitChange, LinkPosition, SubscriberPosition, Snapshot, Checkpoint,
+                          RoundDone, SinksDone, Bearing, Passage, Stall, Lease, Holding>;
+  if (mp_contains<mp_list<Timeout, Tardy, Quarantine, StopAt>, Record>::value) return Weight::upset;
+  return mp_contains<Routine, Record>::value ? Weight::routine : Weight::decision;
+}
+
+}  // namespace tw::history

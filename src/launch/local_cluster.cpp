@@ -1,0 +1,229 @@
+#include "launch/local_cluster.hpp"
+
+#include <sched.h>
+
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "base/text.hpp"
+#include "config/limits.hpp"
+#include "config/load.hpp"
+#include "config/read_file.hpp"
+#include "folder/directory_turn.hpp"
+#include "folder/packed_file.hpp"
+#include "history/batch.hpp"
+#include "node/create.hpp"
+#include "node/fit.hpp"
+#include "os/system_clock.hpp"
+#include "storage/disk.hpp"
+#include "trust/authority.hpp"
+
+namespace tw::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+bool holds_folders(const fs::path& data) {
+  return std::ranges::any_of(fs::directory_iterator{data},
+                             [](const fs::directory_entry& entry) { return folder::is_data_folder(entry); });
+}
+
+/// Each node repeats the loading that took this process `loading`, and they share the processors.
+Duration time_to_get_ready(Duration loading, std::size_t nodes) {
+  cpu_set_t usable;
+  ::sched_getaffinity(0, sizeof usable, &usable);
+  const auto count = static_cast<std::int64_t>(nodes);
+  const std::int64_t turns = (count - 1) / CPU_COUNT(&usable) + 1;
+  return 300ms + 30ms * count + loading * (1 + turns);
+}
+
+/// The nodes of a run that has just been killed hold their folders until their last writes end.
+void await_free(const fs::path& path) {
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  while (true) {
+    try {
+      const folder::DataFolder held{path};
+      return;
+    } catch (const Error&) {
+      if (std::chrono::steady_clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+/// The last time at which anything was logged. A log that cannot be read is left to its node.
+Time end_of_logs(const std::vector<folder::FolderView>& folders) {
+  Time end = Time::min();
+  std::set<ShardId> read;
+  for (const folder::FolderView& folder : folders) {
+    for (const ShardId shard : folder.shard_ids()) {
+      try {
+        if (read.contains(shard)) continue;
+        storage::LogReader log = folder.read_log(shard);
+        if (log.last() < log.first()) continue;
+        log.seek(log.last());
+        const std::optional<storage::Entry> last = log.next();
+        if (!last) continue;
+        ByteView batch = *last->payload;
+        end = std::max(end, history::take_header(batch).sealed);
+        read.insert(shard);
+      } catch (const std::runtime_error&) {
+        continue;
+      }
+    }
+  }
+  return end;
+}
+
+void write_file(const fs::path& path, const std::string& text) {
+  folder::write_file(path, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const Options& options) : options_(options) {
+  const Duration began = os::wall_time();
+  if (!fs::exists(options.federation)) throw Error("there is no file {}", options.federation.string());
+  lock();
+  is_new_ = !holds_folders(options.data);
+  if (is_new_) {
+    spare_others_files();
+    plan_ = config::prepare(options.federation, shaped(config::local_cluster(1))).plan;
+  } else {
+    load_existing(folder::find_folders({options.data}));
+    std::ifstream{suspension_file()} >> suspended_at_;
+  }
+  reserve_ports();
+  const Duration loading = os::wall_time() - began;
+  certify();
+
+  const Duration ready = os::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size());
+  if (is_new_) identity_ = folder::new_identity(folder::fingerprint(plan_), ready.count());
+  if (!is_new_)
+    start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));
+  for (const std::string& spec : options.faults) faults_.push_back(node::parse_fault(spec, start_, plan_));
+
+  write_file(cluster_file(), config::cluster_file_text(plan_.cluster));
+  fs::remove_all(releases());
+  if (!is_new_) return;
+  const folder::Packer packer{plan_};
+  for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
+    folder::DataFolder::create(folder_of(node), packer.kit_for(node), identity_);
+  }
+}
+
+void LocalCluster::lock() {
+  storage::make_directory(options_.data);
+  if (folder::is_data_folder(options_.data)) {
+    throw Error("{} is one node's folder; --data takes the folder that holds it", options_.data.string());
+  }
+  lock_ =
+      folder::take_turn_in(options_.data, [](const std::string& line) { fmt::print(stderr, "{}\n", line); });
+}
+
+/// Each run replaces the cluster file and deletes the folder of releases and the bookmarks.
+void LocalCluster::spare_others_files() const {
+  const std::optional<Cluster> last = config::load_cluster(cluster_file()).cluster;
+  if (last &&
+      config::cluster_file_text(*last) == config::read_file(cluster_file(), config::limits::toml_bytes))
+    return;
+  for (const fs::path& path : {cluster_file(), releases(), bookmarks()}) {
+    if (fs::exists(path))
+      throw Error("`tagwarden up` would replace {}. Give --data a folder of its own", path.string());
+  }
+}
+
+Cluster LocalCluster::shaped(Cluster cluster) const {
+  if (options_.nodes && *options_.nodes != cluster.nodes.size()) {
+    cluster.nodes = config::local_cluster(*options_.nodes).nodes;
+  }
+  cluster.copies = options_.copies.value_or(cluster.copies);
+  for (NodeSpec& node : cluster.nodes) node.threads = options_.threads.value_or(node.threads);
+  return cluster;
+}
+
+void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders) {
+  identity_ = folders.front().identity();
+  plan_ = folders.front().load_plan();
+  node::load_fitting(options_.federation, shaped(plan_.cluster), plan_);
+  for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
+    if (!folder::is_data_folder(folder_of(node))) {
+      throw Error("{} is missing. `tagwarden init --replace {} --name {}` makes an empty one to be refilled",
+                  folder_of(node).string(), node::to_ticket(identity_), plan_.cluster.nodes[node].name);
+    }
+    await_free(folder_of(node));
+  }
+  // The nodes would make up for this by themselves, but the run's start, stop and faults must move with them.
+  const Time now = os::wall_time() - origin();
+  ahead_ = std::chrono::ceil<std::chrono::milliseconds>(std::max(end_of_logs(folders), now) - now);
+}
+
+/// The ports of the last run if they are free, so that clients that waited find the nodes again.
+void LocalCluster::reserve_ports() {
+  const Cluster last = config::load_cluster(cluster_file()).cluster.value_or(Cluster{});
+  for (NodeSpec& node : plan_.cluster.nodes) {
+    const std::size_t position = ports_.size() / 2;
+    const NodeSpec before = position < last.nodes.size() ? last.nodes[position] : NodeSpec{};
+    node.host = "127.0.0.1";
+    node.port = ports_.emplace_back(io_, before.port).number();
+    node.web_port = ports_.emplace_back(io_, before.web_port).number();
+  }
+}
+
+void LocalCluster::certify() const {
+  std::vector<std::string> names;
+  std::ranges::transform(plan_.cluster.nodes, std::back_inserter(names), &NodeSpec::name);
+  trust::Authority{trust::keys_beside(cluster_file())}.provide_for(names);
+}
+
+fs::path LocalCluster::operator_identity() const {
+  return trust::identity_file(trust::keys_beside(cluster_file()), trust::first_operator());
+}
+
+fs::path LocalCluster::folder_of(NodeId node) const { return options_.data / plan_.cluster.nodes[node].name; }
+
+std::optional<Time> LocalCluster::stop() const {
+  return options_.run_for ? std::optional{start_ + *options_.run_for} : std::nullopt;
+}
+
+std::vector<std::string> LocalCluster::addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(plan_.cluster.nodes.size());
+  for (const NodeSpec& node : plan_.cluster.nodes)
+    addresses.push_back(fmt::format("{}:{}", node.host, node.port));
+  return addresses;
+}
+
+std::vector<std::string> LocalCluster::arguments(NodeId node) const {
+  std::vector<std::string> arguments{"node", fs::absolute(options_.federation),
+                                     "--name=" + plan_.cluster.nodes[node].name,
+                                     "--data=" + options_.data.string(), "--releases=" + releases().string()};
+  if (options_.verify) arguments.push_back("--bookmarks=" + bookmarks().string());
+  if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
+  if (ahead_ > Duration{}) arguments.push_back("--ahead=" + to_text(ahead_));
+  if (!suspended_at_.empty()) arguments.push_back("--stopped-at=" + suspended_at_);
+  if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
+  for (const CodeId code : options_.stands_in_for) arguments.push_back("--stand-in-for=" + code_name(code));
+  if (!options_.realtime) arguments.emplace_back("--no-realtime");
+  if (!options_.verbose) arguments.emplace_back("--quiet");
+  for (std::size_t i = 0; i < faults_.size(); ++i) {
+    if (faults_[i].hits(node) && !faults_[i].by_signal())
+      arguments.push_back("--fault=" + options_.faults[i]);
+  }
+  return arguments;
+}
+
+void LocalCluster::remember_suspension(std::optional<Time> tag) const {
+  if (tag) return write_file(suspension_file(), to_text(*tag));
+  if (fs::remove(suspension_file())) storage::open_disk(options_.data)->sync_names();
+}
+
+void LocalCluster::wipe(NodeId node) const {
+  fs::remove_all(folder_of(node));
+  const folder::Packer packer{plan_, identity_.plan_fingerprint};
+  folder::DataFolder::create_replacement(folder_of(node), packer.kit_for(node), identity_);
+}
+
+}  // namespace tw::launch

@@ -1,0 +1,123 @@
+#include "launch/node_process.hpp"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include "base/error.hpp"
+#include "node/meter.hpp"
+#include "os/system_clock.hpp"
+
+namespace tw::launch {
+namespace {
+
+constexpr int status_fd = 3;
+constexpr std::size_t max_bulletin_bytes = 4096;
+
+Duration to_duration(timeval time) {
+  return std::chrono::seconds{time.tv_sec} + std::chrono::microseconds{time.tv_usec};
+}
+
+/// Runs this very program again, even if its file has been replaced since.
+pid_t spawn_self(std::vector<std::string> arguments, int status_pipe) {
+  arguments.insert(arguments.begin(), "tagwarden");
+  arguments.push_back(fmt::format("--status-fd={}", status_fd));
+  std::vector<char*> argv(arguments.size() + 1);
+  std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
+
+  posix_spawn_file_actions_t files;
+  ::posix_spawn_file_actions_init(&files);
+  ::posix_spawn_file_actions_adddup2(&files, status_pipe, status_fd);
+  ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  ::posix_spawn_file_actions_addclosefrom_np(&files, status_fd + 1);
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+
+  pid_t pid = 0;
+  const int failure = ::posix_spawn(&pid, "/proc/self/exe", &files, &attributes, argv.data(), environ);
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&files);
+  ::close(status_pipe);
+  if (failure != 0) throw Error("cannot start a node: {}", std::strerror(failure));
+  return pid;
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(boost::asio::io_context& io, std::vector<std::string> arguments, Handlers handlers)
+    : arguments_(std::move(arguments)),
+      handlers_(std::move(handlers)),
+      bulletins_(io),
+      reader_(max_bulletin_bytes) {}
+
+NodeProcess::~NodeProcess() {
+  signal(SIGKILL);
+  if (running()) ::waitpid(pid_, nullptr, 0);
+}
+
+void NodeProcess::start() {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("cannot start a node: {}", std::strerror(errno));
+  bulletins_.assign(ends[0]);
+  pid_ = spawn_self(arguments_, ends[1]);
+  read();
+}
+
+void NodeProcess::signal(int number) const {
+  if (running()) ::kill(pid_, number);
+}
+
+Duration NodeProcess::cpu_time() const {
+  clockid_t clock{};
+  if (!running() || ::clock_getcpuclockid(pid_, &clock) != 0) return earlier_cpu_time_;
+  return earlier_cpu_time_ + os::read_clock(clock);
+}
+
+shard::Counters NodeProcess::counters() const {
+  shard::Counters total = earlier_counters_;
+  total += counters_;
+  return total;
+}
+
+void NodeProcess::read() {
+  const std::span<std::uint8_t> space = reader_.space();
+  const auto on_read = [this](boost::system::error_code error, std::size_t bytes) {
+    if (error) return reap();  // The pipe closes as the process ends, after all that it had to say.
+    reader_.filled(bytes);
+    while (const auto frame = reader_.next()) {
+      const auto bulletin = from_bytes<node::Bulletin>(*frame);
+      if (const auto* counters = std::get_if<shard::Counters>(&bulletin)) {
+        // Only a node that has restarted itself counts less than before.
+        if (counters->batches < counters_.batches || counters->copy_bytes < counters_.copy_bytes)
+          earlier_counters_ += counters_;
+        counters_ = *counters;
+      }
+      handlers_.bulletin(bulletin);
+    }
+    note_peak_rss();
+    read();
+  };
+  bulletins_.async_read_some(boost::asio::buffer(space.data(), space.size()), on_read);
+}
+
+void NodeProcess::note_peak_rss() { peak_rss_bytes_ = std::max(peak_rss_bytes_, node::peak_rss_bytes(pid_)); }
+
+void NodeProcess::reap() {
+  bulletins_.close();
+  int status = 0;
+  rusage usage{};
+  while (::wait4(pid_, &status, 0, &usage) < 0 && errno == EINTR) continue;
+  pid_ = 0;
+  earlier_cpu_time_ += to_duration(usage.ru_utime) + to_duration(usage.ru_stime);
+  earlier_counters_ += std::exchange(counters_, {});
+  handlers_.exited(status);
+}
+
+std::string describe_exit(int wait_status) {
+  if (WIFEXITED(wait_status)) return fmt::format("exit code {}", WEXITSTATUS(wait_status));
+  return fmt::format("signal {} ({})", WTERMSIG(wait_status), ::strsignal(WTERMSIG(wait_status)));
+}
+
+}  // namespace tw::launch

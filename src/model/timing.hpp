@@ -1,0 +1,66 @@
+#pragma once
+
+// The settings that the federation file gives and the ordering core obeys.
+
+#include <algorithm>
+
+#include "tagwarden/time.hpp"
+
+namespace tw {
+
+/// What a connection adds to a tag: a time, one microstep, or nothing.
+struct Delay {
+  Duration after{};
+  bool microstep = false;
+
+  [[nodiscard]] constexpr bool is_zero() const { return after == Duration{} && !microstep; }
+  [[nodiscard]] constexpr Tag apply(Tag tag) const { return microstep ? tag.next() : tag.after(after); }
+};
+
+struct Maxwait {
+  Duration initial = forever;
+  Duration least = forever;  // The range within which the federate may change it.
+  Duration most = forever;
+  Duration leeway{};  // How far the runtime may shift it for its host's clock. Only a derived one has any.
+
+  /// The part of a shard's shift that applies to it.
+  [[nodiscard]] constexpr Duration share_of(Duration shift) const {
+    return std::clamp(shift, -leeway, leeway);
+  }
+};
+
+constexpr Duration shifted(Duration maxwait, Duration shift) {
+  if (shift >= Duration{} || maxwait == forever) return later_by(maxwait, std::max(shift, Duration{}));
+  return std::max(maxwait + shift, Duration{});
+}
+
+struct TimerSpec {
+  Duration offset{};
+  Duration period{};   // Zero: it ticks once.
+  bool skips = false;  // After an outage it leaves out the missed ticks instead of catching up.
+};
+
+/// The only tags at which a connection can deliver, when one periodic timer is all that drives its sender.
+struct Rhythm {
+  Tag first;
+  Duration period{};  // Zero: it can deliver at any tag.
+
+  /// The first such tag at or after `tag`.
+  [[nodiscard]] constexpr Tag next_from(Tag tag) const {
+    if (period == Duration{}) return tag;
+    if (tag <= first) return first;
+    const Tag beat{tag.time - (tag.time - first.time) % period, first.microstep};
+    return beat >= tag ? beat : beat.after(period);
+  }
+};
+
+struct IngressSpec {
+  static constexpr std::size_t format_1_fields = 2;
+
+  bool client_tags = false;                                // Otherwise the node stamps each message.
+  Duration progress_every = std::chrono::milliseconds{1};  // How often a stamped port announces its silence.
+  /// How far ahead of the node's clock a client's tags and progress may be. Time zones differ by more.
+  Duration max_ahead = std::chrono::minutes{10};
+};
+
+}  // namespace tw

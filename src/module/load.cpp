@@ -1,0 +1,164 @@
+#include "module/load.hpp"
+
+#include <dlfcn.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <functional>
+
+#include "base/error.hpp"
+#include "base/installation.hpp"
+#include "module/beside.hpp"
+#include "module/detach.hpp"
+#include "module/whole.hpp"
+
+namespace tw::module {
+namespace {
+
+/// While this thread loads a module: where to put the error number if it cannot be detached from its file.
+thread_local int* detach_error = nullptr;
+thread_local std::size_t threads_before_load = 0;
+
+namespace fs = std::filesystem;
+
+class LoadedType final : public abi::Type {
+ public:
+  LoadedType(std::shared_ptr<const abi::Type> type, std::shared_ptr<const Source> source)
+      : type_(std::move(type)), source_(std::move(source)) {}
+
+  [[nodiscard]] const abi::TypeInfo& info() const override { return type_->info(); }
+  [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
+    return type_->create(identity);
+  }
+  [[nodiscard]] const Source& source() const { return *source_; }
+
+ private:
+  std::shared_ptr<const abi::Type> type_;
+  std::shared_ptr<const Source> source_;
+};
+
+void ask(const fs::path& module, const std::function<void()>& question) {
+  try {
+    question();
+  } catch (const std::exception& error) {
+    throw Error("the module {} is refused: {}", module.string(), error.what());
+  }
+}
+
+/// Only the plug-in is linked with Python, whose symbols must be global for its extensions to find them.
+template <class Function>
+Function* python_entry(const char* name, const fs::path& module) {
+  void* host = dlopen((installation() / "lib/tagwarden/python_host.so").c_str(), RTLD_NOW | RTLD_GLOBAL);
+  void* entry = host == nullptr ? nullptr : dlsym(host, name);
+  if (entry == nullptr) throw Error("{} needs Tagwarden's Python support: {}", module.string(), dlerror());
+  return reinterpret_cast<Function*>(entry);
+}
+
+abi::Catalog python_types(const fs::path& path, const fs::path& home = {}) {
+  const auto fill =
+      python_entry<void(const char*, const char*, abi::Catalog&)>("tagwarden_python_catalog", path);
+  abi::Catalog catalog;
+  ask(path, [&] { fill(fs::absolute(path).c_str(), home.c_str(), catalog); });
+  return catalog;
+}
+
+Files python_companions(const fs::path& path) {
+  const auto list =
+      python_entry<void(const char*, std::vector<std::string>&)>("tagwarden_python_companions", path);
+  std::vector<std::string> names;
+  ask(path, [&] { list(fs::absolute(path).c_str(), names); });
+  Files files;
+  for (const std::string& name : names)
+    files[std::string{companions} + name] = fs::absolute(path).parent_path() / name;
+  return files;
+}
+
+void* open_library(const fs::path& path) {
+  const std::string name = path.string();
+  require_whole(path);
+  int error = 0;
+  detach_error = &error;
+  threads_before_load = count_threads();
+  // An absolute path keeps dlopen from searching the system's folders for a bare name.
+  void* library = dlopen(fs::absolute(path.empty() ? "." : path).c_str(), RTLD_NOW | RTLD_LOCAL);
+  detach_error = nullptr;
+  if (library == nullptr) throw Error("cannot load the module {}: {}", name, dlerror());
+  if (error != 0) throw Error("cannot copy the module {} into memory: {}", name, std::strerror(error));
+  return library;
+}
+
+abi::Catalog library_types(void* library, const fs::path& path) {
+  const std::string name = path.string();
+  const auto version = reinterpret_cast<std::uint32_t (*)()>(dlsym(library, "tagwarden_abi_version"));
+  const auto fill = reinterpret_cast<void (*)(abi::Catalog&)>(dlsym(library, "tagwarden_catalog"));
+  if (version == nullptr || fill == nullptr) {
+    throw Error("{} is not a Tagwarden module: list its types in TAGWARDEN_MODULE(...)", name);
+  }
+  if (version() != abi::version) {
+    throw Error("the module {} was built for ABI version {}, but this is version {}: rebuild it", name,
+                version(), abi::version);
+  }
+  abi::Catalog catalog;
+  ask(path, [&] { fill(catalog); });
+  return catalog;
+}
+
+}  // namespace
+
+abi::Catalog load(const fs::path& path) {
+  std::error_code missing;
+  const auto written = fs::last_write_time(path, missing);
+  abi::Catalog catalog;
+  Files files;
+  if (is_python(path)) {
+    catalog = python_types(path);
+    files = python_companions(path);
+  } else {
+    catalog = library_types(open_library(path), path);
+    files = libraries_of(path);
+  }
+  files.emplace(is_python(path) ? python_name : library_name, fs::absolute(path));
+  const auto source = std::make_shared<const Source>(std::move(files));
+  if (fs::last_write_time(path, missing) != written)
+    throw Error("the module {} changed while it was being loaded: try again", path.string());
+  for (std::shared_ptr<const abi::Type>& type : catalog.types)
+    type = std::make_shared<LoadedType>(type, source);
+  return catalog;
+}
+
+const Source* source_of(const abi::Type& type) {
+  const auto* loaded = dynamic_cast<const LoadedType*>(&type);
+  return loaded == nullptr ? nullptr : &loaded->source();
+}
+
+abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded) {
+  if (!kept.is_python()) return library_types(open_beside(kept, loaded), kept.main());
+  const auto present = std::ranges::find_if(loaded, &Source::is_python);
+  return python_types(kept.main(),
+                      fs::absolute((present == loaded.end() ? kept : **present).main()).parent_path());
+}
+
+abi::Catalog load_all(std::span<const std::filesystem::path> paths) {
+  abi::Catalog all;
+  for (const std::filesystem::path& path : paths) {
+    const abi::Catalog catalog = load(path);
+    for (const auto& type : catalog.types) {
+      if (all.find(type->info().name) != nullptr)
+        throw Error("{} has a type {}, and so has an earlier module", path.string(), type->info().name);
+      all.types.push_back(type);
+    }
+    if (catalog.interpreter != nullptr) all.interpreter = catalog.interpreter;
+  }
+  return all;
+}
+
+}  // namespace tw::module
+
+// A module calls this before its static constructors, which may start threads that write to its pages.
+extern "C" [[gnu::visibility("default")]] void tagwarden_module_mapped(const void* address_in_module) {
+  using namespace tw::module;
+  if (detach_error == nullptr) return;
+  if (!detach_from_file(address_in_module) || !detach_libraries_of(address_in_module, threads_before_load))
+    *detach_error = errno;
+}

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "module/source.hpp"
+#include "tagwarden/abi.hpp"
+
+namespace tw::module {
+
+inline bool is_python(const std::filesystem::path& path) { return path.extension() == ".py"; }
+
+/// The types of the shared module or Python file at `path`, which stays loaded until the process ends,
+/// whatever happens to the file. Throws Error.
+abi::Catalog load(const std::filesystem::path& path);
+
+/// The types of them all, whose names must differ.
+abi::Catalog load_all(std::span<const std::filesystem::path> paths);
+
+/// What `load` made that type from. Null for any other type.
+const Source* source_of(const abi::Type& type);
+
+/// The types of an earlier version of the modules that are `loaded`, with which it shares nothing that
+/// differs. Throws Error.
+abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
+
+}  // namespace tw::module

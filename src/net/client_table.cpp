@@ -1,0 +1,75 @@
+#include "net/client_table.hpp"
+
+#include <fmt/core.h>
+
+#include "net/listener.hpp"
+
+namespace tw::net {
+namespace {
+
+constexpr std::size_t max_clients = 4096;
+constexpr long max_of_one_client = 256;
+
+}  // namespace
+
+ClientTable::~ClientTable() {
+  for (const auto& [id, connection] : connections_) connection->close();
+}
+
+void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
+                      std::function<void(Id)> on_closed) {
+  if (connections_.size() >= max_clients) {
+    return reject(std::move(stream),
+                  fmt::format("this thread of the node has {} clients already", max_clients));
+  }
+  const trust::Peer* peer = stream.peer();
+  const bool trusted = peer == nullptr || peer->operates();
+  const std::string who = peer != nullptr ? peer->label() : "a client";
+  std::shared_ptr<Ration> ration = ration_of(peer);
+  if (!trusted && ration.use_count() > max_of_one_client) {
+    return reject(std::move(stream), fmt::format("{} has {} connections to this thread of the node already",
+                                                 who, max_of_one_client));
+  }
+  const Id id = ++last_id_;
+  stream.reader.set_limit(trusted ? protocol::max_request_bytes : protocol::max_untrusted_request_bytes);
+  Connection::Handlers handlers{
+      .frame = [id, on_frame = std::move(on_frame)](ByteView frame) { on_frame(id, frame); },
+      .closed =
+          [this, id, who, on_closed = std::move(on_closed)](const std::string& reason, bool fault) {
+            if (fault) station_.warn(fmt::format("disconnected {}: {}", who, reason));
+            connections_.erase(id);
+            on_closed(id);
+          }};
+  connections_[id] = Connection::open(loop_, std::move(stream), std::move(handlers));
+  connections_[id]->ration(std::move(ration));
+  send(id, to_bytes(protocol::HelloReply{station_.welcome()}));
+}
+
+std::shared_ptr<Ration> ClientTable::ration_of(const trust::Peer* peer) {
+  if (peer == nullptr) return std::make_shared<Ration>(Ration::for_operator());
+  std::weak_ptr<Ration>& known = rations_[peer->label()];
+  std::shared_ptr<Ration> ration = known.lock();
+  if (!ration)
+    known = ration =
+        std::make_shared<Ration>(peer->operates() ? Ration::for_operator() : Ration::for_client());
+  return ration;
+}
+
+void ClientTable::send(Id client, ByteView frame) {
+  const auto found = connections_.find(client);
+  if (found == connections_.end() || found->second->send(frame)) return;
+  station_.warn("disconnected a client that does not read what it is sent");
+  found->second->fail("too much is waiting");
+}
+
+void ClientTable::send_to_all(ByteView frame) {
+  for (const auto& [id, connection] : connections_) send(id, frame);
+}
+
+std::size_t ClientTable::unsent(Id client) const {
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) return 0;
+  return found->second->is_throttled() ? max_unsent_bytes : found->second->unsent();
+}
+
+}  // namespace tw::net

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <boost/asio/ip/udp.hpp>
+
+#include "net/connection.hpp"
+
+namespace tw::net {
+
+/// Holds a node's UDP address between its links, so that no other user can take it. It reads nothing.
+class DatagramPort {
+ public:
+  explicit DatagramPort(EventLoop& loop) : socket_(loop.io()) {}
+
+  /// Does nothing if it has the address already, or if another program has.
+  void claim(const Tcp::endpoint& address);
+
+ private:
+  asio::ip::udp::socket socket_;
+};
+
+/// The UDP twin of a TCP connection, with the same addresses and ports at both ends. So a node still has one
+/// port number, each peer has a buffer of its own, and the kernel drops what comes from anywhere else.
+class DatagramSocket {
+ public:
+  static constexpr std::size_t max_burst_bytes = 65'487;
+  static constexpr std::size_t max_burst_datagrams = 64;
+
+  using OnDatagram = std::function<void(std::span<std::uint8_t> datagram, Duration unread)>;
+
+  enum class Outcome : std::uint8_t { gone, no_room, too_large };
+
+  /// It stays closed if the system will not have it.
+  DatagramSocket(EventLoop& loop, const Tcp::socket& twin);
+
+  [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+  /// The largest datagram that the route takes whole, as far as the kernel knows. Zero if it is closed.
+  [[nodiscard]] std::size_t largest();
+  /// How many bytes of datagrams it holds while nobody reads.
+  [[nodiscard]] std::size_t capacity() const;
+
+  /// Sends `burst` as datagrams of `each` bytes, in one call. The last may be shorter.
+  Outcome send(ByteView burst, std::size_t each);
+  /// Reads once into `space`, and passes on each datagram. Returns whether more may be waiting.
+  bool receive(Bytes& space, const OnDatagram& on_datagram);
+
+  template <class Handler>
+  void when_readable(Handler&& handler) {
+    socket_.async_wait(Udp::socket::wait_read, std::forward<Handler>(handler));
+  }
+  void close();
+
+ private:
+  using Udp = asio::ip::udp;
+
+  bool set(int level, int option, int value);
+  int send_once(ByteView burst, std::size_t each);
+
+  Udp::socket socket_;
+  bool v6_ = false;
+  bool kernel_splits_ = true;
+};
+
+}  // namespace tw::net

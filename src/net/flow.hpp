@@ -1,0 +1,15 @@
+#pragma once
+
+#include "net/outbox.hpp"
+#include "shard/envelope.hpp"
+
+namespace tw::net {
+
+/// A worker's frames keep their order only among those of one kind between the same two shards. So one
+/// shard's catch-up or backlog never stands ahead of another's live frames.
+inline Flow flow_of(ByteView head) {
+  const shard::Envelope envelope = shard::Envelope::unpack(head);
+  return Flow{static_cast<std::uint8_t>(envelope.kind)} << 56U ^ Flow { envelope.to } << 28U ^ envelope.from;
+}
+
+}  // namespace tw::net

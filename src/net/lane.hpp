@@ -1,0 +1,65 @@
+#pragma once
+
+// A lane is an ordered stream of frames. A connection has several, and a loss in one holds up no other.
+
+#include <boost/container/small_vector.hpp>
+#include <deque>
+#include <map>
+
+#include "framing/frame.hpp"
+#include "net/packet.hpp"
+
+namespace tw::net {
+
+/// How far a lane's bytes may run ahead of the first that is missing.
+inline constexpr std::uint64_t lane_span = std::uint64_t{4} << 20U;
+
+/// Keeps frames until all their bytes are acknowledged. Bodies are shared, not copied.
+class OutboundLane {
+ public:
+  void push(ByteView head, const SharedBytes& body);
+  /// Takes up to `most` bytes that have never been sent.
+  Range take_fresh(std::size_t most);
+  /// `range` has been sent, and does not start among the bytes that are settled.
+  void append_to(Bytes& out, Range range) const;
+  void acknowledge(Range range);
+
+  /// What may still have to be resent of `range`.
+  [[nodiscard]] std::optional<Range> unsettled(Range range) const;
+  [[nodiscard]] std::uint64_t unsent() const { return end_ - sent_; }
+  [[nodiscard]] std::uint64_t outstanding() const { return sent_ - acknowledged_.first_missing(); }
+  [[nodiscard]] std::uint64_t held() const { return unsent() + outstanding(); }
+
+ private:
+  struct Frame {
+    Range place;
+    boost::container::small_vector<std::uint8_t, 128> head;  // With the size before it.
+    SharedBytes body;
+  };
+
+  std::deque<Frame> frames_;
+  Ranges acknowledged_;
+  std::uint64_t sent_ = 0;
+  std::uint64_t end_ = 0;
+};
+
+/// Puts chunks in order, whatever their order and however they overlap.
+class InboundLane {
+ public:
+  explicit InboundLane(std::size_t max_frame_bytes) : reader_(max_frame_bytes) {}
+
+  /// Throws DecodeError for a chunk that is too far ahead. Views from `next` end here.
+  void add(std::uint64_t offset, ByteView bytes);
+  /// The next whole frame. Throws DecodeError for one that is over the limit.
+  std::optional<ByteView> next() { return reader_.next(); }
+
+ private:
+  void extend(std::uint64_t offset, ByteView bytes);
+  void keep(std::uint64_t offset, ByteView bytes);
+
+  framing::FrameReader reader_;
+  std::uint64_t end_ = 0;                 // The reader has had all before this.
+  std::map<std::uint64_t, Bytes> early_;  // By offset. None overlap.
+};
+
+}  // namespace tw::net

@@ -1,0 +1,261 @@
+#include "net/listener.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include "base/error.hpp"
+#include "trust/authority.hpp"
+#include "trust/local_user.hpp"
+#include "trust/loopback.hpp"
+
+namespace tw::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration time_to_say_hello = 5s;
+/// An address whose calls fail more often is hung up on for the rest of the second, with no work done.
+constexpr std::size_t failures_per_second = 200;
+constexpr std::size_t reports_per_second = 10;
+
+Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port) {
+  asio::io_context io;
+  ErrorCode error;
+  auto endpoints =
+      Tcp::resolver{io}.resolve(host, std::to_string(port), Tcp::resolver::numeric_service, error);
+  if (error) throw Error("cannot find the host {}: {}", host, error.message());
+  return endpoints;
+}
+
+bool has_hung_up(Tcp::socket& call) {
+  pollfd end{.fd = call.native_handle(), .events = POLLRDHUP};
+  return ::poll(&end, 1, 0) == 1;
+}
+
+}  // namespace
+
+bool is_loopback(const std::string& host) { return trust::all_loopback(resolve(host, 0)); }
+
+void reject(Stream stream, const std::string& reason) {
+  Bytes frame;
+  framing::append_frame(frame, protocol::HelloReply{protocol::Rejection{reason}});
+  ErrorCode ignored;  // A caller that has gone needs no reason.
+  if (stream.peer() != nullptr) {
+    stream.session->seal(frame);
+    frame = std::move(stream.session->outgoing);
+  }
+  stream.socket.write_some(asio::buffer(frame.data(), frame.size()), ignored);
+}
+
+Listener::Listener(EventLoop& loop, const Station& station, const std::string& host, std::uint16_t port,
+                   Route route, CallerLimits limits)
+    : loop_(loop),
+      station_(station),
+      route_(std::move(route)),
+      max_calls_(limits.handshakes),
+      seats_(limits.seats),
+      acceptor_(loop.io()),
+      retry_(loop.io()),
+      sweep_(loop.io()) {
+  try {
+    acceptor_ = Tcp::acceptor{loop.io(), resolve(host, port).begin()->endpoint()};
+  } catch (const boost::system::system_error& error) {
+    throw Error("cannot listen on {}:{}: {}", host, port, error.code().message());
+  }
+  if (!station.credentials && !trust::kernel_names_user_of(acceptor_)) {
+    throw Error(
+        "this kernel does not say which user calls, so a node needs keys here. Make them with `tagwarden "
+        "certify`");
+  }
+  accept();
+  each_second();
+}
+
+Listener::~Listener() {
+  for (const Call& call : calls_) call.connection->close();
+}
+
+void Listener::accept() {
+  acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
+    if (error == asio::error::operation_aborted) return;
+    if (error) {
+      station_.warn(fmt::format("cannot take a connection: {}", error.message()));
+      retry_.expires_after(100ms);
+      return retry_.async_wait([this](ErrorCode cancelled) {
+        if (!cancelled) accept();
+      });
+    }
+    const std::string from = socket.remote_endpoint(error).address().to_string();
+    const auto failed = failures_.find(from);
+    // After a pause, the queue is full of calls that honest clients have given up. They cost and count
+    // nothing.
+    if (!error && (failed == failures_.end() || failed->second < failures_per_second) && !has_hung_up(socket))
+      take_call(std::move(socket), from);
+    accept();
+  });
+}
+
+void Listener::take_call(Tcp::socket socket, const std::string& from) {
+  if (calls_.size() >= max_calls_) make_room();
+  const auto call = calls_.insert(
+      calls_.end(), {.from = from, .due = std::chrono::steady_clock::now() + time_to_say_hello});
+  ++calls_from_[from];
+  Stream stream{std::move(socket), framing::FrameReader{protocol::max_handshake_bytes}};
+  if (station_.credentials)
+    stream.session = std::make_unique<trust::Session>(station_.credentials, trust::Session::Side::node);
+  const auto on_closed = [this, call](const std::string& reason, bool fault) {
+    if (fault)
+      return turn_away(call, station_.credentials ? reason : "it does not speak Tagwarden's protocol");
+    if (call->connection->is_shaking_hands()) ++failures_[call->from];
+    forget(call);
+  };
+  const auto on_unencrypted = [this, call] {
+    const std::string reason = "the node takes only callers with a certificate";
+    reject(call->connection->release(), reason);
+    turn_away(call, reason);
+  };
+  call->connection = Connection::open(loop_, std::move(stream),
+                                      {.frame = [this, call](ByteView frame) { on_hello(call, frame); },
+                                       .closed = on_closed,
+                                       .unencrypted = on_unencrypted});
+}
+
+/// Ends the oldest call of the address that has the most, so that one host cannot crowd out the others.
+void Listener::make_room() {
+  const auto most = std::ranges::max_element(calls_from_, {}, [](const auto& entry) { return entry.second; });
+  const auto oldest = std::ranges::find(calls_, most->first, &Call::from);
+  // A silent call has cost no work, and counting it would shut out the others at its address.
+  if (oldest->connection->is_shaking_hands()) ++failures_[oldest->from];
+  report(oldest, "too many calls are under way");
+  forget(oldest);
+}
+
+void Listener::on_hello(Calls::iterator call, ByteView frame) {
+  Stream stream = call->connection->release();  // The frame's bytes move with it.
+  std::optional<std::string> objection = objection_to(frame, stream.peer());
+  if (!objection && !station_.credentials) {
+    if (const trust::LocalUser user = trust::user_behind(trust::Ends{stream.socket}); !user.is_trusted()) {
+      if (!user.id) return forget(call);
+      objection = "a node without keys answers only its own user. Make them with `tagwarden certify`";
+    }
+  }
+  if (!objection) {
+    const auto hello = from_bytes<protocol::Hello>(frame);
+    stream.seat = seat_for(hello, stream.peer());
+    if (!stream.seat) {
+      const std::string reason = "the node's limit of open files leaves no room for another such connection";
+      reject(std::move(stream), reason);
+      report(call, reason);
+      return forget(call);
+    }
+    objection = route_(hello, stream);
+  }
+  if (!objection) return forget(call);
+  reject(std::move(stream), *objection);
+  turn_away(call, *objection);
+}
+
+/// One holder's calls to shards do not use up its calls to the node itself, such as those of `status`. A
+/// peer's call has its seat only while it waits for its worker, which may be stuck.
+Seat Listener::seat_for(const protocol::Hello& hello, const trust::Peer* caller) {
+  if (const auto* peer = std::get_if<protocol::PeerPurpose>(&hello.purpose))
+    return seats_.take(fmt::format("peers of {}", peer->to.worker), true);
+  return seats_.take(fmt::format("{} {}", caller != nullptr ? caller->label() : "", hello.purpose.index()),
+                     caller == nullptr || caller->operates());
+}
+
+void Listener::report(Calls::iterator call, const std::string& reason) {
+  if (++reports_ <= reports_per_second) station_.warn(fmt::format("turned away {}: {}", call->from, reason));
+}
+
+void Listener::turn_away(Calls::iterator call, const std::string& reason) {
+  report(call, reason);
+  ++failures_[call->from];
+  forget(call);
+}
+
+void Listener::forget(Calls::iterator call) {
+  call->connection->close();
+  if (--calls_from_[call->from] == 0) calls_from_.erase(call->from);
+  calls_.erase(call);
+}
+
+std::optional<std::string> Listener::objection_to(ByteView frame, const trust::Peer* caller) const {
+  protocol::Hello hello;
+  try {
+    ByteView front = frame;
+    decode(front, hello.magic);
+    decode(front, hello.version);
+    if (hello.magic != protocol::magic) return "the caller does not speak Tagwarden's protocol";
+    if (hello.version != protocol::version) {
+      return fmt::format("the caller speaks protocol version {} and the node version {}", hello.version,
+                         protocol::version);
+    }
+    hello = from_bytes<protocol::Hello>(frame);
+  } catch (const DecodeError& error) {
+    return fmt::format("the caller's greeting is malformed: {}", error.what());
+  }
+
+  const auto* peer = std::get_if<protocol::PeerPurpose>(&hello.purpose);
+  if ((peer || hello.federation) && hello.federation != station_.federation) {
+    return fmt::format("the node belongs to another federation ({:016x}; the caller's is {:016x})",
+                       station_.federation, hello.federation.value_or(0));
+  }
+  if (!peer) return std::nullopt;
+  if (peer->plan != station_.plan)
+    return "the two nodes were created from different plans, or one has missed a change";
+  if (peer->to.node != station_.node) {
+    return fmt::format("the address is node {}'s, but the caller's cluster file gives it to another",
+                       station_.cluster.nodes[station_.node].name);
+  }
+  const auto& nodes = station_.cluster.nodes;
+  if (peer->from.node == station_.node || peer->from.node >= nodes.size() ||
+      peer->from.worker > nodes[peer->from.node].python_worker()) {
+    return "the caller is none of the cluster's other workers";
+  }
+  const std::string& claimed = nodes[peer->from.node].name;
+  if (station_.credentials && (caller->role != trust::Role::node || caller->name != claimed))
+    return fmt::format("the caller claims to be node {}, but its certificate is {}'s", claimed,
+                       caller->label());
+  const std::vector<std::string> differences = station_.arithmetic.differences_from(peer->arithmetic);
+  if (differences.empty() || !station_.computing_alike.contains(peer->from.node)) return std::nullopt;
+  return fmt::format(
+      "{} and {} would compute other bytes for a shard that they share. These differ: {}. The first has {}, "
+      "and "
+      "the second {}",
+      claimed, nodes[station_.node].name, fmt::join(differences, ", "), peer->arithmetic.host,
+      station_.arithmetic.host);
+}
+
+void Listener::each_second() {
+  while (!calls_.empty() && calls_.front().due < std::chrono::steady_clock::now()) forget(calls_.begin());
+  for (const auto& [from, failures] : std::exchange(failures_, {})) {
+    if (failures >= failures_per_second)
+      station_.warn(
+          fmt::format("stopped taking calls from {} for up to a second, after {} were refused or broken off",
+                      from, failures));
+  }
+  reports_ = 0;
+  datagram_port_.claim(acceptor_.local_endpoint());
+  if (station_.credentials) refresh_credentials();
+  sweep_.expires_after(1s);
+  sweep_.async_wait([this](ErrorCode cancelled) {
+    if (!cancelled) each_second();
+  });
+}
+
+void Listener::refresh_credentials() {
+  try {
+    if (station_.credentials->refresh()) station_.warn("has taken up new certificates");
+  } catch (const Error& error) {
+    station_.warn(fmt::format("keeps its earlier certificates: {}", error.what()));
+  }
+  const auto now = std::chrono::steady_clock::now();
+  const Duration left = station_.credentials->time_left();
+  if (left > trust::renewal_margin || now < next_reminder_) return;
+  next_reminder_ = now + 1h;
+  station_.warn(fmt::format("its certificate has {} hours left; run `tagwarden certify --renew`",
+                            std::max<std::int64_t>(0, left / 1h)));
+}
+
+}  // namespace tw::net

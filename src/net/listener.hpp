@@ -1,0 +1,71 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "net/datagram_socket.hpp"
+#include "net/seats.hpp"
+#include "net/station.hpp"
+
+namespace tw::net {
+
+/// A node's one port. It does each caller's TLS handshake and reads its Hello, turns away those that do not
+/// belong, and passes on the rest. Whoever takes a call sends the Welcome.
+class Listener {
+ public:
+  /// Takes the stream, or returns why it will not.
+  using Route = std::function<std::optional<std::string>(const protocol::Hello& hello, Stream& stream)>;
+
+  /// Throws Error if the address cannot be had.
+  Listener(EventLoop& loop, const Station& station, const std::string& host, std::uint16_t port, Route route,
+           CallerLimits limits = {});
+  ~Listener();
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+
+  [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  struct Call {
+    std::string from;
+    std::shared_ptr<Connection> connection;
+    std::chrono::steady_clock::time_point due;
+  };
+
+  using Calls = std::list<Call>;
+
+  void accept();
+  void take_call(Tcp::socket socket, const std::string& from);
+  void make_room();
+  void on_hello(Calls::iterator call, ByteView frame);
+  [[nodiscard]] std::optional<std::string> objection_to(ByteView frame, const trust::Peer* caller) const;
+  Seat seat_for(const protocol::Hello& hello, const trust::Peer* caller);
+  void report(Calls::iterator call, const std::string& reason);
+  void turn_away(Calls::iterator call, const std::string& reason);
+  void forget(Calls::iterator call);
+  void each_second();
+  void refresh_credentials();
+
+  EventLoop& loop_;
+  const Station& station_;
+  Route route_;
+  std::size_t max_calls_;
+  Seats seats_;
+  Tcp::acceptor acceptor_;
+  DatagramPort datagram_port_{loop_};
+  asio::steady_timer retry_;
+  asio::steady_timer sweep_;
+  Calls calls_;                                    // Oldest first.
+  std::map<std::string, std::size_t> calls_from_;  // How many of those each address has.
+  std::map<std::string, std::size_t> failures_;    // Of each address, in this second.
+  std::size_t reports_ = 0;                        // In this second.
+  std::chrono::steady_clock::time_point next_reminder_;
+};
+
+/// Tells a caller why it is turned away, and hangs up.
+void reject(Stream stream, const std::string& reason);
+
+/// Whether every address of `host` is a loopback one. Throws Error if it has none.
+bool is_loopback(const std::string& host);
+
+}  // namespace tw::net

@@ -1,0 +1,94 @@
+#include "net/path_gauge.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tw::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_answer_time = 10ms;
+constexpr Duration least_margin = 1ms;
+
+constexpr std::size_t least_window = std::size_t{32} << 10U;
+/// Large enough that 5% of scattered loss seldom passes for a tenth.
+constexpr unsigned sample_packets = 256;
+constexpr unsigned congestion_losses = 26;
+/// After a cut, the window grows slowly for this long.
+constexpr Duration cautious_for = 200ms;
+
+constexpr std::size_t least_lane_window = std::size_t{256} << 10U;
+constexpr Duration tolerable_queue = 2ms;
+/// The least round trip is forgotten after two of these, since the route may have changed.
+constexpr Duration era = 10s;
+
+}  // namespace
+
+void PathGauge::on_round_trip(Duration sample, Duration unread, Duration now) {
+  if (unread <= sample) watch_queue(sample - unread, now);
+  if (!round_trip_) round_trip_ = sample;
+  // A peer that was paused says nothing about the path.
+  sample = std::min(sample, 2 * *round_trip_ + 2ms);
+  deviation_ += (std::chrono::abs(sample - *round_trip_) - deviation_) / 4;
+  *round_trip_ += (sample - *round_trip_) / 8;
+}
+
+void PathGauge::watch_queue(Duration sample, Duration now) {
+  if (now >= era_ends_at_) {
+    least_last_era_ = std::exchange(least_this_era_, forever);
+    era_ends_at_ = now + era;
+  }
+  least_this_era_ = std::min(least_this_era_, sample);
+  least_lately_ = std::min(least_lately_, sample);
+  if (now < judge_queue_at_) return;
+  judge_queue_at_ = now + std::max<Duration>(5ms, round_trip_.value_or(sample));
+  const Duration queue = std::exchange(least_lately_, forever) - std::min(least_this_era_, least_last_era_);
+  if (!std::exchange(lane_was_full_, false)) return;
+  lane_window_ = std::clamp(lane_window_ * (queue > tolerable_queue ? 6 : 9) / 8, least_lane_window,
+                            std::max(least_lane_window, window_));
+}
+
+void PathGauge::on_acknowledged(std::size_t bytes, Duration sent_at, std::size_t in_flight, Duration now) {
+  const std::size_t growth = bytes / (now - cautious_for < cut_at_ ? 64 : 16);
+  if (sent_at > cut_at_) window_ = std::min(most_window_, window_ + growth);
+  count(sent_at, false, in_flight, now);
+}
+
+void PathGauge::on_lost(Duration sent_at, std::size_t in_flight, Duration now) {
+  reordering_ -= reordering_ / 32;
+  count(sent_at, true, in_flight, now);
+}
+
+void PathGauge::count(Duration sent_at, bool lost, std::size_t in_flight, Duration now) {
+  if (sent_at <= cut_at_) return;
+  most_in_flight_ = std::max(most_in_flight_, in_flight);
+  losses_ += lost ? 1 : 0;
+  if (++packets_ < sample_packets && losses_ < congestion_losses) return;
+  congested_ = losses_ >= congestion_losses;
+  if (congested_) {
+    window_ = std::max(least_window, std::min(window_, most_in_flight_) * 7 / 10);
+    cut_at_ = now;
+  }
+  packets_ = losses_ = 0;
+  most_in_flight_ = 0;
+}
+
+void PathGauge::on_reordered() {
+  const Duration most = std::max(least_margin, round_trip_.value_or(least_margin));
+  reordering_ = std::min(most, reordering_ + most / 4);
+  if (losses_ > 0) --losses_;
+}
+
+void PathGauge::set_peer_buffer(std::size_t bytes) {
+  most_window_ = std::max(least_window, bytes);
+  window_ = std::min(window_, most_window_);
+}
+
+std::size_t PathGauge::lane_window() const { return std::min(lane_window_, window_ * 3 / 4); }
+
+Duration PathGauge::answer_time() const {
+  return round_trip_ ? *round_trip_ + std::max(least_margin, 4 * deviation_) : first_answer_time;
+}
+
+}  // namespace tw::net

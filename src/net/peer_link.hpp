@@ -1,0 +1,103 @@
+#pragma once
+
+// A worker's one connection to a worker on another node.
+//
+// Either side may call, so a node that has just started need not wait for the others' next try. A call is
+// Hello, Welcome, then a secret, by which the caller also says that it is content with the answer. Until that
+// has come, the called side keeps its old connection: the call may be a stale one that waited out a pause.
+//
+// A node whose certificate has been renewed calls again while the old connection still works.
+
+#include <mutex>
+#include <random>
+
+#include "net/conduit.hpp"
+#include "net/dialer.hpp"
+#include "net/station.hpp"
+
+namespace tw::net {
+
+class PeerLink {
+ public:
+  PeerLink(EventLoop& loop, Exchange& exchange, const Station& station, Receiver& receiver,
+           WorkerAddress self, WorkerAddress peer);
+  ~PeerLink();
+  PeerLink(const PeerLink&) = delete;
+  PeerLink& operator=(const PeerLink&) = delete;
+
+  /// The frame waits while a call is under way. It is dropped if the call fails or the queue is full.
+  void send(Flow flow, ByteView head, const SharedBytes& body);
+  /// Connects now and after every loss, whether or not there is anything to send.
+  void keep_connected();
+  /// Takes a call from the peer, whose Hello has been checked.
+  void answer(Stream stream);
+
+ private:
+  enum class Phase : std::uint8_t { idle, connecting, greeting, answering, resting };
+
+  /// Lets the dialer's thread answer for as long as the link is there.
+  struct Lifeline {
+    std::mutex mutex;
+    bool cut = false;
+  };
+
+  struct Waiting {
+    Flow flow = 0;
+    Bytes head;
+    SharedBytes body;
+  };
+
+  void call();
+  void connect(const Tcp::resolver::results_type& endpoints);
+  void secure(Tcp::socket socket);
+  void on_secured(Dialer::Outcome outcome);
+  void greet(Stream stream);
+  void on_greeting(ByteView frame);
+  [[nodiscard]] std::optional<std::string> objection_to(ByteView reply) const;
+  void establish(ByteView secret);
+  void watch_certificates();
+  void lose(const std::string& reason, bool fault);
+
+  void begin_attempt(Stream stream);
+  void await_answer();
+  std::vector<Waiting> take_waiting();
+  void end_attempt();
+  void fail_attempt(const std::string& reason, bool refusal);
+  void rest(Duration pause);
+  Duration jittered(Duration most);
+  void after(Duration wait, std::function<void()> action);
+  [[nodiscard]] Duration patience() const;
+
+  EventLoop& loop_;
+  Exchange& exchange_;
+  const Station& station_;
+  Receiver& receiver_;
+  WorkerAddress self_;
+  WorkerAddress peer_;
+  std::shared_ptr<Conduit> connection_;
+  std::uint64_t connection_number_ = 0;  // That of the attempt which made it.
+  std::shared_ptr<Conduit> replaced_;    // Left for the peer to close, once it has changed over.
+  std::vector<Waiting> waiting_;
+  std::size_t waiting_bytes_ = 0;
+  bool wanted_ = false;
+  bool kept_ = false;
+
+  // The call that is being made or answered.
+  Phase phase_ = Phase::idle;
+  std::uint64_t attempt_number_ = 0;  // Handlers of an earlier attempt find it changed, and do nothing.
+  std::shared_ptr<Conduit> attempt_;
+  std::shared_ptr<Lifeline> lifeline_ = std::make_shared<Lifeline>();
+  Tcp::resolver resolver_;
+  Tcp::socket socket_;
+  asio::steady_timer timer_;
+  Time greeted_at_{};
+  bool turned_away_ = false;
+  bool lacked_socket_ = false;
+  Duration backoff_{};
+  std::chrono::steady_clock::time_point called_at_;
+  std::optional<std::chrono::steady_clock::time_point> failing_since_;
+  std::string last_failure_;  // The last that was reported.
+  std::minstd_rand jitter_{std::random_device{}()};
+};
+
+}  // namespace tw::net

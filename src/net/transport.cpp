@@ -1,0 +1,84 @@
+#include "net/transport.hpp"
+
+namespace tw::net {
+
+Transport::Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver,
+                     FlowOf flow_of)
+    : loop_(loop),
+      station_(station),
+      self_{station.node, worker},
+      receiver_(receiver),
+      flow_of_(flow_of),
+      clients_(loop, station) {}
+
+void Transport::add_neighbour(Transport& neighbour) {
+  neighbours_[neighbour.self_.worker].transport = &neighbour;
+}
+
+void Transport::keep_connected(WorkerAddress peer) { link_to(peer).keep_connected(); }
+
+void Transport::answer_peer(WorkerAddress from, Stream stream) {
+  loop_.post([this, from, stream = std::move(stream)]() mutable {
+    stream.seat = {};  // From here on it is among the node's own descriptors.
+    link_to(from).answer(std::move(stream));
+  });
+}
+
+void Transport::answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit) {
+  loop_.post([this, shard, stream = std::move(stream), permit = std::move(permit)]() mutable {
+    clients_.add(
+        std::move(stream),
+        [this, shard, permit](shard::ClientId client, ByteView frame) {
+          receiver_.on_client_frame(client, shard, frame, *permit);
+        },
+        [this, shard](shard::ClientId client) { receiver_.on_client_closed(client, shard); });
+  });
+}
+
+void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
+  if (to.node != self_.node) {
+    if (to.node < station_.cluster.nodes.size()) link_to(to).send(flow_of_(head), head, body);
+    return;
+  }
+  const auto neighbour = neighbours_.find(to.worker);
+  if (neighbour == neighbours_.end()) return;
+  Bytes& frames = neighbour->second.frames;
+  encode(frames, static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
+  append(frames, head);
+  if (body) append(frames, *body);
+}
+
+Duration Transport::flush() {
+  for (auto& [worker, neighbour] : neighbours_) {
+    if (!neighbour.frames.empty())
+      neighbour.transport->post_frames(self_, std::exchange(neighbour.frames, {}));
+  }
+  const Duration now = monotonic();
+  Duration due = forever;
+  for (Conduit* conduit : exchange_.conduits) due = std::min(due, conduit->pump(now));
+  loop_.flush();
+  return due == forever ? forever : std::max(due, now) - now;
+}
+
+void Transport::impair(const Impairment& impairment) {
+  exchange_.impairment = impairment;
+  for (Conduit* conduit : exchange_.conduits) conduit->review_limit();
+}
+
+PeerLink& Transport::link_to(WorkerAddress peer) {
+  return links_.try_emplace(peer, loop_, exchange_, station_, receiver_, self_, peer).first->second;
+}
+
+void Transport::post_frames(WorkerAddress from, Bytes frames) {
+  if (posted_bytes_ > max_unsent_bytes) return;
+  posted_bytes_ += frames.size();
+  loop_.post([this, from, frames = std::move(frames)] {
+    for (ByteView rest = frames; !rest.empty();) {
+      const auto size = from_bytes<std::uint32_t>(take(rest, framing::frame_prefix_bytes));
+      deliver(station_, receiver_, from, take(rest, size));
+    }
+    posted_bytes_ -= frames.size();
+  });
+}
+
+}  // namespace tw::net

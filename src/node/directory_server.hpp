@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "net/transport.hpp"
+#include "node/controls.hpp"
+#include "node/monitor.hpp"
+#include "node/permits.hpp"
+
+namespace tw::node {
+
+/// Answers clients' questions on a thread of its own, since the first one has to load the whole plan.
+class DirectoryServer {
+ public:
+  using OnExit = std::function<void(const protocol::StopOutcome&)>;
+
+  /// Both functions are called on the server's thread.
+  DirectoryServer(const net::Station& station, std::function<Plan()> load_plan, Controls& controls,
+                  Monitor& monitor, OnExit on_exit);
+  ~DirectoryServer();
+  DirectoryServer(const DirectoryServer&) = delete;
+  DirectoryServer& operator=(const DirectoryServer&) = delete;
+
+  /// Takes a call whose Hello has been checked. Any thread may call it.
+  void answer(net::Stream stream);
+  /// Gives a client's call to a shard's worker, with what the client may do there. Any thread may call it.
+  void pass_on(net::Stream stream, ShardId shard, net::Transport& worker);
+
+ private:
+  void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
+  directory::Directory& directory();
+
+  const net::Station& station_;
+  std::function<Plan()> load_plan_;
+  Controls& controls_;
+  Monitor& monitor_;
+  OnExit on_exit_;
+  net::EventLoop loop_;
+  net::ClientTable clients_;
+  std::optional<Plan> plan_;
+  std::optional<directory::Directory> directory_;
+  std::optional<Permits> permits_;
+  bool quitting_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace tw::node

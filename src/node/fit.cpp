@@ -1,0 +1,74 @@
+#include "node/fit.hpp"
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "change/misfits.hpp"
+#include "config/load.hpp"
+#include "module/load.hpp"
+
+namespace tw::node {
+namespace {
+
+/// A type that only other nodes run.
+class PlannedType final : public abi::Type {
+ public:
+  explicit PlannedType(abi::TypeInfo info) : info_(std::move(info)) {}
+
+  [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
+  [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& /*identity*/) const override {
+    throw Error("this node has not loaded {}", info_.name);
+  }
+
+ private:
+  abi::TypeInfo info_;
+};
+
+abi::Catalog planned_python_types(const Plan& plan) {
+  abi::Catalog catalog;
+  for (const ShardSpec& shard : plan.shards) {
+    for (const abi::TypeInfo& type : shard.types) {
+      if (type.python && catalog.find(type.name) == nullptr)
+        catalog.types.push_back(std::make_shared<PlannedType>(type));
+    }
+  }
+  return catalog;
+}
+
+void require_none(std::span<const std::string> misfits, const std::string& what) {
+  constexpr std::size_t most = 10;
+  if (misfits.empty()) return;
+  throw Error(
+      "{} no longer fits the stored federation:\n  {}\nUndo the change, or carry the saved data over with "
+      "`tagwarden change`.",
+      what, fmt::join(misfits.first(std::min(most, misfits.size())), "\n  "));
+}
+
+}  // namespace
+
+void require_fit(const Cluster& cluster, const Cluster& before) {
+  require_none(change::misfits(before, cluster), "the cluster");
+}
+
+abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
+                                 std::span<const ShardSpec> shards) {
+  abi::Catalog catalog = module::load_all(files);
+  require_none(change::misfits(shards, catalog), files.size() == 1 ? files[0].string() : "the modules' code");
+  return catalog;
+}
+
+Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan,
+                  bool runs_python) {
+  require_fit(cluster, plan.cluster);
+  const abi::Catalog planned = planned_python_types(plan);
+  config::LoadedFederation loaded =
+      config::load_federation(file, cluster, &plan, runs_python ? nullptr : &planned);
+  if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
+  Code code{std::move(loaded.catalog)};
+  for (const FederateDecl& federate : loaded.federation->federates)
+    code.time_limits.push_back(federate.time_limit_or_default());
+  require_none(change::misfits(plan, std::move(*loaded.federation)), file.string() + " or its module");
+  return code;
+}
+
+}  // namespace tw::node

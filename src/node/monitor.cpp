@@ -1,0 +1,78 @@
+#include "node/monitor.hpp"
+
+#include "metrics/exposition.hpp"
+#include "node/identity.hpp"
+#include "node/logging.hpp"
+#include "node/worker_thread.hpp"
+#include "web/page.hpp"
+
+namespace tw::node {
+
+Monitor::~Monitor() {
+  if (server_) server_->stop();
+}
+
+void Monitor::serve(const Options& options) {
+  const NodeSpec& self = setup_.station.cluster.nodes[setup_.station.node];
+  if (self.web_port == 0) return;
+  if (!setup_.station.credentials) {
+    throw Error("{} has a web_port, and that needs keys. Make them with `tagwarden certify --cluster {}`",
+                self.name, options.cluster.string());
+  }
+  const net::Station& station = setup_.station;
+  const std::uint64_t process = controls_.without_copies().process;
+  dashboard_.emplace(
+      web::Site{.node = station.node,
+                .address = {self.host, self.port},
+                .process = process,
+                .topology = {{}, station.federation, station.plan, station.origin, station.credentials},
+                .identity = identity_of(options),
+                .load_plan = [this] { return setup_.load_plan(); },
+                .now = station.now,
+                .warn = station.warn});
+  const auto guarded = [this](const web::Request& request, const web::Respond& respond) {
+    if (request.path == "/metrics") return respond(scrape());
+    if (!request.path.starts_with("/api/")) return respond(web::nothing_here());
+    dashboard_.value().answer(request, respond);
+  };
+  server_.emplace(web::Server::Options{.host = setup_.listen_host,
+                                       .port = self.web_port,
+                                       .keys = identity_of(options).parent_path(),
+                                       .node = self.name,
+                                       .door = web::Door::of(self, process),
+                                       .open = web::page_file,
+                                       .guarded = guarded,
+                                       .warn = setup_.station.warn});
+  spdlog::info("its page is at {0}/ and its metrics at {0}/metrics", server_->address());
+}
+
+metrics::Figures Monitor::figures() const {
+  metrics::Figures figures;
+  for (const auto& [number, worker] : workers_) worker.recorder().add_to(figures, net::monotonic());
+  return figures;
+}
+
+protocol::Reading Monitor::read(const protocol::GetReading& asked) {
+  metrics::Figures now = figures();
+  protocol::Reading reading{controls_.without_copies(), std::move(now.counts),
+                            now.traffic.data_bytes + now.traffic.progress_bytes + now.traffic.copy_bytes};
+  for (const ShardSpec& shard : setup_.shards) {
+    protocol::CopyStatus& copy = reading.status.copies.emplace_back(protocol::CopyStatus{.shard = shard.id});
+    if (now.copies.contains(shard.id)) copy.status = std::move(now.copies[shard.id]);
+    const auto cursor = std::ranges::find(asked.incidents, shard.id, &protocol::PageCursor::shard);
+    if (cursor != asked.incidents.end()) reading.incidents.push_back(incidents_.read(*cursor));
+  }
+  return reading;
+}
+
+web::Response Monitor::scrape() const {
+  const metrics::NodeFacts node{.federation = setup_.name,
+                                .name = setup_.folder.node_name(),
+                                .id = setup_.station.node,
+                                .drained = controls_.without_copies().drained,
+                                .certificate_left = setup_.station.credentials->time_left()};
+  return {.body = metrics::exposition(node, setup_.legend, setup_.shards, figures()),
+          .type = "text/plain; version=0.0.4; charset=utf-8"};
+}
+
+}  // namespace tw::node

@@ -1,0 +1,380 @@
+#include "node/node.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <future>
+
+#include "base/overloaded.hpp"
+#include "base/text.hpp"
+#include "client/address.hpp"
+#include "client/stop.hpp"
+#include "net/listener.hpp"
+#include "node/arithmetic.hpp"
+#include "node/bulletin.hpp"
+#include "node/create.hpp"
+#include "node/descriptors.hpp"
+#include "node/directory_server.hpp"
+#include "node/drivers.hpp"
+#include "node/fail_safes.hpp"
+#include "node/identity.hpp"
+#include "node/logging.hpp"
+#include "node/meter.hpp"
+#include "node/monitor.hpp"
+#include "node/service_manager.hpp"
+#include "node/setup.hpp"
+#include "node/worker_thread.hpp"
+
+namespace tw::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration time_to_retire = 2s;
+constexpr Duration time_to_quit = 10s;
+
+/// The main thread: it takes calls and signals, and decides when the process ends.
+class Node final : Overseer {
+ public:
+  Node(const Options& options, containment::Legacy& legacy, Logging& logging);
+  /// Returns the exit code, or nothing if the process is to start again.
+  std::optional<int> run();
+
+ private:
+  void open_shards();
+  std::optional<std::string> route(const protocol::Hello& hello, net::Stream& stream);
+  void await_signal();
+  void tick();
+  void tell(const Bulletin& bulletin);
+  void tell_counters();
+  void tell_of_correction();
+  void coordinate_stop(Tag at);
+  void on_halted(ShardId shard, const std::string& reason);
+  void retire();
+  void restart(std::string_view reason);
+  void stay_down();
+  void quit();
+  [[noreturn]] void exit_without(const std::string& what);
+  void after(Duration wait, std::function<void()> action);
+
+  void worker_ready() override;
+  void worker_ended(std::optional<std::string> failure) override;
+  void shard_serving(ShardId shard, bool serving) override;
+  void shard_halted(ShardId shard, std::string reason) override;
+  void see_stop_through(Tag earliest) override;
+  void memory_suspect(Duration delay) override;
+
+  const Options& options_;
+  Logging& logging_;
+  Duration began_ = os::wall_time();
+  net::EventLoop loop_;
+  net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
+  Setup setup_;
+  const NodeSpec& self_;
+  containment::Containment containment_;
+  FailSafes fail_safes_;
+  net::Listener listener_;
+  std::map<std::uint32_t, WorkerThread> workers_;
+  std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
+  Controls controls_{setup_.folder, workers_, worker_of_,
+                     [this] { loop_.post([this] { restart("as an operator asks"); }); }};
+  Monitor monitor_{setup_, workers_, controls_};
+  DirectoryServer directory_;
+  std::optional<Drivers> drivers_;
+  std::optional<Meter> meter_;
+  ServiceManager service_;
+
+  std::size_t ready_workers_ = 0;
+  std::size_t running_workers_ = 0;
+  std::set<ShardId> halted_;
+  bool leads_first_shard_ = false;
+  bool corrected_ = false;
+  bool leaving_ = false;
+  bool restarting_ = false;
+  bool failed_ = false;
+  std::stop_source give_up_stop_;
+  std::future<void> coordinator_;
+};
+
+Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging)
+    : options_(options),
+      logging_(logging),
+      setup_(options),
+      self_(setup_.station.cluster.nodes[setup_.station.node]),
+      containment_(legacy, setup_.shards, setup_.catalog.interpreter, options.realtime),
+      fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime, legacy, *this),
+      listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
+                room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards)),
+      directory_(
+          setup_.station, [this] { return setup_.load_plan(); }, controls_, monitor_,
+          [this](const protocol::StopOutcome& outcome) {
+            loop_.post([this, outcome] {
+              spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
+                           to_text(outcome.tag));
+              if (outcome.complete) forget_arithmetic(setup_.folder);
+              tell(outcome);
+              if (meter_) meter_->stopped(outcome);
+              stay_down();
+              quit();
+            });
+          }) {}
+
+std::optional<int> Node::run() {
+  if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);
+  open_shards();
+  monitor_.serve(options_);
+  for (auto& [number, worker] : workers_) {
+    for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
+  }
+  for (auto& [number, worker] : workers_) worker.start();
+  running_workers_ = workers_.size();
+  worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
+  drivers_.emplace(
+      setup_.shards, setup_.catalog, setup_.station.node, client::Address{self_.host, self_.port}.text(),
+      identity_of(options_), [this] { return setup_.now(); }, containment_.legacy(),
+      static_cast<Overseer&>(*this));
+  await_signal();
+  tick();
+
+  while (!leaving_ || running_workers_ > 0) loop_.turn(forever);
+
+  tell_counters();
+  drivers_->request_stop();
+  if (const std::optional<std::string> port = drivers_->stuck_after(time_to_retire)) {
+    exit_without(fmt::format("the driver of {}, which is stuck", *port));
+  }
+  // Our own coordinator may still be telling the other nodes to exit.
+  if (coordinator_.valid() && coordinator_.wait_for(1s) == std::future_status::timeout)
+    give_up_stop_.request_stop();
+  if (restarting_) return std::nullopt;
+  return failed_ ? 1 : 0;
+}
+
+void Node::open_shards() {
+  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
+                                  setup_.folder, *this,          containment_,          setup_.legend,
+                                  *setup_.codes, setup_.clock};
+  for (const ShardSpec& spec : setup_.shards) {
+    const std::uint32_t number =
+        std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
+    WorkerThread& worker = workers_.try_emplace(number, surroundings, number).first->second;
+    try {
+      worker.open(spec);
+      worker_of_[spec.id] = &worker;
+    } catch (const storage::Damaged& damage) {
+      on_halted(spec.id, fmt::format("{}. It has no other copy to repair this from", damage.what()));
+    }
+  }
+}
+
+std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream& stream) {
+  using Objection = std::optional<std::string>;
+  return std::visit(
+      Overloaded{[&](const protocol::PeerPurpose& peer) -> Objection {
+                   const auto worker = workers_.find(peer.to.worker);
+                   if (worker == workers_.end())
+                     return fmt::format("{} has no worker {}", self_.name, peer.to.worker);
+                   worker->second.transport().answer_peer(peer.from, std::move(stream));
+                   return std::nullopt;
+                 },
+                 [&](const protocol::ShardPurpose& client) -> Objection {
+                   const auto worker = worker_of_.find(client.shard);
+                   if (worker == worker_of_.end())
+                     return fmt::format("{} runs no copy of shard {}", self_.name, client.shard);
+                   directory_.pass_on(std::move(stream), client.shard, worker->second->transport());
+                   return std::nullopt;
+                 },
+                 [&](protocol::DirectoryPurpose) -> Objection {
+                   directory_.answer(std::move(stream));
+                   return std::nullopt;
+                 }},
+      hello.purpose);
+}
+
+void Node::await_signal() {
+  signals_.async_wait([this](net::ErrorCode cancelled, int /*signal*/) {
+    if (cancelled) return;
+    await_signal();
+    service_.reach(ServiceManager::Stage::leaving);
+    stay_down();
+    if (leaving_) return quit();
+    spdlog::info("retiring");
+    retire();
+  });
+}
+
+void Node::retire() {
+  leaving_ = true;
+  drivers_->request_stop();
+  for (auto& [number, worker] : workers_) worker.retire();
+  after(time_to_retire, [this] { quit(); });
+}
+
+void Node::restart(std::string_view reason) {
+  if (leaving_) return;
+  spdlog::warn("restarting, {}", reason);
+  restarting_ = true;
+  retire();
+}
+
+void Node::stay_down() {
+  restarting_ = false;
+  containment_.legacy().forbid_restart();
+}
+
+void Node::memory_suspect(Duration delay) {
+  loop_.post([this, delay] {
+    after(delay, [this] { restart("since a federate's failure may have damaged this process's memory"); });
+  });
+}
+
+void Node::tick() {
+  containment_.still_alive();
+  const bool recovered =
+      std::ranges::all_of(workers_, [](auto& worker) { return worker.second.recovered(); });
+  service_.reach(recovered && !failed_ ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
+  tell_counters();
+  tell_of_correction();
+  // One node sees an agreed stop through, unless the process that started the nodes does.
+  if (options_.stop_at && !options_.status_fd && leads_first_shard_ && setup_.now() > *options_.stop_at) {
+    coordinate_stop(Tag{*options_.stop_at});
+  }
+  after(100ms, [this] { tick(); });
+}
+
+void Node::tell(const Bulletin& bulletin) {
+  if (!options_.status_fd) return;
+  Bytes frame;
+  framing::append_frame(frame, bulletin);
+  if (::write(*options_.status_fd, frame.data(), frame.size()) < 0 && errno == EPIPE) quit();
+}
+
+void Node::tell_counters() {
+  shard::Counters total;
+  for (const auto& [number, worker] : workers_) total += worker.counters();
+  tell(total);
+  if (meter_) meter_->tick(total);
+}
+
+void Node::tell_of_correction() {
+  const Duration correction = std::chrono::round<std::chrono::milliseconds>(setup_.clock.correction());
+  if (correction == Duration{} && std::exchange(corrected_, false))
+    spdlog::info("this node's time is that of its host's clock again");
+  if (std::chrono::abs(correction) <= setup_.station.cluster.max_skew || std::exchange(corrected_, true))
+    return;
+  spdlog::warn("this node's time is {} {} its host's clock, which has stepped or is behind the logs",
+               to_text(std::chrono::abs(correction)), correction > Duration{} ? "ahead of" : "behind");
+}
+
+void Node::coordinate_stop(Tag at) {
+  if (leaving_ || (coordinator_.valid() && coordinator_.wait_for(0s) == std::future_status::timeout)) return;
+  coordinator_ = std::async(std::launch::async, [this, at] {
+    try {
+      const client::StopResult result = client::stop_federation(
+          {client::Address{self_.host, self_.port}.text()}, {.at = at,
+                                                             .at_once = true,
+                                                             .give_up = give_up_stop_.get_token(),
+                                                             .identity = identity_of(options_)});
+      for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot stop the federation: {}", error.what());
+    }
+  });
+}
+
+void Node::on_halted(ShardId shard, const std::string& reason) {
+  spdlog::error("shard {} has halted on this node: {}", shard, reason);
+  failed_ = true;
+  halted_.insert(shard);
+  if (halted_.size() == setup_.shards.size()) quit();
+}
+
+void Node::quit() {
+  leaving_ = true;
+  for (auto& [number, worker] : workers_) worker.quit();
+  after(time_to_quit, [this] { exit_without("a worker that is stuck, perhaps in a federate"); });
+}
+
+void Node::exit_without(const std::string& what) {
+  spdlog::error("it exits without {}", what);
+  logging_.finish();
+  if (restarting_) containment_.legacy().restart();
+  std::_Exit(1);
+}
+
+void Node::after(Duration wait, std::function<void()> action) {
+  const auto timer = std::make_shared<net::asio::steady_timer>(loop_.io(), wait);
+  timer->async_wait([timer, action = std::move(action)](net::ErrorCode /*never_cancelled*/) { action(); });
+}
+
+void Node::worker_ready() {
+  loop_.post([this] {
+    if (++ready_workers_ <= workers_.size() || leaving_) return;
+    spdlog::info("ready on {}:{} with copies of {} shards; the federation's ticket is {}", setup_.listen_host,
+                 self_.port, worker_of_.size(), to_ticket(setup_.folder.identity()));
+    tell(Ready{});
+    if (meter_) meter_->ready();
+  });
+}
+
+void Node::worker_ended(std::optional<std::string> failure) {
+  loop_.post([this, failure = std::move(failure)] {
+    --running_workers_;
+    if (!failure) return;
+    spdlog::error("{}", *failure);
+    failed_ = true;
+    quit();
+  });
+}
+
+void Node::shard_serving(ShardId shard, bool serving) {
+  if (shard == 0) loop_.post([this, serving] { leads_first_shard_ = serving; });
+}
+
+void Node::shard_halted(ShardId shard, std::string reason) {
+  loop_.post([this, shard, reason = std::move(reason)] { on_halted(shard, reason); });
+}
+
+void Node::see_stop_through(Tag earliest) {
+  loop_.post([this, earliest] { coordinate_stop(earliest); });
+}
+
+void prepare_process(const Options& options) {
+  ::prctl(PR_SET_NAME, "tagwarden");  // Started through /proc/self/exe, it would be listed as "exe".
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+  // Once there are threads, whichever makes the kernel enlarge its table of descriptors stands still for tens
+  // of milliseconds. That would be a worker, in the middle of a failover.
+  constexpr rlim_t most_descriptors = 16'384;
+  ::close(::fcntl(STDERR_FILENO, F_DUPFD, static_cast<int>(std::min(files.rlim_cur, most_descriptors) - 1)));
+
+  if (!options.status_fd) return;
+  if (::fcntl(*options.status_fd, F_SETFL, O_NONBLOCK) < 0) {
+    throw Error("--status-fd {} is not an open descriptor", *options.status_fd);
+  }
+  ::fcntl(*options.status_fd, F_SETFD, FD_CLOEXEC);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+}
+
+}  // namespace
+
+int run(const Options& options) {
+  prepare_process(options);
+  static containment::Legacy legacy{options.status_fd};
+  Logging logging{options.name, options.quiet};
+  const std::optional<int> code = Node{options, legacy, logging}.run();
+  const bool printed = finish_printing();
+  if (!printed) spdlog::error("nobody reads its standard output, so what sinks printed last is lost");
+  const bool logged = logging.finish();
+  if (!code) legacy.restart();
+  if (printed && logged && !legacy.tainted()) return *code;
+  // Static objects may be in use or in any state, so their destructors must not run.
+  std::_Exit(printed ? *code : 1);
+}
+
+}  // namespace tw::node

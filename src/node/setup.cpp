@@ -1,0 +1,125 @@
+#include "node/setup.hpp"
+
+#include <malloc.h>
+
+#include "config/load.hpp"
+#include "net/listener.hpp"
+#include "node/arithmetic.hpp"
+#include "node/fit.hpp"
+#include "node/identity.hpp"
+#include "node/logging.hpp"
+#include "os/system_clock.hpp"
+#include "storage/sealed.hpp"
+
+namespace tw::node {
+namespace {
+
+net::Station locate(const Options& options) {
+  net::Station station{.cluster = config::read_cluster(options.cluster)};
+  station.node = find_node(station.cluster, options.name);
+  if (auto credentials = load_credentials(options)) station.secure_with(std::move(credentials));
+  return station;
+}
+
+folder::DataFolder lock_folder(const Options& options) {
+  const std::filesystem::path path = options.data / options.name;
+  if (!folder::is_data_folder(path)) {
+    throw Error(
+        "{} is not a node's data folder. `tagwarden init` creates one for a new federation, and "
+        "`tagwarden init --replace` one that stands in for a lost disk",
+        path.string());
+  }
+  return folder::DataFolder{path, {.node_name = options.name}};
+}
+
+std::string choose_host(const Options& options, const NodeSpec& self) {
+  const std::string& host = options.listen.empty() ? self.host : options.listen;
+  if (!identity_of(options).empty() || net::is_loopback(host)) return host;
+  throw Error(
+      "{} would listen on {}, which is not a loopback address, and that needs certificates. Make them with "
+      "`tagwarden certify --cluster {}`",
+      self.name, host, options.cluster.string());
+}
+
+/// Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
+void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster) {
+  boost::system::error_code is_a_name;
+  boost::asio::ip::make_address(listen_host, is_a_name);
+  const auto elsewhere = [&](const NodeSpec& node) { return node.host != listen_host; };
+  if (is_a_name && listen_host != "localhost" && std::ranges::any_of(cluster.nodes, elsewhere) &&
+      net::is_loopback(listen_host)) {
+    spdlog::warn("{} is a loopback address here, so no other host can call. Mend /etc/hosts, or use --listen",
+                 listen_host);
+  }
+}
+
+std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
+  std::vector<Fault> faults;
+  for (const std::string& spec : options.faults) {
+    faults.push_back(parse_fault(spec, options.resume_at.value_or(Time{}), plan));
+    if (faults.back().by_signal())
+      throw Error("the fault \"{}\" is one that only `tagwarden up` can cause", spec);
+  }
+  return faults;
+}
+
+}  // namespace
+
+NodeId find_node(const Cluster& cluster, const std::string& name) {
+  const auto found = std::ranges::find(cluster.nodes, name, &NodeSpec::name);
+  if (found == cluster.nodes.end()) throw Error("the cluster file has no node named \"{}\"", name);
+  return static_cast<NodeId>(found - cluster.nodes.begin());
+}
+
+Setup::Setup(const Options& options)
+    : station(locate(options)),
+      folder(lock_folder(options)),
+      listen_host(choose_host(options, station.cluster.nodes[station.node])) {
+  warn_if_out_of_reach(listen_host, station.cluster);
+  folder::NodePlan part = folder.load_node_plan();
+  shards = std::move(part.shards);
+  name = std::move(part.name);
+  legend = std::move(part.legend);
+  if (options.federation.empty()) {
+    require_fit(station.cluster, part.cluster);
+    catalog = load_fitting_module(options.modules, shards);
+  } else {
+    Code code = load_fitting(options.federation, station.cluster, folder.load_plan(),
+                             std::ranges::any_of(shards, &ShardSpec::runs_python));
+    catalog = std::move(code.catalog);
+    for (ShardSpec& shard : shards) {
+      for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];
+    }
+  }
+  folder::keep_code(folder, catalog);
+  codes.emplace(catalog,
+                folder::KeptCode::Options{.folders = {folder.path()},
+                                          .stood_in_for = options.stands_in_for,
+                                          .notes_use = true,
+                                          .warn = [](const std::string& text) { spdlog::warn("{}", text); }});
+  if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());
+  ::malloc_trim(0);  // The rest of the federation is not needed again.
+
+  const folder::Identity& identity = folder.identity();
+  station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
+  station.plan =
+      storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
+  station.generation = identity.generation;
+  station.origin = Duration{identity.origin_ns};
+  station.correction = [this] { return clock.correction(); };
+  station.met_clock_far_behind = [this] { clock.hear_of_clock_far_behind(os::read_clock(CLOCK_MONOTONIC)); };
+  station.now = [this, ahead = options.ahead] {
+    const Time now = os::wall_time() - station.origin + ahead;
+    return now + conditions_at(faults, station.node, now).skew.step;
+  };
+  station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
+  settle_arithmetic(station, folder, shards);
+}
+
+Plan Setup::load_plan() const {
+  Plan plan = folder.load_plan();
+  plan.cluster = station.cluster;
+  return plan;
+}
+
+}  // namespace tw::node

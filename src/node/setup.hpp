@@ -1,0 +1,44 @@
+#pragma once
+
+#include "folder/data_folder.hpp"
+#include "folder/kept_code.hpp"
+#include "net/station.hpp"
+#include "node/fault.hpp"
+#include "node/node.hpp"
+#include "os/system_clock.hpp"
+#include "skew/node_clock.hpp"
+
+namespace tw::node {
+
+/// All that a node reads and checks before it opens a port or a log.
+struct Setup {
+  /// Throws Error.
+  explicit Setup(const Options& options);
+  Setup(const Setup&) = delete;
+  Setup& operator=(const Setup&) = delete;
+
+  /// The stored plan, with today's addresses.
+  [[nodiscard]] Plan load_plan() const;
+
+  /// The node's time. Any thread may call it.
+  [[nodiscard]] Time now() const {
+    return clock.correction() == Duration{} ? station.now()
+                                            : os::read_clock(CLOCK_MONOTONIC) + clock.setting();
+  }
+
+  skew::NodeClock clock;
+  net::Station station;
+  folder::DataFolder folder;
+  std::string listen_host;
+  abi::Catalog catalog;
+  std::optional<folder::KeptCode> codes;
+  std::vector<ShardSpec> shards;  // Those with a copy on this node.
+  std::string name;               // The federation's.
+  Legend legend;
+  std::vector<Fault> faults;
+};
+
+/// Throws Error if the cluster has no node of that name.
+NodeId find_node(const Cluster& cluster, const std::string& name);
+
+}  // namespace tw::node

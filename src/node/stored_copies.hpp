@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "node/incident_folder.hpp"
+#include "node/surroundings.hpp"
+
+namespace tw::node {
+
+struct StoredCopy {
+  const ShardSpec* spec = nullptr;
+  folder::OpenedLog opened;
+  std::unique_ptr<IncidentFolder> incidents;
+};
+
+/// The logs of one worker's copies. A damaged one is set aside, for the shard's other copies to refill.
+class StoredCopies {
+ public:
+  /// The disk threads call `wake` when they have finished something.
+  StoredCopies(const Surroundings& around, std::function<void()> wake)
+      : around_(around), wake_(std::move(wake)) {}
+
+  /// Throws Error, and storage::Damaged if no other copy can refill a damaged log.
+  void open(const ShardSpec& spec);
+  /// Swaps a log that has failed for an empty one. It waits for the disk.
+  const StoredCopy& replace(ShardId shard);
+  [[nodiscard]] const std::map<ShardId, StoredCopy>& all() const { return copies_; }
+
+ private:
+  folder::OpenedLog open_log(const ShardSpec& spec);
+  folder::OpenedLog replace_log(const ShardSpec& spec, const std::string& damage);
+
+  const Surroundings& around_;
+  std::function<void()> wake_;
+  std::map<ShardId, StoredCopy> copies_;
+};
+
+}  // namespace tw::node

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/code_store.hpp"
+#include "containment/containment.hpp"
+#include "folder/data_folder.hpp"
+#include "model/legend.hpp"
+#include "net/transport.hpp"
+#include "node/fault.hpp"
+#include "node/node.hpp"
+#include "skew/node_clock.hpp"
+
+namespace tw::node {
+
+/// Hears what the node as a whole must act on. Calls come from workers' threads.
+class Overseer {
+ public:
+  virtual ~Overseer() = default;
+  virtual void worker_ready() = 0;
+  /// Its thread has ended: as asked, or with a failure.
+  virtual void worker_ended(std::optional<std::string> failure) = 0;
+  virtual void shard_serving(ShardId shard, bool serving) = 0;
+  virtual void shard_halted(ShardId shard, std::string reason) = 0;
+  virtual void see_stop_through(Tag earliest) = 0;
+  /// A call into the module was abandoned, so the process should start again after `delay`.
+  virtual void memory_suspect(Duration delay) = 0;
+};
+
+/// What all of a node's workers share. It outlives them.
+struct Surroundings {
+  const Options& options;
+  const net::Station& station;
+  const abi::Catalog& catalog;
+  const std::vector<Fault>& faults;
+  folder::DataFolder& folder;
+  Overseer& overseer;
+  containment::Containment& containment;
+  const Legend& legend;
+  CodeStore& codes;
+  skew::NodeClock& clock;
+};
+
+}  // namespace tw::node

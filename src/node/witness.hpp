@@ -1,0 +1,50 @@
+#pragma once
+
+#include "metrics/recorder.hpp"
+#include "node/surroundings.hpp"
+#include "os/system_clock.hpp"
+#include "report/release_scribe.hpp"
+
+namespace tw::node {
+
+/// Turns what happens in one worker's shards into figures, release times, lines of the node's log and calls
+/// to the overseer.
+class Witness final : public shard::Observer {
+ public:
+  using OnHalted = std::function<void(const ShardSpec&, const std::string& reason)>;
+
+  Witness(const Surroundings& around, os::SystemClock& clock, OnHalted on_halted)
+      : around_(around), clock_(clock), on_halted_(std::move(on_halted)) {}
+
+  /// Begins to record release times, if the options ask for them.
+  void start();
+  metrics::Recorder& recorder() { return recorder_; }
+  [[nodiscard]] const metrics::Recorder& recorder() const { return recorder_; }
+
+  [[nodiscard]] Time release_time() override;
+  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override;
+  void timed_out(const ShardSpec& shard, const history::Timeout& timeout) override;
+  void tardy(const ShardSpec& shard, const history::Tardy& tardy) override;
+  void overran(const ShardSpec& shard, const history::Overrun& overrun) override;
+  void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind) override {
+    recorder_.reviewed(shard, now, behind);
+  }
+  void serving(const ShardSpec& shard, bool serving) override;
+  void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
+  void stop_unattended(const ShardSpec& shard, Tag stop) override;
+  void quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) override;
+  void unbarred(const ShardSpec& shard, std::uint32_t federate) override;
+  void warn(const ShardSpec& shard, const std::string& text) override;
+  void clock_alarm(const skew::Alarm& alarm) override;
+  void clock_far_off(bool far_off) override;
+  void halted(const ShardSpec& shard, const std::string& reason) override { on_halted_(shard, reason); }
+
+ private:
+  const Surroundings& around_;
+  os::SystemClock& clock_;
+  OnHalted on_halted_;
+  std::optional<report::ReleaseScribe> releases_;
+  metrics::Recorder recorder_{around_.legend, around_.station.node, net::monotonic()};
+};
+
+}  // namespace tw::node

@@ -1,0 +1,237 @@
+#include "node/worker_thread.hpp"
+
+#include "base/random.hpp"
+#include "net/flow.hpp"
+#include "node/logging.hpp"
+#include "os/priority.hpp"
+#include "storage/file_shelf.hpp"
+
+namespace tw::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::uint32_t position_in(const ShardSpec& shard, FederateId id) {
+  const auto found = std::ranges::find(shard.federates, id, &FederateSpec::id);
+  return found == shard.federates.end() ? none : static_cast<std::uint32_t>(found - shard.federates.begin());
+}
+
+}  // namespace
+
+WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t number)
+    : around_(surroundings),
+      self_{around_.station.node, number},
+      transport_(loop_, around_.station, number, *this, net::flow_of),
+      clock_(around_.station.origin - around_.options.ahead),
+      shelf_(storage::open_shelf(around_.folder.path())),
+      worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, around_.clock, rehearsal_.network(),
+              witness_) {
+  if (!around_.options.bookmarks.empty()) bookmarks_.emplace(around_.options.bookmarks);
+}
+
+WorkerThread::~WorkerThread() { quit(); }
+
+void WorkerThread::open(const ShardSpec& spec) {
+  copies_.open(spec);
+  witness_.recorder().add(spec);
+  realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
+}
+
+/// This waits for the disk on the worker's thread, which is a fair price for something so rare.
+void WorkerThread::restart_damaged_copies() {
+  for (const ShardId id : std::exchange(damaged_, {})) {
+    add(copies_.replace(id));
+    rehearsal_.repeat();
+  }
+}
+
+void WorkerThread::start() {
+  thread_ = std::jthread{[this] { run(); }};
+}
+
+void WorkerThread::retire() {
+  loop_.post([this] {
+    worker_->retire();
+    retiring_ = true;
+  });
+}
+
+void WorkerThread::set_drained(bool drained) {
+  loop_.post([this, drained] { worker_->set_drained(drained_ = drained); });
+}
+
+std::future<std::map<ShardId, protocol::ShardStatus>> WorkerThread::ask_status(bool brief) {
+  const auto answer = std::make_shared<std::promise<std::map<ShardId, protocol::ShardStatus>>>();
+  auto future = answer->get_future();
+  loop_.post([this, brief, answer] {
+    std::map<ShardId, protocol::ShardStatus> all;
+    for (const auto& [id, copy] : copies_.all()) all[id] = status(id, brief);
+    answer->set_value(std::move(all));
+  });
+  return future;
+}
+
+void WorkerThread::quit() {
+  loop_.post([this] { quitting_ = true; });
+}
+
+shard::Counters WorkerThread::counters() const {
+  const std::lock_guard lock{counters_mutex_};
+  return counters_;
+}
+
+void WorkerThread::run() {
+  ::pthread_setname_np(::pthread_self(), fmt::format("worker {}", self_.worker).c_str());
+  std::optional<std::string> failure;
+  const containment::Containment::Guard guard{around_.containment};
+  try {
+    witness_.start();
+    for (const auto& [id, copy] : copies_.all()) add(copy);
+    around_.overseer.worker_ready();
+    loop();
+    for (const auto& [id, copy] : copies_.all()) {
+      if (worker_->has_joined(id)) around_.containment.legacy().keep(id);
+    }
+    const std::lock_guard lock{counters_mutex_};
+    counters_ = worker_->counters();
+  } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  worker_.reset();
+  ended_ = true;
+  around_.overseer.worker_ended(std::move(failure));
+}
+
+void WorkerThread::add(const StoredCopy& copy) {
+  const Options& options = around_.options;
+  shard::ReplicaOptions replica{.origin = copy.opened.origin,
+                                .seed = random_number(),
+                                .resume_at = options.resume_at,
+                                .stopped_at = options.stopped_at};
+  replica.incidents = copy.incidents.get();
+  replica.codes = &around_.codes;
+  if (bookmarks_) replica.bookmarks = &*bookmarks_;
+  if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
+  for (const WorkerAddress holder : copy.spec->copies)
+    replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);
+  worker_->add(*copy.spec, *copy.opened.log, replica);
+  worker_->set_drained(drained_);
+  connect_ahead(*copy.spec);
+  for (const containment::Verdict& verdict : around_.containment.legacy().verdicts()) {
+    const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
+    if (federate != none) worker_->bar(copy.spec->id, federate, describe(verdict.offence));
+  }
+}
+
+void WorkerThread::heed_verdicts() {
+  // This copy may have lost the lead while the call ran, and must not run it again when it next leads.
+  for (const auto& [overdue, reason] : std::exchange(order::overdue, {})) {
+    for (const auto& [id, copy] : copies_.all()) {
+      const std::uint32_t federate = position_in(*copy.spec, overdue);
+      if (federate != none) worker_->bar(id, federate, reason);
+    }
+    loop_.wake();
+  }
+  for (const containment::Verdict& verdict : containment::Containment::Guard::take_verdicts()) {
+    for (const auto& [id, copy] : copies_.all()) {
+      const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
+      if (federate == none) continue;
+      spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name,
+                    containment::locate(verdict.place), verdict.reason);
+      worker_->bar(id, federate, verdict.reason);
+      // The shard's other copies may have met the same fate, and they should not all be away at once.
+      const auto turn = std::ranges::find(copy.spec->copies, self_) - copy.spec->copies.begin();
+      around_.overseer.memory_suspect(1s + turn * 2s);
+      loop_.wake();
+    }
+  }
+}
+
+/// Only the pairs that talk when all is well. The rest connect when leadership moves.
+void WorkerThread::connect_ahead(const ShardSpec& spec) {
+  const auto connect = [&](WorkerAddress peer) {
+    if (peer.node != self_.node) transport_.keep_connected(peer);
+  };
+  for (const WorkerAddress copy : spec.copies) connect(copy);
+  if (spec.copies.front() != self_) return;
+  for (const OutboundLinkSpec& link : spec.outbound) connect(link.copies.front());
+  for (const InboundLinkSpec& link : spec.inbound) connect(link.copies.front());
+}
+
+void WorkerThread::loop() {
+  if (realtime_ && !os::set_priority(os::Priority::worker)) {
+    spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
+    realtime_ = false;
+  }
+  Duration longest_nap = copies_.all().empty() ? Duration{} : forever;
+  for (const auto& [id, copy] : copies_.all())
+    longest_nap = std::min(longest_nap, copy.spec->commit_spacing / 3);
+  os::PriorityGovernor governor;
+  bool raised = realtime_;
+  Duration woke = clock_.monotonic();
+  Duration published{};
+  while (true) {
+    loop_.receive();
+    if (quitting_) return;
+    restart_damaged_copies();
+    rehearsal_.poll(*worker_, copies_);
+    const Duration rest = worker_->poll();
+    heed_verdicts();
+    const Duration polled = clock_.monotonic();
+    const Duration until_fault = rehearsal_.poll(*worker_, copies_);
+    const Duration until_packet = transport_.flush();
+    if (retiring_ && worker_->retired()) return;
+
+    if (!recovered_)
+      recovered_ =
+          std::ranges::all_of(copies_.all(), [this](auto& copy) { return worker_->has_joined(copy.first); });
+    if (polled - published > 100ms) {
+      publish_counters();
+      published = polled;
+    }
+    const Duration flushed = clock_.monotonic();
+    const Duration sleep = std::min({rest, until_fault, until_packet}) - (flushed - polled);
+    // A wake-up costs more than most frames do, and costs their sender too. So frames are left to gather.
+    const Duration nap = std::clamp(sleep, Duration{}, longest_nap);
+    std::this_thread::sleep_for(nap);
+    loop_.sleep(sleep - nap);
+    const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
+    if (realtime_ && governor.account(worked, woke - flushed) != raised) {
+      raised = !raised;
+      os::set_priority(raised ? os::Priority::worker : os::Priority::normal);
+    }
+  }
+}
+
+protocol::ShardStatus WorkerThread::status(ShardId shard, bool brief) {
+  return witness_.recorder().complete(shard, worker_->status(shard, brief), net::monotonic());
+}
+
+void WorkerThread::publish_counters() {
+  if (const std::unique_lock lock{counters_mutex_, std::try_to_lock}) counters_ = worker_->counters();
+  witness_.recorder().publish(net::monotonic(), worker_->counters(),
+                              [this](ShardId id) { return status(id, false); });
+}
+
+void WorkerThread::on_peer_frame(WorkerAddress from, ByteView frame) {
+  if (rehearsal_.network().admits(from)) worker_->on_peer_frame(from, frame);
+}
+
+void WorkerThread::on_client_frame(shard::ClientId client, ShardId shard, ByteView frame,
+                                   const protocol::Permit& permit) {
+  worker_->on_client_frame(client, shard, frame, permit);
+}
+
+void WorkerThread::on_client_closed(shard::ClientId client, ShardId shard) {
+  worker_->on_client_closed(client, shard);
+}
+
+void WorkerThread::on_halted(const ShardSpec& shard, const std::string& reason) {
+  if (shard.copies.size() == 1 || !copies_.all().at(shard.id).opened.log->damaged()) {
+    return around_.overseer.shard_halted(shard.id, reason);
+  }
+  damaged_.insert(shard.id);
+  loop_.wake();
+}
+
+}  // namespace tw::node

@@ -1,0 +1,272 @@
+#include "operate/causes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "operate/text.hpp"
+
+namespace tw::operate {
+namespace {
+
+using protocol::Hold;
+
+constexpr const char* lighten =
+    "Look for a slow reaction or a starved host. Between a stop and a start, give the node more threads or "
+    "less work.";
+
+std::string describe_copies(const client::Survey& survey, const client::ShardState& shard) {
+  std::vector<std::string> parts;
+  for (const client::CopyState& copy : shard.copies) {
+    const std::string& name = survey.nodes[copy.node].entry.name;
+    if (!copy.status) {
+      parts.push_back(fmt::format("{} is unreachable ({})", name, copy.failure));
+    } else if (copy.status->detail.empty()) {
+      parts.push_back(fmt::format("{} is {}", name, copy.status->role));
+    } else {
+      parts.push_back(fmt::format("{} is {} ({})", name, copy.status->role, copy.status->detail));
+    }
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+Cause at_quota(const Sighting& seen) {
+  std::string reader = "a reader";
+  if (!seen.shard.backlogs.empty()) {
+    const protocol::Backlog& longest = seen.shard.backlogs.front();
+    reader = longest.subscriber.empty() ? fmt::format("shard {}", longest.receiver)
+                                        : "the durable subscriber " + longest.subscriber;
+  }
+  return {"quota",
+          fmt::format("shard {} is held at its quota of {}, because {} is far behind", seen.shard_id,
+                      rough_size(seen.shard.quota_bytes), reader),
+          fmt::format("Get {} reading again. If the disk of {} is nearly full, make room. Nothing saved is "
+                      "dropped.",
+                      reader, seen.node),
+          seen.node};
+}
+
+Cause cannot_commit(const Sighting& seen) {
+  return {"commits",
+          fmt::format("shard {} has {} that it cannot commit{}{}", seen.shard_id,
+                      rough_size(seen.shard.uncommitted_bytes), seen.shard.detail.empty() ? "" : ": ",
+                      seen.shard.detail),
+          "Look at the disks of its copies, which `tagwarden status` lists, and the network between them.",
+          seen.node};
+}
+
+Cause silent_client(const Sighting& seen) {
+  const protocol::FederateStatus& port = seen.federate;
+  const std::string state =
+      port.floor == Tag{} ? std::string{"has never been heard from"}
+                          : fmt::format("has declared progress only to {}, which is {} behind the clock",
+                                        to_text(port.floor), rough(seen.shard.now - port.floor.time));
+  return {"silent_client", fmt::format("the client of {} {}", port.name, state),
+          "Start or mend that client. It tags its own messages, so it must declare progress even when it has "
+          "nothing to send, or end the stream."};
+}
+
+}  // namespace
+
+Cause why_leaderless(const client::Survey& survey, ShardId id) {
+  const client::ShardState& shard = survey.shards[id];
+  const std::string text =
+      fmt::format("shard {}{} has no leader: {}", id, shard.pinned ? ", which is pinned," : "",
+                  describe_copies(survey, shard));
+  const auto first = [&](const auto& matches) -> std::string {
+    const auto found = std::ranges::find_if(shard.copies, matches);
+    return found == shard.copies.end() ? "" : survey.nodes[found->node].entry.name;
+  };
+  const auto with_role = [&](std::string_view role) {
+    return first([role](const client::CopyState& copy) { return copy.status && copy.status->role == role; });
+  };
+  if (const std::string node = with_role("halted"); !node.empty())
+    return {"halted", text,
+            fmt::format("Read the log of {}. docs/faults.md says how to mend a halted copy.", node), node};
+  if (const std::string node =
+          first([](const auto& copy) { return copy.status && copy.status->clock.far_off; });
+      !node.empty())
+    return {"clock", fmt::format("{}; the clock of {} is far off", text, node), "Set that clock right.",
+            node};
+  const auto lacking = std::ranges::find_if(
+      shard.copies, [](const auto& copy) { return copy.status && copy.status->code.lacking; });
+  const std::string down = first([](const auto& copy) { return !copy.status; });
+  // A node that is down comes first, since it may have the code.
+  if (lacking != shard.copies.end() && down.empty()) {
+    const std::string& node = survey.nodes[lacking->node].entry.name;
+    return {"code", text,
+            fmt::format("Copy code/{} into the data folder of {} from a node that has it, or start it with "
+                        "that module.",
+                        code_name(*lacking->status->code.lacking), node),
+            node};
+  }
+  if (shard.copies.size() == 1 && shard.copies[0].status)
+    return {"takeover", text, "It is starting. Ask again in a moment.",
+            survey.nodes[shard.copies[0].node].entry.name};
+  if (const std::string& node = down; !node.empty()) {
+    std::string advice = fmt::format("Start {} again, or mend its network.", node);
+    if (shard.copies.size() > 1) {
+      advice += fmt::format(
+          " If it is gone for good, make an empty one with `tagwarden init ... --name {} --replace TICKET`, "
+          "and "
+          "start that.",
+          node);
+    }
+    // With any other shard, no word of an operator's would let the rest go on.
+    const bool can_spare_it = shard.copies.size() > 2 && (!shard.pinned || shard.copies[0].status);
+    std::vector<std::string> waiting;
+    for (const client::CopyState& copy : shard.copies) {
+      if (copy.status && copy.status->role == "recovering")
+        waiting.push_back(survey.nodes[copy.node].entry.name);
+    }
+    if (can_spare_it && !waiting.empty()) {
+      advice += fmt::format(
+          " Or start {} again with `tagwarden node ... --vouch`, if you are sure that nothing on disk was "
+          "lost there.",
+          fmt::join(waiting, " and "));
+    }
+    return {"node_down", text, advice, node};
+  }
+  if (const std::string node = with_role("leader"); !node.empty())
+    return {"takeover", text,
+            "It is replaying its log, or waits for its first commit. Ask again in a moment.", node};
+  if (const std::string node = with_role("recovering"); !node.empty())
+    return {"recovering", text,
+            "If it is catching up, wait. If it waits to hear from a node that is up, mend the network "
+            "between them.",
+            node};
+  const std::string node = with_role("candidate");
+  return {"cut_off", text,
+          "An election takes under a second. If this lasts, its nodes answer you but not each other. Mend "
+          "the network between them; their logs say why a link "
+          "is refused.",
+          node};
+}
+
+std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
+  const protocol::FederateStatus& federate = seen.federate;
+  const protocol::ShardStatus& shard = seen.shard;
+  if (federate.quarantine) {
+    return Cause{"quarantine",
+                 fmt::format("{} is in quarantine since {}: {}", federate.name,
+                             to_text(federate.quarantine->tag), federate.quarantine->reason),
+                 fmt::format("Deploy fixed code, then run `tagwarden release '{}'`. Its inputs are kept. "
+                             "If the earlier code fails again, start its nodes with `--stand-in-for`.",
+                             federate.name),
+                 seen.node};
+  }
+  if (federate.ended) return std::nullopt;
+  const bool waits_before_stop = federate.holds_event && federate.event <= shard.stop;
+  const bool starves_before_stop = !federate.awaited.empty() && federate.awaited.front().heard <= shard.stop;
+  const bool silent_before_stop =
+      federate.feed == protocol::Feed::client_port && federate.floor <= shard.stop;
+  if (shard.stop && shard.stop->time < shard.now && !waits_before_stop && !starves_before_stop &&
+      !silent_before_stop) {
+    return Cause{
+        "stop", fmt::format("shard {} has stopped at {}", seen.shard_id, to_text(*shard.stop)),
+        "A stop is under way. If nobody sees it through, the shard goes on by itself within seconds."};
+  }
+  const bool port = federate.feed != protocol::Feed::federate;
+  if (port ? federate.floor.time >= horizon : !federate.holds_event && federate.awaited.empty())
+    return std::nullopt;
+  if (shard.hold == Hold::uncommitted) return cannot_commit(seen);
+  if (shard.hold == Hold::quota && (port || federate.holds_event)) return at_quota(seen);
+  if (federate.feed == protocol::Feed::client_port)
+    return shard.stored_bytes >= shard.quota_bytes ? at_quota(seen) : silent_client(seen);
+  if (!port) return std::nullopt;
+  if (shard.hold != Hold::free) return why_slow(seen);
+  return Cause{
+      "quiet_port",
+      fmt::format("{} announces its silence only every {}", federate.name, to_text(federate.progress_every)),
+      "Lower its progress_every, if that wait is too long."};
+}
+
+Cause why_slow(const Sighting& seen) {
+  const protocol::FederateStatus& federate = seen.federate;
+  if (federate.lag > Duration{}) {
+    return {"late_sender", fmt::format("{} runs {} behind its tags", federate.name, to_text(federate.lag)),
+            "That is a rehearsed fault, from --fault.", seen.node};
+  }
+  if (seen.shard.hold == Hold::catching_up) {
+    return {"catching_up", fmt::format("shard {} is behind the clock, and catching up", seen.shard_id),
+            fmt::format("Wait, and watch its lag in `tagwarden status`. If that does not fall: {}", lighten),
+            seen.node};
+  }
+  if (seen.shard.hold == Hold::handover) {
+    return {"takeover", fmt::format("shard {} is changing its leader", seen.shard_id),
+            "Ask again in a moment.", seen.node};
+  }
+  return {"busy",
+          fmt::format("{} could run, but its thread on {} has not got to it", federate.name, seen.node),
+          lighten, seen.node};
+}
+
+std::optional<Cause> why_undelivered(const Sighting& sender, const Sighting& reader,
+                                     const protocol::Awaited& input) {
+  if (sender.shard_id == reader.shard_id) return std::nullopt;
+  if (!input.link_up) {
+    return Cause{"cut_off",
+                 fmt::format("shard {} on {} hears nothing from shard {} on {}, although both are up",
+                             reader.shard_id, reader.node, sender.shard_id, sender.node),
+                 "Unless one has only just begun to lead, mend the network between them; their logs say why "
+                 "a link is refused.",
+                 sender.node};
+  }
+  if (!sender.federate.paid) return std::nullopt;
+  if (sender.shard.hold == Hold::uncommitted || sender.shard.disk_full) return cannot_commit(sender);
+  if (reader.shard.stored_bytes >= reader.shard.quota_bytes) return at_quota(reader);
+  const auto backlog = std::ranges::find_if(sender.shard.backlogs, [&](const protocol::Backlog& item) {
+    return item.subscriber.empty() && item.receiver == reader.shard_id;
+  });
+  return Cause{
+      "in_transit",
+      fmt::format("{} is up to date, but its shard has {} to commit and {} entries to deliver",
+                  sender.federate.name, rough_size(sender.shard.uncommitted_bytes),
+                  backlog == sender.shard.backlogs.end() ? 0 : backlog->entries),
+      fmt::format("After an outage, wait. If it lasts, look at the disks of shard {} and the network "
+                  "from {} to {}.",
+                  sender.shard_id, sender.node, reader.node),
+      sender.node};
+}
+
+Cause why_tardy(const Sighting& reader, const protocol::Awaited& input, const std::string& sender_node) {
+  const std::string late =
+      fmt::format("the last tardy message of {} came {} after its tag", input.source, rough(input.late_by));
+  const std::string or_wait = fmt::format("or give {} a longer maxwait or budget.", reader.federate.name);
+  switch (input.verdict) {
+    case history::Verdict::late_sender:
+      return {"late_sender", late + ", and was already late when it was sent",
+              fmt::format("Look for a slow reaction, client or disk on {}, {}", sender_node, or_wait),
+              sender_node};
+    case history::Verdict::network:
+      return {"network", late + "; it was sent in time, and was slow on the way",
+              fmt::format("Look at the network from {} to {}, {}", sender_node, reader.node, or_wait),
+              sender_node};
+    case history::Verdict::stalled_receiver:
+      return {"stalled_receiver", fmt::format("{}, while {} did not read its sockets", late, reader.node),
+              "Find what pauses or starves that host.", reader.node};
+    case history::Verdict::clock:
+      return {"clock",
+              fmt::format("{}, because the clocks of {} and {} differ", late, sender_node, reader.node),
+              "Synchronise them. `tagwarden status` gives each node's offset.", sender_node};
+    case history::Verdict::too_close_to_tell:
+      break;
+  }
+  return {"too_close_to_tell", late + ", too narrowly to blame the sender, the network or a clock",
+          "Shorten the path, " + or_wait};
+}
+
+Cause why_overran(const Sighting& seen) {
+  constexpr std::array reasons{"its shard was recovering", "its host was paused or starved",
+                               "its shard could not commit, or was handing over", "its thread was busy"};
+  const history::Overrun& overrun = seen.federate.overrun;
+  const bool lasting =
+      overrun.cause == history::OverrunCause::busy || overrun.cause == history::OverrunCause::frozen;
+  return {"overrun",
+          fmt::format("{} has held {} for {} too long, because {}", seen.federate.name, to_text(overrun.tag),
+                      rough(overrun.held), reasons.at(static_cast<std::size_t>(overrun.cause))),
+          lasting ? lighten : "That passes by itself. `tagwarden incidents` lists such times.", seen.node};
+}
+
+}  // namespace tw::operate

@@ -1,0 +1,1 @@
+tagwarden_library(order USES tw_history tw_skew)

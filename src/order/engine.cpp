@@ -1,0 +1,380 @@
+#include "order/engine.hpp"
+
+#include <algorithm>
+
+namespace tw::order {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int visits_per_run = 32;
+/// Alarms this close together share a sweep.
+constexpr Duration sweep_width = 1ms;
+/// A tick that is this late already waits for the work before it, for up to so many sweeps.
+constexpr Duration late_tick = 20ms;
+constexpr int most_draining_sweeps = 8;
+/// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
+/// failover.
+constexpr Duration ceiling_lease = 50ms;
+/// While the clock is behind a port's floor, its messages must not use up their readers' microsteps.
+constexpr std::uint32_t most_stamps_at_one_time = 100;
+
+}  // namespace
+
+Engine::Engine(State& state, history::Writer& batch, Time now)
+    : state_(state),
+      recorder_(batch, now),
+      agenda_(state.members.size()),
+      wakes_(state.members.size()),
+      frontiers_(state, agenda_),
+      waits_(state, recorder_, agenda_, wakes_, frontiers_),
+      dispatch_(state, recorder_, agenda_, frontiers_),
+      stepper_(state),
+      spinners_(state.members.size()),
+      scout_(state, agenda_, wakes_, waits_.deadlines()) {
+  for (const std::uint32_t federate : state.spec.edges.value_or(std::vector<std::uint32_t>{}))
+    state.members[federate].at_edge = true;
+  for (const auto& [federate, failure] : state.broken) {
+    const Member& member = state.members[federate];
+    if (!member.quarantined)
+      quarantine(federate, failure.tag == Tag{} ? member.floor : failure.tag, failure.reason);
+  }
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    Member& member = state.members[federate];
+    const FederateSpec& spec = state.spec.federates[federate];
+    for (Input& input : member.inputs) input.known = std::max(input.known, member.closed_until(input));
+    for (std::size_t timer = 0; timer < spec.timers.size(); ++timer) {
+      if (spec.timers[timer].skips) skipping_timers_.emplace_back(federate, timer);
+    }
+    if (member.type->kind == abi::Kind::ingress) {
+      if (!spec.ingress.client_tags) member.floor = std::max(member.floor, Tag{state.ceiling});
+    } else if (member.floor.microstep > 0) {
+      furthest_ = std::max(furthest_, Tag{member.floor.time, member.floor.microstep - 1});
+    }
+    dispatch_.deliver_postponed(federate);
+    if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
+  }
+  // With no alarm set, the first sweep would let every tick of the outage through at once. But it never
+  // goes behind the last leader's, or one federate's backlog would hold up all the others.
+  horizon_ = std::min(now, std::max(wakes_.next(), furthest_.time));
+  inherited_ = furthest_.next();
+  agenda_.set();
+  waits_.excuse(history::OverrunCause::recovering, forever);
+  if (!state.stop) skip_missed_ticks(forever);
+}
+
+bool Engine::run(Time heard) {
+  if (run_urgent(heard)) return true;
+  bool stepped = false;
+  for (int visits = 0; visits < visits_per_run; ++visits) {
+    std::size_t next = cursor_ == Agenda::npos ? Agenda::npos : agenda_.find_next(cursor_);
+    if (next == Agenda::npos) {
+      cursor_ = Agenda::npos;
+      if (!begin_sweep(heard)) return false;
+      next = agenda_.find_first();
+      scout_.begin_sweep(next);
+    }
+    const auto federate = static_cast<std::uint32_t>(next);
+    if (stepped && state_.members[federate].maxwait != forever) {
+      if (cursor_ == Agenda::npos && federate > 0) cursor_ = federate - 1;
+      return true;
+    }
+    cursor_ = next;
+    agenda_[next] = false;
+    scout_.step_on(backlog_front() != forever);
+    if (!visit(federate)) continue;
+    // There may be no end to such steps, and a reader's deadline may pass in any of them.
+    if (stepper_.feeds_back()) return true;
+    stepped = true;
+  }
+  return true;
+}
+
+bool Engine::run_urgent(Time heard) {
+  // A sweep over a large tick takes longer than a hold may run over.
+  if (cursor_ != Agenda::npos && waits_.newly_expired(std::min(heard, now()))) {
+    frontiers_.solve_loops();
+    waits_.expire(std::min(heard, now()));
+  }
+  const std::uint32_t federate = waits_.take_urgent();
+  if (federate == none) return false;
+  agenda_[federate] = false;
+  visit(federate);
+  return true;
+}
+
+bool Engine::begin_sweep(Time heard) {
+  backlog_front_.end_sweep(now());
+  const Time first_alarm = wakes_.next();
+  // A sweep gives each federate one tag, so readers would never gain on their sources while each let a tick
+  // in.
+  const bool drains =
+      first_alarm < now() - late_tick && agenda_.any() && ++draining_sweeps_ < most_draining_sweeps;
+  if (!drains) {
+    draining_sweeps_ = 0;
+    horizon_ = std::max(horizon_, std::min({now(), later_by(first_alarm, sweep_width), last_tick_}));
+  }
+  wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
+  frontiers_.solve_loops();
+  waits_.expire(std::min(heard, now()));
+  spinners_.begin_sweep(agenda_);
+  if (agenda_.any()) return true;
+  backlog_front_.clear();
+  if (last_tick_ == forever) waits_.caught_up();
+  return false;
+}
+
+bool Engine::visit(std::uint32_t federate) {
+  Member& member = state_.members[federate];
+  if (member.type->kind == abi::Kind::ingress) {
+    visit_ingress(federate);
+    return false;
+  }
+  const Tag event = member.next_event();
+  const bool runs =
+      is_due(federate, event) && waits_.satisfied(federate, event) && !spinners_.is_aside(federate);
+  if (runs) {
+    step(federate, event);
+    if (is_due(federate, member.next_event())) agenda_[federate] = true;
+  }
+  frontiers_.refresh(member);
+  return runs;
+}
+
+bool Engine::is_due(std::uint32_t federate, Tag event) {
+  const Member& member = state_.members[federate];
+  const bool held = member.quarantined || event > paused_after_ || is_past_stop(event);
+  const Time start = held ? forever : later_by(event.time, member.lag);
+  const bool due = start <= horizon_;
+  wakes_.set(federate, due ? forever : start);
+  if (!due) waits_.cancel(federate);
+  return due;
+}
+
+void Engine::step(std::uint32_t federate, Tag tag) {
+  Member& member = state_.members[federate];
+  if (prepare_) [[unlikely]] {
+    prepare_(federate, tag);
+    if (member.quarantined) return;
+  }
+  const std::uint32_t consumed = stepper_.gather(federate, tag);
+  const auto failure = state_.attempt(federate, [&] {
+    stepper_.react();
+    stepper_.check_limits();
+  });
+  if (failure) [[unlikely]]
+    return quarantine(federate, tag, failure->reason);
+  if (later_by(tag.time, member.patience()) < later_by(now(), state_.spec.hop)) [[unlikely]]
+    judge_hold(federate, tag);
+  history::Writer& batch = recorder_.timed(tag.time);
+  if (member.at_edge) batch.weigh(history::Weight::decision);
+  batch.step(federate, tag, member.open, consumed);
+  if (member.type->kind == abi::Kind::sink) {
+    for (const Input* input : stepper_.present()) {
+      batch.effect(federate, member.position_of(*input), false, tag, input->queue.front().payload);
+    }
+  }
+  ++activity_;
+  furthest_ = later(furthest_, tag);
+  const Duration old_maxwait = member.maxwait;
+  const bool had_ended = member.ended;
+  stepper_.finish(recorder_.logged_time());
+  if (consumed > 0) backlog_front_.count_step(stepper_.present().front()->queue.next_tag(), now());
+  record_effects(federate, tag, old_maxwait, had_ended);
+  if (stepper_.feeds_back()) [[unlikely]]
+    count_round(federate, tag);
+}
+
+void Engine::count_round(std::uint32_t federate, Tag tag) {
+  // One that works off a spinner's messages must be able to gain on it.
+  const Member& member = state_.members[federate];
+  const auto has_backlog = [&](const Input& input) {
+    return input.queue.next_tag().time < later_by(tag.time, instant) && member.is_from_outside(input);
+  };
+  if (spinners_.count_round(federate, tag.time, now()) && std::ranges::none_of(member.inputs, has_backlog))
+    spinners_.set_aside(federate);
+}
+
+void Engine::judge_hold(std::uint32_t federate, Tag tag) {
+  if (tag.time + state_.members[federate].patience() + history::hold_tolerance < now()) {
+    waits_.account(federate, tag);
+  } else if (later_by(tag.time, state_.spec.hop) < now()) {
+    ++close_calls_;
+  }
+}
+
+void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended) {
+  Member& member = state_.members[federate];
+  const abi::Effects& effects = stepper_.effects();
+  results_ += member.gives_results ? 1 : 0;
+  for (const abi::Effects::Write& write : effects.writes) {
+    if (write.action) continue;
+    const Channel channel = stepper_.channel_of(write);
+    recorder_.timed().emit(channel, tag, effects.payload(write));
+    dispatch_.route(channel, tag, effects.payload(write));
+  }
+  if (member.maxwait < old_maxwait) member.haste.lower(tag, old_maxwait, recorder_.logged_time());
+  if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
+  if (member.ended != had_ended) note(history::EndOfStream{federate});
+  if (effects.request_stop) request_stop(federate);
+}
+
+void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
+  count_activity(tag);
+  recorder_.timed().arrive(channel, tag, payload);
+  for (const Reader& reader : state_.channels[channel].readers)
+    waits_.note_arrival(reader.federate, reader.delay.apply(tag).time);
+  dispatch_.route(channel, tag, payload);
+}
+
+void Engine::visit_ingress(std::uint32_t federate) {
+  Member& member = state_.members[federate];
+  const IngressSpec& ingress = state_.spec.federates[federate].ingress;
+  if (!ingress.client_tags && !member.ended) {
+    member.floor = std::max(member.floor, Tag{now() + 1ns});
+    if (member.floor > Tag{state_.ceiling}) {
+      state_.ceiling = member.floor.time + ceiling_lease;
+      note(history::Ceiling{state_.ceiling});
+    }
+    // On a grid, so that a timer on the same grid finds the port known as soon as it is due.
+    const Duration period = ingress.progress_every;
+    wakes_.set(federate, std::max(now(), Time{}) / period * period + (now() < Time{} ? 0ns : period));
+  }
+  frontiers_.promise(member.outputs[0], member.ended ? Tag::never() : member.floor);
+}
+
+Tag Engine::next_ingress_tag(std::uint32_t federate) const {
+  const Member& member = state_.members[federate];
+  if (member.ended) return Tag::never();
+  if (state_.spec.federates[federate].ingress.client_tags) return member.floor;
+  const bool crowded = member.floor.microstep >= most_stamps_at_one_time;
+  return std::max(crowded ? Tag{member.floor.time + 1ns} : member.floor, Tag{now()});
+}
+
+void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
+  Member& member = state_.members[federate];
+  const Channel channel = member.outputs[0].first_channel;
+  count_activity(tag);
+  history::Writer& batch = recorder_.timed(tag.time);
+  batch.weigh(history::Weight::decision);
+  batch.step(federate, tag, false, 0);
+  batch.emit(channel, tag, payload);
+  member.floor = tag.next();
+  agenda_[federate] = true;
+  dispatch_.route(channel, tag, payload);
+}
+
+void Engine::promise(std::uint32_t federate, Tag tag) {
+  Member& member = state_.members[federate];
+  if (member.ended || tag <= member.floor) return;
+  count_activity(member.floor);
+  agenda_[federate] = true;
+  if (tag == Tag::never()) {
+    note(history::EndOfStream{federate});
+    state_.end_stream(member);
+  } else {
+    note(history::Progress{federate, tag});
+    member.floor = tag;
+  }
+}
+
+bool Engine::stop_at(Tag tag) {
+  if (tag < furthest_) return false;
+  if (state_.stop != tag) set_stop(tag, state_.stop_requested);
+  return true;
+}
+
+void Engine::request_stop(std::uint32_t federate) {
+  note(history::StopRequest{federate});
+  if (state_.stop_requested) return;
+  // A stop that is due may have been agreed already.
+  set_stop(state_.stop && state_.stop->time <= now() ? *state_.stop : furthest_, true);
+}
+
+void Engine::set_stop(Tag tag, bool requested) {
+  if (state_.stop && state_.stop->time < now()) waits_.excuse(history::OverrunCause::recovering, forever);
+  const history::StopAt stop{tag, now(), requested};
+  note(stop);
+  state_.set_stop(stop);
+  stop_checked_at_.reset();
+  agenda_.set();
+}
+
+bool Engine::pause_after(Tag tag) {
+  if (std::exchange(paused_after_, tag) >= tag) return false;
+  agenda_.set();
+  return true;
+}
+
+void Engine::resume(Time time) {
+  const history::Gap gap{state_.stop->time, std::max(time, state_.stop->time)};
+  note(gap);
+  if (gap.stopped < now()) waits_.excuse(history::OverrunCause::recovering, forever);
+  state_.add_gap(gap);
+  skip_missed_ticks(forever);
+  agenda_.set();
+}
+
+void Engine::bind(const history::Lease& lease) {
+  waits_.bind(lease);
+  furthest_ = std::max(furthest_, Tag{lease.bound});
+}
+
+bool Engine::is_calm() const {
+  if (state_.stop || !state_.quarantined.empty()) return false;
+  return std::ranges::all_of(state_.channels, [this](const ChannelState& channel) {
+    return std::ranges::all_of(channel.readers, [&](const Reader& reader) {
+      // A snapshot has no timeouts from before its floor, so any tag that an earlier leader ran may have had
+      // one.
+      const Tag closed = std::min(state_.members[reader.federate].closed_until(*reader.input), inherited_);
+      return channel.frontier > Tag{} &&
+             reader.delay.apply(channel.frontier) >= std::max(closed, reader.input->timed_out_until);
+    });
+  });
+}
+
+void Engine::excuse(history::OverrunCause cause, Duration outage) {
+  waits_.excuse(cause, outage);
+  if (!state_.stop) skip_missed_ticks(outage);
+}
+
+void Engine::skip_missed_ticks(Duration outage) {
+  for (const auto& [federate, position] : skipping_timers_) {
+    Timer& timer = state_.members[federate].timers[position];
+    const bool missed =
+        timer.period > 0ns && outage > timer.period && later_by(timer.next, timer.period) <= now();
+    if (!missed) continue;
+    note(history::Skip{federate, position, now()});
+    state_.advance_timer(timer, now());
+    waits_.cancel(federate);
+    agenda_[federate] = true;
+  }
+}
+
+void Engine::set_bearing(const history::Bearing& bearing) {
+  if (recorder_.set_bearing(bearing)) waits_.shift(bearing.shift);
+}
+
+void Engine::set_lag(std::uint32_t federate, Duration lag) {
+  state_.members[federate].lag = lag;
+  waits_.cancel(federate);
+  agenda_[federate] = true;
+}
+
+Tag Engine::oldest_event() const {
+  Tag oldest = Tag::never();
+  for (const Member& member : state_.members) oldest = std::min(oldest, member.next_event());
+  return oldest;
+}
+
+bool Engine::reached_stop() const {
+  if (!state_.stop || now() <= state_.stop->time) return false;
+  if (std::exchange(stop_checked_at_, activity_) == activity_) return reached_stop_;
+  const std::size_t all = state_.members.size();
+  for (std::size_t left = all; left > 0; --left, short_of_stop_ = (short_of_stop_ + 1) % all) {
+    if (!is_past_stop(state_.members[short_of_stop_].next_event())) return reached_stop_ = false;
+  }
+  return reached_stop_ = true;
+}
+
+}  // namespace tw::order

@@ -1,0 +1,166 @@
+#pragma once
+
+// The ordering core. It does no I/O and reads no clock: it is told the time and what has arrived, and writes
+// what happened into a batch. Nothing that it produces may leave the shard before that batch is committed.
+//
+// Work goes in sweeps over an agenda of federates in rank order, one tag for each, so the cost follows events
+// and a long backlog at one federate cannot starve the others.
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "order/backlog_front.hpp"
+#include "order/dispatch.hpp"
+#include "order/scout.hpp"
+#include "order/spinners.hpp"
+#include "order/waits.hpp"
+
+namespace tw::order {
+
+class Engine {
+ public:
+  /// Goes on from `state`, which is new or replayed to the end of the log. One engine for each State.
+  Engine(State& state, history::Writer& batch, Time now);
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+
+  void set_time(Time now) { recorder_.set_time(now); }
+  [[nodiscard]] Time now() const { return recorder_.now(); }
+
+  /// Does a little work, and returns whether there may be more. It returns before a step whose hold is timed,
+  /// so that the caller can set the time afresh.
+  ///
+  /// All that reached this host by `heard` has been passed in. Only deadlines up to then can time out, so a
+  /// host that was paused does not blame a sender for what sits in its own socket.
+  bool run(Time heard);
+  /// Ticks up to this time have been let through. It is behind the clock while the shard catches up.
+  [[nodiscard]] Time horizon() const { return horizon_; }
+  /// So far that it meets no deadline anyway.
+  [[nodiscard]] bool is_far_behind() const { return horizon_ < now() - std::chrono::milliseconds{250}; }
+  /// Lets no later tick through, until this is raised. `forever` lifts it.
+  void hold_ticks_after(Time time) { last_tick_ = time; }
+  /// When the clock next lets a federate start a tag.
+  [[nodiscard]] Time next_event() { return wakes_.next(); }
+  /// How far it has got, if it is swamped with queued messages; otherwise `forever`.
+  [[nodiscard]] Time backlog_front() const { return backlog_front_.position(); }
+  /// When `run` next has work, if nothing arrives.
+  [[nodiscard]] Time next_wake() { return std::min(wakes_.next(), waits_.next_deadline()); }
+
+  /// A message from another shard. Each must come once, and in its channel's order unless it is sure to
+  /// be tardy (see overtaking.hpp).
+  void arrive(Channel channel, Tag tag, ByteView payload);
+  Frontiers& frontiers() { return frontiers_; }
+  [[nodiscard]] const State& state() const { return state_; }
+
+  /// The first tag that an ingress port can still take; Tag::never() once its stream has ended.
+  [[nodiscard]] Tag next_ingress_tag(std::uint32_t federate) const;
+  /// `tag` is at or after `next_ingress_tag`.
+  void publish(std::uint32_t federate, Tag tag, ByteView payload);
+  /// The port has nothing more before `tag`. Tag::never() ends its stream.
+  void promise(std::uint32_t federate, Tag tag);
+
+  /// Runs no further than `tag`. Returns false if a federate has passed it.
+  bool stop_at(Tag tag);
+  /// Goes on after a stop. Timers tick again from `time`.
+  void resume(Time time);
+  [[nodiscard]] Tag furthest() const { return furthest_; }
+  /// The earliest tag that any federate has yet to run.
+  [[nodiscard]] Tag oldest_event() const;
+  /// The clock and every federate are past the stop.
+  [[nodiscard]] bool reached_stop() const;
+  [[nodiscard]] const Mishaps& mishaps() const { return recorder_.mishaps(); }
+  /// Steps, arrivals and promises so far, leaving out those beyond a stop.
+  [[nodiscard]] std::uint64_t activity() const { return activity_; }
+  /// Steps so far of sinks, and of federates with a budget.
+  [[nodiscard]] std::uint64_t results() const { return results_; }
+  /// Steps so far that waited for over a hop, and had less than a hop of their maxwait left.
+  [[nodiscard]] std::uint64_t close_calls() const { return close_calls_; }
+  /// Messages so far on the channels that clients read.
+  [[nodiscard]] std::uint64_t subscribed_messages() const { return dispatch_.subscribed_messages(); }
+
+  /// An earlier leader may have run the tags before the lease's bound, with no timeout. They are to come out
+  /// the same.
+  void bind(const history::Lease& lease);
+  [[nodiscard]] bool has_passed_bound() const { return waits_.has_passed_bound(); }
+  /// Every sender has been heard, and has made up for its timeouts, so no message can be tardy.
+  [[nodiscard]] bool is_calm() const;
+
+  /// The shard could not run for `outage`, until now.
+  void excuse(history::OverrunCause cause, Duration outage);
+  /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
+  std::vector<history::Hold> holds_over(Duration length) { return waits_.holds_over(length); }
+  /// Runs no later tag until this is raised. Returns true if it was. For a shard in which nothing times out.
+  bool pause_after(Tag tag);
+  /// Where this host's clock stands from now on. A change of the shift is logged.
+  void set_bearing(const history::Bearing& bearing);
+  /// How the messages that arrive from now on got here. Unset it after the last.
+  void set_passage(const std::optional<history::Passage>& passage) { recorder_.set_passage(passage); }
+  void set_lag(std::uint32_t federate, Duration lag);
+  void quarantine(std::uint32_t federate, Tag tag, std::string reason) {
+    dispatch_.quarantine(federate, tag, std::move(reason));
+  }
+
+  /// Until it is set to null, `prepare` is called before each step. It may quarantine the federate.
+  void before_each_step(std::function<void(std::uint32_t federate, Tag tag)> prepare) {
+    prepare_ = std::move(prepare);
+  }
+
+  /// Adds a record that is not the core's own.
+  template <class Note>
+  void note(const Note& note) {
+    recorder_.timed().note(note);
+  }
+  void note_late(const history::Holding& holding) { recorder_.note_late(holding); }
+
+ private:
+  /// Returns whether there was a federate to visit ahead of the sweep.
+  bool run_urgent(Time heard);
+  bool begin_sweep(Time heard);
+  /// Returns whether it ran a step.
+  bool visit(std::uint32_t federate);
+  void visit_ingress(std::uint32_t federate);
+  /// Whether the clock and any stop let the federate start `event`. If not, it is woken when the clock does.
+  bool is_due(std::uint32_t federate, Tag event);
+  void step(std::uint32_t federate, Tag tag);
+  /// For a step that is near the end of its maxwait, or past it.
+  void judge_hold(std::uint32_t federate, Tag tag);
+  void count_round(std::uint32_t federate, Tag tag);
+  void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
+  /// The shard halts where it is, until the stop has been agreed with the others.
+  void request_stop(std::uint32_t federate);
+  void set_stop(Tag tag, bool requested);
+  void skip_missed_ticks(Duration outage);
+  [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
+  void count_activity(Tag tag) { activity_ += is_past_stop(tag) ? 0 : 1; }
+
+  State& state_;
+  Recorder recorder_;
+  Agenda agenda_;
+  Calendar wakes_;
+  Frontiers frontiers_;
+  Waits waits_;
+  Dispatch dispatch_;
+  Stepper stepper_;
+  Spinners spinners_;
+  Scout scout_;
+  BacklogFront backlog_front_;
+  std::function<void(std::uint32_t, Tag)> prepare_;
+  std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
+  Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
+  Time last_tick_ = forever;
+  Tag paused_after_ = Tag::never();
+  int draining_sweeps_ = 0;
+  Tag furthest_{Time::min()};
+  Tag inherited_;  // Earlier leaders ran no tag from this one on.
+  std::uint64_t activity_ = 0;
+  std::uint64_t results_ = 0;
+  std::uint64_t close_calls_ = 0;
+  // `reached_stop` looks again only when its answer may have changed, and first where it last found work.
+  mutable std::size_t short_of_stop_ = 0;
+  mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.
+  mutable bool reached_stop_ = false;
+  std::vector<std::pair<std::uint32_t, std::uint16_t>> skipping_timers_;
+};
+
+}  // namespace tw::order

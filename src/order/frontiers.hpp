@@ -1,0 +1,72 @@
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "order/loop.hpp"
+
+namespace tw::order {
+
+/// The federates that have something new to look at, in rank order.
+using Agenda = boost::dynamic_bitset<std::uint64_t>;
+
+/// What other shards have not been told yet.
+struct News {
+  std::vector<std::pair<Channel, Tag>> frontiers;
+  std::vector<LoopReport> loop_reports;
+  [[nodiscard]] bool empty() const { return frontiers.empty() && loop_reports.empty(); }
+};
+
+/// Works out the earliest tag at which each output might still emit, and tells its readers.
+///
+/// Frontiers are not logged. They follow from logged steps, the ceiling and other shards' committed promises,
+/// so a later leader finds them again and cannot break them.
+class Frontiers {
+ public:
+  Frontiers(State& state, Agenda& agenda);
+
+  /// Call whenever the federate's events or inputs may have changed.
+  void refresh(Member& member);
+  /// Sets the frontier of an ingress port.
+  void promise(Output& output, Tag frontier) { raise(output, frontier); }
+  /// Nothing more comes on the channel before `frontier`.
+  void advance(Channel channel, Tag frontier);
+
+  /// Says whether messages that were overtaken on that channel are still to come.
+  void set_overtaken(Channel channel, bool overtaken);
+
+  void count_message(ChannelState& channel) {
+    ++channel.messages;
+    if (channel.loop != none) stale_loops_.set(channel.loop);
+  }
+  void hear(ShardId from, const LoopReport& report);
+  /// Moves the loops' bounds, and puts their members on the agenda.
+  void solve_loops();
+  [[nodiscard]] const Loop& loop(std::uint32_t position) const { return loops_[position]; }
+
+  [[nodiscard]] bool has_news() const { return !moved_.empty() || unreported_loops_.any(); }
+  News take_news();
+  /// Makes the next news complete for a receiver that has forgotten everything.
+  void repeat_for(const OutboundLinkSpec& link);
+
+ private:
+  struct Outlook {
+    Tag unprompted;  // Leaving out what might still come round the output's own loop.
+    Tag earliest;
+  };
+
+  [[nodiscard]] static Outlook outlook(const Member& member, std::size_t output);
+  void raise(Output& output, Tag frontier);
+  void mark_moved(Channel channel);
+
+  State& state_;
+  Agenda& agenda_;
+  std::vector<Channel> moved_;
+  std::vector<Loop> loops_;
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> loop_positions_;  // By id.
+  boost::dynamic_bitset<> stale_loops_;  // Their own reports may have changed.
+  boost::dynamic_bitset<> unsolved_loops_;
+  boost::dynamic_bitset<> unreported_loops_;
+};
+
+}  // namespace tw::order

@@ -1,0 +1,89 @@
+#include "order/loop.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tw::order {
+
+Loop::Loop(const LoopSpec& spec, ShardId own)
+    : id_(spec.id), stride_(spec.stride), shards_(spec.other_shards.begin(), spec.other_shards.end()) {
+  shards_.push_back(own);
+  std::sort(shards_.begin(), shards_.end());
+  self_ = position_of(own);
+  earliest_.resize(shards_.size());
+  exchanges_.resize(shards_.size() * shards_.size());
+}
+
+std::vector<Loop> Loop::all_of(const State& state) {
+  std::vector<Loop> loops;
+  loops.reserve(state.spec.loops.size());
+  for (const LoopSpec& spec : state.spec.loops) loops.push_back({spec, state.spec.id});
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    const std::span<Output> outputs = state.members[federate].outputs;
+    for (std::uint32_t output = 0; output < outputs.size(); ++output) {
+      if (outputs[output].loop != none) loops[outputs[output].loop].ports_.push_back({federate, output});
+    }
+  }
+  const auto add = [&](Few<Crossing> Loop::*crossings, Channel channel, ShardId peer) {
+    if (state.channels[channel].loop == none) return;
+    Loop& loop = loops[state.channels[channel].loop];
+    if (const std::uint32_t shard = loop.position_of(peer); shard < loop.shards_.size())
+      (loop.*crossings).push_back({channel, shard});
+  };
+  for (const OutboundLinkSpec& link : state.spec.outbound) {
+    for (const Channel channel : link.channels) add(&Loop::outgoing_, channel, link.to);
+  }
+  for (const InboundLinkSpec& link : state.spec.inbound) {
+    for (Channel i = 0; i < link.imports.size(); ++i)
+      add(&Loop::incoming_, link.first_channel + i, link.from);
+  }
+  for (Loop& loop : loops) loop.update_own_report(state, {});
+  return loops;
+}
+
+std::uint32_t Loop::position_of(ShardId shard) const {
+  return static_cast<std::uint32_t>(std::find(shards_.begin(), shards_.end(), shard) - shards_.begin());
+}
+
+void Loop::write_own_report(LoopReport& report) const {
+  report.loop = id_;
+  report.earliest = earliest_[self_];
+  for (std::size_t shard = 0; shard < shards_.size(); ++shard)
+    report.exchanges.push_back(exchanges_[row_of(self_) + shard]);
+}
+
+bool Loop::update_own_report(const State& state, Tag earliest) {
+  const std::span<Exchange> own{&exchanges_[row_of(self_)], shards_.size()};
+  // Counts only grow, so they have changed exactly if their sum has.
+  std::uint64_t before = 0;
+  for (Exchange& exchange : own)
+    before += std::exchange(exchange.sent, 0) + std::exchange(exchange.received, 0);
+  for (const Crossing& crossing : outgoing_)
+    own[crossing.shard].sent += state.channels[crossing.channel].messages;
+  for (const Crossing& crossing : incoming_)
+    own[crossing.shard].received += state.channels[crossing.channel].messages;
+  std::uint64_t after = 0;
+  for (const Exchange& exchange : own) after += exchange.sent + exchange.received;
+  return std::exchange(earliest_[self_], earliest) != earliest || after != before;
+}
+
+void Loop::hear(ShardId from, const LoopReport& report) {
+  const std::size_t shard = position_of(from);
+  if (shard == shards_.size() || report.exchanges.size() != shards_.size()) return;
+  earliest_[shard] = report.earliest;
+  std::ranges::copy(report.exchanges, &exchanges_[row_of(shard)]);
+}
+
+bool Loop::solve() {
+  const Tag earliest = *std::min_element(earliest_.begin(), earliest_.end());
+  if (earliest <= bound_) return false;
+  for (std::size_t from = 0; from < shards_.size(); ++from) {
+    for (std::size_t to = 0; to < shards_.size(); ++to) {
+      if (exchanges_[row_of(from) + to].sent != exchanges_[row_of(to) + from].received) return false;
+    }
+  }
+  bound_ = earliest;
+  return true;
+}
+
+}  // namespace tw::order

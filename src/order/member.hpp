@@ -1,0 +1,226 @@
+#pragma once
+
+// One federate as a shard holds it.
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/tags.hpp"
+#include "history/haste.hpp"
+#include "history/notes.hpp"
+#include "model/shard_spec.hpp"
+#include "model/triggers.hpp"
+#include "order/lower_bounds.hpp"
+#include "order/message_queue.hpp"
+
+namespace tw::order {
+
+/// The receiving end of one connection.
+struct Input {
+  Tag known;  // Nothing more can be processed before this tag: the sender has promised so, or it timed out.
+  MessageQueue queue;
+  Tag timed_out_until;
+  std::uint32_t slot = 0;
+  std::uint16_t port = 0;
+  bool reply = false;
+  bool overtaken = false;  // Tardy messages from before `known` may be still to come.
+  Channel channel = 0;
+  std::uint32_t loop = none;  // Of the sender's port.
+  Duration absent_after = forever;
+  const Rhythm* rhythm = nullptr;
+
+  /// Whether it can bring nothing more before `tag`. A sender that is on time says so itself. One that has
+  /// timed out cannot, but has nothing between its ticks. That does not raise `known`, which also bounds what
+  /// a tardy handler may yet cause.
+  [[nodiscard]] bool settled_before(Tag tag) const {
+    return known >= tag || (timed_out_until > Tag{} && rhythm->next_from(known) >= tag);
+  }
+};
+
+/// Spares a federate with many inputs a pass over all of them at each tag.
+struct FanIn {
+  static Tag next_tag_of(const Input& input) { return input.queue.next_tag(); }
+  static Tag known_of(const Input& input) { return input.known; }
+
+  explicit FanIn(std::span<Input> inputs) : queued(inputs), known(inputs) {}
+
+  LowerBounds<Input, next_tag_of> queued;  // It must be told of each message.
+  LowerBounds<Input, known_of> known;
+};
+
+struct TimedOut {
+  std::uint32_t input = 0;
+  Tag from;
+  Tag until;
+};
+
+struct Timer {
+  Time next{};
+  Duration period{};
+};
+
+struct Action {
+  std::uint16_t action = 0;
+  Time scheduled{};
+  Bytes payload;
+};
+
+struct Output {
+  Tag frontier;  // The earliest tag at which it might still emit.
+  Channel first_channel = 0;
+  std::uint32_t width = 1;
+  std::uint32_t loop = none;
+};
+
+/// What all federates of one type share.
+struct MemberType {
+  const abi::TypeInfo* info = nullptr;
+  const abi::Type* code = nullptr;  // Null for an ingress port.
+  abi::Kind kind = abi::Kind::federate;
+  abi::Mask reply_inputs = 0;
+  abi::Mask handled_tardy = 0;
+  std::vector<OutputTriggers> outputs;
+};
+
+enum class Health : std::uint8_t {
+  sound,
+  dormant,  // A replay has not reached its snapshot yet.
+  broken,   // Its code failed, so its state cannot be trusted. Only a fresh replay restores it.
+};
+
+struct alignas(cache_line_bytes) Member {
+  Tag floor;  // The first tag that it could still start.
+  Duration maxwait = forever;
+  Duration shift{};  // Added to that for this host's clock. Its code never sees this.
+  Duration lag{};
+  std::span<Input> inputs;
+  std::unique_ptr<FanIn> fan_in;  // Null if it has few.
+  std::span<Timer> timers;
+  std::span<Output> outputs;
+  const MemberType* type = nullptr;
+  std::unique_ptr<abi::Instance> instance;
+  Health health = Health::sound;
+  bool quarantined = false;
+  bool ended = false;
+  bool open = false;           // It is between the two phases of `open_tag`.
+  bool gives_results = false;  // It is a sink, or has a budget.
+  bool at_edge = false;        // No lease covers its steps. See model/edges.hpp.
+  FederateId id = 0;
+  std::uint32_t spun = 0;  // How much of the allowance for microsteps it has used at the time of `floor`.
+  std::multimap<Tag, Action> actions;
+  /// Timeouts whose tags it has not passed yet. An input may have several: the tick that one was for can be
+  /// dropped.
+  std::vector<TimedOut> timeouts;
+  history::OpenTag open_tag;
+  history::Haste haste;  // Under this leader.
+  Time opened{};         // When the first event of the open tag arrived.
+  std::size_t action_bytes = 0;
+
+  [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
+
+  /// The tag that it will run next, as far as it knows.
+  [[nodiscard]] Tag next_event() const {
+    if (open) return open_tag.tag;
+    Tag next = actions.empty() ? Tag::never() : actions.begin()->first;
+    for (const Timer& timer : timers) next = earlier(next, Tag{timer.next});
+    if (fan_in) return earlier(next, fan_in->queued.earliest());
+    for (const Input& input : inputs) next = earlier(next, input.queue.next_tag());
+    return next;
+  }
+
+  void schedule(Tag tag, Action action) {
+    action_bytes += action.payload.size();
+    actions.emplace(tag, std::move(action));
+  }
+
+  void drop_actions_through(Tag tag) {
+    for (; !actions.empty() && actions.begin()->first <= tag; actions.erase(actions.begin()))
+      action_bytes -= actions.begin()->second.payload.size();
+  }
+
+  /// Visits in source order at least the inputs that have a message at `tag`, or have timed out.
+  void each_input_at(Tag tag, const auto& visit) const {
+    if (!fan_in) {
+      for (Input& input : inputs) visit(input);
+      return;
+    }
+    std::uint32_t unvisited = 0;
+    auto range = timeouts.begin();
+    const auto visit_timed_out_before = [&](std::size_t position) {
+      for (; range != timeouts.end() && range->input < position; ++range) {
+        if (range->input >= unvisited) visit(inputs[range->input]);
+        unvisited = std::max(unvisited, range->input + 1);
+      }
+    };
+    fan_in->queued.each_through(tag, [&](Input& input) {
+      visit_timed_out_before(position_of(input));
+      visit(input);
+      unvisited = position_of(input) + 1;
+    });
+    visit_timed_out_before(inputs.size());
+  }
+
+  /// Visits at least the inputs that are not known past `tag`.
+  void each_input_open_at(Tag tag, const auto& visit) const {
+    if (fan_in) return fan_in->known.each_through(tag, visit);
+    for (Input& input : inputs) visit(input);
+  }
+
+  /// When the first of its events at `tag`, which is its next, came to be.
+  [[nodiscard]] Time first_arrival(Tag tag) const {
+    if (open) return opened;
+    Time first = forever;
+    for (const Timer& timer : timers) {
+      if (Tag{timer.next} == tag) first = tag.time;
+    }
+    // A reply may be the event that starts the tag, so look past this phase's inputs.
+    each_input_at(tag, [&](const Input& input) {
+      if (input.queue.next_tag() == tag) first = std::min(first, input.queue.front().arrived);
+    });
+    const auto [begin, end] = actions.equal_range(tag);
+    for (auto action = begin; action != end; ++action) first = std::min(first, action->second.scheduled);
+    return first;
+  }
+
+  /// What `input.known` must reach before the next phase of `event` can run.
+  [[nodiscard]] Tag needed(const Input& input, Tag event) const {
+    return input.reply == open ? event.next() : event;
+  }
+
+  /// The input does not close a cycle that goes through this federate.
+  [[nodiscard]] bool is_from_outside(const Input& input) const {
+    return input.loop == none || std::ranges::count(outputs, input.loop, &Output::loop) == 0;
+  }
+
+  /// It is past the tags before this one, as far as that output goes.
+  [[nodiscard]] Tag first_writable(std::size_t output) const {
+    return open && type->outputs[output].second_phase ? open_tag.tag : floor;
+  }
+
+  void time_out(const TimedOut& range) {
+    inputs[range.input].timed_out_until = range.until;
+    timeouts.insert(std::ranges::upper_bound(timeouts, range.input, std::less{}, &TimedOut::input), range);
+  }
+
+  [[nodiscard]] std::uint32_t position_of(const Input& input) const {
+    return static_cast<std::uint32_t>(&input - inputs.data());
+  }
+
+  [[nodiscard]] bool timed_out(const Input& input, Tag tag) const {
+    if (tag >= input.timed_out_until) [[likely]]
+      return false;
+    const auto own = std::ranges::equal_range(timeouts, position_of(input), std::less{}, &TimedOut::input);
+    return std::ranges::any_of(
+        own, [tag](const TimedOut& range) { return range.from <= tag && tag < range.until; });
+  }
+
+  /// A message before this tag is tardy.
+  [[nodiscard]] Tag closed_until(const Input& input) const {
+    return std::max(input.timed_out_until, input.reply && open ? open_tag.tag : floor);
+  }
+};
+
+}  // namespace tw::order

@@ -1,0 +1,192 @@
+#include "order/replay.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "order/code.hpp"
+#include "order/snapshot.hpp"
+
+namespace tw::order {
+namespace {
+
+template <class T>
+T& item(std::span<T> items, std::size_t position) {
+  if (position >= items.size()) throw Error("the log names something that the shard does not have");
+  return items[position];
+}
+
+/// Steps mostly come in the order of the federates, and those of a large shard are not in the cache.
+void look_ahead(const State& state, std::size_t federate) {
+  constexpr std::size_t lead = 4;
+  if (federate + 3 * lead >= state.members.size()) return;
+  prefetch<3>(&state.members[federate + 3 * lead]);
+  const Member& later = state.members[federate + 2 * lead];
+  prefetch<2>(later.instance.get());
+  prefetch<2>(later.inputs.data());
+  prefetch(later.timers.data());
+  prefetch(later.outputs.data());
+  const Member& soon = state.members[federate + lead];
+  if (!soon.inputs.empty()) soon.inputs.front().queue.prefetch();
+}
+
+}  // namespace
+
+Member* Replay::awake(std::uint32_t federate) {
+  Member& member = item(std::span{state_.members}, federate);
+  return member.health == Health::dormant ? nullptr : &member;
+}
+
+ChannelState& Replay::channel_at(Channel channel) { return item(std::span{state_.channels}, channel); }
+
+void Replay::operator()(const history::Step& step) {
+  expect_no_more_emits();
+  queue_late();
+  Member* member = awake(step.federate);
+  if (member == nullptr) return;
+  look_ahead(state_, step.federate);
+  if (member->type->kind == abi::Kind::ingress) {
+    member->floor = step.tag.next();
+    return;
+  }
+  if (!member->instance && member->type->kind == abi::Kind::federate && member->health == Health::sound)
+      [[unlikely]]
+    require_instance(state_, step.federate);
+  compared_ = step;
+  next_write_ = 0;
+  const bool expected = member->open == step.second_phase && member->next_event() == step.tag;
+  if (stepper_.gather(step.federate, step.tag) != step.consumed || !expected) {
+    differs("it does not have the events that the log gives it");
+  }
+  if (member->health == Health::sound) {
+    ++steps_rerun_;
+    if (const auto failure = state_.attempt(step.federate, [&] { stepper_.react(); })) {
+      differs(failure->reason);
+      stepper_.gather(step.federate, step.tag);  // Drops its half-made effects.
+    }
+  }
+  stepper_.finish(now_);
+  if (member->health != Health::sound) compared_.federate = none;
+}
+
+void Replay::operator()(const history::Emit& emit) {
+  if (compared_.federate != none && channel_at(emit.channel).writer == compared_.federate) {
+    const abi::Effects::Write* write = next_expected_emit();
+    ++messages_compared_;
+    if (write == nullptr || stepper_.channel_of(*write) != emit.channel) {
+      differs(fmt::format("it does not write {}", state_.spec.channel_name(emit.channel)));
+    } else if (!std::ranges::equal(stepper_.effects().payload(*write), emit.payload)) {
+      differs(fmt::format("it writes other bytes to {}", state_.spec.channel_name(emit.channel)));
+    }
+  }
+  route(emit.channel, emit.tag, emit.payload);
+}
+
+const abi::Effects::Write* Replay::next_expected_emit() {
+  const auto& writes = stepper_.effects().writes;
+  while (next_write_ < writes.size()) {
+    const abi::Effects::Write& write = writes[next_write_++];
+    if (!write.action) return &write;
+  }
+  return nullptr;
+}
+
+void Replay::expect_no_more_emits() {
+  if (compared_.federate == none) return;
+  if (const abi::Effects::Write* write = next_expected_emit()) {
+    differs(fmt::format("it writes {}, and the log does not",
+                        state_.spec.channel_name(stepper_.channel_of(*write))));
+  }
+  compared_.federate = none;
+}
+
+void Replay::differs(const std::string& how) {
+  if (state_.members[compared_.federate].health == Health::broken) return;
+  state_.mark_broken(compared_.federate, compared_.tag, "it replays differently: " + how);
+}
+
+void Replay::route(Channel channel, Tag tag, ByteView payload) {
+  queue_late();
+  ChannelState& state = channel_at(channel);
+  ++state.messages;
+  Shipment shipment{state_.pool, now_, payload};
+  for (const Reader& reader : state.readers) {
+    if (state_.members[reader.federate].health == Health::dormant) continue;
+    const Tag due = reader.delay.apply(tag);
+    if (reader.fan_in != nullptr) reader.fan_in->queued.fell(*reader.input, due);
+    if (due < reader.input->known) [[unlikely]] {
+      if (late_.empty()) late_payload_ = copy_of(payload);
+      late_.push_back({reader.input, due, now_});
+    } else {
+      reader.input->queue.push(due, shipment, state_.shelf);
+      reader.input->known = due.next();
+    }
+  }
+}
+
+void Replay::queue_late() {
+  if (late_.empty()) return;
+  for (const Late& late : late_)
+    late.input->queue.insert({late.due, late.arrived, late_payload_}, state_.shelf);
+  late_.clear();
+}
+
+void Replay::operator()(const history::Timeout& timeout) {
+  if (Member* member = awake(timeout.federate)) {
+    member->time_out({member->position_of(item(member->inputs, timeout.input)), timeout.from, timeout.until});
+  }
+}
+
+void Replay::operator()(const history::Tardy& tardy) {
+  Member* member = awake(tardy.federate);
+  if (member == nullptr) return;
+  Input& input = item(member->inputs, tardy.input);
+  const auto is_it = [&](const Late& late) { return late.input == &input && late.due == tardy.intended; };
+  if (const auto late = std::ranges::find_if(late_, is_it); late != late_.end()) {
+    late_.erase(late);
+  } else if (!input.queue.remove(tardy.intended)) {
+    throw Error("the log has a tardy verdict for {} on a message that it never got",
+                state_.spec.federates[tardy.federate].name);
+  }
+}
+
+void Replay::operator()(const history::Stamp& stamp) {
+  if (Member* member = awake(stamp.federate)) {
+    member->schedule(stamp.tag, {stamp.action, now_, stamp.payload});
+  }
+}
+
+void Replay::operator()(const history::EndOfStream& end) {
+  if (Member* member = awake(end.federate)) state_.end_stream(*member);
+}
+
+void Replay::operator()(const history::Progress& progress) {
+  if (Member* member = awake(progress.federate)) member->floor = progress.tag;
+}
+
+void Replay::operator()(const history::Skip& skip) {
+  if (Member* member = awake(skip.federate))
+    state_.advance_timer(item(member->timers, skip.timer), skip.until);
+}
+
+void Replay::operator()(const history::NewCode& note) {
+  expect_no_more_emits();
+  if (awake(note.federate) != nullptr) follow(state_, note);
+}
+
+void Replay::operator()(const history::Snapshot& snapshot) {
+  expect_no_more_emits();
+  queue_late();
+  const Member* member = awake(snapshot.federate);
+  if (member == nullptr) return restore(state_, snapshot);
+  if (member->health != Health::sound || !member->instance) return;
+  if (snapshot.state_version != member->type->code->info().state_version) return;
+  Bytes state;
+  const auto failure = state_.attempt(snapshot.federate, [&] { member->instance->save(state); });
+  if (failure || state != snapshot.state) {
+    state_.mark_broken(
+        snapshot.federate, snapshot.floor,
+        failure ? failure->reason : "it replays differently: its state is not the one in its snapshot");
+  }
+}
+
+}  // namespace tw::order

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "history/batch.hpp"
+#include "order/stepper.hpp"
+
+namespace tw::order {
+
+/// Moves a State through logged records. It judges nothing: steps, timeouts and tardy verdicts come from the
+/// log, and messages are routed from the log too. What the code emits is only compared with it, so a federate
+/// that differs is marked broken and harms no other.
+///
+/// Throws Error if a record does not fit the shard.
+class Replay {
+ public:
+  explicit Replay(State& state) : state_(state), stepper_(state) {}
+
+  /// Call after the last record of each batch.
+  void end_batch() {
+    expect_no_more_emits();
+    queue_late();
+  }
+
+  void operator()(const history::ClockReading& clock) { now_ = clock.now; }
+  void operator()(const history::Step& step);
+  void operator()(const history::Emit& emit);
+  void operator()(const history::Arrive& arrive) { route(arrive.channel, arrive.tag, arrive.payload); }
+  void operator()(const history::Timeout& timeout);
+  void operator()(const history::Tardy& tardy);
+  void operator()(const history::Stamp& stamp);
+  void operator()(const history::EndOfStream& end);
+  void operator()(const history::Progress& progress);
+  void operator()(const history::Skip& skip);
+  /// Wakes a dormant federate, or checks the state of one that is awake.
+  void operator()(const history::Snapshot& snapshot);
+  void operator()(const history::NewCode& note);
+  void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
+  void operator()(const history::StopAt& stop) { state_.set_stop(stop); }
+  void operator()(const history::Gap& gap) { state_.add_gap(gap); }
+  void operator()(const history::Quarantine& note) { state_.quarantine(note); }
+  void operator()(const history::Release& release) { state_.release(release.federate); }
+
+  [[nodiscard]] std::uint64_t steps_rerun() const { return steps_rerun_; }
+  [[nodiscard]] std::uint64_t messages_compared() const { return messages_compared_; }
+
+ private:
+  /// A message that came after later ones. Its tardy verdict mostly follows at once, so it waits here for
+  /// that: going into the middle of a long queue and out again would cost many times what it cost the leader.
+  struct Late {
+    Input* input = nullptr;
+    Tag due;
+    Time arrived{};
+  };
+
+  /// Null if it is dormant.
+  Member* awake(std::uint32_t federate);
+  ChannelState& channel_at(Channel channel);
+  void route(Channel channel, Tag tag, ByteView payload);
+  /// Call before anything reads the queues.
+  void queue_late();
+  const abi::Effects::Write* next_expected_emit();
+  void expect_no_more_emits();
+  void differs(const std::string& how);
+
+  State& state_;
+  Stepper stepper_;
+  Time now_{};
+  history::Step compared_{.federate = none};  // The step whose emits are being compared.
+  std::size_t next_write_ = 0;
+  std::deque<Late> late_;  // The readers of one message.
+  Bytes late_payload_;
+  std::uint64_t steps_rerun_ = 0;
+  std::uint64_t messages_compared_ = 0;
+};
+
+}  // namespace tw::order

@@ -1,0 +1,110 @@
+#include "order/snapshot.hpp"
+
+#include "base/error.hpp"
+#include "order/code.hpp"
+
+namespace tw::order {
+
+std::size_t backlog_bytes(const Member& member) {
+  std::size_t bytes = 0;
+  for (const Input& input : member.inputs) bytes += input.queue.size_in_bytes();
+  return bytes;
+}
+
+history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::Snapshot spent) {
+  const Member& member = state.members[federate];
+  spent.next_ticks.clear();
+  spent.state.clear();
+  history::Snapshot snapshot{.federate = federate,
+                             .floor = member.floor,
+                             .maxwait = member.maxwait,
+                             .ended = member.ended,
+                             .next_ticks = std::move(spent.next_ticks),
+                             .state = std::move(spent.state),
+                             .spun = member.spun,
+                             .code = state.made_by[federate]};
+  if (member.open) snapshot.open_tag = member.open_tag;
+  for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
+  for (const auto& [tag, action] : member.actions)
+    snapshot.actions.push_back({tag, action.action, action.payload});
+  auto range = member.timeouts.begin();
+  for (std::uint32_t position = 0; position < member.inputs.size(); ++position) {
+    const std::size_t earlier = snapshot.inputs.size();
+    for (; range != member.timeouts.end() && range->input == position; ++range) {
+      snapshot.inputs.push_back({position, range->from, range->until});
+    }
+    if (member.inputs[position].queue.empty()) continue;
+    for (auto& [tag, payload] : member.inputs[position].queue.before(Tag::never())) {
+      if (snapshot.inputs.size() == earlier) snapshot.inputs.push_back({position});
+      snapshot.inputs.back().queue.push_back({tag, std::move(payload)});
+    }
+  }
+  if (member.instance) {
+    snapshot.state_version = member.type->code->info().state_version;
+    const auto failure = state.attempt(federate, [&] { member.instance->save(snapshot.state); });
+    if (failure) throw SaveFailed(failure->reason);
+  }
+  return snapshot;
+}
+
+void restore(State& state, const history::Snapshot& snapshot) {
+  Member& member = state.members.at(snapshot.federate);
+  if (snapshot.next_ticks.size() != member.timers.size())
+    throw Error("a snapshot has the wrong number of timers");
+  member.health = state.broken.contains(snapshot.federate) ? Health::broken : Health::sound;
+  member.floor = snapshot.floor;
+  member.maxwait = snapshot.maxwait;
+  member.ended = snapshot.ended;
+  member.spun = snapshot.spun;
+  member.open = snapshot.open_tag.has_value();
+  if (member.open) member.open_tag = *snapshot.open_tag;
+  for (std::size_t i = 0; i < member.timers.size(); ++i) {
+    member.timers[i].next = snapshot.next_ticks[i];
+    state.advance_timer(member.timers[i], snapshot.next_ticks[i]);
+  }
+  for (const history::ScheduledAction& action : snapshot.actions) {
+    member.schedule(action.tag, {action.action, {}, action.payload});
+  }
+  for (const history::InputSnapshot& saved : snapshot.inputs) {
+    if (saved.input >= member.inputs.size()) throw Error("a snapshot names an input that does not exist");
+    Input& input = member.inputs[saved.input];
+    if (saved.timed_out_from < saved.timed_out_until)
+      member.time_out({saved.input, saved.timed_out_from, saved.timed_out_until});
+    for (const history::QueuedMessage& message : saved.queue) {
+      input.queue.push({message.tag, {}, message.payload}, state.shelf);
+      input.known = std::max(input.known, message.tag.next());
+    }
+    if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
+  }
+  take_up(state, snapshot.federate, snapshot.code, SavedState{snapshot.state, snapshot.state_version});
+}
+
+void save_tables(const State& state, history::Checkpoint& checkpoint) {
+  checkpoint.ceiling = state.ceiling;
+  checkpoint.stop = state.stop;
+  checkpoint.stop_made = state.stop_made;
+  checkpoint.stop_requested = state.stop_requested;
+  checkpoint.gaps = state.gaps;
+  for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);
+  if (state.spec.loops.empty()) return;
+  for (const ChannelState& channel : state.channels) {
+    if (channel.loop != none) checkpoint.loop_messages.push_back(channel.messages);
+  }
+}
+
+void restore_tables(State& state, const history::Checkpoint& checkpoint) {
+  for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
+  state.ceiling = checkpoint.ceiling;
+  state.stop = checkpoint.stop;
+  state.stop_made = checkpoint.stop_made;
+  state.stop_requested = checkpoint.stop_requested;
+  while (!state.quarantined.empty()) state.release(state.quarantined.begin()->first);
+  for (const history::Quarantine& note : checkpoint.quarantined) state.quarantine(note);
+  if (state.spec.loops.empty()) return;
+  std::size_t counted = 0;
+  for (ChannelState& channel : state.channels) {
+    if (channel.loop != none) channel.messages = checkpoint.loop_messages.at(counted++);
+  }
+}
+
+}  // namespace tw::order

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <stdexcept>
+
+#include "order/state.hpp"
+
+namespace tw::order {
+
+/// Bytes that wait at the federate's inputs. A snapshot holds them all.
+std::size_t backlog_bytes(const Member& member);
+
+struct SaveFailed : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// Throws SaveFailed if the user's code fails. An earlier snapshot may be given for its memory.
+history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::Snapshot spent = {});
+
+/// Wakes a dormant federate. If its code refuses the state, it is marked broken.
+void restore(State& state, const history::Snapshot& snapshot);
+
+/// The parts of a checkpoint that belong to the ordering core.
+void save_tables(const State& state, history::Checkpoint& checkpoint);
+void restore_tables(State& state, const history::Checkpoint& checkpoint);
+
+}  // namespace tw::order

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/code_store.hpp"
+#include "order/member.hpp"
+#include "order/shared_shelf.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::order {
+
+/// Where one channel's messages go within the shard.
+struct Reader {
+  Input* input = nullptr;
+  std::uint32_t federate = 0;
+  Delay delay;
+  FanIn* fan_in = nullptr;
+};
+
+struct ChannelState {
+  std::span<const Reader> readers;
+  std::uint32_t writer = none;  // None for a channel from another shard.
+  std::uint32_t loop = none;
+  std::uint64_t messages = 0;  // Kept across restarts only in a loop.
+  Tag frontier;
+  bool exported = false;
+  bool subscribed = false;  // A client has read it under this leader.
+  bool moved = false;       // It is exported, and its frontier has not been collected since it last moved.
+};
+
+/// Federates whose code must not run, with the reasons.
+using Barred = std::map<std::uint32_t, std::string>;
+
+struct SavedState {
+  Bytes bytes;
+  std::uint32_t version = 0;
+};
+
+/// A federate with no instance, since the code that the log names is not at hand or could not take it up.
+/// That does no harm until it has a step to make.
+struct Parked {
+  std::optional<SavedState> state;     // None: the initial one.
+  std::optional<std::string> failure;  // None: the code is not at hand.
+};
+
+/// Whether the two agree in all on which the plan and the stored messages depend.
+bool same_interface(const abi::TypeInfo& one, const abi::TypeInfo& other);
+
+/// Throws Error if the catalog's types are not those that the shard was planned with.
+void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
+
+/// A shard's federates and their queues. The engine moves it forward live; a replay moves it the same way
+/// from the log.
+class State {
+ public:
+  /// The state before the first entry. Throws Error if the catalog's types do not fit the spec.
+  /// `shelf` and `codes` outlive it. With `codes`, a federate gets its instance once the log has told which
+  /// code to make it from (see code.hpp). With none, the catalog stands in for whatever code ran.
+  State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Barred& barred = {},
+        CodeStore* codes = nullptr);
+  ~State();
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+
+  /// Runs some of a federate's code, and returns why it failed if it did.
+  template <class Call>
+  std::optional<Failure> attempt(std::uint32_t federate, Call&& call) {
+    return order::attempt(members[federate].id, members[federate].instance, call);
+  }
+
+  /// Moves a timer to its first tick at or after `until` that is in no gap.
+  void advance_timer(Timer& timer, Time until) const;
+  void set_stop(const history::StopAt& note);
+  void add_gap(const history::Gap& gap);
+  void end_stream(Member& member);
+  /// Marks its state as lost, for the engine to quarantine.
+  void mark_broken(std::uint32_t federate, Tag tag, std::string reason);
+  void quarantine(const history::Quarantine& note);
+  void release(std::uint32_t federate);
+
+  const ShardSpec& spec;
+  SharedShelf shelf;  // For long backlogs.
+  PayloadPool pool;
+  std::vector<Member> members;
+  std::vector<ChannelState> channels;
+  Time ceiling{};
+  std::optional<Tag> stop;
+  Time stop_made = forever;  // These two are as in history::StopAt.
+  bool stop_requested = false;
+  std::vector<history::Gap> gaps;
+  std::map<std::uint32_t, history::Quarantine> quarantined;
+  std::map<std::uint32_t, history::Quarantine> broken;
+  CodeStore* const codes;
+  std::vector<CodeId> made_by;  // The code that makes each federate's next step.
+  /// Their code cannot save or load their state, so only the own code can get it out of their logged steps.
+  std::set<std::uint32_t> written_off;
+  std::map<std::uint32_t, Parked> parked;
+  std::map<std::uint32_t, CodeId> lacking;  // Broken for want of that code.
+
+ private:
+  void add_member(const FederateSpec& federate);
+  void wire_channels();
+
+  std::vector<MemberType> types_;
+  std::vector<Input> inputs_;
+  std::vector<Timer> timers_;
+  std::vector<Output> outputs_;
+  std::vector<Reader> readers_;
+};
+
+}  // namespace tw::order

@@ -1,0 +1,197 @@
+#include "order/stepper.hpp"
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+
+namespace tw::order {
+namespace {
+
+// What a federate may spend at one time on steps that feed back. The count is its own and follows from its
+// inputs, so it ends the same step on any host and with any placement.
+constexpr std::uint32_t spin_allowance = 1'000'000;
+constexpr std::uint32_t cost_with_outside_message = 1;  // Those end when the sender does.
+constexpr std::uint32_t cost_of_own_round = 10;
+constexpr std::uint32_t cost_of_cycle_round = 100;  // Each may take a commit in several shards.
+constexpr std::size_t bytes_per_cost = 256;
+
+constexpr std::size_t most_actions = 250'000;
+constexpr std::size_t most_action_mib = 32;
+
+}  // namespace
+
+std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
+  federate_ = federate;
+  member_ = &state_.members[federate];
+  Member& member = *member_;
+  inputs_.clear();
+  actions_.clear();
+  present_.clear();
+  effects_.clear();
+  spin_ = 0;
+  schedules_ = false;
+
+  // This and the events are filled in place: a copy would stall on reading what had just been written in
+  // smaller pieces.
+  abi::Triggers& fired = turn_.fired = {};
+  member.each_input_at(tag, [&](Input& input) {
+    if (input.reply != member.open) return;
+    if (input.queue.next_tag() == tag) {
+      abi::InputEvent& event = inputs_.emplace_back();
+      event.port = input.port;
+      event.slot = input.slot;
+      event.payload = input.queue.front().payload;
+      present_.push_back(&input);
+      fired.inputs |= abi::bit(input.port);
+    } else if (member.timed_out(input, tag)) {
+      inputs_.push_back({input.port, true, input.slot, {}});
+    }
+  });
+  if (member.open) {
+    fired = {fired.inputs | member.open_tag.inputs, member.open_tag.timers, member.open_tag.actions};
+  } else {
+    for (std::size_t timer = 0; timer < member.timers.size(); ++timer) {
+      if (Tag{member.timers[timer].next} == tag) fired.timers |= abi::bit(timer);
+    }
+    for (const auto& [due, action] : member.actions) {
+      if (due != tag) break;
+      actions_.push_back({action.action, action.payload});
+      fired.actions |= abi::bit(action.action);
+    }
+  }
+  turn_.tag = tag;
+  turn_.second_phase = member.open;
+  turn_.maxwait = member.maxwait;
+  turn_.inputs = inputs_;
+  turn_.actions = actions_;
+  return static_cast<std::uint32_t>(present_.size());
+}
+
+void Stepper::react() {
+  if (!member_->instance) return;
+  member_->instance->react(turn_, effects_);
+  ++turns_;
+  for (const abi::Effects::Write& write : effects_.writes) {
+    check(write);
+    schedules_ |= write.action;
+    if (spin_ == 0 && comes_back(write)) spin_ = cost_of_round();
+  }
+  if (effects_.maxwait) check_maxwait(*effects_.maxwait);
+}
+
+bool Stepper::comes_back(const abi::Effects::Write& write) const {
+  if (write.action) return write.delay < instant;
+  const std::uint32_t loop = member_->outputs[write.port].loop;
+  return loop != none && state_.spec.loops[loop].stride.after < instant;
+}
+
+std::uint32_t Stepper::cost_of_round() const {
+  const auto is_from_outside = [this](const Input* input) { return member_->is_from_outside(*input); };
+  const std::uint32_t cost = present_.empty()                                 ? cost_of_own_round
+                             : std::ranges::any_of(present_, is_from_outside) ? cost_with_outside_message
+                                                                              : cost_of_cycle_round;
+  return cost + static_cast<std::uint32_t>(effects_.payloads.size() / bytes_per_cost);
+}
+
+std::uint32_t Stepper::spun() const {
+  return (turn_.tag.time == member_->floor.time ? member_->spun : 0) + spin_;
+}
+
+void Stepper::check_spin_and_actions() const {
+  if (spin_ > 0 && spun() > spin_allowance) {
+    throw Error(
+        "its microsteps do not end: at one time the limit is {} rounds by its own actions or {} through a "
+        "cycle, and fewer with large values",
+        spin_allowance / cost_of_own_round, spin_allowance / cost_of_cycle_round);
+  }
+  if (schedules_) check_actions();
+}
+
+void Stepper::check_actions() const {
+  std::size_t count = member_->actions.size() - actions_.size();
+  std::size_t bytes = member_->action_bytes;
+  for (const abi::ActionEvent& fired : actions_) bytes -= fired.payload.size();
+  for (const abi::Effects::Write& write : effects_.writes) {
+    count += write.action ? 1 : 0;
+    bytes += write.action ? write.size : 0;
+  }
+  if (count > most_actions)
+    throw Error("it would have {} actions scheduled, and the limit is {}", count, most_actions);
+  if (bytes > most_action_mib << 20U)
+    throw Error("its scheduled actions would hold {} bytes, and the limit is {} MiB", bytes, most_action_mib);
+}
+
+void Stepper::check(const abi::Effects::Write& write) {
+  const abi::TypeInfo& type = *member_->type->info;
+  const auto name = [&] { return (write.action ? type.actions : type.outputs).at(write.port).name; };
+  if (write.size > max_payload_bytes) {
+    throw Error("it wrote {} bytes to {}, and the limit is {}", write.size, name(), max_payload_bytes);
+  }
+  if (write.action) {
+    if (write.delay < Duration{}) throw Error("it scheduled {} in the past", name());
+    return;
+  }
+  if (member_->ended) throw Error("it wrote {} after ending its stream", name());
+  const Output& output = member_->outputs[write.port];
+  if (write.slot >= output.width)
+    throw Error("it wrote slot {} of {}, which has {}", write.slot, name(), output.width);
+  if (turn_.tag < output.frontier)
+    throw Error("it wrote {} from a reaction that does not declare it", name());
+  if (effects_.writes.size() > 1 && std::exchange(written_[channel_of(write)], turns_) == turns_)
+    throw Error("it wrote {} twice at one tag", name());
+}
+
+void Stepper::check_maxwait(Duration maxwait) const {
+  const Maxwait& range = state_.spec.federates[federate_].maxwait;
+  if (maxwait >= range.least && maxwait <= range.most) return;
+  throw Error("it set its maxwait to {}, outside the range {} to {} in the federation file", to_text(maxwait),
+              to_text(range.least), to_text(range.most));
+}
+
+void Stepper::finish(Time now) {
+  Member& member = *member_;
+  const Tag tag = turn_.tag;
+  if (member.type->reply_inputs != 0) member.opened = member.first_arrival(tag);
+  member.spun = spun();
+  for (Input* input : present_) input->queue.pop();
+  bool ends_stream = effects_.end_stream;
+  if (member.open) {
+    member.open = false;
+    ends_stream |= member.open_tag.ends_stream;
+  } else {
+    member.floor = tag.next();
+    for (Timer& timer : member.timers) {
+      if (timer.next <= tag.time) state_.advance_timer(timer, tag.time + Duration{1});
+    }
+    if (!actions_.empty()) member.drop_actions_through(tag);
+    if (member.type->reply_inputs != 0) {
+      member.open = true;
+      member.open_tag = {tag, turn_.fired.inputs, turn_.fired.timers, turn_.fired.actions,
+                         std::exchange(ends_stream, false)};
+    }
+  }
+  for (const abi::Effects::Write& write : effects_.writes) {
+    if (!write.action) continue;
+    const Tag due = write.delay == Duration{} ? tag.next() : tag.after(write.delay);
+    member.schedule(due, {write.port, now, copy_of(effects_.payload(write))});
+  }
+  if (!member.timeouts.empty() && !member.open) {
+    std::erase_if(member.timeouts, [&](const TimedOut& range) { return range.until <= member.floor; });
+  }
+  if (effects_.maxwait) member.maxwait = *effects_.maxwait;
+  if (ends_stream) state_.end_stream(member);
+}
+
+void Stepper::handle_tardy(std::uint32_t federate, const abi::TardyEvent& event) {
+  federate_ = federate;
+  member_ = &state_.members[federate];
+  effects_.clear();
+  if (!member_->instance || (member_->type->handled_tardy & abi::bit(event.port)) == 0) return;
+  member_->instance->on_tardy(event, effects_);
+  for (const abi::Effects::Write& write : effects_.writes) {
+    if (!write.action) throw Error("its tardy handler wrote an output");
+    check(write);
+  }
+  if (!effects_.writes.empty()) check_actions();
+}
+
+}  // namespace tw::order

@@ -1,0 +1,215 @@
+#include "order/waits.hpp"
+
+#include <algorithm>
+
+namespace tw::order {
+
+Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes,
+             const Frontiers& frontiers)
+    : state_(state),
+      recorder_(recorder),
+      agenda_(agenda),
+      wakes_(wakes),
+      frontiers_(frontiers),
+      deadlines_(state.members.size()),
+      is_urgent_(state.members.size()),
+      seen_in_(state.members.size()),
+      loop_seen_in_(state.spec.loops.size()) {}
+
+Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
+  if (is_bound(member, input)) return forever;
+  const Duration wait = std::min(member.patience(), input.absent_after);
+  const Time usual = later_by(std::max(event.time, recovered_), wait);
+  // Senders on the same host were frozen too, and need a moment to catch up.
+  return event.time < thawed_ ? std::max(usual, thawed_ + std::min(wait, frozen_for_ / 2)) : usual;
+}
+
+bool Waits::satisfied(std::uint32_t federate, Tag event) {
+  const Member& member = state_.members[federate];
+  bool known = true;
+  Time earliest = forever;
+  member.each_input_open_at(event, [&](const Input& input) {
+    if (input.settled_before(member.needed(input, event))) return;
+    known = false;
+    if (is_bound(member, input) && std::min(member.maxwait, input.absent_after) != forever)
+      held_by_bound_ = std::max(held_by_bound_, event.time);
+    earliest = std::min(earliest, deadline(member, input, event));
+  });
+  deadlines_.set(federate, earliest);
+  return known;
+}
+
+void Waits::expire(Time heard) {
+  expired_through_ = heard;
+  deadlines_.ring_until(heard, [&](std::uint32_t federate) {
+    const Member& member = state_.members[federate];
+    const FederateSpec& spec = state_.spec.federates[federate];
+    expired_.push_back({member.next_event(), member.open ? spec.second_phase_rank : spec.rank, federate});
+  });
+  // Upstream first: a federate that times out can then run, which spares those that wait for it.
+  std::sort(expired_.begin(), expired_.end(), [](const Expired& a, const Expired& b) {
+    return std::tie(a.event, a.rank) < std::tie(b.event, b.rank);
+  });
+  for (const auto& [event, rank, federate] : expired_) {
+    if (awaits_runnable_sender(federate, event)) {
+      deadlines_.set(federate, heard);
+    } else {
+      time_out(federate, event, heard);
+    }
+    make_urgent(federate);
+  }
+  expired_.clear();
+}
+
+void Waits::note_arrival(std::uint32_t federate, Time event) {
+  const Duration patience = state_.members[federate].patience();
+  // What is older than that is backlog, which must not get ahead of live work.
+  if (recorder_.now() > later_by(event, patience / 2) && recorder_.now() <= later_by(event, patience))
+    make_urgent(federate);
+}
+
+void Waits::make_urgent(std::uint32_t federate) {
+  if (!is_urgent_.test_set(federate)) urgent_.push_back(federate);
+}
+
+std::uint32_t Waits::take_urgent() {
+  while (!urgent_.empty()) {
+    const std::uint32_t federate = urgent_.front();
+    urgent_.pop_front();
+    is_urgent_[federate] = false;
+    if (agenda_[federate]) return federate;
+  }
+  return none;
+}
+
+bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {
+  // In a cycle the federate is its own sender, so it does not count as seen yet.
+  ++searches_;
+  unexplored_.assign(1, federate);
+  const auto has_runnable_sender = [&](const Input& input) {
+    if (input.known > event) return false;
+    if (is_runnable(state_.channels[input.channel].writer, event)) return true;
+    if (input.loop == none || std::exchange(loop_seen_in_[input.loop], searches_) == searches_) return false;
+    // Any member of a loop can hold its bound back, and with it all the loop's frontiers.
+    return std::ranges::any_of(frontiers_.loop(input.loop).ports(),
+                               [&](const Loop::Port& port) { return is_runnable(port.federate, event); });
+  };
+  bool found = false;
+  while (!found && !unexplored_.empty()) {
+    const Member& member = state_.members[unexplored_.back()];
+    unexplored_.pop_back();
+    member.each_input_open_at(event,
+                              [&](const Input& input) { found = found || has_runnable_sender(input); });
+  }
+  return found;
+}
+
+bool Waits::is_runnable(std::uint32_t sender, Tag event) {
+  if (sender == none || std::exchange(seen_in_[sender], searches_) == searches_) return false;
+  const Member& upstream = state_.members[sender];
+  if (upstream.type->kind == abi::Kind::ingress) {
+    // A stamped port announces its silence now and then, but can do so at any time.
+    const bool stamped = !state_.spec.federates[sender].ingress.client_tags;
+    if (stamped && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
+  }
+  unexplored_.push_back(sender);
+  return agenda_[sender] || wakes_.alarm(sender) <= recorder_.now();
+}
+
+void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
+  Member& member = state_.members[federate];
+  agenda_[federate] = true;
+  if (member.quarantined || (state_.stop && event > *state_.stop)) return;
+  member.each_input_open_at(event, [&](Input& input) {
+    const std::uint32_t position = member.position_of(input);
+    const Tag needed = member.needed(input, event);
+    if (input.settled_before(needed) || deadline(member, input, event) > heard) return;
+    recorder_.note_late(history::Timeout{federate, position, event, input.known, needed});
+    member.time_out({position, input.known, needed});
+    input.known = needed;
+  });
+}
+
+void Waits::excuse(history::OverrunCause cause, Duration outage) {
+  if (cause == history::OverrunCause::recovering) return excuses_.recover(recovered_ = recorder_.now());
+  excuses_.lose(cause, outage);
+  if (cause != history::OverrunCause::frozen) return;
+  thawed_ = recorder_.now();
+  frozen_for_ = outage;
+}
+
+void Waits::shift(Duration shift) {
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    Member& member = state_.members[federate];
+    const Duration before =
+        std::exchange(member.shift, state_.spec.federates[federate].maxwait.share_of(shift));
+    if (member.shift < before && recorder_.now() > recovered_)
+      member.haste.lower(member.floor, shifted(member.maxwait, before), recorder_.logged_time());
+    if (member.shift != before) agenda_[federate] = true;
+  }
+}
+
+bool Waits::has_passed_bound() const {
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    const Member& member = state_.members[federate];
+    const Duration least = state_.spec.federates[federate].maxwait.least;
+    const auto times_out = [least](const Input& input) {
+      return std::min(least, input.absent_after) != forever;
+    };
+    // What a quarantined federate has scheduled is known only once it is released and replayed.
+    if ((member.quarantined ? member.floor : member.next_event()).time < bound_of(member) ||
+        (std::ranges::any_of(member.inputs, times_out) &&
+         std::ranges::any_of(member.inputs, [&](const Input& input) { return is_bound(member, input); })))
+      return false;
+  }
+  return true;
+}
+
+Duration Waits::held_for(const Member& member, Tag tag) const {
+  return recorder_.now() - std::max({later_by(tag.time, member.patience()), member.first_arrival(tag),
+                                     member.haste.excuses_until(tag)});
+}
+
+history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration held) {
+  const Member& member = state_.members[federate];
+  if (member.lag > Duration{}) return history::OverrunCause::frozen;
+  // A tag that has gone on waiting since the bound let go may have been frozen as well.
+  const bool just_freed = recorder_.now() <= later_by(last_bound_step_, history::hold_tolerance);
+  if (was_bound(member, tag) || (just_freed && followed_bound(member, tag)))
+    return history::OverrunCause::recovering;
+  return excuses_.cause_of(tag.time, held,
+                           shifted(state_.spec.federates[federate].maxwait.most, member.shift));
+}
+
+void Waits::account(std::uint32_t federate, Tag tag) {
+  const Member& member = state_.members[federate];
+  if (was_bound(member, tag)) last_bound_step_ = recorder_.now();
+  const Duration held = held_for(member, tag);
+  if (held <= history::hold_tolerance) return;
+  if (followed_bound(member, tag)) excuses_.charge_recovery(tag.time, held);
+  recorder_.note_late(history::Overrun{federate, tag, held, cause_of(federate, tag, held)});
+}
+
+std::vector<history::Hold> Waits::holds_over(Duration length) {
+  std::vector<history::Hold> holds;
+  const Time due_by = recorder_.now() - length;
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    const Member& member = state_.members[federate];
+    // This much is in one line of memory, and is all that a punctual federate costs.
+    if (later_by(member.floor.time, member.patience()) >= due_by) continue;
+    const Tag event = member.next_event();
+    if (member.quarantined || event.time >= due_by || (state_.stop && event > *state_.stop)) continue;
+    const Duration held = held_for(member, event);
+    if (held <= length) continue;
+    history::Hold& hold =
+        holds.emplace_back(history::Hold{{federate, event, held, cause_of(federate, event, held)}});
+    member.each_input_open_at(event, [&](const Input& input) {
+      if (!input.settled_before(member.needed(input, event)) &&
+          (hold.input == none || input.known < member.inputs[hold.input].known))
+        hold.input = member.position_of(input);
+    });
+  }
+  return holds;
+}
+
+}  // namespace tw::order

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+
+#include "order/calendar.hpp"
+#include "order/excuses.hpp"
+#include "order/frontiers.hpp"
+#include "order/recorder.hpp"
+
+namespace tw::order {
+
+/// Decides when a federate that holds an event stops waiting for its inputs, and accounts for holds that ran
+/// over.
+class Waits {
+ public:
+  Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes, const Frontiers& frontiers);
+
+  /// Returns true if every input is known far enough for `event`. Otherwise it watches the federate's
+  /// deadline.
+  bool satisfied(std::uint32_t federate, Tag event);
+  void cancel(std::uint32_t federate) { deadlines_.set(federate, forever); }
+  [[nodiscard]] Time next_deadline() { return deadlines_.next(); }
+
+  /// Times out the inputs whose deadline is at or before `heard`, and puts their federates on the agenda.
+  void expire(Time heard);
+  /// Some deadline has passed since the last call of `expire`.
+  [[nodiscard]] bool newly_expired(Time heard) {
+    return heard > expired_through_ && next_deadline() > expired_through_ && next_deadline() <= heard;
+  }
+  /// A message for `event` has come from another shard. If it is a near thing, the federate becomes urgent.
+  void note_arrival(std::uint32_t federate, Time event);
+  /// A federate that is at or near its deadline, and so goes ahead of the sweep; or `none`.
+  std::uint32_t take_urgent();
+
+  /// The shard could not run for `outage`, until now. Overruns that this accounts for get its cause. After a
+  /// recovery or a freeze, inputs get up to one more maxwait, so that saved messages are not made tardy for
+  /// nothing.
+  void excuse(history::OverrunCause cause, Duration outage);
+  /// No input is timed out for a tag before the lease's bound.
+  void bind(const history::Lease& lease) { lease_ = lease; }
+  /// No tag before the bound is left to run, or to be closed by a timeout.
+  [[nodiscard]] bool has_passed_bound() const;
+  /// Moves every maxwait that has leeway. The shift has just been logged.
+  void shift(Duration shift);
+  /// Nothing is left to run, so the last outage is made up for.
+  void caught_up() { excuses_.rest(recorder_.now()); }
+  /// Records an overrun if the step that is about to run was held too long.
+  void account(std::uint32_t federate, Tag tag);
+  /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
+  std::vector<history::Hold> holds_over(Duration length);
+  [[nodiscard]] const Calendar& deadlines() const { return deadlines_; }
+
+ private:
+  [[nodiscard]] Time bound_of(const Member& member) const {
+    return member.at_edge ? lease_.edge_bound : lease_.bound;
+  }
+  /// A timeout closes every tag that is still open, however much later its own event is.
+  [[nodiscard]] bool is_bound(const Member& member, const Input& input) const {
+    return input.known.time < bound_of(member);
+  }
+  /// Since the tag should have started.
+  [[nodiscard]] Duration held_for(const Member& member, Tag tag) const;
+  [[nodiscard]] bool was_bound(const Member& member, Tag tag) const {
+    return tag.time < bound_of(member) || (bound_of(member) != Time::min() && tag.time <= held_by_bound_);
+  }
+  /// Or it came due while such a tag was waiting.
+  [[nodiscard]] bool followed_bound(const Member& member, Tag tag) const {
+    return was_bound(member, tag) || (bound_of(member) != Time::min() && tag.time <= last_bound_step_);
+  }
+  history::OverrunCause cause_of(std::uint32_t federate, Tag tag, Duration held);
+
+  struct Expired {
+    Tag event;
+    std::uint32_t rank = 0;
+    std::uint32_t federate = 0;
+  };
+
+  [[nodiscard]] Time deadline(const Member& member, const Input& input, Tag event) const;
+  bool awaits_runnable_sender(std::uint32_t federate, Tag event);
+  /// Looks at each sender once in a search, and leaves its own senders to be explored.
+  bool is_runnable(std::uint32_t sender, Tag event);
+  void make_urgent(std::uint32_t federate);
+  void time_out(std::uint32_t federate, Tag event, Time heard);
+
+  State& state_;
+  Recorder& recorder_;
+  Agenda& agenda_;
+  const Calendar& wakes_;
+  const Frontiers& frontiers_;
+  Calendar deadlines_;
+  std::vector<Expired> expired_;
+  Time expired_through_ = Time::min();
+  std::deque<std::uint32_t> urgent_;
+  Agenda is_urgent_;
+
+  history::Lease lease_{.edge_bound = Time::min()};
+  Time held_by_bound_ = Time::min();  // The latest event that has waited for such an input.
+  Time last_bound_step_ = Time::min();
+  Time recovered_ = Time::min();
+  Time thawed_ = Time::min();
+  Duration frozen_for_{};
+  Excuses excuses_;
+
+  // The search for a runnable sender.
+  std::vector<std::uint64_t> seen_in_;
+  std::vector<std::uint64_t> loop_seen_in_;
+  std::uint64_t searches_ = 0;
+  std::vector<std::uint32_t> unexplored_;
+};
+
+}  // namespace tw::order

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "model/cluster.hpp"
+#include "plan/units.hpp"
+
+namespace tw::plan {
+
+/// For each unit, its node and the realtime worker there. Warns of `apart` groups that it could not separate.
+std::vector<WorkerAddress> place(const Federation& federation, const Units& units, const Cluster& cluster,
+                                 Findings& findings);
+
+}  // namespace tw::plan

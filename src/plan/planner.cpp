@@ -1,0 +1,87 @@
+#include "plan/planner.hpp"
+
+#include <fmt/core.h>
+
+#include "plan/completeness.hpp"
+#include "plan/leases.hpp"
+#include "plan/maxwaits.hpp"
+#include "plan/placement.hpp"
+#include "plan/ranks.hpp"
+#include "plan/shards.hpp"
+#include "plan/wiring.hpp"
+
+namespace tw::plan {
+namespace {
+
+void check_nodes(const Federation& federation, const Cluster& cluster, Findings& findings) {
+  if (cluster.nodes.empty()) findings.error("nodes", {}, [] { return "the cluster has no nodes"; });
+  for (const auto& federate : federation.federates) {
+    if (federate.pin == none || federate.pin < cluster.nodes.size()) continue;
+    findings.error("pin", federate.location, [&] {
+      return fmt::format("{} is pinned to node {}, but nodes count from 0 and the cluster has {}",
+                         federate.name, federate.pin, cluster.nodes.size());
+    });
+  }
+}
+
+std::vector<WorkerAddress> place_afresh(const Federation& federation, const Units& units,
+                                        const Cluster& cluster, Findings& findings) {
+  const std::vector<WorkerAddress> addresses = place(federation, units, cluster, findings);
+  std::vector<WorkerAddress> homes;
+  homes.reserve(units.of.size());
+  for (const UnitId unit : units.of) homes.push_back(addresses[unit]);
+  return homes;
+}
+
+std::vector<WorkerAddress> stay_at(std::span<const WorkerAddress> given, const Federation& federation) {
+  std::vector<WorkerAddress> homes{given.begin(), given.end()};
+  for (const Grouping& group : federation.together) {
+    for (const FederateId id : group.federates) homes[id].node = homes[group.federates.front()].node;
+  }
+  for (FederateId id = 0; id < homes.size(); ++id) {
+    if (federation.federates[id].pin != none) homes[id].node = federation.federates[id].pin;
+  }
+  return homes;
+}
+
+std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluster,
+                             std::span<const WorkerAddress> homes, Findings& findings) {
+  const Topology topology{federation};
+  check_nodes(federation, cluster, findings);
+  const std::vector<std::uint32_t> ranks = rank_phases(topology, findings);
+  const bool placeable = !findings.failed();
+  check_completeness(topology, findings);
+  if (!placeable) return std::nullopt;
+
+  const Loops loops = find_loops(topology);
+  const Traffic traffic = estimate_traffic(topology);
+  const std::vector<Lane> lanes = assign_lanes(topology);
+  const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
+  const Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
+
+  Plan plan{.name = federation.name, .cluster = cluster, .budgets = federation.budgets, .plain_math = true};
+  form_shards(topology, traffic, lanes,
+              homes.empty() ? place_afresh(federation, units, cluster, findings) : stay_at(homes, federation),
+              ranks, plan);
+  const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
+  if (findings.failed()) return std::nullopt;
+  wire_shards(topology, loops, ranks, maxwaits, plan);
+  allow_leases(plan);
+  spare_hubs(lanes, plan);
+  for (ShardSpec& shard : plan.shards) {
+    shard.hop = cluster.hop;
+    shard.max_skew = cluster.max_skew;
+  }
+  return plan;
+}
+
+}  // namespace
+
+Outcome make_plan(const Federation& federation, const Cluster& cluster,
+                  std::span<const WorkerAddress> homes) {
+  Findings findings{federation};
+  std::optional<Plan> plan = try_plan(federation, cluster, homes, findings);
+  return {std::move(plan), findings.problems()};
+}
+
+}  // namespace tw::plan

@@ -1,0 +1,115 @@
+#include "plan/shards.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace tw::plan {
+namespace {
+
+constexpr std::uint32_t most_copies = 3;
+constexpr double busy_events_a_second = 50'000;
+constexpr Duration bulk_commit_spacing = std::chrono::milliseconds{10};
+constexpr std::size_t few_links = 8;
+constexpr Duration spacing_per_link = std::chrono::milliseconds{2};  // So a hub gets 500 parcels a second.
+constexpr Duration longest_link_spacing = std::chrono::milliseconds{200};
+
+/// Federates share a shard exactly if they agree on all of this.
+struct ShardKey {
+  NodeId node = 0;
+  Lane lane = Lane::bulk;
+  std::uint32_t worker = 0;
+  bool pinned = false;
+  std::uint32_t copies = 1;
+  friend auto operator<=>(const ShardKey&, const ShardKey&) = default;
+};
+
+/// Copies go to the leader's two neighbours in a ring of the nodes, which costs each node only two peers.
+/// `forward` says which of them comes first, and so is the first choice in a failover.
+std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster, bool forward) {
+  const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
+  const NodeId after = (key.node + 1) % nodes;
+  const NodeId before = (key.node + nodes - 1) % nodes;
+  std::vector<WorkerAddress> copies;
+  for (const NodeId node : {key.node, forward ? after : before, forward ? before : after}) {
+    const std::uint32_t threads = std::max(1U, cluster.nodes[node].threads);
+    const std::uint32_t worker = key.worker == 0 ? 0 : 1 + (key.worker - 1) % threads;
+    copies.push_back({node, key.lane == Lane::python ? cluster.nodes[node].python_worker() : worker});
+  }
+  copies.resize(key.copies);
+  return copies;
+}
+
+/// A commit costs the disk much the same whatever its size. So where shards with deadlines keep a disk busy,
+/// bulk shards make fewer commits, and pay for it in lag.
+void space_bulk_commits(Plan& plan, const Traffic& traffic) {
+  std::vector<double> urgent_load(plan.cluster.nodes.size());
+  for (FederateId id = 0; id < plan.placements.size(); ++id) {
+    const ShardSpec& shard = plan.shards[plan.placements[id].shard];
+    if (!shard.realtime) continue;
+    for (const WorkerAddress copy : shard.copies) urgent_load[copy.node] += traffic.load[id];
+  }
+  const auto is_busy = [&](WorkerAddress copy) { return urgent_load[copy.node] >= busy_events_a_second; };
+  for (ShardSpec& shard : plan.shards) {
+    if (!shard.realtime && std::ranges::any_of(shard.copies, is_busy))
+      shard.commit_spacing = bulk_commit_spacing;
+  }
+}
+
+}  // namespace
+
+void form_shards(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes,
+                 std::span<const WorkerAddress> homes, std::span<const std::uint32_t> ranks, Plan& plan) {
+  const Cluster& cluster = plan.cluster;
+  const std::uint32_t room = std::min(most_copies, static_cast<std::uint32_t>(cluster.nodes.size()));
+  std::map<ShardKey, std::vector<FederateId>> members;
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    const auto& federate = topology.federate(id);
+    const WorkerAddress address = homes[id];
+    members[{.node = address.node,
+             .lane = lanes[id],
+             .worker = lanes[id] == Lane::realtime ? address.worker : 0,
+             .pinned = federate.pin != none,
+             .copies = std::clamp(federate.copies == 0 ? cluster.copies : federate.copies, 1U, room)}]
+        .push_back(id);
+  }
+
+  plan.placements.resize(topology.size());
+  std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.
+  for (auto& [key, federates] : members) {
+    const auto shard = static_cast<ShardId>(plan.shards.size());
+    std::ranges::sort(federates, {}, [&](FederateId id) { return ranks[id]; });
+    double load = 0;
+    for (std::uint32_t position = 0; position < federates.size(); ++position) {
+      plan.placements[federates[position]] = {shard, position};
+      load += traffic.load[federates[position]];
+    }
+    const bool forward = forward_excess[key.node] <= 0;
+    if (!key.pinned) forward_excess[key.node] += forward ? load : -load;
+    plan.shards.push_back({.id = shard,
+                           .realtime = key.lane == Lane::realtime,
+                           .pinned = key.pinned,
+                           .copies = copies_of(key, cluster, forward),
+                           .federates = std::vector<FederateSpec>(federates.size()),
+                           .retention = topology.federation.retention});
+  }
+  space_bulk_commits(plan, traffic);
+}
+
+void spare_hubs(std::span<const Lane> lanes, Plan& plan) {
+  std::vector<Duration> spacings(plan.shards.size());
+  for (ShardSpec& shard : plan.shards) {
+    // Each round of a loop would pay the spacing.
+    const bool shares_loop =
+        std::ranges::any_of(shard.loops, [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
+    if (lanes[shard.federates.front().id] != Lane::bulk || shares_loop || shard.inbound.size() <= few_links)
+      continue;
+    spacings[shard.id] =
+        std::min<Duration>(std::ssize(shard.inbound) * spacing_per_link, longest_link_spacing);
+    shard.commit_spacing = std::max(shard.commit_spacing, spacings[shard.id] / 2);
+  }
+  for (ShardSpec& shard : plan.shards) {
+    for (OutboundLinkSpec& link : shard.outbound) link.spacing = spacings[link.to];
+  }
+}
+
+}  // namespace tw::plan

@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/json.hpp"
+#include "base/text.hpp"
+#include "base/units.hpp"
+#include "plan/summary.hpp"
+
+namespace tw::plan {
+namespace {
+
+std::string rate_text(const Summary::Rate& rate) {
+  return fmt::format("{:>10.0f} messages/s {:>9.2f} MB/s", rate.messages, rate.bytes / 1e6);
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers, packets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, python, pinned, worker, copies, federates,
+                                   load, links_in, links_out)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Rate, messages, bytes)
+
+std::string summary_text(const Summary& summary) {
+  std::string text = fmt::format("{}: {} federates, {} connections, {} loops, {} shards, {} nodes\n",
+                                 summary.name, summary.federates, summary.connections, summary.loops,
+                                 summary.shards.size(), summary.nodes.size());
+  text += fmt::format("\nEstimated traffic\n  delivered      {}\n  between shards {}\n  between nodes  {}\n",
+                      rate_text(summary.delivered), rate_text(summary.between_shards),
+                      rate_text(summary.between_nodes));
+
+  text += "\nNodes\n  name          federates   events/s  peers  packets/s\n";
+  for (const Summary::Node& node : summary.nodes)
+    text += fmt::format("  {:<13} {:>9} {:>10.0f} {:>6} {:>10.0f}\n", node.name, node.federates, node.load,
+                        node.peers, node.packets);
+
+  text +=
+      "\nShards\n    id  kind             thread  federates   events/s  links in/out  copies, leader first\n";
+  for (const Summary::Shard& shard : summary.shards) {
+    const std::string kind = fmt::format("{}{}",
+                                         shard.python     ? "python"
+                                         : shard.realtime ? "realtime"
+                                                          : "bulk",
+                                         shard.pinned ? ", pinned" : "");
+    text += fmt::format("  {:>4}  {:<16} {:>6} {:>10} {:>10.0f} {:>9}/{:<3}  {}\n", shard.id, kind,
+                        shard.worker, shard.federates, shard.load, shard.links_in, shard.links_out,
+                        fmt::join(shard.copies, " "));
+  }
+
+  if (!summary.maxwaits.empty()) text += "\nDerived maxwaits\n";
+  for (const Summary::Wait& wait : summary.maxwaits) {
+    text += fmt::format("  {} ({}): {}\n    {}, less {}\n    {}\n", wait.bank, wait.federates,
+                        to_text(wait.maxwait), wait.limit, wait.takes, wait.path);
+  }
+
+  if (!summary.budgets.empty()) text += "\nBudgets and their critical paths\n";
+  for (const Summary::CriticalPath& budget : summary.budgets) {
+    text += fmt::format("  {} ({}): ", budget.name, to_text(budget.within));
+    text += budget.path.empty() ? "another budget is tighter on all its federates\n"
+                                : fmt::format("{} of slack\n    {}\n    {}\n", to_text(budget.slack),
+                                              budget.takes, budget.path);
+  }
+  return text;
+}
+
+std::string summary_json(const Summary& summary) {
+  nlohmann::json json{{"name", summary.name},
+                      {"federates", summary.federates},
+                      {"connections", summary.connections},
+                      {"loops", summary.loops},
+                      {"delivered", summary.delivered},
+                      {"between_shards", summary.between_shards},
+                      {"between_nodes", summary.between_nodes},
+                      {"nodes", summary.nodes},
+                      {"shards", summary.shards},
+                      {"maxwaits", nlohmann::json::array()},
+                      {"budgets", nlohmann::json::array()}};
+  for (const Summary::Wait& wait : summary.maxwaits) {
+    json["maxwaits"].push_back({{"bank", wait.bank},
+                                {"federates", wait.federates},
+                                {"maxwait_ms", in_ms(wait.maxwait)},
+                                {"limit", wait.limit},
+                                {"path", wait.path},
+                                {"takes", wait.takes}});
+  }
+  for (const Summary::CriticalPath& budget : summary.budgets) {
+    json["budgets"].push_back({{"name", budget.name},
+                               {"within_ms", in_ms(budget.within)},
+                               {"slack_ms", in_ms(budget.slack)},
+                               {"path", budget.path},
+                               {"takes", budget.takes}});
+  }
+  return json_indented(json) + '\n';
+}
+
+}  // namespace tw::plan

@@ -1,0 +1,257 @@
+#pragma once
+
+// What a client and one shard say to each other. A frame is one encoded Request or Reply.
+// Federates and channels are numbered as in the shard's ShardSpec.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "history/notes.hpp"
+#include "protocol/explanation.hpp"
+#include "protocol/standing.hpp"
+#include "skew/clock_watch.hpp"
+
+namespace tw::protocol {
+
+using history::Cursor;
+
+/// Starts or resumes publishing under a name. An older connection with that name is refused from then on.
+struct OpenSession {
+  std::string name;
+  std::uint64_t holder = 0;  // Random for each publisher.
+  bool resuming = false;     // It has held the session before. It is refused if another has held it since.
+};
+
+/// Such a name is made up by a publisher, and nobody opens the session once that is gone.
+inline bool is_nameless(std::string_view session) { return session.size() == 33 && session.front() == '~'; }
+
+/// What an item adds to its port's digest, if a later publisher may send it again.
+struct Mark {
+  std::uint64_t hash = 0;
+  std::uint64_t number = 0;  // The publisher's, which counts across shards.
+};
+
+/// One with no payload and no progress keeps the place of a refused item, and has a tag if that was a
+/// message.
+struct PublishItem {
+  std::uint32_t federate = 0;  // An ingress port.
+  std::optional<Bytes> payload;
+  std::optional<Tag> tag;       // The payload's, if the client tags.
+  std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
+  std::optional<Mark> mark;
+};
+
+/// Items are numbered from 1 within the session. One that is already saved is passed over.
+struct Publish {
+  std::uint64_t first_number = 0;
+  std::uint32_t count = 0;
+  Bytes items;  // That many encoded PublishItems, which client_frames.hpp reads in place.
+};
+
+/// Forgets the session, so its name starts again from 1.
+struct CloseSession {};
+
+enum class Start : std::uint8_t { now, earliest };
+
+/// Stands for the oldest message that is kept, while a leader is still asking the other copies for it.
+inline constexpr Cursor earliest_cursor{.index = 0};
+
+/// One for each connection. A durable subscriber gives its name and no channels.
+struct Subscribe {
+  std::vector<std::uint32_t> channels;
+  std::string durable;
+  std::optional<Cursor> cursor;  // From an earlier subscription to the same channels.
+  Start start = Start::now;      // Used with neither a cursor nor a durable name.
+};
+
+/// A durable subscriber needs nothing before the cursor any more.
+struct Acknowledge {
+  Cursor cursor;
+};
+
+/// Any copy answers with a ShardStatus.
+struct GetStatus {
+  bool brief = false;  // Leaves out what costs a pass over the federates.
+  /// The asker is seeing a stop through. A leader that does not hear so for a few seconds gives the stop up.
+  bool stopping = false;
+};
+
+/// Asks the shard to run no further than `tag`. The answer is a ShardStatus, once that is committed; its
+/// `stop` is another tag, or none, if the shard has already passed this one. Asking again is harmless, and a
+/// later tag replaces an earlier one.
+struct StopAt {
+  Tag tag;
+  bool or_later = false;  // If the shard has passed it, it stops where it is.
+};
+
+/// The answer is a ShardStatus, after a commit that began later than this request. So unlike that of
+/// GetStatus, it cannot come from a leader that has been deposed and does not know it yet.
+struct ConfirmStatus {};
+
+/// Lets a quarantined federate run again. The answer is a ShardStatus.
+struct Release {
+  std::uint32_t federate = 0;
+};
+
+/// Asks how far some ingress ports have got, within an open session. The answer waits for a commit.
+struct GetProgress {
+  std::vector<std::uint32_t> federates;
+};
+
+using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
+                             Release, GetProgress, Explain, ConfirmStatus>;
+
+/// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
+struct NotLeader {
+  NodeId leader = none;
+};
+
+struct SessionOpened {
+  std::uint64_t saved = 0;
+  std::vector<history::PortCount> ports;  // How those are divided. Empty for a nameless session.
+};
+
+struct Saved {
+  std::uint64_t through = 0;
+  Tag last_tag;  // Of the last message that this Publish added, if it added one.
+};
+
+struct SessionClosed {};
+
+/// The request was not carried out. For a Publish, item `number` and all after it are not saved, and the
+/// connection takes no more until the session is opened again.
+struct Refused {
+  std::uint64_t number = 0;
+  bool temporary = false;  // Such as a full quota or a stop: the same item may be sent again later.
+  std::string reason;
+};
+
+struct Subscribed {
+  Cursor cursor;
+};
+
+struct Message {
+  std::uint32_t channel = 0;
+  Tag tag;
+  Bytes payload;
+  Cursor after;  // Resume here to get what follows this message.
+};
+
+/// Also sent empty a few times a second, so that silence means a lost leader.
+struct Messages {
+  std::vector<Message> messages;
+  Cursor after;
+  bool at_stop = false;  // The shard has reached its stop, and has nothing more to send as things stand.
+};
+
+struct Acknowledged {
+  Cursor cursor;
+};
+
+/// A federate that holds an event, and one input that it waits for.
+struct Wait {
+  std::string federate;
+  Tag tag;
+  std::string source;
+  bool ever_heard = false;
+};
+
+/// The clock of a copy's host.
+struct ClockStatus {
+  history::Bearing bearing;
+  std::vector<skew::PeerOffset> alarms;  // Peers that are further from it than the declared skew.
+  bool far_off = false;                  // The copy does no work until it is set.
+
+  /// Takes in what another copy on the same host says.
+  void include(const ClockStatus& told) {
+    if (std::tie(told.bearing.reference, told.bearing.offset.bound) <
+        std::tie(bearing.reference, bearing.offset.bound))
+      bearing = told.bearing;
+    far_off = far_off || told.far_off;
+    for (const skew::PeerOffset& peer : told.alarms) {
+      if (std::ranges::count(alarms, peer.node, &skew::PeerOffset::node) == 0) alarms.push_back(peer);
+    }
+  }
+};
+
+/// Why a leader runs nothing new, or runs late.
+enum class Hold : std::uint8_t { free, quota, uncommitted, handover, catching_up };
+
+/// Committed entries that a reader has yet to take.
+struct Backlog {
+  std::string subscriber;  // A durable subscriber's name, or empty for the shard `receiver`.
+  ShardId receiver = 0;
+  Index entries = 0;
+  bool absent = false;  // A receiver that does not answer.
+};
+
+struct CodeStatus {
+  std::vector<CodeId> own;  // What the copy's process was started with. Empty if the copy can never lead.
+  std::optional<CodeId> lacking;  // It cannot lead without this.
+  // From a leader:
+  std::vector<CodeId> running;          // In the federates that are not in quarantine.
+  std::string refusal;                  // Why its own code could not take one of them over.
+  std::optional<std::uint32_t> moving;  // A federate that a replay would still need earlier code for.
+};
+
+struct ShardStatus {
+  std::string role;  // recovering, follower, candidate, leader or halted
+  std::string detail;
+  NodeId leader = none;
+  Term term = 0;
+  Index committed = 0;
+  std::uint32_t current_copies = 0;
+  std::uint64_t stored_bytes = 0;
+  ClockStatus clock;
+  std::uint64_t quota_bytes = 0;
+  bool disk_full = false;
+  std::vector<NodeId> behind;  // As a leader sees it: the copies that are not current.
+  std::string damage;          // What is wrong with its log, until that is repaired.
+  Standing standing;
+  CodeStatus code;
+  // The rest is filled in by a leader that has finished recovering.
+  bool serving = false;
+  Time now{};
+  Tag furthest;  // The last tag that any federate has started.
+  std::optional<Tag> stop;
+  /// Its clock is past the stop tag, it has no event up to it, and all that it sent is committed,
+  /// acknowledged and given to its sinks. A stop is complete when every shard says so twice with the same
+  /// `activity`.
+  bool drained = false;
+  std::uint64_t activity = 0;  // During a stop it changes with every step, but not with the leader.
+  std::vector<Wait> waits;     // The oldest few.
+  std::vector<history::Quarantine> quarantined;
+  Duration lag{};                  // How long its oldest event has been due.
+  std::uint32_t waiting = 0;       // Federates that hold a due event for an input.
+  std::uint64_t queued_bytes = 0;  // At the federates that have a due event.
+  std::uint64_t uncommitted_bytes = 0;
+  Hold hold = Hold::free;
+  Time bound = Time::min();       // After a power cut, no earlier tag is timed out.
+  std::vector<Backlog> backlogs;  // The longest few.
+  std::vector<ShardId> unheard;   // Senders' shards that are out of touch.
+  Duration log_ahead{};           // How far past the clock it has already run.
+  std::optional<WindowCut> window_cut;
+  std::optional<PortAhead> port_ahead;
+  Duration unreleased_for{};  // How long its oldest work has waited for a commit.
+  // Since this leader took over.
+  std::uint64_t timeouts = 0;
+  std::uint64_t tardy = 0;
+  std::uint64_t overruns = 0;
+};
+
+struct Explanation {
+  ShardStatus shard;
+  FederateStatus federate;
+};
+
+struct PortProgress {
+  std::vector<Tag> tags;     // For each port that was asked about, the first that it can still take.
+  std::vector<Time> latest;  // And the latest time that it takes just now.
+};
+
+using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
+                           Acknowledged, ShardStatus, PortProgress, Explanation>;
+
+}  // namespace tw::protocol

@@ -1,0 +1,166 @@
+#pragma once
+
+// What a client asks any node, before it knows which shard to talk to. A frame is one encoded Question or
+// Answer, and each question gets one answer, in order.
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "history/excerpt.hpp"
+#include "protocol/client_messages.hpp"
+#include "protocol/counts.hpp"
+#include "tagwarden/schema.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::protocol {
+
+/// The answer is an Overview.
+struct Describe {};
+
+/// Each pattern names federates, and all their outputs or one: "gate", "guard[0..9].brake",
+/// "tally[2].charges[40]". The answer is Ports, in the order asked.
+struct FindPorts {
+  std::vector<std::string> patterns;
+};
+
+/// The answer is Ports, with the one output that this durable subscriber reads.
+struct FindSubscriber {
+  std::string name;
+};
+
+/// The answer is Federates.
+struct FindFederates {
+  std::string pattern;
+};
+
+/// How a stop ended.
+struct StopOutcome {
+  Tag tag;
+  bool complete = false;  // Otherwise the federation is suspended.
+};
+
+/// Asks the node to exit after a stop. It first sends Exiting on every directory connection, asked or not,
+/// which is how a second coordinator of the same stop learns the outcome.
+struct Exit {
+  StopOutcome outcome;
+};
+
+/// The answer is a NodeStatus.
+struct GetNode {
+  bool brief = false;   // As in GetStatus.
+  Duration patience{};  // How long the node waits for its threads; 5 s at most.
+};
+
+/// The node leads no shard that another copy can, until this is undone. It is kept on its disk. The answer is
+/// a NodeStatus without copies.
+struct Drain {
+  bool drained = true;
+};
+
+/// The node hands its shards over, and replaces its process with a fresh one. The answer is as for Drain.
+struct Restart {
+  std::uint64_t process = 0;  // From its NodeStatus. A later process ignores the request.
+};
+
+/// A place in a copy's incident log. Page 0 stands for some way before its end.
+struct PageCursor {
+  ShardId shard = 0;
+  Index page = 0;
+};
+
+/// For the node that serves the page. Unlike GetNode it troubles no worker, and its Reading may be a second
+/// old.
+struct GetReading {
+  std::vector<PageCursor> incidents;
+};
+
+using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
+                              Restart, GetReading>;
+
+struct NodeEntry {
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+struct ShardEntry {
+  std::vector<NodeId> copies;  // The planned leader first.
+  bool pinned = false;
+  bool realtime = false;
+  std::uint32_t federates = 0;
+};
+
+/// The federation's id and origin are in the handshake's Welcome.
+struct Overview {
+  std::string name;
+  std::vector<NodeEntry> nodes;    // By NodeId.
+  std::vector<ShardEntry> shards;  // By ShardId.
+};
+
+/// Who may write an output from outside, and who then chooses the tags.
+enum class Ingress : std::uint8_t { no, stamped, client_tags };
+
+struct PortEntry {
+  std::string name;  // "guard[7].brake"; an ingress port goes by its own name alone.
+  ShardId shard = 0;
+  std::uint32_t federate = 0;  // As the shard numbers them.
+  std::uint32_t channel = 0;
+  std::uint32_t schema = 0;  // In Ports::schemas.
+  Ingress ingress = Ingress::no;
+};
+
+struct Ports {
+  std::vector<Schema> schemas;
+  std::vector<PortEntry> ports;
+};
+
+struct FederateEntry {
+  std::string name;
+  ShardId shard = 0;
+  std::uint32_t federate = 0;
+};
+
+struct Federates {
+  std::vector<FederateEntry> federates;
+};
+
+struct Exiting {
+  StopOutcome outcome;
+};
+
+struct CopyStatus {
+  ShardId shard = 0;
+  std::optional<ShardStatus> status;  // None: its thread did not answer in time.
+};
+
+struct NodeStatus {
+  std::uint64_t process = 0;  // Different at every start.
+  Duration uptime{};
+  bool drained = false;
+  std::vector<CopyStatus> copies;  // Those whose logs are open.
+};
+
+struct IncidentNews {
+  PageCursor next;
+  std::vector<history::Excerpt> excerpts;
+  bool skipped = false;  // The log has older pages that were passed over.
+  bool more = false;
+};
+
+struct Reading {
+  NodeStatus status;
+  Counts counts;
+  std::uint64_t sent_bytes = 0;
+  std::vector<IncidentNews> incidents;
+};
+
+/// The question was malformed or named something that does not exist.
+struct Unknown {
+  std::string reason;
+};
+
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading>;
+
+}  // namespace tw::protocol

@@ -1,0 +1,95 @@
+#include "protocol/permit.hpp"
+
+#include <fmt/core.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+#include "protocol/client_frames.hpp"
+
+namespace tw::protocol {
+namespace {
+
+using Objection = std::optional<std::string>;
+
+constexpr std::uint32_t max_items = 32'768;
+constexpr std::size_t max_name_bytes = 4096;
+
+bool matches(const std::vector<std::string>& patterns, const std::string& name) {
+  const bool plain = name.size() <= max_name_bytes && name.find('\0') == std::string::npos;
+  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
+    return pattern == "*" || (plain && ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0);
+  });
+}
+
+/// A publisher with no session of its own makes one up: a tilde and 128 random bits, which nobody can guess.
+bool is_made_up(const std::string& session) {
+  return session.size() == 33 && session.front() == '~' &&
+         session.find_first_not_of("0123456789abcdef", 1) == std::string::npos;
+}
+
+}  // namespace
+
+void Permit::Numbers::add(std::uint32_t number) {
+  if (number >= listed.size()) listed.resize(std::size_t{number} + 1);
+  listed[number] = true;
+}
+
+const Permit& Permit::unlimited() {
+  static const Permit permit{"anyone", true, {true}, {true}, {"*"}, {"*"}};
+  return permit;
+}
+
+Objection Permit::objection_to(const Request& request, const ShardSpec& shard) const {
+  const auto open = [&](const OpenSession& session) -> Objection {
+    if (!ports.any()) return fmt::format("{} may not publish to any port of shard {}", holder, shard.id);
+    if (is_made_up(session.name) || matches(sessions, session.name)) return std::nullopt;
+    return fmt::format("{} may not use that session's name", holder);
+  };
+  const auto subscribe = [&](const Subscribe& wanted) -> Objection {
+    if (!wanted.durable.empty()) {
+      if (matches(durables, wanted.durable)) return std::nullopt;
+      return fmt::format("{} may not act as that durable subscriber", holder);
+    }
+    if (channels.all) return std::nullopt;
+    for (const std::uint32_t channel : wanted.channels) {
+      if (channels.has(channel)) continue;
+      return fmt::format("{} may not subscribe to {}", holder,
+                         channel < shard.own_channels() ? shard.channel_name(channel) : "that output");
+    }
+    if (channels.any()) return std::nullopt;
+    return fmt::format("{} may not subscribe to any output of shard {}", holder, shard.id);
+  };
+  // A new kind of request is for operators until it is listed here.
+  const auto other = [&]<class Kind>(const Kind&) -> Objection {
+    using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, CloseSession, Acknowledge, GetStatus>;
+    if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
+    return fmt::format("{} is not an operator", holder);
+  };
+  return std::visit(Overloaded{open, subscribe, other}, request);
+}
+
+ShardStatus Permit::censor(ShardStatus status) const {
+  if (operates) return status;
+  return {.role = std::move(status.role),
+          .leader = status.leader,
+          .term = status.term,
+          .clock = {.bearing = status.clock.bearing},
+          .serving = status.serving,
+          .now = status.now};
+}
+
+Request decode_request(ByteView frame) {
+  auto request = from_bytes<Request>(frame);
+  if (const auto* publish = std::get_if<Publish>(&request)) {
+    if (publish->count > max_items)
+      throw DecodeError(fmt::format("one request may publish {} messages at most", max_items));
+    ByteView items = publish->items;
+    for (std::uint32_t item = 0; item < publish->count; ++item) take_item(items);
+    if (!items.empty()) throw DecodeError("bytes are left over after the last message");
+  }
+  return request;
+}
+
+}  // namespace tw::protocol

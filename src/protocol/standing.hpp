@@ -1,0 +1,80 @@
+#pragma once
+
+// How a shard stands with the work that it owes.
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::protocol {
+
+/// What keeps a federate from its work.
+enum class Obstacle : std::uint8_t {
+  input,
+  lease,  // An input too, which it may not time out.
+  microsteps,
+  rehearsal,
+  failing_sink,
+  quota,
+  busy,
+  commit,
+  stop,
+  quarantine,
+};
+
+/// A federate that is behind with its work, or may be.
+struct Owing {
+  std::uint32_t federate = 0;
+  Obstacle obstacle = Obstacle::busy;
+  Time since{};               // It has done nothing from this tag time on.
+  bool certain = false;       // It has an event then, or a sender's timer ticks then.
+  Time held_since = forever;  // If it has an event, when that was first both due and there.
+  Duration maxwait = forever;
+  std::uint32_t awaited = none;  // A channel.
+};
+
+/// Federates of one class that the same obstacle has held for longer than they may wait.
+struct Overdue {
+  std::string federate_class;
+  Obstacle obstacle = Obstacle::busy;
+  std::uint32_t count = 0;
+  // The rest is of the one that is furthest behind.
+  std::string federate;
+  Duration behind{};
+  std::string source;  // The output that it waits for, if it waits for one.
+};
+
+/// One budget, in one shard.
+struct BudgetStanding {
+  std::uint32_t id = 0;  // In Legend::budgets.
+  std::string name;
+  Duration within{};
+  // In the last ten seconds.
+  std::uint64_t owed = 0;
+  std::uint64_t on_time = 0;
+  std::uint32_t overdue = 0;  // Federates whose work is past the budget now, and not released.
+  std::string keeps_missing;  // If the misses do not let up, the federate with the longest run of them.
+};
+
+/// A node fills it in. A copy that knows of no leader has the budgets alone, with nothing on time.
+struct Standing {
+  std::vector<Overdue> overdue;
+  std::vector<BudgetStanding> budgets;
+  std::vector<ShardId> cut_off;  // Senders' shards that have long been out of touch.
+};
+
+/// The quota keeps dropping entries that the replay window covers.
+struct WindowCut {
+  Duration wanted{};
+  Duration held{};  // The most that the log held, before the last cut.
+};
+
+/// A port whose progress is more than its `max_ahead` past the clock, so that it takes no tag at all.
+struct PortAhead {
+  std::string name;
+  Duration by{};
+};
+
+}  // namespace tw::protocol

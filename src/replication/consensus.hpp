@@ -1,0 +1,111 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/log.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::replication {
+
+/// A position in the shard's list of copies. Copy 0 is the planned leader.
+using CopyId = std::uint32_t;
+
+/// How this copy's log came to be, as far as the node can tell.
+enum class Origin : std::uint8_t {
+  created,    // The explicit first start of a new federation.
+  restarted,  // Found on disk; it may be old.
+  empty,      // A replacement disk, at every start until its ballot has a term.
+  vouched,    // Found on disk, and an operator says that it is current.
+  kept,       // The node restarted itself, and this copy had joined: its disk cannot be old.
+};
+
+struct Settings {
+  CopyId self = 0;
+  std::uint32_t copies = 1;
+  bool pinned = false;
+  Origin origin = Origin::created;
+  Duration heartbeat{};
+  Duration election_timeout{};
+  std::uint64_t seed = 0;          // Different at every start.
+  std::vector<std::string> names;  // By CopyId, for a Status. A copy without one goes by its number.
+  /// Asked before a copy that is far behind drops its log to skip ahead. If not, it is asked again.
+  std::function<bool()> may_drop_log = [] { return true; };
+  bool uses_spare_time = false;  // Catch-up that no commit waits for is sent only by `Consensus::catch_up`.
+};
+
+/// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.
+using Send = std::function<void(CopyId to, ByteView head, const SharedBytes& body)>;
+
+enum class Role : std::uint8_t { recovering, follower, candidate, leader, halted };
+
+struct Status {
+  Role role = Role::recovering;
+  std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, itself included.
+  std::string detail;                // What it waits for, or why it halted.
+  std::vector<CopyId> behind;        // As a leader sees it: those that are not current.
+};
+
+/// What the owner will do with an entry, which decides when the other copies answer for it.
+struct Awaited {
+  bool held = false;
+  bool committed = true;
+};
+
+/// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.
+///
+/// It adds no entries of its own. A new leader's whole log will be committed once the owner proposes.
+class Consensus {
+ public:
+  virtual ~Consensus() = default;
+
+  /// Throws DecodeError for a malformed message, and is then unchanged.
+  virtual void receive(CopyId from, ByteView message, Duration now) = 0;
+  /// The connection to that copy broke, which hints that its process is gone.
+  virtual void suspect(CopyId copy, Duration now) = 0;
+  /// Call after `Log::poll`, `receive` or `propose`. Returns when to call it again at the latest.
+  virtual Duration poll(Duration now) = 0;
+  /// Call after `poll` when the thread has time to spare. Returns whether it sent a copy some old entries.
+  virtual bool catch_up(Duration /*now*/) { return false; }
+
+  [[nodiscard]] virtual bool leading() const = 0;
+  [[nodiscard]] virtual Term term() const = 0;
+  [[nodiscard]] virtual std::optional<CopyId> leader() const = 0;
+  /// Never decreases, and is never past `Log::last`.
+  [[nodiscard]] virtual Index committed() const = 0;
+  /// For a leader: two copies have the log through here, on disk or in memory. Only if both then lose their
+  /// memory can a later leader lack those entries.
+  [[nodiscard]] virtual Index held() const { return committed(); }
+  /// For a new leader: its log may lack entries that an earlier one saw held.
+  [[nodiscard]] virtual bool may_lack_held() const { return false; }
+  [[nodiscard]] virtual Status status() const = 0;
+
+  /// False unless leading, during a handover, and while too much waits for this copy's own disk.
+  [[nodiscard]] virtual bool accepts_proposals() const = 0;
+  virtual Index propose(SharedBytes payload, Index needed_from, Awaited awaited) = 0;
+
+  /// Whether this copy could start work at once if it led. Leadership is handed only to one that can.
+  virtual void set_ready_to_lead(bool ready) = 0;
+  /// A cold copy could lead, but only after a replay. A leader that is in no hurry names it its heir, and
+  /// waits a moment for it to warm up.
+  virtual void set_cold(bool /*cold*/) {}
+  [[nodiscard]] virtual bool is_heir() const { return false; }
+  /// For that long, neither stand nor help another copy to, unless the leader resigns or its connection
+  /// breaks.
+  virtual void be_patient(Duration duration) = 0;
+  /// While reluctant, a copy hands leadership on, and stands only if no other copy is elected.
+  virtual void set_reluctant(bool /*reluctant*/) {}
+  /// The thread has urgent use for its time. A leader then feeds only one follower at full speed, and a
+  /// follower that no commit waits for catches up slowly.
+  virtual void set_hurried(bool /*hurried*/) {}
+  /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
+  virtual void retire() = 0;
+};
+
+std::unique_ptr<Consensus> make_consensus(const Settings& settings, storage::Log& log, Send send,
+                                          Duration now);
+
+}  // namespace tw::replication

@@ -1,0 +1,157 @@
+#include "replication/election.hpp"
+
+namespace tw::replication {
+namespace {
+
+/// How many election timeouts the others leave copy 0 to win the first election.
+constexpr int head_start = 10;
+
+}  // namespace
+
+// Copies take turns in order, leaving out the one that they are replacing, so that votes seldom split.
+int Election::rank() const {
+  const CopyId self = local_.settings().self;
+  return static_cast<int>(self) - (backed_ && *backed_ < self ? 1 : 0);
+}
+
+void Election::hold_back() {
+  const Settings& settings = local_.settings();
+  canvass_.reset();
+  canvass_at_ = local_.now() + settings.election_timeout + rank() * settings.heartbeat;
+}
+
+void Election::join() {
+  if (leader_) return;
+  if (local_.settings().self == 0) {
+    canvass_at_ = local_.now();
+    return;
+  }
+  hold_back();
+  if (local_.term() == 0) canvass_at_ += head_start * local_.settings().election_timeout;
+}
+
+void Election::back(CopyId copy) {
+  backed_ = copy;
+  // A little short of the timeout, since the copy that times out first may have heard the leader earlier.
+  loyal_until_ = local_.now() + local_.settings().election_timeout - local_.settings().heartbeat;
+  hold_back();
+}
+
+void Election::follow(CopyId leader) {
+  leader_ = leader;
+  withdraw();
+  back(leader);
+}
+
+void Election::lose(CopyId copy) {
+  if (candidacy_ && candidacy_->supporter.value_or(copy) == copy) candidacy_ = {local_.new_nonce()};
+  if (leader_ != copy) return;
+  leader_.reset();
+  loyal_until_ = patient_until_ = long_ago;
+  canvass_at_ = local_.now() + rank() * local_.settings().heartbeat / 2;
+}
+
+void Election::reset() {
+  leader_.reset();
+  canvass_.reset();
+  owed_.reset();
+  withdraw();
+}
+
+void Election::withdraw() { candidacy_.reset(); }
+
+void Election::on_request(CopyId from, const VoteRequest& request) {
+  if (request.trial) {
+    reply(from, request.nonce, grant_trial(from, request));
+    return;
+  }
+  const CopyId voted_for = local_.log().ballot().voted_for;
+  if (request.term < local_.term() || request.end < end_of(local_.log()) ||
+      (voted_for != none && voted_for != from)) {
+    reply(from, request.nonce, false);
+    return;
+  }
+  const bool first = voted_for == none;
+  if (first) local_.save_vote(request.term, from);
+  owed_ = {from, request.nonce, first || (owed_ && owed_->first)};
+}
+
+bool Election::grant_trial(CopyId from, const VoteRequest& request) {
+  if (request.term <= local_.term()) return false;
+  const bool resigned = leader_ == from;
+  if (resigned) lose(from);
+  if (local_.now() < patient_until_) return false;
+  if (local_.now() < loyal_until_ && backed_ != from) return false;
+
+  const Position end = end_of(local_.log());
+  if (request.end < end) {
+    canvass_at_ = std::min(canvass_at_, local_.now());  // The asker needs a leader, and this log is better.
+    return false;
+  }
+  if (!local_.log().settled() || local_.log().disk_full()) return false;
+  if (canvass_ && request.end == end && local_.settings().self < from) return false;
+
+  // Giving way every time would let a copy that can send but not hear stall all the others.
+  const Duration timeout = local_.settings().election_timeout;
+  if (!resigned && local_.now() - gave_way_at_ > 3 * timeout) {
+    gave_way_at_ = local_.now();
+    canvass_.reset();
+    canvass_at_ = std::max(canvass_at_, local_.now() + local_.settings().heartbeat);
+  }
+  return true;
+}
+
+void Election::on_reply(CopyId from, const VoteReply& reply) {
+  if (!reply.granted) return;
+  if (canvass_ && canvass_->nonce == reply.nonce) canvass_->supporter = from;
+  if (!candidacy_ || candidacy_->nonce != reply.nonce) return;
+  candidacy_->supporter = from;
+  voter_was_whole_ = reply.whole;
+}
+
+void Election::stand() {
+  reset();
+  local_.save_vote(local_.term() + 1, local_.settings().self);
+  candidacy_ = {local_.new_nonce()};
+  back(local_.settings().self);
+  canvass_at_ += local_.random_wait(local_.settings().heartbeat);
+}
+
+bool Election::poll(bool eligible) {
+  const storage::Log& log = local_.log();
+  if (owed_ && log.settled()) {
+    reply(owed_->to, owed_->nonce, true);
+    if (owed_->first && !leader_) back(owed_->to);
+    owed_.reset();
+  }
+  if (candidacy_ && candidacy_->supporter && log.settled()) {
+    reset();
+    return true;
+  }
+
+  if (local_.due(std::max(canvass_at_, patient_until_))) {
+    leader_.reset();
+    if (eligible && !canvass_ && log.settled()) canvass_ = {local_.new_nonce()};
+  }
+  if (!eligible) canvass_.reset();
+  if (canvass_ && canvass_->supporter && holds_all_needed(log)) stand();
+  // The request does not wait for the ballot, so that the candidate's sync and the voter's overlap.
+  if (candidacy_) ask(*candidacy_, false);
+  if (canvass_) ask(*canvass_, true);
+  return false;
+}
+
+void Election::ask(Campaign& campaign, bool trial) {
+  const Duration interval = local_.settings().heartbeat / 2;
+  if (!local_.due(campaign.asked_at + interval)) return;
+  const VoteRequest request{local_.term() + (trial ? 1 : 0), trial, campaign.nonce, end_of(local_.log())};
+  for (const CopyId peer : local_.peers()) local_.send(peer, request);
+  campaign.asked_at = local_.now();
+  local_.due(campaign.asked_at + interval);
+}
+
+void Election::reply(CopyId to, Nonce nonce, bool granted) {
+  local_.send(to, VoteReply{local_.term(), nonce, granted, end_of(local_.log()), local_.whole()});
+}
+
+}  // namespace tw::replication

@@ -1,0 +1,145 @@
+#include "replication/feeder.hpp"
+
+namespace tw::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t live_window = 16 * mebibyte;
+/// Smaller, because catch-up shares a connection and a disk with other shards' live commits.
+constexpr std::size_t catch_up_window = 2 * mebibyte;
+/// On top of twice the rate at which the log grows, so that catch-up always gains.
+constexpr std::int64_t catch_up_bytes_per_microsecond = 64;
+/// For a peer with urgent work of its own, on top of that rate itself.
+constexpr std::int64_t hurried_bytes_per_microsecond = 4;
+constexpr Duration pacing_step = 1ms;
+/// A peer is catching up once it is this many entries behind the commit index.
+constexpr Index catch_up_lag = 64;
+/// Skipping costs the peer its history, which is not worth it to save sending fewer entries than this.
+constexpr Index least_skip = 256;
+constexpr int entries_per_poll = 256;
+
+}  // namespace
+
+Feeder::Feeder(Local& local, CopyId to, Nonce pull)
+    : local_(local),
+      to_(to),
+      pull_(pull),
+      next_(local.log().last() + 1),
+      heard_at_(local.now()),
+      credited_at_(local.now()),
+      credited_bytes_(local.appended_bytes()) {}
+
+bool Feeder::on_ack(const Ack& ack) {
+  if (ack.pass < first_valid_pass_ || ack.pass > pass_ || ack.received > local_.log().last()) return false;
+  heard_at_ = local_.now();
+  peer_has_room_ = ack.has_room;
+  peer_is_hurried_ = ack.hurried;
+  peer_doubt_ = ack.doubt;
+  in_flight_.drop_through(ack.synced);
+  if (ack.pass < pass_) return true;
+  if (ack.resend_after) {
+    go_to(first_difference(local_.log(), *ack.resend_after));
+  } else {
+    next_ = std::max(next_, ack.received + 1);
+  }
+  return true;
+}
+
+void Feeder::start_over() {
+  in_flight_.drop_after(0);
+  go_to(local_.log().last() + 1);
+  first_valid_pass_ = pass_;
+  suspect();
+}
+
+void Feeder::go_to(Index next) {
+  next_ = next;
+  in_flight_.drop_after(next - 1);
+  skipped_to_.reset();
+  ++pass_;
+  sent_at_ = long_ago;
+}
+
+bool Feeder::responsive() const { return local_.now() - heard_at_ < local_.settings().election_timeout; }
+
+void Feeder::skip_if_far_behind() {
+  const Index start = local_.catch_up_from();
+  const bool worth_it = next_ + least_skip < start && responsive() && peer_has_room_;
+  if (next_ >= local_.log().first() && !worth_it) return;
+  in_flight_.drop_after(0);
+  next_ = start;
+  skipped_to_ = start;
+}
+
+void Feeder::earn_credit() {
+  const auto waited = std::chrono::floor<std::chrono::microseconds>(local_.now() - credited_at_);
+  credited_at_ += waited;
+  const auto grown = static_cast<std::int64_t>(local_.appended_bytes() -
+                                               std::exchange(credited_bytes_, local_.appended_bytes()));
+  credit_ += peer_is_hurried_ ? waited.count() * hurried_bytes_per_microsecond + grown
+                              : waited.count() * catch_up_bytes_per_microsecond + 2 * grown;
+  credit_ = std::min(credit_, static_cast<std::int64_t>(catch_up_window));
+}
+
+bool Feeder::may_send(bool paced) {
+  if (next_ > local_.log().last() || !responsive() || !peer_has_room_) return false;
+  if (in_flight_.bytes() >= (paced ? catch_up_window : live_window)) return false;
+  if (!paced) return true;
+  if (credit_ <= 0) return local_.due(local_.now() + pacing_step);
+  if (!local_.settings().uses_spare_time || local_.allowance().bytes > 0) return true;
+  local_.allowance().wanted = true;
+  return false;
+}
+
+void Feeder::poll(Pacing pacing) {
+  skip_if_far_behind();
+  earn_credit();
+  for (int sent = 0;; ++sent) {
+    const bool paced = pacing == Pacing::always ||
+                       (pacing == Pacing::once_behind && next_ + catch_up_lag <= local_.committed());
+    if (!may_send(paced)) break;
+    if (sent == entries_per_poll) {
+      local_.step_again();
+      break;
+    }
+    const std::optional<storage::Entry> entry = local_.read(next_);
+    if (!entry) break;
+    Append append = next_head();
+    append.entry = {entry->term, entry->needed_from, entry->thin};
+    send(append, entry->payload);
+    const std::size_t cost = cost_of(entry->payload);
+    in_flight_.add(next_++, cost);
+    if (!paced) continue;
+    credit_ -= static_cast<std::int64_t>(cost);
+    local_.allowance().bytes -= static_cast<std::int64_t>(cost);
+  }
+  if (local_.due(sent_at_ + local_.settings().heartbeat)) send_heartbeat(false);
+}
+
+void Feeder::send_heartbeat(bool take_over) {
+  skip_if_far_behind();
+  Append append = next_head();
+  append.take_over = take_over;
+  send(append, {});
+}
+
+Append Feeder::next_head() const {
+  return {.term = local_.term(),
+          .pull = pull_,
+          .pass = pass_,
+          .previous = position_at(local_.log(), next_ - 1),
+          .end = end_of(local_.log()),
+          .committed = local_.committed(),
+          .skip = skipped_to_ == next_,
+          .awaiting = local_.awaiting(),
+          .doubt = peer_doubt_,
+          .heir = heir_};
+}
+
+void Feeder::send(const Append& append, const SharedBytes& body) {
+  local_.send(to_, append, body);
+  sent_at_ = local_.now();
+}
+
+}  // namespace tw::replication

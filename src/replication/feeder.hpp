@@ -1,0 +1,60 @@
+#pragma once
+
+#include "replication/local.hpp"
+
+namespace tw::replication {
+
+/// Streams this copy's log to one other. The log must only grow at its end while a feeder lives.
+class Feeder {
+ public:
+  Feeder(Local& local, CopyId to, Nonce pull);
+
+  /// Returns false for an acknowledgement that is void.
+  bool on_ack(const Ack& ack);
+  /// The peer has restarted. Whatever it has said is void, and so is what is still on its way.
+  void start_over();
+  /// Sends no entries until the peer is heard again.
+  void suspect() { heard_at_ = long_ago; }
+
+  enum class Pacing : std::uint8_t {
+    never,  // Commits wait for this peer.
+    once_behind,
+    always,
+  };
+  void poll(Pacing pacing);
+  void send_heartbeat(bool take_over);
+  void set_heir(bool heir) { heir_ = heir; }
+
+  [[nodiscard]] Nonce pull() const { return pull_; }
+  [[nodiscard]] bool responsive() const;
+  [[nodiscard]] Duration sent_at() const { return sent_at_; }
+
+ private:
+  void skip_if_far_behind();
+  void go_to(Index next);
+  void earn_credit();
+  bool may_send(bool paced);
+  [[nodiscard]] Append next_head() const;
+  void send(const Append& append, const SharedBytes& body);
+
+  Local& local_;
+  CopyId to_;
+  Nonce pull_;
+  Index next_;
+  std::optional<Index> skipped_to_;
+  std::uint64_t pass_ = 1;
+  std::uint64_t first_valid_pass_ = 1;
+  Backlog in_flight_;  // Sent, and not known to be synced.
+  bool peer_has_room_ = true;
+  bool peer_is_hurried_ = false;
+  bool heir_ = false;
+  Nonce peer_doubt_ = 0;
+  Duration heard_at_;
+  Duration sent_at_ = long_ago;
+
+  std::int64_t credit_ = 0;  // Bytes of catch-up that may be sent now.
+  Duration credited_at_;
+  std::uint64_t credited_bytes_;
+};
+
+}  // namespace tw::replication

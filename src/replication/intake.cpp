@@ -1,0 +1,145 @@
+#include "replication/intake.hpp"
+
+namespace tw::replication {
+namespace {
+
+constexpr std::size_t max_early_bytes = 8 * mebibyte;
+
+}  // namespace
+
+void Intake::on_append(const Append& append, ByteView body) {
+  heard_since_ack_ = true;
+  if (!append.entry) acked_at_ = long_ago;  // A heartbeat is answered at once.
+  const Index through = append.previous.index + (append.entry ? 1 : 0);
+  const bool had_gap = received_ < sent_through_;
+  if (append.pass > pass_ || !had_gap) progress_at_ = local_.now();
+  pass_ = std::max(pass_, append.pass);
+  sent_through_ = std::max(sent_through_, through);
+
+  if (!append.entry && append.awaiting.sync > awaiting_.sync) local_.write_gathered();
+  awaiting_ = {std::max(awaiting_.receipt, append.awaiting.receipt),
+               std::max(awaiting_.sync, append.awaiting.sync)};
+  if (!whole_at_ && pull_ == from_leader && append.doubt == local_.doubt() && append.end.term == append.term)
+    whole_at_ = append.end.index;
+
+  SharedBytes payload = append.entry ? std::make_shared<const Bytes>(copy_of(body)) : nullptr;
+  if (attach(append, payload)) {
+    attach_early_ones();
+    return;
+  }
+  agrees_before_ = std::min(agrees_before_, first_difference(local_.log(), append.previous));
+  if (append.entry) keep_for_later(append, std::move(payload));
+}
+
+bool Intake::holds(Position position) const {
+  const storage::Log& log = local_.log();
+  if (position.index + 1 < log.first()) return true;  // Trimmed, so committed.
+  return position.index <= log.last() && log.term_at(position.index) == position.term;
+}
+
+bool Intake::attach(const Append& append, const SharedBytes& payload) {
+  if (!reach(append)) return false;
+  const bool stored = append.entry && store(append, payload);
+  const Index through = append.previous.index + (stored ? 1 : 0);
+  if (received_ < through) {
+    received_ = through;
+    progress_at_ = local_.now();
+  }
+  local_.commit(std::min(append.committed, through));
+  return stored || !append.entry;
+}
+
+bool Intake::reach(const Append& append) {
+  if (holds(append.previous)) return true;
+  if (!may_drop_from(append.previous.index, append) || !append.skip) return false;
+  // One restart at a time, or a stuck disk would queue a window of entries behind each.
+  if (!local_.log().settled() || !local_.has_room() || !local_.settings().may_drop_log()) return false;
+  local_.restart_after(append.previous);
+  return true;
+}
+
+bool Intake::store(const Append& append, const SharedBytes& payload) {
+  const Index index = append.previous.index + 1;
+  if (holds({append.entry->term, index})) return true;
+  if (!may_drop_from(index, append) || !local_.has_room()) return false;
+  if (index <= local_.log().last()) local_.truncate_after(index - 1);
+  local_.append({.index = index,
+                 .term = append.entry->term,
+                 .needed_from = append.entry->needed_from,
+                 .thin = append.entry->thin,
+                 .payload = payload},
+                awaiting_);
+  return true;
+}
+
+bool Intake::may_drop_from(Index index, const Append& append) {
+  if (index <= local_.committed()) {
+    contradicted_ = contradicted_ || pull_ == from_leader;
+    return false;
+  }
+  // A copy that does not lead has no authority but its log, which must be the better one to overrule ours.
+  return pull_ == from_leader || append.end > end_of(local_.log());
+}
+
+void Intake::keep_for_later(const Append& append, SharedBytes payload) {
+  if (early_bytes_ >= max_early_bytes) return;
+  const std::size_t cost = cost_of(payload);
+  if (early_.try_emplace(append.previous.index, Early{append, std::move(payload)}).second)
+    early_bytes_ += cost;
+}
+
+void Intake::attach_early_ones() {
+  while (!early_.empty()) {
+    const auto& [previous, early] = *early_.begin();
+    if (previous >= received_ && !attach(early.append, early.payload)) return;
+    early_bytes_ -= cost_of(early.payload);
+    early_.erase(early_.begin());
+  }
+}
+
+// Until a restart of the log is durable, the disk may be stuck with what came before it.
+bool Intake::wants_more() const {
+  return local_.has_room() && local_.log().synced() + 1 >= local_.log().first();
+}
+
+std::optional<Position> Intake::resend_after() {
+  const storage::Log& log = local_.log();
+  if (received_ >= sent_through_ || !wants_more()) return std::nullopt;
+  // A gap in a running stream may be only a reordering, so it gets a moment to close.
+  if (received_ && !local_.due(progress_at_ + local_.settings().heartbeat / 4)) return std::nullopt;
+  const Index before = received_ ? *received_ + 1 : agrees_before_;
+  return position_at(log, std::clamp(before, log.first(), log.last() + 1) - 1);
+}
+
+void Intake::poll(Standing standing) {
+  const storage::Log& log = local_.log();
+  const Index received = received_.value_or(0);
+  const Ack ack{.term = local_.term(),
+                .pull = pull_,
+                .pass = pass_,
+                .received = received,
+                .synced = log.settled() ? std::min(received, log.synced()) : last_ack_.synced,
+                .resend_after = resend_after(),
+                .counts = standing.counts,
+                .has_room = wants_more(),
+                .can_lead = standing.can_lead,
+                .ready = standing.ready,
+                .held = log.settled() ? received : last_ack_.held,
+                .doubt = standing.counts ? local_.doubt() : 0,
+                .cold = standing.cold,
+                .hurried = standing.hurried};
+  // Syncs that nobody waits for ride on other answers.
+  const bool awaits_sync = last_ack_.synced < awaiting_.sync || last_ack_.synced >= awaiting_.receipt;
+  const bool awaited = (ack.synced > last_ack_.synced && awaits_sync) ||
+                       (ack.held > last_ack_.held && last_ack_.held < awaiting_.receipt);
+  const bool new_request = ack.resend_after && (!last_ack_.resend_after || ack.pass > last_ack_.pass);
+  const bool news =
+      awaited || ack.counts != last_ack_.counts || ack.has_room != last_ack_.has_room || new_request;
+  if (!news && !(heard_since_ack_ && local_.due(acked_at_ + local_.settings().heartbeat))) return;
+  local_.send(from_, ack);
+  last_ack_ = ack;
+  acked_at_ = local_.now();
+  heard_since_ack_ = false;
+}
+
+}  // namespace tw::replication

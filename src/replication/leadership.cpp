@@ -1,0 +1,200 @@
+#include "replication/leadership.hpp"
+
+#include <fmt/core.h>
+
+namespace tw::replication {
+namespace {
+
+// In election timeouts.
+constexpr int cut_off_after = 2;
+constexpr int greatest_current_lag = 4;
+constexpr int healthy_before_handback = 10;
+constexpr int rest_after_failed_handover = 4;
+
+/// Half of the time that a node gives its shards to retire.
+constexpr Duration longest_warm_up = std::chrono::seconds{1};
+
+/// A leader whose disk stands still commits on the other two, until it holds this much in memory.
+constexpr std::size_t max_leader_unsynced_bytes = 64 * mebibyte;
+
+}  // namespace
+
+Leadership::Leadership(Local& local) : local_(local), supported_at_(local.now()) {
+  for (const CopyId peer : local.peers()) {
+    followers_.push_back({.id = peer,
+                          .feeder = {local, peer, from_leader},
+                          .goal = local.log().last(),
+                          .goal_set_at = local.now(),
+                          .unfit_at = local.now()});
+  }
+}
+
+Leadership::Follower& Leadership::follower(CopyId copy) {
+  return *std::ranges::find(followers_, copy, &Follower::id);
+}
+
+void Leadership::on_ack(CopyId from, const Ack& ack) {
+  Follower& peer = follower(from);
+  if (!peer.feeder.on_ack(ack)) return;
+  peer.latest = ack;
+  if (!ack.counts) return;
+  supported_at_ = local_.now();
+  peer.counted = std::max(peer.counted, ack.synced);
+  if (ack.held > held() && local_.log().term_at(ack.held) == local_.term()) {
+    held_ = ack.held;
+    quickest_ = from;
+    const Duration since = std::exchange(unheld_since_, forever);
+    if (since != forever) usual_wait_ += (local_.now() - since - usual_wait_) / 16;
+  }
+  if (peer.counted >= peer.goal) {
+    peer.goal = local_.log().last();
+    peer.caught_up_at = peer.counted == peer.goal ? local_.now() : peer.goal_set_at;
+    peer.goal_set_at = local_.now();
+  }
+  advance_commit();
+}
+
+void Leadership::on_restarted(CopyId copy) {
+  Follower& peer = follower(copy);
+  peer.feeder.start_over();
+  peer.latest = {};
+  peer.counted = 0;
+  peer.caught_up_at = long_ago;
+}
+
+void Leadership::suspect(CopyId copy) { follower(copy).feeder.suspect(); }
+
+void Leadership::advance_commit() {
+  Index highest = local_.log().synced();
+  Index on_two_disks = 0;
+  for (const Follower& peer : followers_) {
+    on_two_disks = std::max(on_two_disks, std::min(highest, peer.counted));
+    highest = std::max(highest, peer.counted);
+  }
+  // An entry of an earlier term can still be overwritten while it is on two disks.
+  if (on_two_disks > local_.committed() && local_.log().term_at(on_two_disks) == local_.term()) {
+    local_.commit(on_two_disks);
+  }
+}
+
+/// Packets are what a small node is short of. So while all that is awaited is a second holder, and the
+/// quickest follower stays quick, the other gets its entries together, in place of its heartbeats.
+bool Leadership::one_follower_will_do() {
+  const Awaiting awaiting = local_.awaiting();
+  unheld_since_ = held() < awaiting.receipt ? std::min(unheld_since_, local_.now()) : forever;
+  if (quickest_ == none || handover_ || awaiting.receipt <= awaiting.sync ||
+      awaiting.sync > local_.committed())
+    return false;
+  if (!std::ranges::all_of(followers_, [this](const Follower& peer) { return current(peer); })) return false;
+  const Duration heartbeat = local_.settings().heartbeat;
+  const Duration patience = std::clamp(usual_wait_ * 3 / 2, heartbeat / 4, heartbeat / 2);
+  return unheld_since_ == forever || !local_.due(unheld_since_ + patience);
+}
+
+Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const {
+  const auto stand_in = std::ranges::find_if(
+      followers_, [&](const Follower& other) { return other.id != peer.id && current(other); });
+  if (stand_in == followers_.end()) return Feeder::Pacing::never;
+  const bool second = !current(peer) || peer.id > stand_in->id;
+  return hurried && second && !handover_ ? Feeder::Pacing::always : Feeder::Pacing::once_behind;
+}
+
+bool Leadership::poll(bool retiring, bool hurried) {
+  if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
+  advance_commit();
+  const bool thrifty = one_follower_will_do();
+  for (Follower& peer : followers_) {
+    if (thrifty && peer.id != quickest_ && !local_.due(peer.feeder.sent_at() + local_.settings().heartbeat))
+      continue;
+    peer.feeder.poll(pacing_for(peer, hurried));
+  }
+  if (!local_.settings().pinned) hand_over(retiring);
+  return true;
+}
+
+bool Leadership::current(const Follower& follower) const {
+  return follower.latest.counts && follower.feeder.responsive() &&
+         local_.now() - follower.caught_up_at < greatest_current_lag * local_.settings().election_timeout;
+}
+
+bool Leadership::overloaded() const { return local_.unsynced_bytes() >= max_leader_unsynced_bytes; }
+
+std::optional<CopyId> Leadership::choose_successor(bool retiring) {
+  const Duration proven = healthy_before_handback * local_.usual_election_timeout();
+  std::optional<CopyId> chosen;
+  for (Follower& peer : followers_) {
+    // An overloaded leader is doing no work, so even a slow start elsewhere is better.
+    if (!current(peer) || !peer.latest.can_lead || !(peer.latest.ready || overloaded())) {
+      peer.unfit_at = local_.now();
+      continue;
+    }
+    const bool planned = peer.id == 0 && local_.now() - peer.unfit_at >= proven;
+    const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
+    if (!chosen && (planned || retiring || disk_trouble)) chosen = peer.id;
+  }
+  return chosen;
+}
+
+bool Leadership::is_warming_up(std::optional<CopyId> successor, bool retiring) {
+  if (!retiring || !local_.has_room()) successor.reset();
+  for (Follower& peer : followers_) peer.feeder.set_heir(peer.id == successor);
+  if (!retiring) warm_by_ = forever;
+  if (!successor) return false;
+  warm_by_ = std::min(warm_by_, local_.now() + longest_warm_up);
+  return follower(*successor).latest.cold && !local_.due(warm_by_);
+}
+
+// The shard stands still from now until its whole log is on the successor's disk, so no write is saved up.
+void Leadership::begin_handover(CopyId to) {
+  handover_ = {to, local_.now() + local_.usual_election_timeout()};
+  local_.await(local_.log().last(), {});
+  local_.write_gathered();
+  for (Follower& peer : followers_) {
+    peer.feeder.poll(Feeder::Pacing::never);
+    peer.feeder.send_heartbeat(false);
+  }
+}
+
+void Leadership::hand_over(bool retiring) {
+  const Settings& settings = local_.settings();
+  const std::optional<CopyId> successor = choose_successor(retiring);
+  const bool warming_up = is_warming_up(successor, retiring);
+  if (!handover_ && successor && !warming_up && local_.now() >= next_handover_at_) begin_handover(*successor);
+  if (!handover_) return;
+  Follower& peer = follower(handover_->to);
+  if (local_.due(handover_->give_up_at)) {
+    handover_.reset();
+    peer.unfit_at = local_.now();
+    next_handover_at_ = local_.now() + rest_after_failed_handover * settings.election_timeout;
+    return;
+  }
+  // Waiting for the commit lets the owner release all its work before it loses the lead.
+  const Position end = end_of(local_.log());
+  const bool drained =
+      peer.counted == end.index && (local_.committed() == end.index || end.term < local_.term());
+  if (drained && local_.due(handover_->asked_at + settings.heartbeat)) {
+    peer.feeder.send_heartbeat(true);
+    handover_->asked_at = local_.now();
+  }
+}
+
+bool Leadership::accepts_proposals() const { return !handover_ && !overloaded(); }
+
+Status Leadership::status() const {
+  Status status{Role::leader, 1, {}};
+  for (const Follower& peer : followers_) {
+    if (current(peer)) {
+      ++status.current_copies;
+    } else {
+      status.behind.push_back(peer.id);
+    }
+  }
+  if (handover_) {
+    status.detail = fmt::format("handing over to {}", local_.name_of(handover_->to));
+  } else if (!local_.has_room()) {
+    status.detail = local_.log().disk_full() ? "its disk is full" : "its disk is far behind";
+  }
+  return status;
+}
+
+}  // namespace tw::replication

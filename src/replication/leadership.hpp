@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/feeder.hpp"
+
+namespace tw::replication {
+
+/// One term as leader: feeds the followers, commits, and hands over when another copy should lead.
+class Leadership {
+ public:
+  explicit Leadership(Local& local);
+
+  void on_ack(CopyId from, const Ack& ack);
+  void on_restarted(CopyId copy);
+  void suspect(CopyId copy);
+  /// Returns false once the leader is cut off, and must step down.
+  bool poll(bool retiring, bool hurried);
+
+  [[nodiscard]] Index held() const { return std::max(held_, local_.committed()); }
+  [[nodiscard]] bool accepts_proposals() const;
+  [[nodiscard]] Status status() const;
+
+ private:
+  struct Follower {
+    CopyId id;
+    Feeder feeder;
+    Ack latest;
+    Index counted = 0;  // Synced there, and good toward a commit.
+    /// Lag is measured in time: the follower has all that the leader had at `caught_up_at`.
+    Duration caught_up_at = long_ago;
+    Index goal = 0;
+    Duration goal_set_at{};
+    Duration unfit_at{};  // When it was last seen unfit to lead.
+  };
+  struct Handover {
+    CopyId to = 0;
+    Duration give_up_at{};
+    Duration asked_at = long_ago;
+  };
+
+  Follower& follower(CopyId copy);
+  void advance_commit();
+  bool one_follower_will_do();
+  [[nodiscard]] Feeder::Pacing pacing_for(const Follower& peer, bool hurried) const;
+  [[nodiscard]] bool current(const Follower& follower) const;
+  [[nodiscard]] bool overloaded() const;
+  std::optional<CopyId> choose_successor(bool retiring);
+  bool is_warming_up(std::optional<CopyId> successor, bool retiring);
+  void begin_handover(CopyId to);
+  void hand_over(bool retiring);
+
+  Local& local_;
+  std::vector<Follower> followers_;
+  Index held_ = 0;
+  CopyId quickest_ = none;           // The follower that last was the first to hold an entry.
+  Duration unheld_since_ = forever;  // Since when `held` has stood short of an awaited entry.
+  Duration usual_wait_{};
+  Duration supported_at_;  // When a follower that counts was last heard.
+  std::optional<Handover> handover_;
+  Duration next_handover_at_ = long_ago;
+  Duration warm_by_ = forever;
+};
+
+}  // namespace tw::replication

@@ -1,0 +1,128 @@
+#include "replication/local.hpp"
+
+#include <boost/container_hash/hash.hpp>
+#include <limits>
+#include <tuple>
+
+namespace tw::replication {
+namespace {
+
+constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
+
+}  // namespace
+
+Local::Local(const Settings& settings, storage::Log& log, Send send, Duration now)
+    : settings_(settings),
+      log_(log),
+      send_(std::move(send)),
+      random_(boost::hash_value(std::tuple{settings.seed, settings.self, now.count()})),
+      owner_now_(now),
+      gatherer_(log),
+      committed_(log.first() - 1) {
+  for (CopyId copy = 0; copy < settings.copies; ++copy) {
+    if (copy != settings.self) peers_.push_back(copy);
+  }
+  if (const Term latest = end_of(log).term; latest > term()) save_vote(latest, settings.self);
+}
+
+std::string Local::name_of(CopyId copy) const {
+  return copy < settings_.names.size() ? settings_.names[copy] : "copy " + std::to_string(copy);
+}
+
+void Local::send(CopyId to, const Message& message, const SharedBytes& body) {
+  write_message(head_, message);
+  send_(to, head_, body);
+}
+
+Nonce Local::new_nonce() { return random_() | 1U; }
+
+Duration Local::random_wait(Duration limit) {
+  return Duration{std::uniform_int_distribution<Duration::rep>(0, limit.count())(random_)};
+}
+
+void Local::begin_step(Duration now) {
+  awake_ += std::clamp(now - owner_now_, Duration::zero(), 2 * settings_.heartbeat);
+  owner_now_ = std::max(owner_now_, now);
+  unsynced_.drop_through(log_.synced());
+  commit(log_.first() - 1);  // Only committed entries are ever trimmed.
+  patience_.forget_old_silences(awake_);
+  settings_.election_timeout = patience_.timeout();
+}
+
+void Local::heard(CopyId from, const Message& message) {
+  const Expected expected = std::exchange(expected_.at(from), {});
+  if (term() <= expected.through) patience_.note_silence(awake_ - expected.since, awake_);
+  // A follower turns to the next leader, but a leader goes on until it hears of one.
+  if (std::holds_alternative<Ack>(message)) expected_.at(from) = {awake_, term()};
+  if (std::holds_alternative<Append>(message))
+    expected_.at(from) = {awake_, std::numeric_limits<Term>::max()};
+}
+
+bool Local::due(Duration at) {
+  if (at <= awake_) return true;
+  next_step_ = std::min(next_step_, at);
+  return false;
+}
+
+Duration Local::end_poll() {
+  if (due(gatherer_.write_at())) write_gathered();
+  const Duration wait = std::exchange(next_step_, forever) - awake_;
+  return owner_now_ + std::clamp(wait, Duration::zero(), settings_.heartbeat);
+}
+
+void Local::append(storage::Entry entry, Awaiting awaiting) {
+  const std::size_t cost = cost_of(entry.payload);
+  unsynced_.add(entry.index, cost);
+  appended_bytes_ += cost;
+  const bool can_wait = entry.index > awaiting.sync && entry.index <= awaiting.receipt;
+  gatherer_.append(std::move(entry), can_wait, awake_);
+}
+
+void Local::truncate_after(Index index) {
+  log_.truncate_after(index);
+  note_cut(index);
+}
+
+void Local::restart_after(Position position) {
+  log_.restart_after(position.index, position.term);
+  note_cut(0);
+  commit(position.index);
+}
+
+void Local::note_cut(Index kept) {
+  if (whole() && whole_by_ > std::max(kept, committed_)) doubt_ = new_nonce();
+  unsynced_.drop_after(kept);
+  uncommitted_need_.reset();
+  ++cuts_;
+}
+
+bool Local::has_room() const { return !log_.disk_full() && unsynced_.bytes() < max_unsynced_bytes; }
+
+void Local::save_vote(Term term, CopyId voted_for) {
+  log_.save_ballot({.term = term, .voted_for = voted_for, .incarnation = log_.ballot().incarnation});
+}
+
+void Local::save_incarnation(std::uint64_t incarnation, CopyId voted_for) {
+  log_.save_ballot({.term = term(), .voted_for = voted_for, .incarnation = incarnation});
+}
+
+void Local::commit(Index index) {
+  committed_ = std::max(committed_, index);
+  if (!uncommitted_need_ && log_.last() >= log_.first())
+    uncommitted_need_ = {log_.last(), log_.needed_from()};
+  if (uncommitted_need_ && uncommitted_need_->stated_at <= committed_) {
+    committed_need_ = uncommitted_need_->from;
+    uncommitted_need_.reset();
+  }
+}
+
+void Local::await(Index index, Awaited awaited) {
+  if (awaited.held) awaiting_.receipt = index;
+  if (awaited.committed) awaiting_.sync = index;
+}
+
+Index Local::catch_up_from() const {
+  return std::max(log_.first(), std::min(committed_need_, committed_ + 1));
+}
+
+}  // namespace tw::replication

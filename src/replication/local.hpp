@@ -1,0 +1,133 @@
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <random>
+#include <utility>
+
+#include "replication/backlog.hpp"
+#include "replication/consensus.hpp"
+#include "replication/gatherer.hpp"
+#include "replication/messages.hpp"
+#include "replication/patience.hpp"
+
+namespace tw::replication {
+
+inline constexpr std::uint32_t max_copies = 3;
+
+/// Earlier than any timer cares about, yet safe to subtract from.
+inline constexpr Duration long_ago = -forever / 4;
+
+/// The bytes of catch-up that the owner has spare time for.
+struct Allowance {
+  std::int64_t bytes = 0;
+  bool wanted = false;
+};
+
+/// What every part of one copy shares: its log and commit index, its clock, and its way to the others.
+class Local {
+ public:
+  Local(const Settings& settings, storage::Log& log, Send send, Duration now);
+
+  /// Its election timeout is the one in force, which `Patience` may have lengthened.
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+  [[nodiscard]] Duration usual_election_timeout() const { return patience_.usual(); }
+  [[nodiscard]] const auto& peers() const { return peers_; }
+  [[nodiscard]] std::string name_of(CopyId copy) const;
+  void send(CopyId to, const Message& message, const SharedBytes& body = {});
+  Nonce new_nonce();
+  /// Uniform in [0, limit].
+  Duration random_wait(Duration limit);
+
+  /// Call first in each step, with the owner's clock.
+  void begin_step(Duration now);
+  /// Call for each message, after `begin_step`.
+  void heard(CopyId from, const Message& message);
+  /// Time spent awake. A long gap between steps counts as a short one, so that a copy which was itself paused
+  /// does not blame the silence on others.
+  [[nodiscard]] Duration now() const { return awake_; }
+  /// Whether `at` has come. If not, the next step will be no later.
+  bool due(Duration at);
+  void step_again() { next_step_ = awake_; }
+  /// Ends a poll, and returns when the next is due on the owner's clock.
+  Duration end_poll();
+
+  Allowance& allowance() { return allowance_; }
+
+  [[nodiscard]] const storage::Log& log() const { return log_; }
+  std::optional<storage::Entry> read(Index index) { return log_.read(index); }
+  /// An entry whose sync is not awaited may wait a little for others.
+  void append(storage::Entry entry, Awaiting awaiting);
+  void write_gathered() { gatherer_.write(); }
+  void truncate_after(Index index);
+  void restart_after(Position position);
+  /// How often the log has been truncated or restarted.
+  [[nodiscard]] std::uint64_t cuts() const { return cuts_; }
+  [[nodiscard]] std::uint64_t appended_bytes() const { return appended_bytes_; }
+  [[nodiscard]] std::size_t unsynced_bytes() const { return unsynced_.bytes(); }
+  /// Whether the disk keeps up well enough to be given more.
+  [[nodiscard]] bool has_room() const;
+
+  [[nodiscard]] Term term() const { return log_.ballot().term; }
+  void save_vote(Term term, CopyId voted_for);
+  void save_incarnation(std::uint64_t incarnation, CopyId voted_for);
+
+  [[nodiscard]] Index committed() const { return committed_; }
+  void commit(Index index);
+  /// Where a copy that is far behind should start. It comes from a committed entry, so that such a copy is
+  /// never ahead of the others while it still lacks something: nobody could then be elected.
+  [[nodiscard]] Index catch_up_from() const;
+
+  /// It has every entry that it ever said it held, or a later leader's word on them. A restart ends that.
+  [[nodiscard]] bool whole() const { return doubt_ == 0; }
+  [[nodiscard]] Nonce doubt() const { return doubt_; }
+  /// It rests on the log as it is now, and ends if a later leader cuts that short.
+  void become_whole() {
+    if (std::exchange(doubt_, 0) != 0) whole_by_ = log_.last();
+  }
+
+  void await(Index index, Awaited awaited);
+  [[nodiscard]] Awaiting awaiting() const { return awaiting_; }
+
+ private:
+  struct Need {
+    Index stated_at = 0;
+    Index from = 1;
+  };
+
+  /// A copy should be heard again within a heartbeat, unless the term goes past `through`.
+  struct Expected {
+    Duration since = long_ago;
+    Term through = 0;
+  };
+
+  void note_cut(Index kept);
+
+  Settings settings_;
+  storage::Log& log_;
+  Send send_;
+  boost::container::static_vector<CopyId, max_copies - 1> peers_;
+  Bytes head_;
+  std::mt19937_64 random_;
+
+  Nonce doubt_ = new_nonce();
+  Index whole_by_ = 0;
+  Awaiting awaiting_;
+
+  Duration owner_now_;
+  Duration awake_{};
+  Duration next_step_ = forever;
+  std::array<Expected, max_copies> expected_;
+  Patience patience_{settings_.election_timeout};
+
+  Gatherer gatherer_;
+  Allowance allowance_;
+  Backlog unsynced_;
+  std::uint64_t appended_bytes_ = 0;
+  std::uint64_t cuts_ = 0;
+  Index committed_ = 0;
+  Index committed_need_ = 1;
+  std::optional<Need> uncommitted_need_;
+};
+
+}  // namespace tw::replication

@@ -1,0 +1,60 @@
+#include "replication/messages.hpp"
+
+#include "base/overloaded.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::replication {
+namespace {
+
+/// No real term or index comes near this, and nothing below it overflows when counted on from.
+constexpr std::uint64_t largest_number = std::uint64_t{1} << 62U;
+
+bool possible(Position position, Term term) {
+  return term < largest_number && position.term <= term && position.index < largest_number &&
+         (position.index == 0) == (position.term == 0);
+}
+
+bool possible(const Append& append) {
+  const Position last =
+      append.entry ? Position{append.entry->term, append.previous.index + 1} : append.previous;
+  return possible(append.end, append.term) && possible(last, append.end.term) &&
+         possible(append.previous, last.term) && last.index <= append.end.index &&
+         append.committed <= append.end.index && (!append.skip || append.previous.index <= append.committed);
+}
+
+bool possible(const Message& message) {
+  return std::visit(Overloaded{
+                        [](const Append& append) { return possible(append); },
+                        [](const Ack& ack) {
+                          return ack.synced <= ack.received && ack.held <= ack.received &&
+                                 possible(ack.resend_after.value_or(Position{}), ack.term);
+                        },
+                        [](const VoteRequest& request) { return possible(request.end, request.term); },
+                        [](const VoteReply& reply) { return possible(reply.end, reply.term); },
+                        [](const Hello& hello) { return hello.incarnation != 0; },
+                        [](const Report& report) {
+                          return possible(report.end, report.term) && report.disk <= DiskState::vouched;
+                        },
+                        [](const Pull& pull) { return pull.nonce != from_leader; },
+                    },
+                    message);
+}
+
+}  // namespace
+
+Message take_message(ByteView& bytes) {
+  Message message;
+  decode(bytes, message);
+  if (!possible(message)) throw DecodeError("a replication message contradicts itself");
+  const auto* append = std::get_if<Append>(&message);
+  const bool has_body = append != nullptr && append->entry;
+  if (!has_body && !bytes.empty()) throw DecodeError("bytes are left over after a replication message");
+  return message;
+}
+
+void write_message(Bytes& out, const Message& message) {
+  out.clear();
+  encode(out, message);
+}
+
+}  // namespace tw::replication

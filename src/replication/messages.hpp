@@ -1,0 +1,108 @@
+#pragma once
+
+// What the copies of a shard say to each other. Only an Append that has an entry is followed by a body.
+
+#include <optional>
+#include <variant>
+
+#include "replication/disk_state.hpp"
+#include "replication/position.hpp"
+
+namespace tw::replication {
+
+/// A random number that ties an answer to its question. Never zero.
+using Nonce = std::uint64_t;
+
+/// Stands in for a Pull's nonce on what a leader sends unasked.
+inline constexpr Nonce from_leader = 0;
+
+struct EntryHead {
+  Term term = 0;
+  Index needed_from = 1;
+  bool thin = false;
+};
+
+/// The last entries for which the leader wants to hear at once that they are received, and synced.
+struct Awaiting {
+  Index receipt = 0;
+  Index sync = 0;
+};
+
+/// The entry after `previous`, or with no entry a heartbeat.
+struct Append {
+  Term term = 0;
+  Nonce pull = from_leader;
+  std::uint64_t pass = 0;  // Rises whenever the sender goes back, or voids what it was told.
+  Position previous;
+  Position end;  // Of the sender's log.
+  Index committed = 0;
+  bool skip = false;       // A receiver that lacks `previous` is to drop its log and go on from there.
+  bool take_over = false;  // The leader asks the receiver to stand for election now.
+  std::optional<EntryHead> entry;
+  Awaiting awaiting;
+  Nonce doubt = 0;    // From the receiver's latest Ack.
+  bool heir = false;  // The leader wants to hand over to the receiver, once that is no longer cold.
+};
+
+/// The receiver's whole state, so that any Ack makes up for those lost before it.
+struct Ack {
+  Term term = 0;
+  Nonce pull = from_leader;
+  std::uint64_t pass = 0;  // The latest seen.
+  Index received = 0;      // The logs are the same through here...
+  Index synced = 0;        // ...and through here on disk.
+  std::optional<Position> resend_after;
+  bool counts = false;  // Toward a commit: the copy is not recovering.
+  bool has_room = false;
+  bool can_lead = false;
+  bool ready = false;
+  Index held = 0;   // As `received`, but only under a term that is on disk.
+  Nonce doubt = 0;  // Nonzero until the copy is whole. Its echo shows that an Append came after the restart.
+  bool cold = false;
+  bool hurried = false;
+};
+
+struct VoteRequest {
+  Term term = 0;
+  bool trial = false;  // A pre-vote: `term` is the one that the sender would stand in.
+  Nonce nonce = 0;
+  Position end;
+};
+
+struct VoteReply {
+  Term term = 0;
+  Nonce nonce = 0;
+  bool granted = false;
+  Position end;
+  bool whole = false;
+};
+
+/// From a recovering copy: forget what my earlier incarnations told you, and say where you are.
+struct Hello {
+  Nonce incarnation = 0;
+  std::uint64_t round = 0;
+};
+
+struct Report {
+  Hello answers;
+  Term term = 0;
+  Position end;
+  DiskState disk = DiskState::blank;
+  bool knew_another = false;  // The sender has heard from a different incarnation of the asker.
+  bool whole = false;
+};
+
+/// Asks a copy that does not lead to stream its log.
+struct Pull {
+  Nonce nonce = 0;
+};
+
+using Message = std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull>;
+
+/// Takes a message from the front of `bytes`, leaving its body. Throws DecodeError.
+Message take_message(ByteView& bytes);
+
+/// Replaces the contents of `out`.
+void write_message(Bytes& out, const Message& message);
+
+}  // namespace tw::replication

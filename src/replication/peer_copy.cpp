@@ -1,0 +1,222 @@
+#include "replication/peer_copy.hpp"
+
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::replication {
+
+PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now)
+    : local_(settings, log, std::move(send), now), disk_(disk_state_at_start(settings.origin, log)) {
+  if (disk_ == DiskState::vouched || (disk_ == DiskState::used && settings.origin == Origin::kept)) {
+    local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
+    election_.join();
+  } else {
+    recovery_.emplace(local_, disk_, settings.origin == Origin::created && never_written(log));
+  }
+}
+
+bool PeerCopy::is_peer(CopyId copy) const {
+  return copy < local_.settings().copies && copy != local_.settings().self;
+}
+
+bool PeerCopy::begin_step(Duration now) {
+  if (!halted_ && local_.log().failure()) halt(*local_.log().failure());
+  if (!halted_) local_.begin_step(now);
+  return !halted_;
+}
+
+void PeerCopy::halt(std::string reason) {
+  halted_ = std::move(reason);
+  leadership_.reset();
+  intake_.reset();
+  election_.reset();
+}
+
+void PeerCopy::adopt(Term term) {
+  if (term <= local_.term()) return;
+  local_.save_vote(term, none);
+  election_.reset();
+  if (leadership_) election_.hold_back();
+  leadership_.reset();
+  if (intake_ && intake_->pull() == from_leader) intake_.reset();
+}
+
+void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
+  if (!is_peer(from)) throw DecodeError("a replication message came from no other copy of the shard");
+  const Message head = take_message(message);
+  if (!begin_step(now)) return;
+  local_.heard(from, head);
+  std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
+                        [&](const auto& other) { on(from, other); }},
+             head);
+}
+
+void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
+  if (append.pull != from_leader) {
+    if (!pulls_.accept(from, append)) return;
+    adopt(append.term);
+  } else if (append.term < term()) {
+    local_.send(from, Ack{.term = term()});
+    return;
+  } else {
+    adopt(append.term);
+    if (leadership_) return halt("two copies lead in one term, so more than one disk was old at once");
+    election_.follow(from);
+    heir_ = append.heir;
+    pulls_.ask(false);
+    if (disk_ == DiskState::vouched) disk_ = DiskState::used;
+  }
+
+  if (!intake_ || !intake_->takes(from, append.pull)) intake_.emplace(local_, from, append.pull);
+  intake_->on_append(append, body);
+  if (!recovery_ && intake_->has_made_whole()) local_.become_whole();
+  if (intake_->contradicted()) {
+    halt("the leader's log contradicts committed entries, so more than one disk was old at once");
+  } else if (append.take_over && can_lead() && end_of(local_.log()) == append.end) {
+    intake_.reset();
+    election_.stand();
+  }
+}
+
+void PeerCopy::on(CopyId from, const Ack& ack) {
+  adopt(ack.term);
+  if (ack.pull != from_leader) {
+    pulls_.on_ack(from, ack);
+  } else if (leadership_ && ack.term == term()) {
+    leadership_->on_ack(from, ack);
+  }
+}
+
+void PeerCopy::on(CopyId from, const VoteRequest& request) {
+  if (recovery_) return;
+  if (!request.trial) adopt(request.term);
+  if (!leadership_) election_.on_request(from, request);
+}
+
+void PeerCopy::on(CopyId from, const VoteReply& reply) {
+  adopt(reply.term);
+  pulls_.saw(from, reply.end);
+  election_.on_reply(from, reply);
+}
+
+void PeerCopy::on(CopyId from, const Hello& hello) {
+  // Incarnations have no order, because an old disk would repeat a number. A stale Hello voids good
+  // acknowledgements too, which costs one round trip.
+  Acquaintance& known = acquaintances_[from];
+  if (known.incarnation != hello.incarnation) {
+    known = {hello.incarnation, known.incarnation != 0};
+    election_.lose(from);
+    if (leadership_) leadership_->on_restarted(from);
+  }
+  local_.send(from, Report{hello, term(), end_of(local_.log()), disk_, known.knew_another, local_.whole()});
+}
+
+void PeerCopy::on(CopyId from, const Report& report) {
+  if (!recovery_) return;
+  adopt(report.term);
+  if (recovery_->on_report(from, report)) pulls_.saw(from, report.end);
+}
+
+void PeerCopy::on(CopyId from, const Pull& pull) {
+  if (!leadership_) pulls_.on_pull(from, pull);
+}
+
+void PeerCopy::suspect(CopyId copy, Duration now) {
+  if (!is_peer(copy) || !begin_step(now)) return;
+  election_.lose(copy);
+  if (leadership_) leadership_->suspect(copy);
+}
+
+Duration PeerCopy::poll(Duration now) {
+  if (!begin_step(now)) return forever;
+  if (recovery_ && recovery_->poll()) {
+    if (recovery_->lost_nothing_held()) local_.become_whole();
+    recovery_.reset();
+    disk_ = DiskState::used;
+    election_.join();
+  }
+  if (!leadership_) poll_as_follower();
+  if (leadership_ && !leadership_->poll(retiring_ || reluctant_, hurried_)) {
+    leadership_.reset();
+    local_.step_again();
+  }
+  return local_.end_poll();
+}
+
+bool PeerCopy::catch_up(Duration now) {
+  constexpr std::int64_t portion = 256 * std::int64_t{1024};
+  Allowance& allowance = local_.allowance();
+  if (!allowance.wanted) return false;
+  allowance = {.bytes = portion};
+  poll(now);
+  return std::exchange(allowance.bytes, 0) < portion;
+}
+
+void PeerCopy::poll_as_follower() {
+  const Term term_before = term();
+  // It may have the only log that can win, so it cannot stay out for good.
+  if (!reluctant_ || recovery_ || election_.leader()) {
+    others_turn_until_ = forever;
+  } else {
+    others_turn_until_ = std::min(others_turn_until_, local_.now() + 2 * local_.settings().election_timeout);
+  }
+  const bool won = election_.poll(eligible());
+  if (won || term() != term_before) intake_.reset();
+  // Nobody else can lead a pinned shard, so its leader fetches a better log instead of yielding to it.
+  const bool short_of_entries =
+      recovery_ ? recovery_->needs_entries() : local_.settings().pinned && election_.canvassing();
+  pulls_.ask(short_of_entries && !election_.leader());
+  if (pulls_.asking()) election_.withdraw();
+  if (won) {
+    pulls_.stop_serving();
+    disk_ = DiskState::used;
+    leadership_.emplace(local_);
+    return;
+  }
+  pulls_.serve();
+  if (intake_)
+    intake_->poll(
+        {.counts = !recovery_, .can_lead = can_lead(), .ready = ready_, .cold = cold_, .hurried = hurried_});
+}
+
+bool PeerCopy::eligible() const {
+  if (recovery_ || retiring_ || !local_.has_room()) return false;
+  if (reluctant_ && local_.now() < others_turn_until_) return false;
+  return local_.settings().pinned ? local_.settings().self == 0 : holds_all_needed(local_.log());
+}
+
+bool PeerCopy::can_lead() const { return eligible() && holds_all_needed(local_.log()); }
+
+std::optional<CopyId> PeerCopy::leader() const {
+  return leadership_ ? local_.settings().self : election_.leader();
+}
+
+Status PeerCopy::status() const {
+  if (halted_) return {Role::halted, 0, *halted_};
+  if (recovery_) return recovery_->status();
+  if (leadership_) return leadership_->status();
+  if (pulls_.asking()) return {Role::candidate, 0, "fetching a better log before it leads"};
+  if (election_.canvassing() || election_.standing()) {
+    return {Role::candidate, 0, "waiting for another copy's vote"};
+  }
+  if (local_.log().disk_full()) return {Role::follower, 0, "its disk is full"};
+  if (!election_.leader()) return {Role::follower, 0, "waiting for a leader"};
+  return {Role::follower, 0, holds_all_needed(local_.log()) ? "" : "catching up"};
+}
+
+bool PeerCopy::accepts_proposals() const { return leadership_ && leadership_->accepts_proposals(); }
+
+Index PeerCopy::propose(SharedBytes payload, Index needed_from, Awaited awaited) {
+  invariant(leading(), "only a leader proposes");
+  const Index index = local_.log().last() + 1;
+  local_.await(index, awaited);
+  local_.append({.index = index, .term = term(), .needed_from = needed_from, .payload = std::move(payload)},
+                local_.awaiting());
+  // The owner's first entry has made up for whatever the log lacked.
+  local_.become_whole();
+  election_.forget_voter();
+  return index;
+}
+
+}  // namespace tw::replication

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "replication/election.hpp"
+#include "replication/intake.hpp"
+#include "replication/leadership.hpp"
+#include "replication/pulls.hpp"
+#include "replication/recovery.hpp"
+
+namespace tw::replication {
+
+/// Consensus for one of two or three copies. It keeps the term and the role, and routes each message to the
+/// part that deals with it.
+class PeerCopy final : public Consensus {
+ public:
+  PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now);
+  PeerCopy(const PeerCopy&) = delete;
+  PeerCopy& operator=(const PeerCopy&) = delete;
+
+  void receive(CopyId from, ByteView message, Duration now) override;
+  void suspect(CopyId copy, Duration now) override;
+  Duration poll(Duration now) override;
+  bool catch_up(Duration now) override;
+
+  [[nodiscard]] bool leading() const override { return leadership_.has_value(); }
+  [[nodiscard]] Term term() const override { return local_.term(); }
+  [[nodiscard]] std::optional<CopyId> leader() const override;
+  [[nodiscard]] Index committed() const override { return local_.committed(); }
+  [[nodiscard]] Index held() const override { return leadership_ ? leadership_->held() : committed(); }
+  [[nodiscard]] bool may_lack_held() const override {
+    return !local_.whole() || !election_.voter_was_whole();
+  }
+  [[nodiscard]] Status status() const override;
+
+  [[nodiscard]] bool accepts_proposals() const override;
+  Index propose(SharedBytes payload, Index needed_from, Awaited awaited) override;
+
+  void set_ready_to_lead(bool ready) override { ready_ = ready; }
+  void set_cold(bool cold) override { cold_ = cold; }
+  [[nodiscard]] bool is_heir() const override { return heir_; }
+  void be_patient(Duration duration) override { election_.be_patient(duration); }
+  void set_hurried(bool hurried) override { hurried_ = hurried; }
+  void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
+  void retire() override { retiring_ = true; }
+
+ private:
+  struct Acquaintance {
+    Nonce incarnation = 0;
+    bool knew_another = false;
+  };
+
+  void on(CopyId from, const Append& append, ByteView body);
+  void on(CopyId from, const Ack& ack);
+  void on(CopyId from, const VoteRequest& request);
+  void on(CopyId from, const VoteReply& reply);
+  void on(CopyId from, const Hello& hello);
+  void on(CopyId from, const Report& report);
+  void on(CopyId from, const Pull& pull);
+
+  /// Returns false if the copy has halted.
+  bool begin_step(Duration now);
+  void halt(std::string reason);
+  void adopt(Term term);
+  void poll_as_follower();
+  [[nodiscard]] bool is_peer(CopyId copy) const;
+  [[nodiscard]] bool eligible() const;
+  [[nodiscard]] bool can_lead() const;
+
+  Local local_;
+  DiskState disk_;
+  Election election_{local_};
+  Pulls pulls_{local_};
+  std::optional<Recovery> recovery_;
+  std::optional<Intake> intake_;
+  std::optional<Leadership> leadership_;
+  std::array<Acquaintance, max_copies> acquaintances_;
+  std::optional<std::string> halted_;
+  bool ready_ = false;
+  bool cold_ = false;
+  bool heir_ = false;
+  bool retiring_ = false;
+  bool reluctant_ = false;
+  bool hurried_ = false;
+  Duration others_turn_until_ = forever;  // For a reluctant copy that has no leader.
+};
+
+}  // namespace tw::replication

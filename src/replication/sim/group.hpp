@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <random>
+#include <vector>
+
+#include "replication/messages.hpp"
+#include "replication/sim/checker.hpp"
+#include "replication/sim/memory_log.hpp"
+
+namespace tw::replication::sim {
+
+inline constexpr Duration heartbeat = std::chrono::milliseconds{10};
+inline constexpr Duration election_timeout = std::chrono::milliseconds{50};
+
+struct Shape {
+  std::uint32_t copies = 3;
+  bool pinned = false;
+  std::uint64_t seed = 1;
+};
+
+struct Weather {
+  Duration least_delay{};
+  Duration most_delay{};
+  double loss = 0;
+  double doubling = 0;
+  double straying = 0;  // The chance that a message takes several election timeouts.
+  Duration per_byte{};  // Of an entry. What is sent after it waits for it.
+};
+
+/// One copy with its disk, and an owner that proposes, trims and thins as a shard would.
+struct Member {
+  MemoryLog log;
+  std::unique_ptr<Consensus> consensus;  // Null while the copy is down.
+  bool paused = false;
+  bool disk_stuck = false;
+  Duration sync_time{};
+  Duration next_sync{};
+  Duration wake_at{};
+  Term proposed_in = 0;
+};
+
+/// A shard's copies on a simulated network, checked after every step. A violation throws Error.
+class Group {
+ public:
+  /// Nothing runs until it is started.
+  explicit Group(Shape shape = {});
+
+  void start(CopyId copy, Origin origin);
+  void start_all(Origin origin);
+  /// Unsynced writes are lost.
+  void power_off(CopyId copy);
+  /// Starts the copy again on that disk.
+  void restart(CopyId copy, Origin origin, MemoryLog::Image disk);
+  void restart(CopyId copy, Origin origin = Origin::restarted);
+  /// Tells the others that their connections to `copy` broke.
+  void suspect(CopyId copy);
+
+  void cut(CopyId from, CopyId to) { cut_[from][to] = true; }
+  void isolate(CopyId copy);
+  void heal() { cut_ = {}; }
+
+  /// Advances a millisecond.
+  void step();
+  void run(Duration time);
+  /// Returns whether `done` came true within `limit`.
+  bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::seconds{5});
+
+  Member& member(CopyId copy) { return members_[copy]; }
+  Consensus& operator[](CopyId copy) { return *members_[copy].consensus; }
+  [[nodiscard]] const Shape& shape() const { return shape_; }
+  [[nodiscard]] Duration now() const { return now_; }
+  /// The running leader of the latest term.
+  [[nodiscard]] std::optional<CopyId> leader() const;
+  [[nodiscard]] Index committed() const { return checker_.committed(); }
+
+  /// How many disks would keep all that is committed through a power loss.
+  [[nodiscard]] int safe_disks() const;
+
+  Weather weather;
+  std::uint32_t proposals_per_step = 1;
+  std::size_t payload_bytes = 16;
+  Awaited awaited;
+  /// How many committed entries the owners need. By default they need all, and never trim.
+  std::optional<Index> needed_entries;
+  bool trims = true;
+  /// Sees each message as it is sent. It is lost unless this returns true.
+  std::function<bool(CopyId from, CopyId to, const Message&)> filter;
+
+ private:
+  struct Packet {
+    CopyId from;
+    Bytes bytes;
+  };
+
+  void transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& body);
+  bool chance(double probability);
+  bool deliver(CopyId to);
+  bool propose(Member& member);
+  void tidy(Member& member) const;
+  void step(CopyId copy);
+
+  Shape shape_;
+  std::mt19937_64 random_;
+  Duration now_{};
+  std::array<Member, 3> members_;
+  std::array<std::multimap<Duration, Packet>, 3> inboxes_;
+  std::array<std::array<bool, 3>, 3> cut_{};
+  std::array<std::array<Duration, 3>, 3> busy_until_{};
+  std::uint64_t proposals_ = 0;
+  Checker checker_;
+};
+
+}  // namespace tw::replication::sim

@@ -1,0 +1,134 @@
+#pragma once
+
+// What the report needs from one shard's history, in little space.
+
+#include <map>
+#include <vector>
+
+#include "audit/graph.hpp"
+#include "audit/wiring.hpp"
+#include "history/batch.hpp"
+#include "report/holds.hpp"
+#include "report/long_holds.hpp"
+#include "report/paths.hpp"
+#include "report/trail.hpp"
+#include "storage/log.hpp"
+
+namespace tw::report {
+
+/// Counts are kept for each slice of tags this wide.
+inline constexpr Duration slice_width = std::chrono::milliseconds{100};
+
+/// The start of the slice that holds `time`.
+constexpr Time slice_of(Time time) { return time - (time % slice_width + slice_width) % slice_width; }
+
+/// The senders in one shard: either its sources, which have no inputs, or all the others.
+struct Feed {
+  ShardId shard = 0;
+  bool sources = false;
+  friend auto operator<=>(Feed, Feed) = default;
+};
+
+inline Feed feed_of(const audit::Graph& graph, FederateId sender) {
+  return {graph.shard(sender).id, graph.sources(sender).empty()};
+}
+
+/// Timeouts and tardy messages.
+struct Lateness {
+  std::uint64_t timeouts = 0;
+  std::uint64_t tardy = 0;
+  Span tags{forever, Time::min()};
+  std::array<std::uint64_t, history::verdict_count> verdicts{};
+  std::uint64_t receivers_clock = 0;  // Clock verdicts where the receiver was further from the cluster time.
+  std::uint32_t first_rank = none;    // Of the sender that is furthest upstream.
+
+  [[nodiscard]] std::uint64_t count(history::Verdict verdict) const {
+    return verdicts.at(static_cast<std::size_t>(verdict));
+  }
+
+  void add(const Lateness& more) {
+    timeouts += more.timeouts;
+    tardy += more.tardy;
+    tags.include(more.tags);
+    std::ranges::transform(verdicts, more.verdicts, verdicts.begin(), std::plus{});
+    receivers_clock += more.receivers_clock;
+    first_rank = std::min(first_rank, more.first_rank);
+  }
+};
+
+struct Slice {
+  std::uint64_t messages = 0;
+  Holds holds;
+  std::map<Feed, Lateness> late_feeds;
+};
+
+struct Takeover {
+  Time time{};
+  NodeId node = 0;
+  Time started{};     // When the node's process did.
+  Time last_entry{};  // Of the leader before.
+  bool first = false;
+};
+
+/// The tags of what happened on the paths to budgets.
+struct Footprints {
+  std::map<FederateId, Trail> steps;
+  std::map<Channel, Trail> messages;
+  std::map<std::pair<FederateId, std::uint32_t>, Trail> tardy;  // By receiver and input.
+
+  void forget_before(Time time);
+};
+
+struct Tally {
+  std::map<Time, Slice> slices;
+  std::map<FederateId, Spans> timed_out;
+  std::map<FederateId, Time> ended;  // The last tag of a federate that ended its stream.
+  std::vector<Takeover> takeovers;
+  std::vector<std::pair<NodeId, Span>> stalls;
+  /// The local time since which no entry has been missed; `forever` if none has been read.
+  Time unbroken_since = forever;
+  Time last_sealed{};
+  Footprints footprints;
+  LongHolds long_holds;
+};
+
+class TallyReader {
+ public:
+  /// All outlive this. Only with `paths` does it keep footprints, which a budget's figures need.
+  TallyReader(const audit::Graph& graph, const ShardSpec& shard, const Paths* paths = nullptr);
+  TallyReader(TallyReader&&) = default;
+  TallyReader(const TallyReader&) = delete;
+
+  void feed(const storage::Entry& entry);
+  /// For changes between two entries. They must remove no trail.
+  Tally& tally() {
+    current_ = nullptr;
+    return tally_;
+  }
+  [[nodiscard]] Tally take() { return std::move(tally_); }
+
+ private:
+  Slice& slice(Time time);
+  void count_late(std::uint32_t federate, std::uint32_t input, Lateness lateness);
+  void count_tardy(const history::Tardy& tardy);
+  void count_timeout(const history::Timeout& timeout);
+
+  const audit::Graph& graph_;
+  audit::Wiring wiring_;
+  HoldMeter holds_;
+  Tally tally_;
+  std::vector<Trail*> steps_;      // By federate of the shard. Null off the paths.
+  std::vector<Trail*> messages_;   // By own channel.
+  std::vector<bool> keeps_tardy_;  // By federate of the shard.
+  Index last_ = 0;
+  history::Bearing bearing_;
+  history::Passage passage_;
+  Time last_step_{};
+  Time current_start_{};
+  Slice* current_ = nullptr;
+};
+
+/// The node that led the shard at that time.
+NodeId leader_at(const ShardSpec& shard, const Tally& tally, Time time);
+
+}  // namespace tw::report

@@ -1,0 +1,43 @@
+#include "shard/clock_log.hpp"
+
+namespace tw::shard {
+
+ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
+    : parts_(parts),
+      clock_(clock),
+      watch_(clock.watch()),
+      shifts_(std::ranges::any_of(parts.spec.federates,
+                                  [](const FederateSpec& one) { return one.maxwait.leeway > Duration{}; })),
+      stalls_(watch_.stalls()) {
+  // If that stall cost it the shard, this is its first chance to say so.
+  log(watch_.worst_stall());
+}
+
+void ClockLog::log(history::Stall stall) {
+  if (stall.length() > history::hold_tolerance) parts_.engine.note(stall);
+}
+
+void ClockLog::update() {
+  history::Bearing bearing = watch_.bearing();
+  // A stopped shard's log stays still.
+  const std::optional<Tag>& stop = parts_.state.stop;
+  if (!stop || parts_.engine.now() <= stop->time) {
+    if (shifts_) shift_ = bearing.shift;
+    if (std::exchange(stalls_, watch_.stalls()) != stalls_) log(watch_.last_stall());
+  }
+  bearing.shift = shift_;
+  parts_.engine.set_bearing(bearing);
+}
+
+history::Passage ClockLog::passage(WorkerAddress from, Time sent) const {
+  const history::Stall worst = watch_.worst_stall();
+  const bool catching_up = watch_.local() - worst.until < worst.length();
+  return {.sender = from.node,
+          .sent = sent,
+          .arrived = watch_.local(),
+          .offset = watch_.offset_to(from),
+          .crossing = parts_.spec.hop / 2,
+          .stall = catching_up ? worst : watch_.last_stall()};
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "base/ids.hpp"
+#include "history/varint.hpp"
+#include "skew/beacon.hpp"
+
+namespace tw::shard {
+
+/// What every frame between workers starts with. A beacon may stand before it, or alone.
+struct Envelope {
+  enum class Kind : std::uint8_t {
+    consensus,
+    link_control,
+    parcel,
+    recall,
+    recalled,
+    borrow,
+    lent,
+    entries_wanted,
+    entries_given,
+    code,
+    beacon
+  };
+
+  Kind kind = Kind::consensus;
+  ShardId to = 0;
+  ShardId from = 0;
+  Time sent{};  // Of a parcel, on the sender's clock.
+  std::optional<skew::Beacon> beacon;
+
+  [[nodiscard]] bool between_shards() const { return kind == Kind::link_control || kind == Kind::parcel; }
+
+  void pack(Bytes& out) const {
+    encode(out, kind);
+    history::append_varint(out, to);
+    history::append_varint(out, from);
+    if (kind == Kind::parcel) skew::pack(out, sent);
+  }
+
+  static Envelope unpack(ByteView& in) {
+    Envelope envelope;
+    decode(in, envelope.kind);
+    if (envelope.kind == Kind::beacon) {
+      envelope.beacon = skew::unpack_beacon(in);
+      if (in.empty()) return envelope;
+      decode(in, envelope.kind);
+    }
+    if (envelope.kind >= Kind::beacon) throw DecodeError("unknown kind of frame");
+    envelope.to = static_cast<ShardId>(history::take_varint(in));
+    envelope.from = static_cast<ShardId>(history::take_varint(in));
+    if (envelope.kind == Kind::parcel) envelope.sent = skew::unpack_time(in);
+    return envelope;
+  }
+};
+
+/// A frame between two copies of one shard.
+template <class Message>
+Bytes to_other_copy(Envelope::Kind kind, ShardId shard, const Message& message) {
+  Bytes frame;
+  Envelope{kind, shard, shard}.pack(frame);
+  encode(frame, message);
+  return frame;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,86 @@
+#pragma once
+
+// What a worker needs from the world. A node supplies sockets, and the simulator fakes.
+
+#include <boost/pfr/core.hpp>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/ids.hpp"
+#include "history/notes.hpp"
+#include "model/shard_spec.hpp"
+#include "protocol/standing.hpp"
+#include "skew/clock_watch.hpp"
+
+namespace tw::shard {
+
+/// A client connection. Ids are not reused.
+using ClientId = std::uint64_t;
+
+/// No frame between workers is larger.
+inline constexpr std::size_t max_peer_frame_bytes = std::size_t{256} << 20U;
+
+/// No call blocks, and none calls back into the worker.
+class Network {
+ public:
+  virtual ~Network() = default;
+  /// Sends `head` followed by `body`, which may be null, as one frame. It may be lost, doubled or reordered.
+  /// The address may be on this node, or this very worker.
+  virtual void send(WorkerAddress to, ByteView head, const SharedBytes& body) = 0;
+  /// Frames to a client arrive in order, or the connection closes.
+  virtual void send(ClientId to, ByteView frame) = 0;
+  /// Bytes given to `send` that the client has not taken yet.
+  [[nodiscard]] virtual std::size_t unsent(ClientId to) const = 0;
+};
+
+/// Running totals for one copy since its process started.
+struct Counters {
+  std::uint64_t data_bytes = 0;      // Messages sent to other shards, with their framing.
+  std::uint64_t progress_bytes = 0;  // Frontiers, loop reports, acknowledgements and other link control.
+  std::uint64_t copy_bytes = 0;      // Sent to the shard's other copies.
+  std::uint64_t logged_bytes = 0;
+  std::uint64_t batches = 0;
+
+  Counters& operator+=(const Counters& more) {
+    boost::pfr::for_each_field(
+        more, [this](std::uint64_t count, auto field) { boost::pfr::get<field>(*this) += count; });
+    return *this;
+  }
+};
+
+/// Hears what happens, on the worker's thread. Calls must be quick.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  /// Now, on the clock that times releases.
+  [[nodiscard]] virtual Time release_time() { return {}; }
+  /// A federate with a budget has had its work for `tag` committed, and released `at` that time. For a sink
+  /// that is when the callback that succeeded began. After a crash the same tag may be reported again.
+  virtual void released(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/, Time /*at*/) {}
+  /// These three records have been let out. After a crash the same one may be reported again.
+  virtual void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/) {}
+  virtual void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/) {}
+  virtual void overran(const ShardSpec& /*shard*/, const history::Overrun& /*overrun*/) {}
+  /// A leader was asked for its full status. These are all its federates that are behind.
+  virtual void reviewed(const ShardSpec& /*shard*/, Time /*now*/,
+                        std::span<const protocol::Owing> /*behind*/) {}
+  /// This copy began to serve as leader, or ceased to.
+  virtual void serving(const ShardSpec& /*shard*/, bool /*serving*/) {}
+  /// A federate's request to stop the federation was committed.
+  virtual void stop_requested(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
+  /// Nobody is seeing a stop through that a federate asked for, or that was planned.
+  virtual void stop_unattended(const ShardSpec& /*shard*/, Tag /*stop*/) {}
+  virtual void quarantined(const ShardSpec& /*shard*/, const history::Quarantine& /*quarantine*/) {}
+  /// A release has lifted what Worker::bar laid on a federate.
+  virtual void unbarred(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
+  /// Something an operator should know, such as a malformed frame or a full quota.
+  virtual void warn(const ShardSpec& /*shard*/, const std::string& /*text*/) {}
+  virtual void clock_alarm(const skew::Alarm& /*alarm*/) {}
+  /// The worker has begun to stand aside because its host's clock is far off, or has ceased to.
+  virtual void clock_far_off(bool /*far_off*/) {}
+  /// This copy has stopped for good rather than give a wrong answer.
+  virtual void halted(const ShardSpec& /*shard*/, const std::string& /*reason*/) {}
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,83 @@
+#include "shard/host_clock.hpp"
+
+namespace tw::shard {
+namespace {
+
+using std::chrono::abs;
+
+constexpr Duration simultaneous = std::chrono::microseconds{10};
+
+}  // namespace
+
+HostClock::HostClock(Clock& clock, skew::NodeClock& node, WorkerAddress self)
+    : clock_(clock),
+      node_(node),
+      read_(clock.local()),
+      setting_(read_ - clock.monotonic()),
+      mark_(read_),
+      busy_at_mark_(clock.busy()),
+      watch_(self, read_ - setting_, read_) {}
+
+void HostClock::steer(Duration now, bool leads) {
+  const Duration before = std::exchange(correction_, node_.steer(now, setting_, leads));
+  // So that the next reading takes stock, though the wall clock shows nothing.
+  if (abs(correction_ - before) > noticeable) read_ = Time::min() / 2;
+  watch_.set_setting(setting_, correction_);
+}
+
+skew::ClockWatch& HostClock::wound_watch() {
+  // If the thread is interrupted between the readings, their difference only bounds the setting.
+  for (int tries_left = 2;; --tries_left) {
+    const Duration before = clock_.monotonic();
+    const Time wall = clock_.local();
+    const Duration after = clock_.monotonic();
+    const bool stepped = abs(setting_ - std::clamp(setting_, wall - after, wall - before)) > simultaneous;
+    const bool exact = after - before < simultaneous;
+    if (stepped && !exact && tries_left > 0) continue;
+    watch_.set_time(after);
+    if (stepped || exact) setting_ = wall - after;
+    stepped ? steer(after) : watch_.set_setting(setting_, correction_);
+    return watch_;
+  }
+}
+
+std::vector<skew::Alarm> HostClock::review(bool leads) {
+  std::vector<skew::Alarm> alarms = wound_watch().review();
+  if (const std::vector<skew::Sighting> seen = watch_.take_sightings(); !seen.empty()) node_.hear(seen);
+  steer(monotonic(), leads);
+  return alarms;
+}
+
+void HostClock::keep_up_with(Time logged) {
+  const Duration now = monotonic();
+  node_.keep_up_with(logged, now);
+  steer(now);
+}
+
+Time HostClock::take_stock(Time wall) {
+  const Duration steady = clock_.monotonic();
+  if (abs(wall - steady - setting_) > noticeable) {
+    wound_watch();
+    wall = watch_.local() - correction_;
+  } else if (correction_ != Duration{}) {
+    steer(steady);
+  }
+  read_ = wall;
+  const Time now = wall + correction_;
+  const Duration busy = clock_.busy();
+  const Duration lost = now - mark_ - (busy - busy_at_mark_) - may_sleep_;
+  if (lost > noticeable) lost_ += lost;
+  mark_ = now;
+  busy_at_mark_ = busy;
+  may_sleep_ = {};
+  return now;
+}
+
+Time HostClock::will_sleep(Duration duration) {
+  const Time now = take_stock(clock_.local());
+  may_sleep_ = duration;
+  wound_watch().will_sleep(duration);
+  return now;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/clock.hpp"
+#include "skew/clock_watch.hpp"
+
+namespace tw::shard {
+
+/// The node's time, as one worker reads it. It notices when that moves on while the thread neither runs nor
+/// means to sleep: the host was paused or starved, or the time leapt.
+class HostClock final : public Clock {
+ public:
+  HostClock(Clock& clock, skew::NodeClock& node, WorkerAddress self);
+
+  Time local() override {
+    const Time wall = clock_.local();
+    if (std::chrono::abs(wall - read_) > noticeable || may_sleep_ > Duration{}) [[unlikely]]
+      return take_stock(wall);
+    read_ = wall;
+    return wall + correction_;
+  }
+  Duration monotonic() override { return clock_.monotonic(); }
+  Duration busy() override { return clock_.busy(); }
+
+  /// The thread is about to sleep for up to that long. Returns the time.
+  Time will_sleep(Duration duration);
+
+  /// All the time that has been lost so far.
+  [[nodiscard]] Duration lost() const { return lost_; }
+  [[nodiscard]] Time started() const { return node_.started(); }
+  /// For the steady clock. Its `local` is the bare wall clock.
+  Clock& source() { return clock_; }
+  skew::NodeClock& node() { return node_; }
+
+  [[nodiscard]] const skew::ClockWatch& watch() const { return watch_; }
+  /// The same, once it has been told the time.
+  skew::ClockWatch& wound_watch();
+  /// Call at each poll. `leads` says whether this worker leads any shard.
+  std::vector<skew::Alarm> review(bool leads);
+  /// A shard that has got as far as `logged` is about to be led here.
+  void keep_up_with(Time logged);
+
+ private:
+  static constexpr Duration noticeable = std::chrono::milliseconds{1};
+
+  Time take_stock(Time wall);
+  void steer(Duration now, bool leads = false);
+
+  Clock& clock_;
+  skew::NodeClock& node_;
+  Time read_;         // From the wall clock.
+  Duration setting_;  // The wall clock less the steady one.
+  Duration correction_{};
+  Time mark_;
+  Duration busy_at_mark_;
+  Duration may_sleep_{};
+  Duration lost_{};
+  skew::ClockWatch watch_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "model/federation.hpp"
+#include "storage/open_log.hpp"
+
+namespace tw::shard {
+
+/// Where one copy's incident log lives. Its entries are history::IncidentPage.
+class IncidentStore {
+ public:
+  virtual ~IncidentStore() = default;
+  virtual storage::Log& log() = 0;
+  /// Replaces a damaged log with an empty one. It may wait for the disk. After an Error there is no log.
+  virtual void start_afresh() = 0;
+};
+
+/// Small segments, so that the files stay within the quota, and next to no memory.
+inline storage::LogOptions incident_log_options(const Retention& retention, std::function<void()> wake) {
+  constexpr std::uint64_t kibibyte = 1024;
+  const std::uint64_t segment =
+      std::min(std::bit_floor(retention.incident_quota_bytes / 16), 8192 * kibibyte);
+  return {.min_segment_bytes = std::min(segment, 64 * kibibyte),
+          .max_segment_bytes = segment,
+          .cache_bytes = 0,
+          .read_ahead_bytes = 128 * kibibyte,
+          .read_ahead_windows = 4,
+          .wake = std::move(wake)};
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,234 @@
+#include "shard/ingress_desk.hpp"
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "module/conform.hpp"
+
+namespace tw::shard {
+namespace {
+
+/// About 146 years, which leaves room for any delay.
+constexpr Time latest_time = forever / 2;
+
+std::string taken_over(const std::string& session) {
+  return fmt::format("another client has opened session \"{}\"", session);
+}
+
+}  // namespace
+
+IngressDesk::IngressDesk(const LeaderParts& parts) : parts_(parts) {
+  std::vector<Port> of_type;
+  for (const abi::TypeInfo& type : parts.spec.types) {
+    Port& port = of_type.emplace_back();
+    if (type.kind != abi::Kind::ingress) continue;
+    port.schema = &type.outputs[0].schema;
+    port.plain_size = static_cast<std::uint32_t>(module::plain_size(*port.schema));
+  }
+  for (const FederateSpec& federate : parts.spec.federates) {
+    Port& port = ports_.emplace_back(of_type[federate.type]);
+    port.client_tags = federate.ingress.client_tags;
+    port.max_ahead = federate.ingress.max_ahead;
+  }
+}
+
+Time IngressDesk::latest_on(std::uint32_t federate) const {
+  // The origin may itself be ahead, and clients get ready for it.
+  return std::min(later_by(std::max(parts_.engine.now(), Time{}), ports_[federate].max_ahead), latest_time);
+}
+
+std::string IngressDesk::too_far_ahead(std::uint32_t federate, Tag tag) const {
+  return fmt::format("{} is too far ahead of the node's clock, which reads {}: the max_ahead of {} is {}",
+                     to_text(tag), to_text(parts_.engine.now()), parts_.spec.federates[federate].name,
+                     to_text(ports_[federate].max_ahead));
+}
+
+void IngressDesk::record(const history::Session& session) {
+  parts_.engine.note(session);
+  parts_.tables.apply(session);
+}
+
+/// A publisher that crashes leaves its nameless session behind, and nobody else could close it.
+bool IngressDesk::forget_an_abandoned_session() {
+  const auto& sessions = parts_.tables.sessions;
+  const auto abandoned = std::find_if(sessions.lower_bound("~"), sessions.end(), [&](const auto& session) {
+    return protocol::is_nameless(session.first) && !holders_.contains(session.first);
+  });
+  if (abandoned == sessions.end()) return false;
+  record({.name = abandoned->first, .closed = true});
+  return true;
+}
+
+void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
+  const auto refuse = [&](std::string reason) {
+    parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(reason)});
+  };
+  if (request.name.empty() || request.name.size() > max_name_bytes) {
+    return refuse(fmt::format("a session's name has 1 to {} bytes", max_name_bytes));
+  }
+  const auto& sessions = parts_.tables.sessions;
+  const auto known = sessions.find(request.name);
+  if (request.resuming && known != sessions.end() && known->second.holder != request.holder)
+    return refuse(taken_over(request.name));
+  // Starting again from 1 could save its messages twice.
+  if (request.resuming && known == sessions.end())
+    return parts_.reply_after_commit(client, protocol::SessionClosed{});
+  const std::uint64_t saved = known == sessions.end() ? 0 : known->second.saved;
+  if (known == sessions.end() && sessions.size() >= max_sessions && !forget_an_abandoned_session()) {
+    return refuse(
+        fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
+  }
+  forget(client);
+  connections_[client] = {request.name};
+  holders_[request.name] = client;
+  // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
+  record({request.name, saved, request.holder});
+  parts_.reply_after_commit(client, protocol::SessionOpened{saved, sessions.at(request.name).ports});
+}
+
+IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) {
+    parts_.reply_after_commit(client, protocol::Refused{.reason = "this connection has opened no session"});
+    return nullptr;
+  }
+  Connection& connection = found->second;
+  if (connection.refused) return nullptr;
+  if (const auto holder = holders_.find(connection.session);
+      holder != holders_.end() && holder->second == client) {
+    return &connection;
+  }
+  connection.refused = true;
+  parts_.reply_after_commit(client, protocol::Refused{.reason = taken_over(connection.session)});
+  return nullptr;
+}
+
+std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
+                                                      const protocol::Permit& permit) const {
+  if (federate >= ports_.size()) return "there is no such port in this shard";
+  const FederateSpec& port = parts_.spec.federates[federate];
+  if (ports_[federate].schema == nullptr) return fmt::format("{} is not an ingress port", port.name);
+  if (!permit.ports.has(federate)) return fmt::format("{} may not publish to {}", permit.holder, port.name);
+  return std::nullopt;
+}
+
+std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
+                                                 const protocol::Permit& permit) const {
+  if (!item.payload && !item.progress) return std::nullopt;
+  if (auto fault = fault_in_port(item.federate, permit)) return fault;
+  const FederateSpec& port = parts_.spec.federates[item.federate];
+  const auto [schema, plain_size, client_tags, max_ahead] = ports_[item.federate];
+  const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
+  if (!client_tags && (item.tag || promises)) {
+    return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
+  }
+  const Tag furthest = std::max(item.tag.value_or(Tag{}), promises ? *item.progress : Tag{});
+  if (furthest.time > latest_on(item.federate))
+    return too_far_ahead(item.federate, furthest) + ". Tags count from the federation's origin";
+  if (!item.payload) return std::nullopt;
+  if (item.payload->size() > max_payload_bytes) {
+    return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(),
+                       max_payload_bytes);
+  }
+  if (plain_size != 0 ? item.payload->size() != plain_size : !module::conforms(*schema, *item.payload))
+    return fmt::format("{} takes a {}, and this is not one", port.name, schema->name);
+  const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
+  if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
+  if (!client_tags) return std::nullopt;
+  if (!item.tag) return fmt::format("a message for {} needs a tag", port.name);
+  if (*item.tag >= earliest) return std::nullopt;
+  const std::string behind =
+      fmt::format("tag {} is behind the progress of {}", to_text(*item.tag), port.name);
+  if (earliest.time <= latest_on(item.federate))
+    return fmt::format("{}, which is {}", behind, to_text(earliest));
+  return fmt::format(
+      "{}, and its progress {}. If that was a mistake, rename the port with `tagwarden change`", behind,
+      too_far_ahead(item.federate, earliest));
+}
+
+void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
+                          const std::optional<std::string>& no_room) {
+  Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  const history::Session& before = parts_.tables.sessions.at(connection->session);
+  const bool counts_ports = !protocol::is_nameless(before.name);
+  std::vector<history::PortCount> ports;
+  protocol::Saved saved{before.saved};
+  std::optional<protocol::Refused> refusal;
+  ByteView items = request.items;
+  for (std::size_t i = 0; i < request.count && !refusal; ++i) {
+    const protocol::ItemView item = protocol::take_item(items);
+    const std::uint64_t number = request.first_number + i;
+    if (number > 0 && number <= saved.through) continue;
+    if (number != saved.through + 1) {
+      refusal = {number, false,
+                 fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
+    } else if (auto fault = fault_in(item, permit)) {
+      refusal = {number, false, std::move(*fault)};
+    } else if (no_room && item.payload) {
+      refusal = {number, true, *no_room};
+    } else {
+      if (item.payload) {
+        saved.last_tag = item.tag ? *item.tag : parts_.engine.next_ingress_tag(item.federate);
+        parts_.engine.publish(item.federate, saved.last_tag, *item.payload);
+      }
+      if (item.progress) parts_.engine.promise(item.federate, *item.progress);
+      saved.through = number;
+      if (!counts_ports || item.federate >= ports_.size()) continue;
+      if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
+      ports.back().add(protocol::count_of(item));
+    }
+  }
+  if (saved.through != before.saved)
+    record({before.name, saved.through, before.holder, false, std::move(ports)});
+  if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
+  if (!refusal) return;
+  connection->refused = true;
+  parts_.reply_after_commit(client, std::move(*refusal));
+}
+
+void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& request,
+                                const protocol::Permit& permit) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  if (request.federates.size() > parts_.spec.federates.size())
+    return parts_.reply_after_commit(client,
+                                     protocol::Refused{.reason = "the shard has fewer ports than that"});
+  protocol::PortProgress answer;
+  for (const std::uint32_t federate : request.federates) {
+    if (auto fault = fault_in_port(federate, permit))
+      return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
+    answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
+    answer.latest.push_back(latest_on(federate));
+  }
+  // Only a commit shows that this leader has not been deposed.
+  const history::Session& session = parts_.tables.sessions.at(connection->session);
+  record({session.name, session.saved, session.holder});
+  parts_.reply_after_commit(client, std::move(answer));
+}
+
+void IngressDesk::turn_away(ClientId client, std::string reason) {
+  std::uint64_t next = 0;
+  if (const auto found = connections_.find(client); found != connections_.end()) {
+    if (std::exchange(found->second.refused, true)) return;
+    const auto session = parts_.tables.sessions.find(found->second.session);
+    if (session != parts_.tables.sessions.end()) next = session->second.saved + 1;
+  }
+  parts_.reply_after_commit(client, protocol::Refused{next, true, std::move(reason)});
+}
+
+void IngressDesk::close(ClientId client) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  record({.name = connection->session, .closed = true});
+  forget(client);
+  parts_.reply_after_commit(client, protocol::SessionClosed{});
+}
+
+void IngressDesk::forget(ClientId client) {
+  const auto node = connections_.extract(client);
+  if (!node) return;
+  const auto holder = holders_.find(node.mapped().session);
+  if (holder != holders_.end() && holder->second == client) holders_.erase(holder);
+}
+
+}  // namespace tw::shard

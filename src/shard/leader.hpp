@@ -1,0 +1,155 @@
+#pragma once
+
+#include <memory>
+
+#include "shard/admission.hpp"
+#include "shard/code_keeper.hpp"
+#include "shard/hold_watch.hpp"
+#include "shard/host_clock.hpp"
+#include "shard/lease_keeper.hpp"
+#include "shard/links.hpp"
+#include "shard/replayer.hpp"
+#include "shard/seal_pacer.hpp"
+#include "shard/sink_feed.hpp"
+#include "shard/snapshotter.hpp"
+#include "shard/stop_keeper.hpp"
+#include "shard/subscriptions.hpp"
+#include "shard/throttle.hpp"
+#include "shard/tick_pacer.hpp"
+#include "shard/worker.hpp"
+
+namespace tw::shard {
+
+/// What a copy lends its leader.
+struct Seat {
+  const ShardSpec& spec;
+  NodeId node = 0;
+  const ReplicaOptions& options;
+  Time started{};  // When the process did.
+  storage::Log& log;
+  const Trimmer& trimmer;
+  replication::Consensus& consensus;
+  const CodeRoll& roll;
+  HostClock& clock;
+  Pressure& pressure;
+  Network& network;
+  Observer& observer;
+  Counters& counters;
+  bool is_first_leader = false;  // No other leader has committed anything since the copy was opened.
+};
+
+/// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all
+/// that it had not committed.
+class Leader {
+ public:
+  /// `replayed` has been fed the whole log.
+  Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round);
+
+  /// Its first batch is committed, so it knows that it leads.
+  [[nodiscard]] bool serving() const { return gate_.released() >= epoch_; }
+
+  /// Its ticks are so long overdue that they run in spare time.
+  [[nodiscard]] bool is_far_behind() const { return ticks_.is_far_behind(); }
+
+  void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
+  void on_recalled(WorkerAddress from, Recalled answer) {
+    subscriptions_.on_recalled(from, std::move(answer), monotonic());
+  }
+  void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, monotonic()); }
+  /// `answer` sends the client the shard's status.
+  void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
+                  std::function<void()> answer);
+  void on_client_closed(ClientId client);
+  void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
+  void quarantine(std::uint32_t federate, const std::string& reason);
+
+  /// Runs federates for a moment, and proposes what they did.
+  void work(Time heard);
+  /// Does a little of what can wait for live work: ticks that are long overdue, and the links' backlogs.
+  /// Returns whether it did anything.
+  bool catch_up(Time heard);
+  /// Lets out what is committed. Returns how long it can wait.
+  Duration release();
+
+  /// Call a few times a second. At the quota it slows what feeds the shard, back to the ingress ports that
+  /// refuse.
+  void apply_quota();
+
+  /// Call four times a second too.
+  void review_stop() { has_work_ = stops_.review() || has_work_; }
+  void attend_stop() { stops_.attend(); }
+
+  /// Starts no more work, so that the process can leave.
+  void wind_down() { winding_down_ = true; }
+  [[nodiscard]] bool settled() const { return gate_.released() == gate_.sealed(); }
+  /// A federate was released, and its state can only come from a fresh replay.
+  [[nodiscard]] bool wants_replay() const { return wants_replay_ && !gate_.has_unsealed() && settled(); }
+  [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+  [[nodiscard]] std::vector<CodeId> running_code() const { return code_keeper_.running(); }
+  /// `brief` leaves out what costs a pass over the federates.
+  void describe(protocol::ShardStatus& status, bool brief) const;
+  [[nodiscard]] std::optional<protocol::FederateStatus> explain(const protocol::Explain& asked);
+
+ private:
+  /// A moment of work ends at this time, or when the open batch has this size.
+  struct Slice {
+    Time end{};
+    Time pressed_end{};  // Instead, while the worker is under pressure.
+    std::size_t full = 0;
+  };
+
+  Duration monotonic() { return seat_.clock.source().monotonic(); }
+  Time read_clock();
+  [[nodiscard]] bool may_log() const;
+  [[nodiscard]] std::optional<std::string> no_room(const protocol::Publish& request) const;
+  [[nodiscard]] bool sealed_through_stop() const;
+  [[nodiscard]] protocol::Hold hold() const;
+  [[nodiscard]] std::vector<protocol::Backlog> backlogs() const;
+  void release_federate(ClientId client, std::uint32_t federate, std::function<void()> answer);
+  Slice slice_from(Time start);
+  bool is_over(Slice slice, Time now);
+  /// Lets in, for a moment, what had to wait and is now needed. Returns the time.
+  Time admit(Time start);
+  void run_federates(Time heard, Time start);
+  bool may_catch_up();
+  void seal();
+
+  Seat seat_;
+  std::unique_ptr<Replayer> replayed_;
+  link::Epoch epoch_;
+  CommitGate gate_;
+  order::Engine engine_;
+  LeaderParts parts_;
+  LeaseKeeper lease_keeper_;
+  CodeKeeper code_keeper_;
+  ClockLog clock_log_;
+  HoldWatch hold_watch_;
+  Links links_;
+  Admission admission_;
+  Subscriptions subscriptions_;
+  SealPacer pacer_;
+  TickPacer ticks_;
+  SinkFeed sinks_;
+  Snapshotter snapshotter_;
+  StopKeeper stops_;
+
+  Duration lost_;
+  std::optional<Time> held_since_;
+  bool has_work_ = true;
+  Duration snapshot_at_ = forever;  // Or the next move to new code.
+  std::uint64_t sealed_activity_ = 0;
+  std::optional<Tag> sealed_stop_;
+  std::uint64_t close_calls_ = 0;
+  Index last_active_;  // The last entry with work that a stop must wait for.
+  Index released_at_last_check_ = 0;
+  Throttle throttle_;
+  bool throttled_ = false;
+  bool held_by_quota_ = false;
+  // Set if only federates that wait can be what fills the log: its own, or receivers that stand at this tag.
+  std::optional<Time> readers_wait_at_;
+  bool winding_down_ = false;
+  bool wants_replay_ = false;
+  std::optional<std::string> failure_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/clock.hpp"
+#include "shard/environment.hpp"
+#include "shard/replayer.hpp"
+
+namespace tw::shard {
+
+/// Replays a copy's log from its last round, a portion at a time, and starts again whenever the log or the
+/// set of barred federates has changed under it.
+class Rebuilder {
+ public:
+  struct Rebuilt {
+    std::unique_ptr<Replayer> replayer;
+    const Round& round;
+  };
+
+  Rebuilder(const ShardSpec& spec, const abi::Catalog& catalog, CodeStore* codes, Shelf& shelf,
+            storage::Log& log, Clock& clock, Observer& observer)
+      : spec_(spec),
+        catalog_(catalog),
+        codes_(codes),
+        shelf_(shelf),
+        log_(log),
+        clock_(clock),
+        observer_(observer) {}
+
+  /// Returns whether it stopped only to let other work run.
+  bool replay_through(Index last);
+  /// The entry that it wants next, if a replay is under way.
+  [[nodiscard]] std::optional<Index> next() const;
+  /// Code that this copy does not have, and could not lead without as the replay stands. If the log
+  /// `may_lack` steps that were let out, that includes the code for those.
+  [[nodiscard]] std::optional<CodeId> lacking_code(bool may_lack) const;
+  /// Hands the state over, if the whole log has been replayed.
+  std::optional<Rebuilt> finish();
+  void abandon() { replayer_.reset(); }
+  /// Why the log cannot be replayed at all.
+  [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+
+  /// Runs none of that federate's code until the log holds a later release.
+  void bar(std::uint32_t federate, std::string reason);
+
+ private:
+  [[nodiscard]] bool fits_log() const;
+  bool begin();
+  bool replay_portion(Index last);
+  /// Returns whether the entry just replayed gives a broken federate another chance.
+  bool honour_releases(Index index);
+  /// Returns whether it has shown that a federate's earlier code cannot give up its state.
+  bool write_off_code();
+
+  const ShardSpec& spec_;
+  const abi::Catalog& catalog_;
+  CodeStore* codes_;
+  Shelf& shelf_;
+  storage::Log& log_;
+  Clock& clock_;
+  Observer& observer_;
+  RoundFinder rounds_;
+  std::unique_ptr<Replayer> replayer_;
+  Index begun_at_ = 0;  // The end of the log at that time.
+  order::Barred barred_;
+  std::multimap<Index, std::uint32_t> written_off_;  // By the round after which the log says so.
+  std::map<std::uint32_t, Index> barred_at_;         // Only a release after this entry lifts the bar.
+  std::optional<std::string> failure_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,171 @@
+#include "shard/sink_feed.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+#include "base/prefetch.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::shard {
+namespace {
+
+constexpr std::size_t bytes_per_poll = std::size_t{1} << 20U;
+constexpr Duration retry_delay = std::chrono::milliseconds{100};
+
+}  // namespace
+
+SinkFeed::SinkFeed(const LeaderParts& parts, Clock& clock)
+    : parts_(parts), clock_(clock), sinks_(parts.spec.federates.size()), next_(parts.tables.sinks_done + 1) {
+  for (const FederateSpec& federate : parts.spec.federates) {
+    reports_steps_.push_back(federate.budget != none &&
+                             parts.spec.types[federate.type].kind != abi::Kind::sink);
+  }
+}
+
+SinkFeed::~SinkFeed() {
+  for (std::size_t sink = 0; sink < sinks_.size(); ++sink)
+    order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
+}
+
+/// A bank of sinks is mostly served in order.
+void SinkFeed::prefetch_after(std::size_t sink) const {
+  constexpr std::size_t lead = 4;
+  if (sink + 2 * lead >= sinks_.size()) return;
+  const std::vector<FederateSpec>& specs = parts_.spec.federates;
+  prefetch<sizeof(FederateSpec) / cache_line_bytes + 1>(&specs[sink + 2 * lead]);
+  prefetch(&parts_.state.members[sink + lead].quarantined);
+  prefetch(specs[sink + lead].inputs.data());
+  prefetch<3>(sinks_[sink + lead].get());
+}
+
+bool SinkFeed::deliver(const history::Effect& effect) {
+  if (parts_.state.members[effect.federate].quarantined) return false;
+  prefetch_after(effect.federate);
+  const FederateSpec& spec = parts_.spec.federates[effect.federate];
+  const InputSpec& input = spec.inputs[effect.input];
+  std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
+  const bool timed = spec.budget != none && !effect.tardy;
+  const Time began = timed ? parts_.observer.release_time() : Time{};
+  const auto failure = order::attempt(spec.id, sink, [&] {
+    if (!sink)
+      sink =
+          order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
+    const Duration lag = std::max(clock_.local(), parts_.engine.now()) - effect.tag.time;
+    sink->deliver(
+        {input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload});
+  });
+  if (timed && !failure) parts_.observer.released(parts_.spec, effect.federate, effect.tag, began);
+  unrecorded_ |= !failure;
+  if (failure && failure->abandoned) {
+    parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
+  } else if (failure && !retries_.contains(effect.federate)) {
+    parts_.observer.warn(parts_.spec,
+                         fmt::format("sink {} failed, and gets the message again until it succeeds: {}",
+                                     spec.name, failure->reason));
+  }
+  return !failure;
+}
+
+/// An overrun that lasts is reported with its first record, and not again.
+void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
+  const auto reported = overrunning_.find(overrun.federate);
+  if (reported == overrunning_.end() || reported->second != overrun.tag)
+    parts_.observer.overran(parts_.spec, overrun);
+  if (goes_on) {
+    overrunning_[overrun.federate] = overrun.tag;
+  } else if (reported != overrunning_.end()) {
+    overrunning_.erase(reported);
+  }
+}
+
+void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
+  const auto give = [&](const history::Effect& effect) {
+    if (retries_.contains(effect.federate) || deliver(effect)) return;
+    history::Cursor cursor{entry.index};
+    history::scan_batch(*entry.payload, [&](const history::Effect& other) {
+      if (other.federate == effect.federate && other.payload.data() < effect.payload.data()) ++cursor.taken;
+    });
+    retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
+  };
+  Observer& observer = parts_.observer;
+  history::scan_batch(
+      *entry.payload,
+      Overloaded{
+          give,
+          [&](const history::Step& step) {
+            if (!reports_steps_[step.federate]) return;
+            const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
+            if (step.second_phase == has_second_phase)
+              observer.released(parts_.spec, step.federate, step.tag, observer.release_time());
+          },
+          [&](const history::Timeout& timeout) { observer.timed_out(parts_.spec, timeout); },
+          [&](const history::Tardy& tardy) { observer.tardy(parts_.spec, tardy); },
+          [&](const history::Overrun& overrun) { report(overrun, false); },
+          [&](const history::Holding& holding) {
+            for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
+          },
+          [&](const history::StopRequest& request) {
+            if (parts_.state.stop_requested && askers_.insert(request.federate).second)
+              observer.stop_requested(parts_.spec, request.federate);
+          },
+          [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
+}
+
+Duration SinkFeed::feed_one(std::uint32_t sink, Retry& retry, Duration now) {
+  if (parts_.state.members[sink].quarantined) return forever;
+  for (std::size_t bytes = 0; now >= retry.at && retry.cursor.index < next_;) {
+    if (bytes >= bytes_per_poll) return now;
+    const std::optional<storage::Entry> entry = parts_.log.read(retry.cursor.index);
+    if (!entry) return forever;
+    bytes += entry->payload->size();
+    std::uint32_t seen = 0;
+    history::scan_batch(*entry->payload, [&](const history::Effect& effect) {
+      if (effect.federate != sink || seen++ != retry.cursor.taken) return;
+      if (deliver(effect)) {
+        ++retry.cursor.taken;
+        retry.failed_tag.reset();
+      } else {
+        retry.at = now + retry_delay;
+        retry.failed_tag = effect.tag.time;
+      }
+    });
+    if (now >= retry.at) retry.cursor = {entry->index + 1};
+  }
+  return retry.cursor.index < next_ ? retry.at : forever;
+}
+
+Duration SinkFeed::poll(Duration now) {
+  Duration wake = forever;
+  for (std::size_t bytes = 0; next_ <= parts_.gate.let_out(); ++next_) {
+    if (bytes >= bytes_per_poll) {
+      wake = now;
+      break;
+    }
+    const std::optional<storage::Entry> entry = parts_.log.read(next_);
+    if (!entry) break;
+    bytes += entry->payload->size();
+    feed_all(*entry, now);
+  }
+  for (auto& [sink, retry] : retries_) wake = std::min(wake, feed_one(sink, retry, now));
+  std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
+  record_progress();
+  return wake;
+}
+
+std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
+  const auto found = retries_.find(sink);
+  return found == retries_.end() ? std::nullopt : found->second.failed_tag;
+}
+
+void SinkFeed::record_progress() {
+  Index& done = parts_.tables.sinks_done;
+  done = next_ - 1;
+  for (const auto& [sink, retry] : retries_) done = std::min(done, retry.cursor.index - 1);
+  // It only shortens what is given again after a crash, so it waits for a batch that is logged anyway.
+  if (!unrecorded_ || parts_.gate.batch().empty()) return;
+  parts_.engine.note(history::SinksDone{done});
+  unrecorded_ = false;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "shard/leader_parts.hpp"
+
+namespace tw::shard {
+
+/// Gives committed messages to the shard's sinks, and tells the observer of other committed events.
+/// A sink that throws is tried again from the same message, on its own, so that it holds up no other.
+/// One that crashes or hangs is quarantined, and its messages wait in the log until it is released.
+class SinkFeed {
+ public:
+  SinkFeed(const LeaderParts& parts, Clock& clock);
+  ~SinkFeed();
+  SinkFeed(const SinkFeed&) = delete;
+  SinkFeed& operator=(const SinkFeed&) = delete;
+
+  /// Returns when to call it again.
+  Duration poll(Duration now);
+  /// The tag time of the message that the sink has failed on, until it succeeds.
+  [[nodiscard]] std::optional<Time> stuck_at(std::uint32_t sink) const;
+
+ private:
+  struct Retry {
+    history::Cursor cursor;  // Counting that sink's messages only.
+    Duration at{};
+    std::optional<Time> failed_tag;
+  };
+
+  void report(const history::Overrun& overrun, bool goes_on);
+  void feed_all(const storage::Entry& entry, Duration now);
+  /// Returns when to try again.
+  Duration feed_one(std::uint32_t sink, Retry& retry, Duration now);
+  void prefetch_after(std::size_t sink) const;
+  bool deliver(const history::Effect& effect);
+  void record_progress();
+
+  LeaderParts parts_;
+  Clock& clock_;
+  std::vector<std::unique_ptr<abi::Instance>> sinks_;
+  std::vector<bool> reports_steps_;
+  std::map<std::uint32_t, Tag> overrunning_;  // By federate.
+  std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.
+  Index next_;
+  bool unrecorded_ = false;
+  std::map<std::uint32_t, Retry> retries_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,72 @@
+#include "shard/tables.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tw::shard {
+
+Tables::Tables(const ShardSpec& spec)
+    : inbound(spec.inbound.size()),
+      next_arrivals(spec.all_channels() - spec.own_channels()),
+      overtaken(spec.inbound.size()),
+      outbound(spec.outbound.size()),
+      subscribers(spec.subscribers.size()),
+      last_snapshots(spec.federates.size()) {
+  for (std::uint32_t link = 0; link < inbound.size(); ++link) inbound[link].link = link;
+}
+
+void Tables::save(history::Checkpoint& checkpoint) const {
+  checkpoint.inbound = inbound;
+  checkpoint.next_arrivals = next_arrivals;
+  for (std::uint32_t link = 0; link < overtaken.size(); ++link) {
+    if (!overtaken[link].empty()) checkpoint.overtaken.push_back({link, overtaken[link]});
+  }
+  checkpoint.outbound = outbound;
+  for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
+  checkpoint.subscribers = subscribers;
+  checkpoint.sinks_done = sinks_done;
+  checkpoint.lease = lease;
+  checkpoint.remake = remake;
+}
+
+void Tables::restore(const history::Checkpoint& checkpoint) {
+  if (checkpoint.inbound.size() != inbound.size() || checkpoint.outbound.size() != outbound.size() ||
+      checkpoint.subscribers.size() != subscribers.size() ||
+      checkpoint.next_arrivals.size() != next_arrivals.size()) {
+    throw Error("a checkpoint in the log does not fit the shard's plan");
+  }
+  inbound = checkpoint.inbound;
+  next_arrivals = checkpoint.next_arrivals;
+  overtaken.assign(inbound.size(), {});
+  for (const history::Overtaken& lack : checkpoint.overtaken) overtaken.at(lack.link) = lack.ranges;
+  outbound = checkpoint.outbound;
+  sessions.clear();
+  for (const history::Session& session : checkpoint.sessions) apply(session);
+  subscribers = checkpoint.subscribers;
+  sinks_done = checkpoint.sinks_done;
+  lease = checkpoint.lease;
+  remake = checkpoint.remake;
+}
+
+void Tables::apply(const history::Session& session) {
+  if (session.closed) {
+    sessions.erase(session.name);
+    return;
+  }
+  history::Session& known = sessions[session.name];
+  known.name = session.name;
+  known.saved = session.saved;
+  known.holder = session.holder;
+  auto port = known.ports.begin();
+  for (const history::PortCount& more : session.ports) {
+    const std::uint32_t federate = more.federate;
+    // A gateway goes through its ports in order.
+    if (port == known.ports.end() || port->federate != federate)
+      port = std::ranges::lower_bound(known.ports, federate, {}, &history::PortCount::federate);
+    if (port == known.ports.end() || port->federate != federate) port = known.ports.insert(port, {federate});
+    port++->add(more);
+  }
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "history/notes.hpp"
+#include "model/shard_spec.hpp"
+
+namespace tw::shard {
+
+/// What a shard remembers about the world around it.
+struct Tables {
+  explicit Tables(const ShardSpec& spec);
+
+  void save(history::Checkpoint& checkpoint) const;
+  /// Throws Error if the checkpoint is another shard's.
+  void restore(const history::Checkpoint& checkpoint);
+  void apply(const history::Session& session);
+
+  std::vector<history::LinkPosition> inbound;
+  std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
+  std::vector<history::Ranges> overtaken;  // For each inbound link.
+  std::vector<history::Receipt> outbound;
+  std::map<std::string, history::Session> sessions;
+  std::vector<history::Cursor> subscribers;
+  Index sinks_done = 0;
+  history::Lease lease;
+  history::Remake remake;
+  std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
+  /// The entries in which federates left earlier code, until a committed round has saved them since.
+  std::map<std::uint32_t, Index> moved_at;
+};
+
+}  // namespace tw::shard

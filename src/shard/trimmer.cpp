@@ -1,0 +1,90 @@
+#include "shard/trimmer.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "history/batch.hpp"
+
+namespace tw::shard {
+namespace {
+
+/// So one log leaves a ninth of its disk free.
+constexpr std::uint64_t most_per_free_byte = 8;
+/// What may still be written once a shard has been told to wait: its uncommitted work and its senders'
+/// windows.
+constexpr std::uint64_t work_in_flight = std::uint64_t{128} << 20U;
+/// About five seconds, which a disk that is only slow does not take over a page of incidents.
+constexpr std::uint64_t most_trims_held_up = 20;
+/// At most, in a shard that has work.
+constexpr Duration between_rounds = std::chrono::seconds{2};
+
+}  // namespace
+
+Index Trimmer::window_start(Time now) {
+  const Duration window = spec_.retention.replay_window;
+  if (window != forever && log_.last() >= log_.first() &&
+      (marks_.empty() || marks_.back().index < log_.last())) {
+    if (const std::optional<storage::Entry> last = log_.read(log_.last())) {
+      ByteView batch = *last->payload;
+      marks_.push_back({last->index, history::take_header(batch).sealed});
+    }
+  }
+  for (; !marks_.empty() && later_by(marks_.front().time, window) <= now; marks_.pop_front())
+    aged_ = marks_.front().index;
+  return aged_ + 1;
+}
+
+std::uint64_t Trimmer::room(std::uint64_t reserved) const {
+  const std::uint64_t quota = spec_.retention.quota_bytes;
+  const std::uint64_t free = log_.free_bytes() - std::min(log_.free_bytes(), reserved);
+  return free > quota / most_per_free_byte ? quota : free * most_per_free_byte;
+}
+
+std::uint64_t Trimmer::quota() const {
+  return has_backlog_ ? room(work_in_flight) : spec_.retention.quota_bytes;
+}
+
+std::string Trimmer::describe_quota() const {
+  return fmt::format(
+      "its log is at its quota of {} bytes{}", quota(),
+      quota() < spec_.retention.quota_bytes ? ", lowered because the disk is nearly full" : "");
+}
+
+void Trimmer::watch_window(bool pressed, Index unwanted_before, Time now) {
+  const Duration wanted = spec_.retention.replay_window;
+  if (!whole_since_) whole_since_ = now;
+  const Duration held = std::max(now - *whole_since_, Duration{});
+  if (unwanted_before > std::max({aged_ + 1, cut_before_, log_.first()})) {
+    cut_before_ = unwanted_before;
+    whole_since_ = now;
+    window_cut_ = {wanted, std::min(held, wanted)};
+  } else if (window_cut_ && (held >= wanted || (!pressed && held > 2 * window_cut_->held + between_rounds))) {
+    // The next cut is long in coming, so the log has found room.
+    window_cut_.reset();
+  }
+}
+
+void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
+  if (round.done.checkpoint != checkpoint_)
+    has_backlog_ = round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint);
+  // The window is a convenience, and gives way before anything is refused.
+  const bool pressed = log_.disk_full() || log_.stored_bytes() >= std::min(quota(), room(0)) / 4 * 3;
+  const Index aged =
+      std::min(window_start(now), bookmarks_ != nullptr ? bookmarks_->of(spec_.id) : log_.last() + 1);
+  // Incidents are kept within moments. A keeper that is stuck must not hold the log at its quota.
+  const bool stands_still =
+      std::exchange(unkept_from_, unkept_from) == unkept_from && unkept_from < round.done.checkpoint;
+  trims_held_up_ = stands_still ? trims_held_up_ + 1 : 0;
+  const bool stuck = trims_held_up_ >= most_trims_held_up && at_quota();
+  const Index unwanted_before =
+      std::min({round.done.checkpoint, pressed ? log_.last() : aged, stuck ? log_.last() : unkept_from});
+  watch_window(pressed, unwanted_before, now);
+  log_.trim_before(std::min(round.needed_from(), unwanted_before));
+  // What still pins old entries keeps its own records, not the whole stream.
+  if (unwanted_before <= std::max(round.needed_from(), thinned_before_)) return;
+  thinned_before_ = unwanted_before;
+  log_.thin_before(unwanted_before, make_thinner(spec_, round));
+}
+
+}  // namespace tw::shard

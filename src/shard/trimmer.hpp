@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "history/bookmarks.hpp"
+#include "protocol/standing.hpp"
+#include "shard/round.hpp"
+
+namespace tw::shard {
+
+/// Lets go of the entries of one copy's log that nobody needs and the replay window has passed.
+class Trimmer {
+ public:
+  Trimmer(const ShardSpec& spec, storage::Log& log, const history::Bookmarks* bookmarks = nullptr)
+      : spec_(spec), log_(log), bookmarks_(bookmarks) {}
+
+  /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
+  void trim(const Round& round, Index unkept_from, Time now);
+  /// What the log may hold. For a backlog that is less than the file allows if the disk is nearly full: a
+  /// full disk could not even record that the backlog has been delivered, and other shards commit to it too.
+  [[nodiscard]] std::uint64_t quota() const;
+  [[nodiscard]] bool at_quota() const { return log_.stored_bytes() >= quota(); }
+  [[nodiscard]] std::string describe_quota() const;
+  /// If not, the log may lack entries that the replay window still covers.
+  [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
+  /// Set for as long as the lack of room keeps cutting into the replay window.
+  [[nodiscard]] const std::optional<protocol::WindowCut>& window_cut() const { return window_cut_; }
+
+ private:
+  struct Mark {
+    Index index = 0;  // This entry and those before it were written by `time`.
+    Time time{};
+  };
+
+  /// The first entry that the replay window still covers.
+  Index window_start(Time now);
+  [[nodiscard]] std::uint64_t room(std::uint64_t reserved) const;
+  void watch_window(bool pressed, Index unwanted_before, Time now);
+
+  const ShardSpec& spec_;
+  storage::Log& log_;
+  const history::Bookmarks* bookmarks_;
+  std::deque<Mark> marks_;
+  Index aged_ = 0;
+  Index thinned_before_ = 0;
+  Index unkept_from_ = 0;
+  std::uint64_t trims_held_up_ = 0;
+  Index checkpoint_ = 0;
+  Index cut_before_ = 0;
+  std::optional<Time> whole_since_;  // The last cut, or else the first trim.
+  std::optional<protocol::WindowCut> window_cut_;
+  bool has_backlog_ = false;  // Something still needs entries from before the previous round.
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <string>
+
+#include "base/ids.hpp"
+#include "tagwarden/bytes.hpp"
+
+namespace tw::storage {
+
+struct Entry {
+  Index index = 0;
+  Term term = 0;
+  /// A copy that holds the log from here through this entry has all that the shard needs. It rests on
+  /// committed facts only, so it stays true if this entry is never committed.
+  Index needed_from = 1;
+  /// Records that nobody needs any more have been left out of the payload.
+  bool thin = false;
+  SharedBytes payload;
+};
+
+/// What a copy remembers beside its entries.
+struct Ballot {
+  Term term = 0;
+  std::uint32_t voted_for = none;
+  std::uint64_t incarnation = 0;
+};
+
+/// Returns what is to be kept of an entry's payload. It runs on a background thread.
+using Thinner = std::function<Bytes(const Entry&)>;
+
+class Repairs;
+
+/// One copy's log. No call waits for the disk: work is done in the background, in the order it was asked for,
+/// and the owner is woken to `poll` when some has finished. All calls come from one thread.
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  /// Takes note of finished background work. The disk changes no answer below except during this call.
+  virtual void poll() = 0;
+
+  /// The log holds [first, last]. It is empty when last == first - 1.
+  [[nodiscard]] virtual Index first() const = 0;
+  [[nodiscard]] virtual Index last() const = 0;
+  /// The log as it stands now survives a power loss through this entry.
+  [[nodiscard]] virtual Index synced() const = 0;
+  /// For first - 1 through last.
+  [[nodiscard]] virtual Term term_at(Index index) const = 0;
+  /// The last entry's `needed_from`; `first` if the log is empty.
+  [[nodiscard]] virtual Index needed_from() const = 0;
+
+  /// Recent and unsynced entries come from memory. For another, this returns nothing and fetches it and some
+  /// that follow; ask again after a later poll. Several readers may be at different places.
+  virtual std::optional<Entry> read(Index index) = 0;
+  /// A reader that follows the log has got this far. Later entries stay in memory for longer than others.
+  virtual void keep_cached_from(Index /*index*/) {}
+
+  /// `entry.index` is last + 1.
+  virtual void append(Entry entry) = 0;
+  /// While this is set, new entries need not be written, so that more of them share a sync.
+  virtual void gather_writes(bool /*gather*/) {}
+  virtual void truncate_after(Index index) = 0;
+  /// Drops every entry. The next one will be `index + 1`, after an entry of `term`.
+  virtual void restart_after(Index index, Term term) = 0;
+  /// Allows entries before `index` to go. They go a segment at a time, so `first` may stay behind.
+  virtual void trim_before(Index index) = 0;
+  /// Allows entries before `index` to be replaced, once, by what `thinner` keeps of them.
+  virtual void thin_before(Index index, Thinner thinner) = 0;
+
+  [[nodiscard]] virtual const Ballot& ballot() const = 0;
+  virtual void save_ballot(const Ballot& ballot) = 0;
+  /// Whether every `save_ballot`, `truncate_after` and `restart_after` so far is durable.
+  [[nodiscard]] virtual bool settled() const = 0;
+
+  /// Bytes that the entries take on disk.
+  [[nodiscard]] virtual std::uint64_t stored_bytes() const = 0;
+  /// What was left on the disk at a recent write.
+  [[nodiscard]] virtual std::uint64_t free_bytes() const { return std::numeric_limits<std::uint64_t>::max(); }
+  /// The disk has no room. Nothing is lost: `synced` stands still until there is.
+  [[nodiscard]] virtual bool disk_full() const = 0;
+  /// Why this copy must stop, such as a failed sync or a damaged entry. `synced` never moves again.
+  [[nodiscard]] virtual const std::optional<std::string>& failure() const = 0;
+  /// The failure is damage to this log's files. An empty log in its place, refilled by other copies, cures
+  /// it.
+  [[nodiscard]] virtual bool damaged() const { return false; }
+  /// Null for a log that is not on a disk.
+  virtual Repairs* repairs() { return nullptr; }
+};
+
+}  // namespace tw::storage

@@ -1,0 +1,339 @@
+#include "storage/log_writer.hpp"
+
+#include <bit>
+#include <set>
+
+#include "base/overloaded.hpp"
+
+namespace tw::storage {
+namespace {
+
+/// A segment is about this share of the log, which bounds what trimming has to leave behind.
+constexpr std::uint64_t segments_in_a_log = 4;
+
+/// Trims come in bursts, so several retired files are kept to last until the next. Deleting one
+/// can stall the whole disk, where the file system discards freed blocks.
+constexpr std::size_t max_retired_files = 16;
+
+/// Prewriting saves work at each commit, but doubles the bytes written (journal/log.md).
+constexpr std::uint64_t prewrite_below_group_blocks = 4;
+constexpr std::uint64_t averaged_groups = 16;
+
+constexpr std::uint64_t plenty_of_room = std::uint64_t{4} << 30U;
+constexpr std::uint64_t steps_between_measures = 16;
+
+}  // namespace
+
+LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& options)
+    : disk_(disk),
+      background_(background),
+      options_(options),
+      state_file_(disk, Access::write),
+      state_(state_file_.state()),
+      catalog_(recover_segments(disk, state_file_)),
+      segment_(state_.log_id, disk.block_bytes()),
+      group_limit_(options.max_segment_bytes),
+      janitor_(disk, state_.log_id) {
+  std::set<std::string> in_use;
+  for (const Segment& segment : catalog_.segments()) in_use.insert(segment.file.name());
+  last_begun_ = std::max(state_.open_from - 1, state_file_.synced().segment);
+  for (const std::string& name : disk.list()) {
+    if (name.ends_with(draft_suffix)) disk.remove(name);
+    const auto file = SegmentFile::parse(name);
+    if (!file) continue;
+    last_begun_ = std::max(last_begun_, file->number);
+    if (!in_use.contains(name)) dropped_.push_back(*file);
+  }
+  next_number_ = last_begun_ + 1;
+
+  // What a killed process left may be in a cache only. Earlier segments were synced before the newest began.
+  if (!catalog_.segments().empty()) {
+    disk.open(catalog_.segments().back().file.name(), Access::write, Caching::direct)->sync();
+  }
+  disk.sync_names();
+  // Nothing is ever written after a torn tail, so no part of one can come back.
+  close_segment();
+  state_.tail = tail();
+  state_file_.save(state_);
+  state_changed_ = false;
+  progress_ = {.first = state_.first,
+               .synced = state_.tail.last,
+               .stored_bytes = catalog_.stored_bytes(),
+               .free_bytes = disk.free_bytes()};
+  reported_ = progress_;
+}
+
+void LogWriter::start() { schedule(std::unique_lock{inbox_mutex_}); }
+
+void LogWriter::submit(Entry entry, bool gather) {
+  std::unique_lock lock{inbox_mutex_};
+  inbox_entries_.push_back(std::move(entry));
+  ++entries_submitted_;
+  if (!gather) schedule(std::move(lock));
+}
+
+void LogWriter::submit(Order order) {
+  std::unique_lock lock{inbox_mutex_};
+  inbox_orders_.push_back({entries_submitted_, std::move(order)});
+  schedule(std::move(lock));
+}
+
+void LogWriter::schedule(std::unique_lock<std::mutex> inbox_lock) {
+  if (std::exchange(step_scheduled_, true)) return;
+  inbox_lock.unlock();
+  background_.post(Lane::sync, [this] {
+    take_inbox();
+    step();
+  });
+}
+
+void LogWriter::take_inbox() {
+  const std::lock_guard lock{inbox_mutex_};
+  step_scheduled_ = false;
+  std::ranges::move(inbox_entries_, std::back_inserter(entries_));
+  std::ranges::move(inbox_orders_, std::back_inserter(orders_));
+  inbox_entries_.clear();
+  inbox_orders_.clear();
+}
+
+void LogWriter::step() {
+  obey_orders();
+  if (!waiting_for_room_ && !entries_.empty()) {
+    write_group();
+    report();
+    obey_orders();
+  }
+  measure_room();
+  ask_for_spare();
+  thin_next();
+  if (!waiting_for_room_ && !entries_.empty()) schedule(std::unique_lock{inbox_mutex_});
+}
+
+// An order waits for the entries submitted before it, unless they are stuck on a full disk.
+void LogWriter::obey_orders() {
+  for (; !orders_.empty(); orders_.pop_front()) {
+    QueuedOrder& next = orders_.front();
+    if (next.entries_before > entries_done_ && !progress_.disk_full) break;
+    std::visit(Overloaded{[&](const Ballot& ballot) {
+                            state_.ballot = ballot;
+                            state_changed_ = true;
+                            ++progress_.ballots;
+                          },
+                          [&](const Cut& order) { cut(order, next.entries_before); },
+                          [&](const Trim& order) { trim_before_ = std::max(trim_before_, order.before); },
+                          [&](Thin& order) { thin_ = std::move(order); }},
+               next.order);
+  }
+  trim();
+  save_state();
+}
+
+void LogWriter::cut(const Cut& cut, std::uint64_t entries_before) {
+  const bool drops_all = cut.restart || cut.index + 1 < state_.first;
+  const Index last_kept = drops_all ? 0 : cut.index;
+
+  const auto earlier = std::span{entries_}.first(entries_before - entries_done_);
+  const auto lost = std::ranges::count_if(earlier, [&](const Entry& each) { return each.index > last_kept; });
+  const auto earlier_end = entries_.begin() + std::ssize(earlier);
+  entries_.erase(earlier_end - lost, earlier_end);
+  entries_done_ += static_cast<std::uint64_t>(lost);
+
+  std::ranges::copy(catalog_.cut_after(last_kept), std::back_inserter(dropped_));
+  if (drops_all) {
+    state_.first = cut.index + 1;
+    state_.term_before = cut.term;
+  }
+  trim_before_ = std::min(trim_before_, last_kept + 1);
+  thin_.before = std::min(thin_.before, last_kept + 1);
+  close_segment();
+  ++progress_.cuts;
+}
+
+void LogWriter::close_segment() {
+  if (segment_.active() && !segment_.has_entries()) dropped_.push_back(segment_.file());
+  segment_.end();
+  state_.open_from = last_begun_ + 1;
+  ++state_.closings;
+  state_changed_ = true;
+}
+
+bool LogWriter::is_closed(const Segment& segment) const {
+  return &segment != &catalog_.segments().back() || segment.file.number < state_.open_from;
+}
+
+void LogWriter::trim() {
+  while (!catalog_.segments().empty()) {
+    const Segment& oldest = catalog_.segments().front();
+    if (oldest.last >= trim_before_) return;
+    if (!is_closed(oldest)) {
+      if (!progress_.disk_full) return;
+      close_segment();
+    }
+    state_.first = oldest.last + 1;
+    state_.term_before = oldest.runs.back().term;
+    state_changed_ = true;
+    dropped_.push_back(catalog_.drop_oldest());
+  }
+}
+
+Tail LogWriter::tail() const {
+  if (catalog_.segments().empty()) return {.last = state_.first - 1, .term = state_.term_before};
+  const Segment& newest = catalog_.segments().back();
+  return {newest.file.number, newest.last, newest.runs.back().term, newest.bytes};
+}
+
+void LogWriter::save_state() {
+  if (std::exchange(state_changed_, false)) {
+    state_.tail = tail();
+    state_file_.save(state_);
+  }
+  for (const SegmentFile file : std::exchange(dropped_, {})) retire(file);
+  if (entries_.empty()) progress_.disk_full = false;
+  report();
+}
+
+/// Up to the next ballot or cut. Trimming and thinning can wait for a larger group.
+std::size_t LogWriter::writable_entries() const {
+  const auto barrier = std::ranges::find_if(orders_, [](const QueuedOrder& each) {
+    return std::holds_alternative<Ballot>(each.order) || std::holds_alternative<Cut>(each.order);
+  });
+  return barrier == orders_.end() ? entries_.size() : barrier->entries_before - entries_done_;
+}
+
+void LogWriter::write_group() {
+  const std::size_t writable = writable_entries();
+  std::size_t count = 0;
+  std::uint64_t bytes = 0;
+  while (count < writable && bytes < group_limit_) bytes += record_bytes(entries_[count++].payload->size());
+  const auto group = std::span{entries_}.first(count);
+
+  try {
+    make_room_for(bytes);
+    segment_.append(group);
+  } catch (const DiskFull&) {
+    return on_disk_full();
+  }
+  catalog_.add(segment_.file(), segment_.records_at(), group);
+  state_file_.mark(tail());
+  entries_.erase(entries_.begin(), entries_.begin() + std::ssize(group));
+  entries_done_ += count;
+  usual_group_bytes_ = (usual_group_bytes_ * (averaged_groups - 1) + bytes) / averaged_groups;
+  progress_.disk_full = false;
+  group_limit_ = std::min(2 * group_limit_, options_.max_segment_bytes);
+}
+
+void LogWriter::make_room_for(std::uint64_t bytes) {
+  if (segment_.active()) {
+    if (segment_.used_bytes() + bytes <= segment_capacity_) return;
+    if (!segment_.has_entries() && !spare_) return;
+  }
+  if (!spare_) {
+    // Waiting for the janitor could take long. A file that grows as it is written is only a little slower.
+    const SegmentFile file{next_number_++};
+    spare_ = {file.number, wanted_segment_bytes(), disk_.open(file.name(), Access::create, Caching::direct)};
+    disk_.sync_names();
+  }
+  if (segment_.active() && !segment_.has_entries()) dropped_.push_back(segment_.file());
+
+  SegmentHeader header{.first = entries_.front().index};
+  if (!catalog_.segments().empty()) header.previous = catalog_.segments().back();
+  segment_.begin({spare_->number}, std::move(spare_->file), header);
+  segment_capacity_ = spare_->bytes;
+  last_begun_ = spare_->number;
+  spare_.reset();
+}
+
+void LogWriter::on_disk_full() {
+  progress_.disk_full = true;
+  waiting_for_room_ = true;
+  group_limit_ = options_.min_segment_bytes;
+  if (spare_) segment_capacity_ = 0;  // Its space is already ours.
+  background_.post(Lane::tidy, [this] { janitor_.keep_at_most(0); });
+  background_.post_later(Lane::sync, [this] {
+    waiting_for_room_ = false;
+    step();
+  });
+}
+
+std::uint64_t LogWriter::wanted_segment_bytes() const {
+  return std::clamp(std::bit_ceil(catalog_.stored_bytes() / segments_in_a_log), options_.min_segment_bytes,
+                    options_.max_segment_bytes);
+}
+
+bool LogWriter::prewriting_pays() const {
+  return usual_group_bytes_ > 0 && usual_group_bytes_ < prewrite_below_group_blocks * disk_.block_bytes();
+}
+
+void LogWriter::ask_for_spare() {
+  if (spare_ || spare_asked_ || progress_.disk_full) return;
+  spare_asked_ = true;
+  background_.post(Lane::tidy, [this, number = next_number_++, bytes = wanted_segment_bytes(),
+                                prewrite = prewriting_pays()] {
+    try {
+      const auto spare = std::make_shared<Spare>(janitor_.prepare(number, bytes, prewrite));
+      background_.post(Lane::sync, [this, spare] {
+        spare_asked_ = false;
+        if (spare->number > last_begun_) {
+          spare_ = std::move(*spare);
+        } else {
+          retire({spare->number});
+          ask_for_spare();
+        }
+      });
+    } catch (const DiskFull&) {
+      background_.post_later(Lane::sync, [this] { spare_asked_ = false; });
+    }
+  });
+}
+
+void LogWriter::thin_next() {
+  if (thinning_) return;
+  const Segments& segments = catalog_.segments();
+  const auto next =
+      std::ranges::partition_point(segments, [](const Segment& each) { return each.file.thin; });
+  if (next == segments.end() || next->last >= thin_.before || !is_closed(*next)) return;
+
+  thinning_ = true;
+  const auto go_on = [this] {
+    thinning_ = false;
+    thin_next();
+  };
+  background_.post(Lane::tidy, [this, go_on, segment = *next, thinner = thin_.thinner] {
+    try {
+      background_.post(Lane::sync, [this, go_on, thin = janitor_.thin(segment, thinner)]() mutable {
+        retire(catalog_.replace_by_thin(std::move(thin)));
+        report();
+        go_on();
+      });
+    } catch (const DiskFull&) {
+      janitor_.keep_at_most(0);
+      background_.post_later(Lane::sync, go_on);
+    } catch (const Damaged& damage) {
+      background_.report(Flaw{segment.file, std::max(damage.entry, segment.first), damage.what(), true});
+      background_.post_later(Lane::sync, go_on);
+    }
+  });
+}
+
+void LogWriter::retire(SegmentFile file) {
+  const std::size_t like_the_log = catalog_.stored_bytes() / wanted_segment_bytes() + 1;
+  const std::size_t keep = progress_.disk_full ? 0 : std::min(like_the_log, max_retired_files);
+  background_.post(Lane::tidy, [this, file, keep] { janitor_.retire(file, keep); });
+}
+
+// It comes after the report that commits wait for, and is left out of most steps while there is plenty.
+void LogWriter::measure_room() {
+  if (progress_.free_bytes >= plenty_of_room && ++steps_ % steps_between_measures != 0) return;
+  const std::uint64_t before = std::exchange(progress_.free_bytes, disk_.free_bytes());
+  // An owner that waits for room may write nothing more, and so get no other report.
+  if (before < plenty_of_room && progress_.free_bytes > before) report();
+}
+
+void LogWriter::report() {
+  progress_.first = state_.first;
+  progress_.synced = tail().last;
+  progress_.stored_bytes = catalog_.stored_bytes();
+  if (progress_ != std::exchange(reported_, progress_)) background_.report(progress_);
+}
+
+}  // namespace tw::storage

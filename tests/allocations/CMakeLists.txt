@@ -1,1 +1,0 @@
-tagwarden_tests(allocations tw_sim)

@@ -1,3 +1,0 @@
-// A library that a module brings along, under the same name in every version.
-
-unsigned weight() { return WEIGHT; }
