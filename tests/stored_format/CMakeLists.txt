@@ -11,5 +11,5 @@ add_executable(write-stored-folders main.cpp)
 target_link_libraries(write-stored-folders PRIVATE depot_fixture)
 
 tagwarden_tests(stored_format depot_fixture tw_storage_sim)
-target_compile_definitions(stored_format_test PRIVATE ARCHIVE="${CMAKE_CURRENT_SOURCE_DIR}/format-1/folders.tar.xz"
-                           FORMATS="${CMAKE_CURRENT_SOURCE_DIR}" OUTPUT="${CMAKE_CURRENT_BINARY_DIR}")
+target_compile_definitions(stored_format_test PRIVATE FORMATS="${CMAKE_CURRENT_SOURCE_DIR}"
+                           OUTPUT="${CMAKE_CURRENT_BINARY_DIR}")

@@ -17,12 +17,8 @@ inline constexpr std::int64_t crates = 700;       // Through `gate`, in the sess
 inline constexpr std::int64_t acknowledged = 40;  // Of their tallies, by the subscriber `tallies`.
 inline constexpr std::int64_t strays = 3;         // Each was tardy. The first came before the change.
 inline constexpr std::int64_t bookings = 5;       // Their tags were still ahead, so they wait in a queue.
+inline constexpr std::int64_t made = 50;          // Of the conveyor's crates, at least so many were counted.
 }  // namespace stored
-
-/// Large enough that the crates fill several segments.
-inline Crate crate(std::int64_t number) {
-  return {number, std::string(1000, static_cast<char>('a' + number % 26))};
-}
 
 class DepotFixture : public BooksTest {
  protected:

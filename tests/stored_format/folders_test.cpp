@@ -1,7 +1,9 @@
-// Data folders that format 1 wrote stay readable, and a federation goes on from them.
+// Data folders that each release wrote stay readable, and a federation goes on from them.
 
+#include "base/text.hpp"
 #include "folder/files.hpp"
 #include "node/create.hpp"
+#include "os/system_clock.hpp"
 #include "storage/log_reader.hpp"
 #include "storage/sim/log_rig.hpp"
 #include "storage/state_file.hpp"
@@ -14,8 +16,8 @@ using testing::IsSupersetOf;
 
 class Unpacked : public DepotFixture {
  protected:
-  void unpack(const std::string& name) {
-    tar(folder_, {"xf", ARCHIVE, name});
+  void unpack(std::uint32_t format, const std::string& name) {
+    tar(folder_, {"xf", fmt::format("{}/format-{}/folders.tar.xz", FORMATS, format), name});
     for (const auto& entry : fs::directory_iterator{folder_ / name})
       fs::rename(entry, folder_ / entry.path().filename());
     fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
@@ -31,7 +33,9 @@ class Unpacked : public DepotFixture {
 
   void expect_to_go_on() {
     start_nodes();
-    EXPECT_THAT(require(command({"status"})), HasSubstr("drained"));
+    Program& status = command({"status"});
+    status.exit_code();  // A takeover may come at any time, and a copy is then behind for a moment.
+    EXPECT_THAT(status.out(), HasSubstr("drained"));
     {
       Client client = connect();
       send_crates(client, stored::crates + 10);
@@ -63,13 +67,23 @@ std::int64_t total(const json& listing, const char* key) {
   return sum;
 }
 
-class Folders : public Unpacked, public testing::WithParamInterface<const char*> {
+class Folders : public Unpacked, public testing::WithParamInterface<std::tuple<std::uint32_t, std::string>> {
  protected:
-  Folders() { unpack(GetParam()); }
+  Folders() { unpack(std::get<0>(GetParam()), std::get<1>(GetParam())); }
 };
 
-INSTANTIATE_TEST_SUITE_P(FormatOne, Folders, testing::Values("stopped", "killed"),
-                         [](const auto& test) { return test.param; });
+class StoppedFolders : public Unpacked, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  StoppedFolders() { unpack(GetParam(), "stopped"); }
+};
+
+const auto released = testing::Values(1U, 2U);
+
+INSTANTIATE_TEST_SUITE_P(Released, Folders, testing::Combine(released, testing::Values("stopped", "killed")),
+                         [](const auto& test) {
+                           return fmt::format("{}_{}", std::get<0>(test.param), std::get<1>(test.param));
+                         });
+INSTANTIATE_TEST_SUITE_P(Released, StoppedFolders, released, testing::PrintToStringParamName());
 
 TEST_P(Folders, HoldTheRecordsThatTheirWriterSaw) {
   const std::vector<json> then = json_lines(read_text(folder_ / "history.jsonl"));
@@ -106,7 +120,7 @@ TEST_P(Folders, HoldWhatANodeNeedsToJudgeItsHealth) {
 }
 
 TEST_F(Unpacked, ASummaryOfAnEarlierFormatIsRefusedWithTheWayOut) {
-  unpack("stopped");
+  unpack(1, "stopped");
   require(start({"sum-up", "data/node0", "--out=node0.summary"}));
   const fs::path file = folder_ / "node0.summary";
   const Bytes present = folder::read_file(file);
@@ -185,8 +199,7 @@ TEST_P(Folders, KeepEveryEntryThroughAPowerCutAtAnyStepOfTheFirstWrite) {
   }
 }
 
-TEST_F(Unpacked, GoOnThroughAChange) {
-  unpack("stopped");
+TEST_P(StoppedFolders, GoOnThroughAChange) {
   write("depot.toml",
         read_text(folder_ / "depot.toml") + "subscriber.added = { from = \"counter.tally\" }\n");
   EXPECT_EQ(json::parse(require(command({"change", "depot.toml", "--data=data", "--json"}))).at("generation"),
@@ -194,9 +207,29 @@ TEST_F(Unpacked, GoOnThroughAChange) {
   expect_to_go_on();
 }
 
+TEST_F(Unpacked, FoldersThatWereKilledUnderALeaseGoOnWithEveryTick) {
+  unpack(2, "busy");
+  const std::vector<json> leases = json_lines(require(start({"history", "data", "--kind=lease"})));
+  const json& last = leases.at(leases.size() - 1);
+  const Duration killed{last.at("clock_ns").get<std::int64_t>()};
+  ASSERT_GT(Duration{last.at("until_ns").get<std::int64_t>()}, killed);
+
+  // Timers make up every tick of an outage, so the clocks are set to make it a short one.
+  const Duration origin{folder::FolderView{folder_ / "data/node0"}.identity().origin_ns};
+  const Duration outage = std::chrono::seconds{3};
+  start_nodes({"--fault=at=0s,node=all,skew=" + to_text(origin + killed + outage - os::wall_time())});
+  {
+    Client client = connect();
+    expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, (killed + outage) / conveyor_period);
+  }
+  stop_nodes();
+  expect_sound({"data", "--stopped"});
+  require(start({"replay", "data"}));
+}
+
 class Versions : public Unpacked {
  protected:
-  Versions() { unpack("stopped"); }
+  Versions() { unpack(1, "stopped"); }
 
   static storage::StateFile state_beside(const fs::path& file) {
     return {*storage::open_disk(file.parent_path()), storage::Access::read};

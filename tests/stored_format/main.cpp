@@ -1,4 +1,5 @@
-// Runs a federation on real nodes, and archives its folders: once after a kill, and once after a stop.
+// Runs a federation on real nodes, and archives its folders: after a kill, after a stop, and after a kill
+// in mid-stream, with the disks behind.
 
 #include "base/text.hpp"
 #include "folder/data_folder.hpp"
@@ -37,13 +38,31 @@ subscriber.late = { from = "inspector.late" }
 )";
 constexpr std::string_view added_by_the_change = "subscriber.planned = { from = \"planner.tally\" }\n";
 
+/// Its timers never skip, so its shards are in the middle of work whenever they are killed.
+constexpr std::string_view busy_federation = R"(module = "depot.so"
+
+federate.conveyor = { type = "Conveyor" }
+federate.counter = { type = "Counter" }
+federate.inspector = { type = "Inspector", maxwait = "200ms" }
+
+connect = [
+  { from = "conveyor", to = "counter", apart = true },
+  { from = "conveyor", to = "inspector", apart = true },
+]
+
+budget.count = { federates = "counter", within = "400ms" }
+budget.inspect = { federates = "inspector", within = "400ms" }
+
+subscriber.tallies = { from = "counter.tally" }
+)";
+
 fs::path archive;
 
 class Depot : public DepotFixture {
  protected:
-  void create_folders() {
-    fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
-    write("depot.toml", federation);
+  void create_folders(std::string_view text) {
+    fs::remove_all(folder_ / "data");
+    write("depot.toml", text);
     const Plan plan = config::prepare(folder_ / "depot.toml", write_cluster(depot_nodes)).plan;
     const auto identity = folder::new_identity(folder::fingerprint(plan), (os::wall_time() - age).count());
     fs::create_directory(folder_ / "data");
@@ -99,6 +118,21 @@ class Depot : public DepotFixture {
     send_crates(client, stored::crates);
   }
 
+  void run_until_the_disks_fall_behind() {
+    const Duration slow_from = stored::made * conveyor_period + std::chrono::seconds{2};
+    const auto started = std::chrono::steady_clock::now();
+    start_nodes({"--fault=at=0s,node=all,skew=" + to_text(-age),
+                 fmt::format("--fault=at={},node=all,sync=2s", to_text(age + slow_from))});
+    Client client = connect();
+    expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, stored::made);
+    std::this_thread::sleep_until(started + slow_from + std::chrono::milliseconds{600});
+  }
+
+  void kill_nodes() {
+    for (const Program* node : nodes_) node->signal(SIGKILL);
+    for (Program* node : nodes_) node->exit_code();
+  }
+
   void keep_as(const std::string& name) {
     fs::create_directory(folder_ / name);
     fs::copy(folder_ / "data", folder_ / name / "data", fs::copy_options::recursive);
@@ -109,22 +143,27 @@ class Depot : public DepotFixture {
 };
 
 TEST_F(Depot, IsWritten) {
-  create_folders();
+  fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
+  create_folders(federation);
   run_first_generation();
   write("depot.toml", fmt::format("{}{}", federation, added_by_the_change));
   require(command({"change", "depot.toml", "--data=data"}));
 
   run_second_generation();
-  for (const Program* node : nodes_) node->signal(SIGKILL);
-  for (Program* node : nodes_) node->exit_code();
+  kill_nodes();
   keep_as("killed");
 
   start_in_the_past();
   stop_nodes();
   keep_as("stopped");
 
+  create_folders(busy_federation);
+  run_until_the_disks_fall_behind();
+  kill_nodes();
+  keep_as("busy");
+
   ASSERT_FALSE(HasFailure());
-  tar(folder_, {"cJf", archive, "killed", "stopped"});
+  tar(folder_, {"cJf", archive, "killed", "stopped", "busy"});
 }
 
 }  // namespace

@@ -48,6 +48,20 @@ struct Inspector : tw::Federate {
   }
 };
 
+struct Conveyor : tw::Federate {
+  struct State {
+    std::int64_t made = 0;
+  };
+
+  tw::Timer beat{this, "beat", {.period = conveyor_period}};
+  tw::Output<Crate> crates{this, "crates"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(beat).writes(crates).run(
+        [](State& state, tw::Writer<Crate> out) { out.set(crate(++state.made)); });
+  }
+};
+
 struct Display : tw::Sink {
   tw::Input<std::int64_t> rounds{this, "rounds"};
 
@@ -56,4 +70,4 @@ struct Display : tw::Sink {
   }
 };
 
-TAGWARDEN_MODULE(Counter, Inspector, Display)
+TAGWARDEN_MODULE(Counter, Inspector, Conveyor, Display)
