@@ -1,10 +1,11 @@
 #pragma once
 
-// A stored struct grows only at its end. One that has grown says how many fields it had:
+// A stored struct grows only at its end. One that has grown since a format says how many fields it had then:
 //
 //   static constexpr std::size_t format_1_fields = 4;
+//   static constexpr std::size_t format_2_fields = 6;
 //
-// Data in that format gives the later fields their defaults.
+// Data in that format, or an earlier one, gives the later fields their defaults.
 
 #include <algorithm>
 
@@ -19,9 +20,17 @@ concept GrownSinceFormatOne = requires {
 };
 
 template <class T>
+concept GrownSinceFormatTwo = requires {
+  T::format_2_fields;
+};
+
+template <class T>
 constexpr std::size_t stored_fields(std::uint32_t format) {
   if constexpr (GrownSinceFormatOne<T>) {
     if (format == 1) return T::format_1_fields;
+  }
+  if constexpr (GrownSinceFormatTwo<T>) {
+    if (format <= 2) return T::format_2_fields;
   }
   return boost::pfr::tuple_size_v<T>;
 }
@@ -38,11 +47,12 @@ template <class T>
 constexpr std::uint32_t format_of() {
   if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
     return format_of<typename T::value_type>();
-  } else if constexpr (GrownSinceFormatOne<T>) {
-    return 2;
+  } else if constexpr (GrownSinceFormatTwo<T>) {
+    return 3;
   } else if constexpr (std::is_aggregate_v<T>) {
     return []<std::size_t... Field>(std::index_sequence<Field...>) {
-      return std::max({1U, format_of<boost::pfr::tuple_element_t<Field, T>>()...});
+      return std::max(
+          {GrownSinceFormatOne<T> ? 2U : 1U, format_of<boost::pfr::tuple_element_t<Field, T>>()...});
     }
     (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
   } else {

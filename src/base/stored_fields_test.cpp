@@ -27,6 +27,27 @@ struct Whole {
   std::uint16_t last = 0;
 };
 
+struct Label {
+  std::string name;
+  std::uint32_t added = 3;
+  static constexpr std::size_t format_2_fields = 1;
+};
+
+struct Box {
+  Label label;
+  std::uint8_t second = 2;
+  static constexpr std::size_t format_1_fields = 1;
+};
+
+struct GrownTwice {
+  std::uint8_t first = 1;
+  std::uint8_t second = 2;
+  std::uint8_t third = 3;
+  static constexpr std::size_t format_1_fields = 1;
+  static constexpr std::size_t format_2_fields = 2;
+};
+
+static_assert(format_of<Box>() == 3 && format_of<GrownTwice>() == 3);
 static_assert(format_of<WholeThen>() == 1 && format_of<Whole>() == 2);
 
 TEST(StoredFields, ThatAreNewGetTheirDefaultsAtAnyDepth) {
@@ -34,6 +55,13 @@ TEST(StoredFields, ThatAreNewGetTheirDefaultsAtAnyDepth) {
   EXPECT_EQ(to_bytes(from_stored<Whole>(old, 1, "file")),
             to_bytes(Whole{{{"a", 7}, {"b", 7}}, Part{"c", 7}, 9}));
   EXPECT_THROW(from_stored<Whole>(old, 2, "file"), Error);
+}
+
+TEST(StoredFields, AreThoseOfEachFormatThatAStructHasGrownThrough) {
+  EXPECT_EQ(to_bytes(from_stored<GrownTwice>(Bytes{7}, 1, "file")), (Bytes{7, 2, 3}));
+  EXPECT_EQ(to_bytes(from_stored<GrownTwice>(Bytes{7, 8}, 2, "file")), (Bytes{7, 8, 3}));
+  EXPECT_EQ(to_bytes(from_stored<GrownTwice>(Bytes{7, 8, 9}, 3, "file")), (Bytes{7, 8, 9}));
+  EXPECT_EQ(to_bytes(from_stored<Box>(to_bytes(PartThen{"a"}), 1, "file")), to_bytes(Box{{"a", 3}, 2}));
 }
 
 TEST(StoredFields, AreAllReadInTheFormatThatHasThem) {

@@ -286,7 +286,7 @@ class Versions : public Unpacked {
     EXPECT_EQ(program.exit_code(), 1) << pattern;
     EXPECT_THAT(program.out() + program.err(),
                 HasSubstr(file.lexically_relative(folder_).string() +
-                          " is in format 3, newer than the format 2 that this Tagwarden writes"));
+                          " is in format 4, newer than the format 3 that this Tagwarden writes"));
     ASSERT_TRUE(folder::read_file(file) == later) << pattern << " was changed";
     folder::write_file(file, original);
   }

@@ -18,7 +18,7 @@
 namespace tw {
 namespace {
 
-constexpr std::size_t notes_in_format_1 = 27;
+constexpr std::array<std::size_t, format_version> notes_in_format{27, 30, std::variant_size_v<history::Note>};
 
 class Layouts {
  public:
@@ -42,7 +42,7 @@ class Layouts {
     } else if constexpr (detail::is_a<T, std::variant>) {
       std::vector<std::string> kinds;
       boost::mp11::mp_for_each<T>([&]<class Kind>(const Kind&) {
-        if (format_ > 1 || kinds.size() < notes_in_format_1) kinds.push_back(add<Kind>());
+        if (kinds.size() < notes_in_format.at(format_ - 1)) kinds.push_back(add<Kind>());
       });
       lines_.insert(fmt::format("one of: {}\n", fmt::join(kinds, ", ")));
       return "variant";
@@ -72,7 +72,7 @@ class Layouts {
 
 class Formats : public testing::TestWithParam<std::uint32_t> {};
 
-INSTANTIATE_TEST_SUITE_P(Layouts, Formats, testing::Values(1U, 2U));
+INSTANTIATE_TEST_SUITE_P(Layouts, Formats, testing::Range(1U, format_version + 1));
 
 TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
   const std::string since_format_2 = GetParam() < 2 ? "" : Layouts::of<node::LastArithmetic>(GetParam());
