@@ -12,6 +12,7 @@ struct Outlet {
   FederateId federate = 0;
   std::uint16_t output = 0;
   std::uint32_t slot = 0;
+  friend auto operator<=>(const Outlet&, const Outlet&) = default;
 };
 
 /// A plan, looked up by the names that outlast a change.

@@ -87,7 +87,8 @@ class Survivor {
     if (crossing_.lineage.shifted_slots(spec_.id) > 0 && !saved_.state.empty() && !migrates &&
         !crossing_.may_shift.contains(old_spec_.name)) {
       return fmt::format(
-          "its slots shift, so what it holds for one connection would pass to another. If it holds nothing "
+          "its slots shift, so what it holds for one connection would pass to another, now or in a later "
+          "change. If it holds nothing "
           "by slot, keep it with --shift-slots '{}'",
           old_spec_.name);
     }

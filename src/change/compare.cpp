@@ -108,7 +108,7 @@ void compare_inputs(const Lineage& lineage, FederateId is, std::vector<Edit>& ed
   if (const std::uint32_t shifted = lineage.shifted_slots(is); shifted > 0)
     edits.push_back(
         {"slots shifted", after.name,
-         fmt::format("{} of its connections get another slot, and its state is not rearranged", shifted)});
+         fmt::format("{} of its slots change hands or go, and its state is not rearranged", shifted)});
 }
 
 void compare_federates(const Lineage& lineage, Purpose purpose, std::vector<Edit>& edits) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "change/shifted_slots.hpp"
 #include "model/member_name.hpp"
 
 namespace tw::change {
@@ -16,24 +17,15 @@ FederateId find_predecessor(const Atlas& before, std::string_view name, std::uin
 }
 
 Lineage::Lineage(const Atlas& old_atlas, const Atlas& new_atlas)
-    : before(old_atlas), after(new_atlas), successors_(before.size(), none), shifted_slots_(after.size()) {
+    : before(old_atlas), after(new_atlas), successors_(before.size(), none) {
   for (FederateId is = 0; is < after.size(); ++is) {
     const FederateSpec& spec = after.federate(is);
     const FederateId was =
         predecessors_.emplace_back(find_predecessor(before, spec.name, spec.index, spec.keyed()));
     if (was != none) successors_[was] = is;
   }
-  for (FederateId is = 0; is < after.size(); ++is) {
-    const FederateId was = predecessor(is);
-    const std::vector<std::uint32_t>& matches = old_inputs_.emplace_back(match_inputs(is));
-    for (std::uint32_t input = 0; input < matches.size(); ++input) {
-      if (matches[input] == none) continue;
-      if (before.federate(was).inputs[matches[input]].slot != after.federate(is).inputs[input].slot)
-        ++shifted_slots_[is];
-      const Outlet from = after.origin(is, input);
-      if (before.origin(was, matches[input]).slot != from.slot) ++shifted_slots_[from.federate];
-    }
-  }
+  for (FederateId is = 0; is < after.size(); ++is) old_inputs_.push_back(match_inputs(is));
+  shifted_slots_ = count_shifted_slots(*this);
 }
 
 std::vector<std::uint32_t> Lineage::match_inputs(FederateId is) const {

@@ -25,7 +25,7 @@ class Lineage {
   /// For each of the federate's inputs, the one that it was before, or `none`. A connection is known by its
   /// two ends, and not by its slots.
   [[nodiscard]] const std::vector<std::uint32_t>& old_inputs(FederateId is) const { return old_inputs_[is]; }
-  /// How many of the connections that it keeps have another slot at its own end.
+  /// See shifted_slots.hpp.
   [[nodiscard]] std::uint32_t shifted_slots(FederateId is) const { return shifted_slots_[is]; }
 
   const Atlas& before;

@@ -188,8 +188,11 @@ class Rows : public Fit {
     for (ShardSpec& shard : plan_.shards) {
       for (FederateSpec& federate : shard.federates) federate.row = marked ? federate.row : RowMarks{};
     }
-    return testing::Value(misfits_of(fleet(after)),
-                          ElementsAre(HasSubstr("rows have moved in the table of s")));
+    return is_refused(fleet(after));
+  }
+
+  bool is_refused(const std::string& file) {
+    return testing::Value(misfits_of(file), ElementsAre(HasSubstr("have moved in the table of s")));
   }
 };
 
@@ -202,11 +205,34 @@ TEST_F(Rows, ThatHaveMovedAreToldFromEditsByTheirNames) {
 
 TEST_F(Rows, WithoutNamesOrMarksTheirValuesTell) {
   for (const bool marked : {true, false}) {
-    for (const char* rows : {"1 3 3", "3 3 2 1", "4 1 2 3 3"})
+    for (const char* rows : {"1 3 3", "3 3 2 1", "4 1 2 3 3", "5 6 7 8", "1 2 4"})
       EXPECT_TRUE(moved("1 2 3 3", rows, marked)) << rows;
-    for (const char* rows : {"1 2 3 3", "1 3 3 3", "5 6 7 8", "1 2 3 3 1", "1 2 3"})
+    for (const char* rows : {"1 2 3 3", "1 3 3 3", "1 2 3 8", "1 2 3 3 1", "1 2 3"})
       EXPECT_FALSE(moved("1 2 3 3", rows, marked)) << rows;
   }
+}
+
+/// Each pair is a row's number and gain.
+std::string numbered(const std::vector<std::pair<int, int>>& rows,
+                     const char* gain = "gain.column = 'gain'") {
+  std::string list;
+  for (const auto& row : rows) list += fmt::format("{{ code = {}, gain = {} }},", row.first, row.second);
+  return fmt::format("federate.s = {{ type = 'Sensor', rows = [{}], params = {{ {} }} }}", list, gain);
+}
+
+TEST_F(Rows, ThatAreAllEditedMustShowThatTheyStayed) {
+  store(numbered({{101, 10}, {102, 20}, {103, 30}}));
+  EXPECT_TRUE(is_refused(numbered({{103, 33}, {102, 22}, {101, 11}})));
+  EXPECT_TRUE(is_refused(numbered({{903, 33}, {902, 22}, {901, 11}})));
+  EXPECT_FALSE(is_refused(numbered({{101, 11}, {102, 22}, {103, 33}})));
+  EXPECT_FALSE(is_refused(numbered({{101, 10}, {102, 20}, {103, 30}}, "gain.step = 7")));
+
+  // A column that counts the rows is no proof.
+  store(numbered({{1, 10}, {2, 20}, {3, 30}}));
+  EXPECT_TRUE(is_refused(numbered({{1, 33}, {2, 22}, {3, 11}})));
+
+  store(numbered({{1, 10}, {2, 20}, {3, 30}}, ""));
+  EXPECT_THAT(misfits_of(numbered({{1, 33}, {2, 22}, {3, 11}}, "")), IsEmpty());
 }
 
 }  // namespace

@@ -103,28 +103,65 @@ void blend(Marks& marks, const std::vector<std::string>& cells) {
     marks[row] = std::hash<std::string>{}(fmt::format("{} {}", marks[row], cells[row]));
 }
 
-std::optional<Move> find_move_by_settings(const Lineage& lineage, const Side& before, const Side& after) {
+/// A setting's cells, before and after.
+using EditedColumn = std::pair<std::vector<std::string>, std::vector<std::string>>;
+
+/// None if a setting that stays in place has the rows' names. Any other that stays may be a cycle or a step,
+/// and says nothing.
+std::vector<EditedColumn> edited_settings(const Lineage& lineage, const Side& before, const Side& after) {
   const Columns old_columns = settings_of(before, std::identity{});
-  Marks old_marks(before.members.size());
-  Marks new_marks(after.members.size());
-  const std::size_t common = std::min(old_marks.size(), new_marks.size());
-  bool any_changed = false;
+  const std::size_t common = std::min(before.members.size(), after.members.size());
+  std::vector<EditedColumn> edited;
   for (const auto& [name, cells] :
        settings_of(after, [&](FederateId is) { return lineage.predecessor(is); })) {
     const auto old = old_columns.find(name);
     if (old == old_columns.end()) continue;
-    // A column that stays in place may be a cycle or a step, and says nothing, unless it has the rows' names.
-    if (std::ranges::equal(std::span{cells}.first(common), std::span{old->second}.first(common))) {
-      if (std::ranges::all_of(cells, config::is_word) &&
-          std::set(cells.begin(), cells.end()).size() == cells.size())
-        return std::nullopt;
-      continue;
+    if (!std::ranges::equal(std::span{cells}.first(common), std::span{old->second}.first(common))) {
+      edited.emplace_back(old->second, cells);
+    } else if (std::ranges::all_of(cells, config::is_word) &&
+               std::set(cells.begin(), cells.end()).size() == cells.size()) {
+      return {};
     }
-    blend(old_marks, old->second);
-    blend(new_marks, cells);
-    any_changed = true;
   }
-  return any_changed ? find_move(old_marks, new_marks) : std::nullopt;
+  return edited;
+}
+
+std::optional<Move> find_move_by_settings(const Lineage& lineage, const Side& before, const Side& after) {
+  Marks old_marks(before.members.size());
+  Marks new_marks(after.members.size());
+  const std::vector<EditedColumn> edited = edited_settings(lineage, before, after);
+  for (const auto& [old_cells, cells] : edited) {
+    blend(old_marks, old_cells);
+    blend(new_marks, cells);
+  }
+  return edited.empty() ? std::nullopt : find_move(old_marks, new_marks);
+}
+
+/// A row that has other settings, and nothing to show that it stayed, may have come from another such place
+/// or from past the end. Returns one for which that is so.
+std::optional<std::size_t> find_doubtful_row(const Lineage& lineage, const Side& before, const Side& after) {
+  const std::size_t common = std::min(before.members.size(), after.members.size());
+  std::vector<std::size_t> strangers;
+  for (std::size_t row = 0; row < common; ++row) {
+    const RowMarks old = before.atlas.federate(before.members[row]).row;
+    const RowMarks now = after.atlas.federate(after.members[row]).row;
+    if (old.whole != now.whole && (old.label == 0 || old.label != now.label)) strangers.push_back(row);
+  }
+  if (strangers.empty()) return std::nullopt;
+  std::vector<EditedColumn> edited = edited_settings(lineage, before, after);
+  const auto is_uniform = [](const auto& cells) {
+    return std::ranges::adjacent_find(cells, std::not_equal_to{}) == cells.end();
+  };
+  std::erase_if(edited,
+                [&](const auto& column) { return is_uniform(column.first) && is_uniform(column.second); });
+  std::erase_if(strangers, [&](std::size_t row) {
+    return std::ranges::all_of(edited,
+                               [&](const auto& column) { return column.first[row] == column.second[row]; });
+  });
+  const bool end_moved = before.members.size() != after.members.size();
+  if (strangers.size() > 1 || (!strangers.empty() && end_moved && strangers.back() + 1 == common))
+    return strangers.front();
+  return std::nullopt;
 }
 
 /// By the best evidence that both plans have. One from before rows were marked has only their settings.
@@ -159,14 +196,22 @@ std::vector<std::string> find_moved_rows(const Lineage& lineage) {
       continue;
     }
     if (first.row.whole == 0) continue;
-    if (const auto move = find_move(lineage, {lineage.before, old_banks, old->second},
-                                    {lineage.after, new_banks, members})) {
+    const Side before{lineage.before, old_banks, old->second};
+    const Side after{lineage.after, new_banks, members};
+    constexpr std::string_view way_out =
+        "Put the table back as it was, give the bank a `key` column in a change of its own, and then edit "
+        "the "
+        "table";
+    if (const auto move = find_move(lineage, before, after)) {
       sentences.push_back(
           fmt::format("rows have moved in the table of {0}: that of {0}[{1}] stands where that of {0}[{2}] "
-                      "belongs, so one member would get what another has saved. "
-                      "Put the table back as it was, give the bank a `key` column in a change of its own, "
-                      "and then edit the table",
-                      name, move->from, move->to));
+                      "belongs, so one member would get what another has saved. {3}",
+                      name, move->from, move->to, way_out));
+    } else if (const auto row = find_doubtful_row(lineage, before, after)) {
+      sentences.push_back(fmt::format(
+          "rows may have moved in the table of {0}: nothing shows that {0}[{1}] still has its own, so "
+          "one member might get what another has saved. {2}",
+          name, *row, way_out));
     }
   }
   return sentences;

@@ -38,16 +38,28 @@ std::uint64_t mark_of(const Table& table, std::uint32_t row, std::size_t column)
   return XXH3_64bits(text.data(), text.size());
 }
 
-/// The first column that has another word in each row, and does not name nodes.
+/// Such a column is filled in again after a sort.
+bool counts_rows(const Table& table, std::size_t column) {
+  const std::uint32_t first = table.cell(0, column) == "0" ? 0 : 1;
+  for (std::uint32_t row = 0; row < table.size(); ++row) {
+    if (table.cell(row, column) != std::to_string(first + row)) return false;
+  }
+  return true;
+}
+
+/// The first column that has another word in each row, or else another number. One that names nodes or
+/// counts the rows will not do.
 std::optional<std::size_t> label_column(const Table& table, const Cluster& cluster) {
-  for (std::size_t column = 0; column < table.columns().size(); ++column) {
-    std::unordered_set<std::string_view> seen;
-    for (const NodeSpec& node : cluster.nodes) seen.insert(node.name);
-    std::uint32_t row = 0;
-    while (row < table.size() && is_word(table.cell(row, column)) &&
-           seen.insert(table.cell(row, column)).second)
-      ++row;
-    if (row == table.size()) return column;
+  for (const bool only_words : {true, false}) {
+    for (std::size_t column = 0; column < table.columns().size() && table.size() > 0; ++column) {
+      std::unordered_set<std::string_view> seen{""};
+      for (const NodeSpec& node : cluster.nodes) seen.insert(node.name);
+      std::uint32_t row = 0;
+      while (row < table.size() && (!only_words || is_word(table.cell(row, column))) &&
+             seen.insert(table.cell(row, column)).second)
+        ++row;
+      if (row == table.size() && !counts_rows(table, column)) return column;
+    }
   }
   return std::nullopt;
 }

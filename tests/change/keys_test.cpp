@@ -228,7 +228,8 @@ TEST_F(Fleet, AStateIsNotKeptUnaskedWhereSlotsShift) {
   EXPECT_THAT(review(file("1")),
               testing::AllOf(HasSubstr("the state of office: its slots shift"), HasSubstr("Refused")));
   EXPECT_THAT(review(file("1"), {.slots = {"office"}}), HasSubstr("2 states"));
-  EXPECT_THAT(review(file("0")), HasSubstr("2 states"));
+  EXPECT_THAT(review(file("0")), HasSubstr("the state of office: its slots shift"));
+  EXPECT_THAT(review(file("0"), {.slots = {"office"}}), HasSubstr("2 states"));
 }
 
 }  // namespace
