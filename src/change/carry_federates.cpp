@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "change/crossing.hpp"
+#include "change/owed_ticks.hpp"
 #include "order/snapshot.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -25,9 +26,48 @@ const Note* note_on(const std::vector<Note>& notes, std::uint32_t federate) {
   return found != notes.end() && found->federate == federate ? &*found : nullptr;
 }
 
-bool has_state(const history::Snapshot& saved, const Unreadable* unreadable) {
-  return unreadable != nullptr || !saved.state.empty() || !saved.actions.empty() || saved.open_tag;
+/// For each federate as it was, whether a named session has saved anything on it.
+std::vector<bool> ports_with_sessions(const Crossing& crossing) {
+  std::vector<bool> found(crossing.before.size());
+  for (const ShardSpec& shard : crossing.before.plan().shards) {
+    for (const history::Session& session : crossing.still.shards[shard.id].tables.sessions) {
+      for (const history::PortCount& port : session.ports) found[shard.federates.at(port.federate).id] = true;
+    }
+  }
+  return found;
 }
+
+/// Lists what goes with a federate that is removed or starts afresh, unless a new one would be no different.
+class Forfeits {
+ public:
+  explicit Forfeits(const Crossing& crossing)
+      : crossing_(crossing), sessions_(ports_with_sessions(crossing)) {}
+
+  void add(FederateId was, std::string reason) const {
+    const FederateSpec& spec = crossing_.before.federate(was);
+    const Placement place = crossing_.before.plan().placements[was];
+    const SavedShard& shard = crossing_.still.shards[place.shard];
+    const history::Snapshot& saved = shard.federates[place.federate];
+    const Tag stop = crossing_.still.stop;
+    if (sessions_[was]) {
+      reason += ", and without its sessions' counts a publisher that replays would save its messages again";
+    } else if (saved.ended) {
+      reason += ", and its end of stream would be forgotten";
+    } else if (spec.ingress.client_tags && saved.floor > stop.next()) {
+      reason += ", and its progress beyond the stop would be forgotten";
+    } else if (std::ranges::any_of(saved.next_ticks, [&](Time tick) { return tick <= stop.time; })) {
+      reason += ", and it owes ticks from before the stop";
+    } else if (saved.state.empty() && saved.actions.empty() && !saved.open_tag &&
+               note_on(shard.unreadable, place.federate) == nullptr) {
+      return;
+    }
+    crossing_.lose_state(spec.name, std::move(reason));
+  }
+
+ private:
+  const Crossing& crossing_;
+  std::vector<bool> sessions_;
+};
 
 /// One federate that is there before and after.
 class Survivor {
@@ -44,16 +84,13 @@ class Survivor {
         heir_(crossing.heir(is)) {}
 
   /// `heir_` is as a new federate's would be, and so is `member`. Whatever happens it repeats no tag.
-  void carry(order::State& state, Inheritance& shard) {
+  void carry(order::State& state, Inheritance& shard, const Forfeits& forfeits) {
     heir_.floor = std::max(heir_.floor, saved_.floor);
     if (old_type_.kind == abi::Kind::ingress && type_.kind == abi::Kind::ingress) return carry_port();
     const Unreadable* unreadable = note_on(old_shard_.unreadable, old_position_);
     std::optional<std::string> objection = objection_to_state(unreadable);
     if (!objection) objection = load_state(state);
-    if (objection) {
-      if (has_state(saved_, unreadable)) crossing_.lose_state(old_spec_.name, std::move(*objection));
-      return;
-    }
+    if (objection) return forfeits.add(old_spec_.id, std::move(*objection));
     heir_.ended = saved_.ended;
     heir_.open_tag = saved_.open_tag;
     carry_maxwait();
@@ -118,17 +155,26 @@ class Survivor {
   }
 
   void carry_timers() {
-    for (std::size_t timer = 0; timer < spec_.timers.size(); ++timer) {
-      Time& tick = heir_.next_ticks[timer];
-      const std::uint32_t old = position_named(old_type_.timers, type_.timers[timer].name);
-      if (saved_.ended) {
-        tick = forever;
-      } else if (old != none && old_spec_.timers[old].period == spec_.timers[timer].period) {
-        const bool spent =
-            saved_.next_ticks[old] == forever && spec_.timers[timer].offset <= crossing_.still.stop.time;
-        if (spent || old_spec_.timers[old].offset == spec_.timers[timer].offset)
-          tick = saved_.next_ticks[old];
+    if (saved_.ended) {
+      std::ranges::fill(heir_.next_ticks, forever);
+      return;
+    }
+    const Time stop = crossing_.still.stop.time;
+    for (std::size_t old = 0; old < old_spec_.timers.size(); ++old) {
+      const TimerSpec& was = old_spec_.timers[old];
+      const Time tick = saved_.next_ticks[old];
+      const std::uint32_t timer = position_named(type_.timers, old_type_.timers[old].name);
+      if (timer != none && spec_.timers[timer].period == was.period) {
+        const bool spent = tick == forever && spec_.timers[timer].offset <= stop;
+        if (spent || spec_.timers[timer].offset == was.offset) {
+          heir_.next_ticks[timer] = tick;
+          continue;
+        }
       }
+      crossing_.lose_messages(
+          old_spec_.name, count_ticks(tick, was.period, stop, old_shard_.tables.gaps),
+          fmt::format("they are ticks that it owes from before the stop, and its timer {} is gone or changed",
+                      old_type_.timers[old].name));
     }
   }
 
@@ -178,45 +224,26 @@ history::Snapshot newcomer(const Crossing& crossing, order::State& state, std::u
   return snapshot;
 }
 
-/// A quarantined federate's timers may still be short of earlier stops.
-std::vector<history::Gap> earlier_gaps(const Standstill& still) {
-  std::map<Time, Time> resumed;
-  for (const SavedShard& shard : still.shards) {
-    for (const history::Gap& gap : shard.tables.gaps)
-      resumed[gap.stopped] = std::min(std::max(resumed[gap.stopped], gap.resumed), still.stop.time);
-  }
-  std::vector<history::Gap> gaps;
-  for (const auto& [stopped, until] : resumed) {
-    if (until > (gaps.empty() ? stopped : std::max(stopped, gaps.back().resumed)))
-      gaps.push_back({stopped, until});
-  }
-  return gaps;
-}
-
 }  // namespace
 
 void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& shelf) {
-  const std::vector<history::Gap> gaps = earlier_gaps(crossing.still);
+  const Forfeits forfeits{crossing};
   for (const ShardSpec& shard : crossing.after.plan().shards) {
     order::State state{shard, code, shelf};
     Inheritance& heir = crossing.heirs[shard.id];
     order::save_tables(state, heir.tables);
-    heir.tables.gaps = gaps;
     heir.tables.ceiling = crossing.still.stop.time + Duration{1};
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
       heir.federates.push_back(newcomer(crossing, state, federate));
       const FederateSpec& spec = shard.federates[federate];
       if (const FederateId was = crossing.lineage.predecessor(spec.id); was != none)
-        Survivor{crossing, was, spec.id}.carry(state, heir);
+        Survivor{crossing, was, spec.id}.carry(state, heir, forfeits);
     }
   }
   for (FederateId was = 0; was < crossing.before.size(); ++was) {
-    const Placement place = crossing.before.plan().placements[was];
-    const SavedShard& shard = crossing.still.shards[place.shard];
-    if (crossing.successor(was) == none &&
-        has_state(shard.federates[place.federate], note_on(shard.unreadable, place.federate)))
-      crossing.lose_state(crossing.before.federate(was).name, "it is removed");
+    if (crossing.successor(was) == none) forfeits.add(was, "it is removed");
   }
+  carry_gaps(crossing);
 }
 
 }  // namespace tw::change

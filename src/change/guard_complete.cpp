@@ -1,6 +1,8 @@
 #include <algorithm>
+#include <map>
 
 #include "base/text.hpp"
+#include "change/compare.hpp"
 #include "change/crossing.hpp"
 
 namespace tw::change {
@@ -15,10 +17,41 @@ Tag earliest_cause(const Crossing& crossing, FederateId id) {
   return next_event(saved);
 }
 
+/// What the change leaves of each federate's past.
+struct Standing {
+  bool unchanged = false;  // It always waited, and still sends only where it may have before.
+  Tag passed;              // It must be brought no tag before this.
+};
+
+std::vector<Standing> standings(const Crossing& crossing) {
+  const std::vector<bool> was_guarded = audit::need_the_whole_picture(crossing.before);
+  std::map<std::string_view, bool> same_types;
+  const auto is_same_type = [&](const abi::TypeInfo& before, const abi::TypeInfo& after) {
+    if (before.name != after.name) return false;
+    const auto [same, is_first] = same_types.try_emplace(after.name);
+    if (is_first) same->second = std::ranges::count(compare(before, after), "type changed", &Edit::kind) == 0;
+    return same->second;
+  };
+  std::vector<Standing> all;
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const FederateId was = crossing.lineage.predecessor(is);
+    const history::Snapshot& heir = crossing.heir(is);
+    if (was == none || !was_guarded[was]) {
+      // It lacks what others sent before the stop, or may have timed them out.
+      all.push_back({false, std::max(heir.floor, crossing.still.stop.next())});
+    } else {
+      all.push_back({is_same_type(crossing.before.type(was), crossing.after.type(is)) &&
+                         heir.ended == crossing.still.snapshot(crossing.before, was).ended,
+                     heir.floor});
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
-// A federate that always waits has not passed what its old senders may yet send. It knew nothing of the new
-// ones. Delays are left out, so this errs towards refusing.
+// A federate that always waits has not passed what may yet come by a way on which nothing has changed. It
+// knew nothing of any other. Delays are left out, so this errs towards refusing.
 void guard_complete_federates(const Crossing& crossing) {
   const Atlas& after = crossing.after;
   const std::vector<bool> guarded = audit::need_the_whole_picture(after);
@@ -27,17 +60,19 @@ void guard_complete_federates(const Crossing& crossing) {
     if (const Tag cause = earliest_cause(crossing, id); guarded[id] && cause <= crossing.still.stop)
       laggards.emplace_back(cause, id);
   }
+  if (laggards.empty()) return;
   std::ranges::sort(laggards);
+  const std::vector<Standing> standing = standings(crossing);
 
-  // New connections out of each federate, to receivers that matter.
+  // New ways out of each federate, to receivers that matter.
   std::vector<std::vector<FederateId>> new_receivers(after.size());
-  for (FederateId is = 0; is < after.size() && !laggards.empty(); ++is) {
+  for (FederateId is = 0; is < after.size(); ++is) {
     if (!guarded[is]) continue;
     const FederateId was = crossing.lineage.predecessor(is);
     const std::vector<std::uint32_t>& matches = crossing.lineage.old_inputs(is);
     for (std::size_t input = 0; input < matches.size(); ++input) {
       const audit::Source& source = after.sources(is)[input];
-      if (matches[input] == none ||
+      if (matches[input] == none || !standing[is].unchanged || !standing[source.sender].unchanged ||
           source.delay.apply({}) < crossing.before.sources(was)[matches[input]].delay.apply({}))
         new_receivers[source.sender].push_back(is);
     }
@@ -49,9 +84,9 @@ void guard_complete_federates(const Crossing& crossing) {
       const auto [id, anew] = unvisited.back();
       unvisited.pop_back();
       if (!guarded[id] || std::exchange(reached[id][anew ? 1 : 0], true)) continue;
-      if (anew && cause < crossing.heir(id).floor) {
+      if (anew && cause < standing[id].passed) {
         crossing.review.obstacles.push_back(
-            fmt::format("{} may still send at {}, and a new connection would bring that to {}, which is past "
+            fmt::format("{} may still send at {}, and the change would bring that to {}, which is past "
                         "it and must miss nothing. "
                         "First let it get beyond the stop",
                         after.federate(laggard).name, tw::to_text(cause), after.federate(id).name));

@@ -334,7 +334,8 @@ TEST_F(Carried, NothingIsDroppedUnlessItIsNamed) {
               testing::AllOf(HasSubstr("--drop-state 'till'"), HasSubstr("--drop-messages 'till'")));
   EXPECT_TRUE(review(other, {.state = {"till"}}).refused());
   EXPECT_TRUE(review(other, {.messages = {"till"}}).refused());
-  EXPECT_FALSE(review(other, {{"till"}, {"till"}}).refused());
+  EXPECT_TRUE(review(other, {{"till"}, {"till"}}).refused());
+  EXPECT_FALSE(review(other, {{"till", "front"}, {"till"}}).refused());
   EXPECT_THROW(review(other, {.state = {"tills"}}), Error);
   EXPECT_THROW(review(other, {.state = {"*"}}), Error);
 }

@@ -166,10 +166,10 @@ class Fleet : public testing::Test {
 TEST_F(Fleet, RowsAreDeletedSortedAndInserted) {
   start(fleet("abc"));
   run_three({"a", "b", "c"});
-  EXPECT_THAT(
-      review(fleet("cxa")),
-      HasSubstr("would be lost, unless asked for by name (1):\n  the state of carrier[b]: it is removed"));
-  change_to(fleet("cxa"), 3s, {.state = {"carrier[b]"}});
+  EXPECT_THAT(review(fleet("cxa")), testing::AllOf(HasSubstr("would be lost, unless asked for by name (2):"),
+                                                   HasSubstr("the state of carrier[b]: it is removed"),
+                                                   HasSubstr("the state of gate[b]: it is removed")));
+  change_to(fleet("cxa"), 3s, {.state = {"carrier[b]", "gate[b]"}});
   EXPECT_EQ(load("x", 1000, {4s}, 9s), 0U);
   EXPECT_EQ(load("c", 0, {}, 9s), load("a", 0, {}, 9s) + 1);
   expect_clean_stop(*cluster_, 4'050ms);
@@ -181,7 +181,7 @@ TEST_F(Fleet, RowsAreDeletedSortedAndInserted) {
   EXPECT_THAT(state<Office>("office").last_order, ElementsAre(0, 1, 2, 2, 2, 3, 0));
 
   // The last slot and index are not given again either.
-  change_to(fleet("ac"), 5s, {.state = {"carrier[x]"}});
+  change_to(fleet("ac"), 5s, {.state = {"carrier[x]", "gate[x]"}});
   expect_clean_stop(*cluster_, 5'550ms);
   change_to(fleet("abc"), 7s);
   load("b", 7, {8s}, 9s);

@@ -1,0 +1,203 @@
+// A change while a client is out of touch: nothing that is owed goes unlisted, and no `complete` federate is
+// brought a tag that it has passed.
+
+#include "change/simulated.hpp"
+#include "config/load.hpp"
+#include "protocol/client_frames.hpp"
+#include "tagwarden/module.hpp"
+
+namespace tw::changes {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Account : Federate {
+  struct State {
+    std::vector<Time> ticks;
+  };
+  WideInput<std::uint64_t> charges{this, "charges"};
+  Timer tick{this, "tick", {.period = 100ms}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& state, Tag tag) { state.ticks.push_back(tag.time); });
+    react.on(charges).run([](const Event<std::uint64_t>&) {});
+  }
+};
+
+template <bool AtOnce>
+struct Biller : Federate {
+  static constexpr auto type_name = "Biller";
+  struct State {};
+  Input<std::uint64_t> charge{this, "charge"};
+  Output<std::uint64_t> bill{this, "bill"};
+  Timer hourly{this, "hourly", {.offset = 1h, .period = 1h}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(hourly).writes(bill).run([](Writer<std::uint64_t> out) { out.set(1); });
+    if constexpr (AtOnce) {
+      react.on(charge).writes(bill).run([](Writer<std::uint64_t> out) { out.set(1); });
+    } else {
+      react.on(charge).run([](const Event<std::uint64_t>&) {});
+    }
+  }
+};
+
+const std::string truck = "[ingress.truck]\ntags = 'client'\n";
+
+std::string wire(std::string_view from, std::string_view to) {
+  return fmt::format("[[connect]]\nfrom = '{}'\nto = '{}'\n", from, to);
+}
+
+std::string account(std::string_view name, std::string_view settings, std::string_view from = "truck") {
+  return fmt::format("[federate.{}]\ntype = 'Account'\n{}\n", name, settings) + wire(from, name);
+}
+
+class Laggards : public testing::Test {
+ protected:
+  void start(const std::string& file) {
+    cluster_ = std::make_unique<sim::Cluster>(plan(file, code_, 2), code_);
+    cluster_->start_all();
+    cluster_->run_until(500ms);
+  }
+
+  static Plan plan(const std::string& file, const abi::Catalog& code, std::uint32_t nodes = 3) {
+    return config::prepare_text(file, code, config::local_cluster(nodes)).plan;
+  }
+
+  change::Review review(const std::string& file, const change::Drops& drops = {}) {
+    return carry(*cluster_, code_, plan(file, code_), code_, drops).review;
+  }
+
+  void promise(const std::string& port, Tag progress, const std::string& session = "") {
+    const Placement place = cluster_->find(port);
+    const auto client =
+        cluster_->connect(place.shard, cluster_->leader_of(place.shard).value(), [](const auto& reply) {
+          if (const auto* refused = reply ? std::get_if<protocol::Refused>(&*reply) : nullptr)
+            ADD_FAILURE() << refused->reason;
+        });
+    cluster_->request(
+        client, protocol::OpenSession{session.empty() ? fmt::format("~{:032}", place.federate) : session});
+    cluster_->run_for(50ms);
+    const std::vector<protocol::PublishItem> items{{.federate = place.federate, .progress = progress}};
+    cluster_->request(client, protocol::publish_of(1, items));
+    cluster_->run_for(50ms);
+    cluster_->disconnect(client);
+    cluster_->run_for(10ms);
+  }
+
+  /// The copies, as if that federate's shard alone had paused in that stretch.
+  void add_gap(std::vector<change::SavedShard>& copies, const std::string& name, history::Gap gap) {
+    for (change::SavedShard& copy : copies) {
+      if (copy.id == cluster_->find(name).shard) copy.tables.gaps.push_back(gap);
+    }
+  }
+
+  abi::Catalog code_ = catalog_of<Account, Biller<false>>();
+  std::unique_ptr<sim::Cluster> cluster_;
+  storage::SimShelf shelf_;
+};
+
+TEST_F(Laggards, ASendersNewReactionsDoNotReachAFederateThatTrustedTheOldOnes) {
+  const std::string file = truck + "[federate.biller]\ntype = 'Biller'\n" + wire("truck", "biller") +
+                           account("ledger", "complete = true", "biller");
+  const abi::Catalog at_once = catalog_of<Account, Biller<true>>();
+  start(file);
+  expect_clean_stop(*cluster_, 1s);
+  EXPECT_THAT(review(file).obstacles, IsEmpty());
+  EXPECT_THAT(carry(*cluster_, code_, plan(file, at_once), at_once).review.obstacles,
+              ElementsAre(testing::AllOf(HasSubstr("truck may still send at 0s"), HasSubstr("to ledger"))));
+
+  start(file);
+  promise("truck", Tag{2s});
+  expect_clean_stop(*cluster_, 1s);
+  EXPECT_THAT(carry(*cluster_, code_, plan(file, at_once), at_once).review.obstacles, IsEmpty());
+}
+
+TEST_F(Laggards, AFederateThatHasTimedAClientOutIsNotMadeComplete) {
+  start(truck + account("ledger", "maxwait = '5ms'"));
+  expect_clean_stop(*cluster_, 1s);
+  EXPECT_THAT(review(truck + account("ledger", "complete = true")).obstacles,
+              ElementsAre(HasSubstr("truck may still send at 0s")));
+}
+
+TEST_F(Laggards, ANewCompleteFederateIsNotBroughtHalfATagFromBeforeTheStop) {
+  const std::string file = truck + "[ingress.rebate]\ntags = 'client'\n" +
+                           account("other", "maxwait = '5ms'") + wire("rebate", "other");
+  start(file);
+  promise("rebate", Tag{2s});
+  expect_clean_stop(*cluster_, 1s);
+  const std::string invoicer = account("invoicer", "complete = true", "rebate");
+  EXPECT_THAT(review(file + invoicer).obstacles, IsEmpty());
+  EXPECT_THAT(review(file + invoicer + wire("truck", "invoicer")).obstacles,
+              ElementsAre(HasSubstr("to invoicer")));
+}
+
+TEST_F(Laggards, TicksThatAChangedTimerOwesAreALoss) {
+  start(truck + account("rent", "complete = true"));
+  ASSERT_FALSE(cluster_->stop_at({1s}, 1s));
+  EXPECT_FALSE(review(truck + account("rent", "complete = true")).refused());
+  for (const char* edit : {"period = '50ms'", "offset = '30ms'"}) {
+    const std::string file = truck + account("rent", fmt::format("complete = true\ntimers.tick.{}", edit));
+    EXPECT_THAT(to_text(review(file)),
+                testing::AllOf(HasSubstr("11 messages for rent"), HasSubstr("Refused")));
+    EXPECT_FALSE(review(file, {.messages = {"rent"}}).refused());
+  }
+}
+
+TEST_F(Laggards, AnotherShardsPauseTakesNoOwedTick) {
+  const std::string file =
+      truck + account("rent", "complete = true\npin = 0") + account("other", "maxwait = '5ms'\npin = 1");
+  start(file);
+  ASSERT_FALSE(cluster_->stop_at({1s}, 1s));
+  std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
+  add_gap(copies, "other", {250ms, 750ms});
+  const Plan next = plan(file, code_);
+  const change::Carried carried = change::carry(cluster_->plan(), copies, next, code_, {}, shelf_);
+  ASSERT_FALSE(carried.review.refused()) << to_text(carried.review);
+  cluster_ = start_after_change(next, code_, carried, 2'500ms, 3s);
+  cluster_->run_until(3s);
+  promise("truck", Tag{5s});
+  expect_clean_stop(*cluster_, 3'550ms);
+
+  const change::Atlas atlas{next};
+  const auto state = from_bytes<Account::State>(
+      change::settle(atlas, read_copies(*cluster_, code_)).snapshot(atlas, atlas.find("rent")).state);
+  EXPECT_EQ(std::ranges::count_if(state.ticks, [](Time tick) { return tick <= 1s; }), 11);
+}
+
+TEST_F(Laggards, OwedTicksBehindPausesThatDifferAreALoss) {
+  const std::string file =
+      truck + account("rent", "complete = true\npin = 0") + account("other", "complete = true\npin = 1");
+  start(file);
+  ASSERT_FALSE(cluster_->stop_at({1s}, 1s));
+  const auto losses = [&](history::Gap rents, history::Gap others) {
+    std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
+    add_gap(copies, "rent", rents);
+    add_gap(copies, "other", others);
+    return change::carry(cluster_->plan(), copies, plan(file, code_), code_, {}, shelf_).review.losses;
+  };
+  EXPECT_THAT(losses({250ms, 750ms}, {250ms, 760ms}), IsEmpty());
+  EXPECT_THAT(losses({250ms, 450ms}, {250ms, 750ms}),
+              ElementsAre(testing::Field(&change::Loss::messages, 3U)));
+}
+
+TEST_F(Laggards, APortsSessionsAndPromisesAreALoss) {
+  const std::string stays = truck + account("ledger", "maxwait = '5ms'");
+  std::string file = stays;
+  for (const char* port : {"named", "ahead", "ended", "behind"})
+    file += fmt::format("[ingress.{}]\ntags = 'client'\n", port) + wire(port, "ledger");
+  start(file);
+  promise("named", Tag{100ms}, "monday");
+  promise("ahead", Tag{1min});
+  promise("ended", Tag::never());
+  promise("behind", Tag{100ms});
+  expect_clean_stop(*cluster_, 2s);
+  std::vector<std::string> lost;
+  for (const change::Loss& loss : review(stays, {.slots = {"ledger"}}).losses) lost.push_back(loss.name);
+  EXPECT_THAT(lost, ElementsAre("named", "ahead", "ended"));
+}
+
+}  // namespace
+}  // namespace tw::changes
