@@ -1,5 +1,7 @@
 # Taking the disk off the path to the brakes
 
+Leases were [later ended](bug-work-left-before-its-commit.md).
+
 ## The problem
 
 A brake decision crosses up to four shards, and each waited for a commit. With twelve logs on one disk, every stall of that disk hit all three copies at once:

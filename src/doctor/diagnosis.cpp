@@ -78,7 +78,10 @@ Finding judge_timers(const Readings& readings) {
 }
 
 Finding judge_disk(const Readings& readings, const Cluster& cluster) {
-  Finding disk{.subject = "disk", .measured = "syncs take " + text_of(readings.sync)};
+  Finding disk{.subject = "disk",
+               .measured = fmt::format("syncs take {}; each hop waits for one, so p99 must be within {}",
+                                       text_of(readings.sync),
+                                       short_text(std::max(cluster.hop - readings.wake.p99, Duration{})))};
   if (readings.disk_is_memory) {
     return graded(disk, Grade::failed,
                   "This folder is in memory, so a reboot loses its logs. Put --data on a disk.");

@@ -52,6 +52,7 @@ TEST_F(Diagnosis, AGoodHostPassesEverything) {
 
 TEST_F(Diagnosis, ASlowDiskGetsAHopAndASlowerOneBreaksTheBudget) {
   readings_.sync = {5ms, 8ms, 9ms, 10ms};
+  EXPECT_THAT(about("disk").measured, HasSubstr("p99 must be within 3.90 ms"));
   EXPECT_THAT(about("disk").advice, HasSubstr("hop = \"9ms\""));
   EXPECT_THAT(about("budgets").measured, HasSubstr("'blink' has 6ms of slack"));
 

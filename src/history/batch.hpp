@@ -85,14 +85,9 @@ class Writer {
     constexpr std::size_t position = boost::mp11::mp_find<Note, Alternative>::value;
     static_assert(position < std::variant_size_v<Note>);
     if constexpr (is_noteworthy<Alternative>) noteworthy_ = true;
-    weigh(weight_of<Alternative>());
     out_.number(head(Kind::note, position + note_ids_per_format * (format_of<Alternative>() - 1)));
     out_.sized([&] { put_packed(out_, note); });
   }
-
-  void weigh(Weight weight) { weight_ = std::max(weight_, weight); }
-  /// Of its weightiest record.
-  [[nodiscard]] Weight weight() const { return weight_; }
 
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] std::size_t size() const { return out_.size(); }
@@ -105,7 +100,6 @@ class Writer {
   /// Starts a new run, keeping the memory.
   void clear() {
     ++run_;
-    weight_ = Weight::routine;
     out_.clear();
     noteworthy_ = false;
     last_ = {};
@@ -150,7 +144,6 @@ class Writer {
   Scribe out_;
   std::uint64_t run_ = 1;
   bool noteworthy_ = false;
-  Weight weight_ = Weight::routine;
   Backdrop last_;
 };
 

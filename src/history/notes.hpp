@@ -103,7 +103,7 @@ struct Ceiling {
   Time time{};
 };
 
-/// It replaces the lease before it.
+/// It replaces the lease before it. Only formats 1 and 2 put one in force.
 struct Lease {
   /// Steps before this time may be let out before they are on disk, unless they follow a decision that is
   /// not.
@@ -351,21 +351,5 @@ using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange,
                           Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
                           Stall, Overtaken, Lease, Holding, NewCode, Remake>;
-
-/// What a record means for letting out the work that follows it.
-enum class Weight : std::uint8_t {
-  routine,   // A later leader would come to the same outcome without it.
-  decision,  // It must be committed first.
-  upset,     // A decision that ends the lease too: an input is late, or the shard is being stopped.
-};
-
-template <class Record>
-constexpr Weight weight_of() {
-  using boost::mp11::mp_contains, boost::mp11::mp_list;
-  using Routine = mp_list<Overrun, MaxwaitChange, LinkPosition, SubscriberPosition, Snapshot, Checkpoint,
-                          RoundDone, SinksDone, Bearing, Passage, Stall, Lease, Holding>;
-  if (mp_contains<mp_list<Timeout, Tardy, Quarantine, StopAt>, Record>::value) return Weight::upset;
-  return mp_contains<Routine, Record>::value ? Weight::routine : Weight::decision;
-}
 
 }  // namespace tw::history

@@ -57,7 +57,6 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
   // With no alarm set, the first sweep would let every tick of the outage through at once. But it never
   // goes behind the last leader's, or one federate's backlog would hold up all the others.
   horizon_ = std::min(now, std::max(wakes_.next(), furthest_.time));
-  inherited_ = furthest_.next();
   agenda_.set();
   waits_.excuse(history::OverrunCause::recovering, forever);
   if (!state.stop) skip_missed_ticks(forever);
@@ -167,7 +166,6 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   if (later_by(tag.time, member.patience()) < later_by(now(), state_.spec.hop)) [[unlikely]]
     judge_hold(federate, tag);
   history::Writer& batch = recorder_.timed(tag.time);
-  if (member.at_edge) batch.weigh(history::Weight::decision);
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
     for (const Input* input : stepper_.present()) {
@@ -256,7 +254,6 @@ void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
   const Channel channel = member.outputs[0].first_channel;
   count_activity(tag);
   history::Writer& batch = recorder_.timed(tag.time);
-  batch.weigh(history::Weight::decision);
   batch.step(federate, tag, false, 0);
   batch.emit(channel, tag, payload);
   member.floor = tag.next();
@@ -318,19 +315,6 @@ void Engine::resume(Time time) {
 void Engine::bind(const history::Lease& lease) {
   waits_.bind(lease);
   furthest_ = std::max(furthest_, Tag{lease.bound});
-}
-
-bool Engine::is_calm() const {
-  if (state_.stop || !state_.quarantined.empty()) return false;
-  return std::ranges::all_of(state_.channels, [this](const ChannelState& channel) {
-    return std::ranges::all_of(channel.readers, [&](const Reader& reader) {
-      // A snapshot has no timeouts from before its floor, so any tag that an earlier leader ran may have had
-      // one.
-      const Tag closed = std::min(state_.members[reader.federate].closed_until(*reader.input), inherited_);
-      return channel.frontier > Tag{} &&
-             reader.delay.apply(channel.frontier) >= std::max(closed, reader.input->timed_out_until);
-    });
-  });
 }
 
 void Engine::excuse(history::OverrunCause cause, Duration outage) {

@@ -83,8 +83,6 @@ class Engine {
   /// the same.
   void bind(const history::Lease& lease);
   [[nodiscard]] bool has_passed_bound() const { return waits_.has_passed_bound(); }
-  /// Every sender has been heard, and has made up for its timeouts, so no message can be tardy.
-  [[nodiscard]] bool is_calm() const;
 
   /// The shard could not run for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
@@ -152,7 +150,6 @@ class Engine {
   Tag paused_after_ = Tag::never();
   int draining_sweeps_ = 0;
   Tag furthest_{Time::min()};
-  Tag inherited_;  // Earlier leaders ran no tag from this one on.
   std::uint64_t activity_ = 0;
   std::uint64_t results_ = 0;
   std::uint64_t close_calls_ = 0;

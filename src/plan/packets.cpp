@@ -54,16 +54,12 @@ std::vector<double> estimate_packets(const Topology& topology, const Traffic& tr
   for (const ShardSpec& shard : plan.shards) {
     const double caused = arrivals[shard.id] / (1 + arrivals[shard.id] / most_batches);
     const double batches = at_most_every(shard.commit_spacing, own_ticks[shard.id] + caused);
-    // The slower follower gets its batches together this often, and an idle one its heartbeats.
+    // An idle follower gets its heartbeats this often.
     const double beats = a_second(shard.heartbeat());
-    const auto followers = static_cast<double>(shard.copies.size() - 1);
-    // Either follower may be the quicker.
-    const double grouped = shard.lease > Duration{} ? std::max(followers - 1, 0.0) : 0;
     // Fitted: runs show about one more exchange at each beat than entries and their receipts account for.
     const double extra = std::min(batches, beats);
     for (const WorkerAddress copy : std::span{shard.copies}.subspan(1))
-      exchange(shard.copies.front(), copy,
-               2 * (extra + std::lerp(std::max(batches, beats), beats, grouped / followers)));
+      exchange(shard.copies.front(), copy, 2 * (extra + std::max(batches, beats)));
   }
   return packets;
 }

@@ -11,7 +11,7 @@ namespace tw::plan {
 /// At either end of a link with that many parcels a second, both ways together.
 double link_packets(double parcels);
 
-/// For each node, in and out, while every shard is at its planned leader and has a lease if it may.
+/// For each node, in and out, while every shard is at its planned leader.
 std::vector<double> estimate_packets(const Topology& topology, const Traffic& traffic, const Plan& plan);
 
 }  // namespace tw::plan

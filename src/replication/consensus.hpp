@@ -49,12 +49,6 @@ struct Status {
   std::vector<CopyId> behind;        // As a leader sees it: those that are not current.
 };
 
-/// What the owner will do with an entry, which decides when the other copies answer for it.
-struct Awaited {
-  bool held = false;
-  bool committed = true;
-};
-
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.
 ///
 /// It adds no entries of its own. A new leader's whole log will be committed once the owner proposes.
@@ -76,16 +70,11 @@ class Consensus {
   [[nodiscard]] virtual std::optional<CopyId> leader() const = 0;
   /// Never decreases, and is never past `Log::last`.
   [[nodiscard]] virtual Index committed() const = 0;
-  /// For a leader: two copies have the log through here, on disk or in memory. Only if both then lose their
-  /// memory can a later leader lack those entries.
-  [[nodiscard]] virtual Index held() const { return committed(); }
-  /// For a new leader: its log may lack entries that an earlier one saw held.
-  [[nodiscard]] virtual bool may_lack_held() const { return false; }
   [[nodiscard]] virtual Status status() const = 0;
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.
   [[nodiscard]] virtual bool accepts_proposals() const = 0;
-  virtual Index propose(SharedBytes payload, Index needed_from, Awaited awaited) = 0;
+  virtual Index propose(SharedBytes payload, Index needed_from) = 0;
 
   /// Whether this copy could start work at once if it led. Leadership is handed only to one that can.
   virtual void set_ready_to_lead(bool ready) = 0;

@@ -106,7 +106,6 @@ void Election::on_reply(CopyId from, const VoteReply& reply) {
   if (canvass_ && canvass_->nonce == reply.nonce) canvass_->supporter = from;
   if (!candidacy_ || candidacy_->nonce != reply.nonce) return;
   candidacy_->supporter = from;
-  voter_was_whole_ = reply.whole;
 }
 
 void Election::stand() {
@@ -151,7 +150,7 @@ void Election::ask(Campaign& campaign, bool trial) {
 }
 
 void Election::reply(CopyId to, Nonce nonce, bool granted) {
-  local_.send(to, VoteReply{local_.term(), nonce, granted, end_of(local_.log()), local_.whole()});
+  local_.send(to, VoteReply{local_.term(), nonce, granted, end_of(local_.log())});
 }
 
 }  // namespace tw::replication

@@ -32,10 +32,6 @@ class Election {
   [[nodiscard]] bool canvassing() const { return canvass_.has_value(); }
   [[nodiscard]] bool standing() const { return candidacy_.has_value(); }
 
-  /// Of the copy whose vote elected this one.
-  [[nodiscard]] bool voter_was_whole() const { return voter_was_whole_; }
-  void forget_voter() { voter_was_whole_ = true; }
-
  private:
   struct Campaign {
     Nonce nonce = 0;
@@ -63,8 +59,7 @@ class Election {
   Duration gave_way_at_ = long_ago;
   std::optional<Campaign> canvass_;
   std::optional<Campaign> candidacy_;  // It outlasts its timeout, in case the voter's disk is slow.
-  bool voter_was_whole_ = true;
-  std::optional<OwedVote> owed_;  // Given once it is on disk.
+  std::optional<OwedVote> owed_;       // Given once it is on disk.
 };
 
 }  // namespace tw::replication

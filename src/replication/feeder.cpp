@@ -35,7 +35,6 @@ bool Feeder::on_ack(const Ack& ack) {
   heard_at_ = local_.now();
   peer_has_room_ = ack.has_room;
   peer_is_hurried_ = ack.hurried;
-  peer_doubt_ = ack.doubt;
   in_flight_.drop_through(ack.synced);
   if (ack.pass < pass_) return true;
   if (ack.resend_after) {
@@ -132,8 +131,6 @@ Append Feeder::next_head() const {
           .end = end_of(local_.log()),
           .committed = local_.committed(),
           .skip = skipped_to_ == next_,
-          .awaiting = local_.awaiting(),
-          .doubt = peer_doubt_,
           .heir = heir_};
 }
 

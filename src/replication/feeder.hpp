@@ -27,7 +27,6 @@ class Feeder {
 
   [[nodiscard]] Nonce pull() const { return pull_; }
   [[nodiscard]] bool responsive() const;
-  [[nodiscard]] Duration sent_at() const { return sent_at_; }
 
  private:
   void skip_if_far_behind();
@@ -48,7 +47,6 @@ class Feeder {
   bool peer_has_room_ = true;
   bool peer_is_hurried_ = false;
   bool heir_ = false;
-  Nonce peer_doubt_ = 0;
   Duration heard_at_;
   Duration sent_at_ = long_ago;
 

@@ -1,5 +1,3 @@
-#include <set>
-
 #include "replication/backlog.hpp"
 #include "replication/sim/scenario.hpp"
 #include "tagwarden/codec.hpp"
@@ -24,27 +22,6 @@ struct Streams : sim::Scenario {
 
   std::size_t entries = 0;
 };
-
-TEST_F(Streams, OneFollowerIsFedInBatchesUntilTheOtherIsSlowToHold) {
-  found();
-  group.awaited = {.held = true, .committed = false};
-  group.run(50ms);
-  std::array<std::set<Duration>, 3> fed_at;
-  group.filter = [&](CopyId from, CopyId to, const Message&) {
-    if (from == 0) fed_at.at(to).insert(group.now());
-    return true;
-  };
-  group.run(100ms);
-  const CopyId quick = fed_at[1].size() > fed_at[2].size() ? 1 : 2;
-  EXPECT_EQ(fed_at.at(quick).size(), 100U);
-  EXPECT_EQ(fed_at.at(3 - quick).size(), 10U);
-
-  group.member(quick).paused = true;
-  for (int round = 0; round < 10; ++round) {
-    const Index last = log(0).last();
-    EXPECT_TRUE(group.run_until([&] { return group[0].held() >= last; }, 6ms));
-  }
-}
 
 TEST_F(Streams, AnyTwoDisksCommitAndOneDoesNot) {
   found();

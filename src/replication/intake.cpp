@@ -16,12 +16,6 @@ void Intake::on_append(const Append& append, ByteView body) {
   pass_ = std::max(pass_, append.pass);
   sent_through_ = std::max(sent_through_, through);
 
-  if (!append.entry && append.awaiting.sync > awaiting_.sync) local_.write_gathered();
-  awaiting_ = {std::max(awaiting_.receipt, append.awaiting.receipt),
-               std::max(awaiting_.sync, append.awaiting.sync)};
-  if (!whole_at_ && pull_ == from_leader && append.doubt == local_.doubt() && append.end.term == append.term)
-    whole_at_ = append.end.index;
-
   SharedBytes payload = append.entry ? std::make_shared<const Bytes>(copy_of(body)) : nullptr;
   if (attach(append, payload)) {
     attach_early_ones();
@@ -67,8 +61,7 @@ bool Intake::store(const Append& append, const SharedBytes& payload) {
                  .term = append.entry->term,
                  .needed_from = append.entry->needed_from,
                  .thin = append.entry->thin,
-                 .payload = payload},
-                awaiting_);
+                 .payload = payload});
   return true;
 }
 
@@ -124,17 +117,11 @@ void Intake::poll(Standing standing) {
                 .has_room = wants_more(),
                 .can_lead = standing.can_lead,
                 .ready = standing.ready,
-                .held = log.settled() ? received : last_ack_.held,
-                .doubt = standing.counts ? local_.doubt() : 0,
                 .cold = standing.cold,
                 .hurried = standing.hurried};
-  // Syncs that nobody waits for ride on other answers.
-  const bool awaits_sync = last_ack_.synced < awaiting_.sync || last_ack_.synced >= awaiting_.receipt;
-  const bool awaited = (ack.synced > last_ack_.synced && awaits_sync) ||
-                       (ack.held > last_ack_.held && last_ack_.held < awaiting_.receipt);
   const bool new_request = ack.resend_after && (!last_ack_.resend_after || ack.pass > last_ack_.pass);
-  const bool news =
-      awaited || ack.counts != last_ack_.counts || ack.has_room != last_ack_.has_room || new_request;
+  const bool news = ack.synced > last_ack_.synced || ack.counts != last_ack_.counts ||
+                    ack.has_room != last_ack_.has_room || new_request;
   if (!news && !(heard_since_ack_ && local_.due(acked_at_ + local_.settings().heartbeat))) return;
   local_.send(from_, ack);
   last_ack_ = ack;

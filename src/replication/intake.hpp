@@ -28,9 +28,6 @@ class Intake {
   /// A leader's log differs from what was committed here, which takes more than one old disk at once.
   [[nodiscard]] bool contradicted() const { return contradicted_; }
 
-  /// The log has reached what a leader had after this copy's restart, that leader's first entry included.
-  [[nodiscard]] bool has_made_whole() const { return whole_at_ && received_ >= whole_at_; }
-
  private:
   struct Early {
     Append append;
@@ -54,8 +51,6 @@ class Intake {
   std::uint64_t pass_ = 0;
   std::optional<Index> received_;  // The two logs are known to be the same through here.
   bool contradicted_ = false;
-  std::optional<Index> whole_at_;
-  Awaiting awaiting_;
 
   std::map<Index, Early> early_;
   std::size_t early_bytes_ = 0;

@@ -10,7 +10,7 @@ namespace {
 /// A copy that holds entries of terms 1, 3 and 3.
 struct Intakes : testing::Test {
   Intakes() {
-    for (const Term term : {1, 3, 3}) local.append({.index = log.last() + 1, .term = term}, {});
+    for (const Term term : {1, 3, 3}) local.append({.index = log.last() + 1, .term = term});
   }
 
   /// Offers an entry of `term` in place of the second, from a log that ends with it.
@@ -28,16 +28,6 @@ TEST_F(Intakes, APulledLogOverrulesOursOnlyIfItIsBetter) {
   EXPECT_EQ(end_of(log), (Position{3, 3}));
   offer(intake, 4);
   EXPECT_EQ(end_of(log), (Position{4, 2}));
-}
-
-TEST_F(Intakes, ACopyIsWholeNoLongerIfItDropsTheEntryThatMadeItSo) {
-  local.become_whole();
-  local.append({.index = 4, .term = 3}, {});
-  local.truncate_after(3);
-  EXPECT_TRUE(local.whole());
-  Intake intake(local, 1, from_leader);
-  offer(intake, 2);
-  EXPECT_FALSE(local.whole());
 }
 
 TEST_F(Intakes, NotEvenALeaderOverrulesACommittedEntry) {

@@ -40,12 +40,6 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
   if (!ack.counts) return;
   supported_at_ = local_.now();
   peer.counted = std::max(peer.counted, ack.synced);
-  if (ack.held > held() && local_.log().term_at(ack.held) == local_.term()) {
-    held_ = ack.held;
-    quickest_ = from;
-    const Duration since = std::exchange(unheld_since_, forever);
-    if (since != forever) usual_wait_ += (local_.now() - since - usual_wait_) / 16;
-  }
   if (peer.counted >= peer.goal) {
     peer.goal = local_.log().last();
     peer.caught_up_at = peer.counted == peer.goal ? local_.now() : peer.goal_set_at;
@@ -77,20 +71,6 @@ void Leadership::advance_commit() {
   }
 }
 
-/// Packets are what a small node is short of. So while all that is awaited is a second holder, and the
-/// quickest follower stays quick, the other gets its entries together, in place of its heartbeats.
-bool Leadership::one_follower_will_do() {
-  const Awaiting awaiting = local_.awaiting();
-  unheld_since_ = held() < awaiting.receipt ? std::min(unheld_since_, local_.now()) : forever;
-  if (quickest_ == none || handover_ || awaiting.receipt <= awaiting.sync ||
-      awaiting.sync > local_.committed())
-    return false;
-  if (!std::ranges::all_of(followers_, [this](const Follower& peer) { return current(peer); })) return false;
-  const Duration heartbeat = local_.settings().heartbeat;
-  const Duration patience = std::clamp(usual_wait_ * 3 / 2, heartbeat / 4, heartbeat / 2);
-  return unheld_since_ == forever || !local_.due(unheld_since_ + patience);
-}
-
 Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const {
   const auto stand_in = std::ranges::find_if(
       followers_, [&](const Follower& other) { return other.id != peer.id && current(other); });
@@ -102,12 +82,7 @@ Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const 
 bool Leadership::poll(bool retiring, bool hurried) {
   if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
   advance_commit();
-  const bool thrifty = one_follower_will_do();
-  for (Follower& peer : followers_) {
-    if (thrifty && peer.id != quickest_ && !local_.due(peer.feeder.sent_at() + local_.settings().heartbeat))
-      continue;
-    peer.feeder.poll(pacing_for(peer, hurried));
-  }
+  for (Follower& peer : followers_) peer.feeder.poll(pacing_for(peer, hurried));
   if (!local_.settings().pinned) hand_over(retiring);
   return true;
 }
@@ -144,15 +119,10 @@ bool Leadership::is_warming_up(std::optional<CopyId> successor, bool retiring) {
   return follower(*successor).latest.cold && !local_.due(warm_by_);
 }
 
-// The shard stands still from now until its whole log is on the successor's disk, so no write is saved up.
+// The shard stands still from now until its whole log is on the successor's disk, so nothing is paced.
 void Leadership::begin_handover(CopyId to) {
   handover_ = {to, local_.now() + local_.usual_election_timeout()};
-  local_.await(local_.log().last(), {});
-  local_.write_gathered();
-  for (Follower& peer : followers_) {
-    peer.feeder.poll(Feeder::Pacing::never);
-    peer.feeder.send_heartbeat(false);
-  }
+  for (Follower& peer : followers_) peer.feeder.poll(Feeder::Pacing::never);
 }
 
 void Leadership::hand_over(bool retiring) {

@@ -17,7 +17,6 @@ class Leadership {
   /// Returns false once the leader is cut off, and must step down.
   bool poll(bool retiring, bool hurried);
 
-  [[nodiscard]] Index held() const { return std::max(held_, local_.committed()); }
   [[nodiscard]] bool accepts_proposals() const;
   [[nodiscard]] Status status() const;
 
@@ -41,7 +40,6 @@ class Leadership {
 
   Follower& follower(CopyId copy);
   void advance_commit();
-  bool one_follower_will_do();
   [[nodiscard]] Feeder::Pacing pacing_for(const Follower& peer, bool hurried) const;
   [[nodiscard]] bool current(const Follower& follower) const;
   [[nodiscard]] bool overloaded() const;
@@ -52,10 +50,6 @@ class Leadership {
 
   Local& local_;
   std::vector<Follower> followers_;
-  Index held_ = 0;
-  CopyId quickest_ = none;           // The follower that last was the first to hold an entry.
-  Duration unheld_since_ = forever;  // Since when `held` has stood short of an awaited entry.
-  Duration usual_wait_{};
   Duration supported_at_;  // When a follower that counts was last heard.
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;

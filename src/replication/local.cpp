@@ -17,7 +17,6 @@ Local::Local(const Settings& settings, storage::Log& log, Send send, Duration no
       send_(std::move(send)),
       random_(boost::hash_value(std::tuple{settings.seed, settings.self, now.count()})),
       owner_now_(now),
-      gatherer_(log),
       committed_(log.first() - 1) {
   for (CopyId copy = 0; copy < settings.copies; ++copy) {
     if (copy != settings.self) peers_.push_back(copy);
@@ -65,17 +64,15 @@ bool Local::due(Duration at) {
 }
 
 Duration Local::end_poll() {
-  if (due(gatherer_.write_at())) write_gathered();
   const Duration wait = std::exchange(next_step_, forever) - awake_;
   return owner_now_ + std::clamp(wait, Duration::zero(), settings_.heartbeat);
 }
 
-void Local::append(storage::Entry entry, Awaiting awaiting) {
+void Local::append(storage::Entry entry) {
   const std::size_t cost = cost_of(entry.payload);
   unsynced_.add(entry.index, cost);
   appended_bytes_ += cost;
-  const bool can_wait = entry.index > awaiting.sync && entry.index <= awaiting.receipt;
-  gatherer_.append(std::move(entry), can_wait, awake_);
+  log_.append(std::move(entry));
 }
 
 void Local::truncate_after(Index index) {
@@ -90,7 +87,6 @@ void Local::restart_after(Position position) {
 }
 
 void Local::note_cut(Index kept) {
-  if (whole() && whole_by_ > std::max(kept, committed_)) doubt_ = new_nonce();
   unsynced_.drop_after(kept);
   uncommitted_need_.reset();
   ++cuts_;
@@ -114,11 +110,6 @@ void Local::commit(Index index) {
     committed_need_ = uncommitted_need_->from;
     uncommitted_need_.reset();
   }
-}
-
-void Local::await(Index index, Awaited awaited) {
-  if (awaited.held) awaiting_.receipt = index;
-  if (awaited.committed) awaiting_.sync = index;
 }
 
 Index Local::catch_up_from() const {

@@ -7,7 +7,6 @@
 
 #include "replication/backlog.hpp"
 #include "replication/consensus.hpp"
-#include "replication/gatherer.hpp"
 #include "replication/messages.hpp"
 #include "replication/patience.hpp"
 
@@ -56,9 +55,7 @@ class Local {
 
   [[nodiscard]] const storage::Log& log() const { return log_; }
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
-  /// An entry whose sync is not awaited may wait a little for others.
-  void append(storage::Entry entry, Awaiting awaiting);
-  void write_gathered() { gatherer_.write(); }
+  void append(storage::Entry entry);
   void truncate_after(Index index);
   void restart_after(Position position);
   /// How often the log has been truncated or restarted.
@@ -77,17 +74,6 @@ class Local {
   /// Where a copy that is far behind should start. It comes from a committed entry, so that such a copy is
   /// never ahead of the others while it still lacks something: nobody could then be elected.
   [[nodiscard]] Index catch_up_from() const;
-
-  /// It has every entry that it ever said it held, or a later leader's word on them. A restart ends that.
-  [[nodiscard]] bool whole() const { return doubt_ == 0; }
-  [[nodiscard]] Nonce doubt() const { return doubt_; }
-  /// It rests on the log as it is now, and ends if a later leader cuts that short.
-  void become_whole() {
-    if (std::exchange(doubt_, 0) != 0) whole_by_ = log_.last();
-  }
-
-  void await(Index index, Awaited awaited);
-  [[nodiscard]] Awaiting awaiting() const { return awaiting_; }
 
  private:
   struct Need {
@@ -110,17 +96,12 @@ class Local {
   Bytes head_;
   std::mt19937_64 random_;
 
-  Nonce doubt_ = new_nonce();
-  Index whole_by_ = 0;
-  Awaiting awaiting_;
-
   Duration owner_now_;
   Duration awake_{};
   Duration next_step_ = forever;
   std::array<Expected, max_copies> expected_;
   Patience patience_{settings_.election_timeout};
 
-  Gatherer gatherer_;
   Allowance allowance_;
   Backlog unsynced_;
   std::uint64_t appended_bytes_ = 0;

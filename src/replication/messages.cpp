@@ -26,7 +26,7 @@ bool possible(const Message& message) {
   return std::visit(Overloaded{
                         [](const Append& append) { return possible(append); },
                         [](const Ack& ack) {
-                          return ack.synced <= ack.received && ack.held <= ack.received &&
+                          return ack.synced <= ack.received &&
                                  possible(ack.resend_after.value_or(Position{}), ack.term);
                         },
                         [](const VoteRequest& request) { return possible(request.end, request.term); },

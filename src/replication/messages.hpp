@@ -22,12 +22,6 @@ struct EntryHead {
   bool thin = false;
 };
 
-/// The last entries for which the leader wants to hear at once that they are received, and synced.
-struct Awaiting {
-  Index receipt = 0;
-  Index sync = 0;
-};
-
 /// The entry after `previous`, or with no entry a heartbeat.
 struct Append {
   Term term = 0;
@@ -39,8 +33,6 @@ struct Append {
   bool skip = false;       // A receiver that lacks `previous` is to drop its log and go on from there.
   bool take_over = false;  // The leader asks the receiver to stand for election now.
   std::optional<EntryHead> entry;
-  Awaiting awaiting;
-  Nonce doubt = 0;    // From the receiver's latest Ack.
   bool heir = false;  // The leader wants to hand over to the receiver, once that is no longer cold.
 };
 
@@ -56,8 +48,6 @@ struct Ack {
   bool has_room = false;
   bool can_lead = false;
   bool ready = false;
-  Index held = 0;   // As `received`, but only under a term that is on disk.
-  Nonce doubt = 0;  // Nonzero until the copy is whole. Its echo shows that an Append came after the restart.
   bool cold = false;
   bool hurried = false;
 };
@@ -74,7 +64,6 @@ struct VoteReply {
   Nonce nonce = 0;
   bool granted = false;
   Position end;
-  bool whole = false;
 };
 
 /// From a recovering copy: forget what my earlier incarnations told you, and say where you are.
@@ -89,7 +78,6 @@ struct Report {
   Position end;
   DiskState disk = DiskState::blank;
   bool knew_another = false;  // The sender has heard from a different incarnation of the asker.
-  bool whole = false;
 };
 
 /// Asks a copy that does not lead to stream its log.

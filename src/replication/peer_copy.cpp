@@ -70,7 +70,6 @@ void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
 
   if (!intake_ || !intake_->takes(from, append.pull)) intake_.emplace(local_, from, append.pull);
   intake_->on_append(append, body);
-  if (!recovery_ && intake_->has_made_whole()) local_.become_whole();
   if (intake_->contradicted()) {
     halt("the leader's log contradicts committed entries, so more than one disk was old at once");
   } else if (append.take_over && can_lead() && end_of(local_.log()) == append.end) {
@@ -109,7 +108,7 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
     election_.lose(from);
     if (leadership_) leadership_->on_restarted(from);
   }
-  local_.send(from, Report{hello, term(), end_of(local_.log()), disk_, known.knew_another, local_.whole()});
+  local_.send(from, Report{hello, term(), end_of(local_.log()), disk_, known.knew_another});
 }
 
 void PeerCopy::on(CopyId from, const Report& report) {
@@ -131,7 +130,6 @@ void PeerCopy::suspect(CopyId copy, Duration now) {
 Duration PeerCopy::poll(Duration now) {
   if (!begin_step(now)) return forever;
   if (recovery_ && recovery_->poll()) {
-    if (recovery_->lost_nothing_held()) local_.become_whole();
     recovery_.reset();
     disk_ = DiskState::used;
     election_.join();
@@ -207,15 +205,10 @@ Status PeerCopy::status() const {
 
 bool PeerCopy::accepts_proposals() const { return leadership_ && leadership_->accepts_proposals(); }
 
-Index PeerCopy::propose(SharedBytes payload, Index needed_from, Awaited awaited) {
+Index PeerCopy::propose(SharedBytes payload, Index needed_from) {
   invariant(leading(), "only a leader proposes");
   const Index index = local_.log().last() + 1;
-  local_.await(index, awaited);
-  local_.append({.index = index, .term = term(), .needed_from = needed_from, .payload = std::move(payload)},
-                local_.awaiting());
-  // The owner's first entry has made up for whatever the log lacked.
-  local_.become_whole();
-  election_.forget_voter();
+  local_.append({.index = index, .term = term(), .needed_from = needed_from, .payload = std::move(payload)});
   return index;
 }
 

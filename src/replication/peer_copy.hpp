@@ -25,14 +25,10 @@ class PeerCopy final : public Consensus {
   [[nodiscard]] Term term() const override { return local_.term(); }
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return local_.committed(); }
-  [[nodiscard]] Index held() const override { return leadership_ ? leadership_->held() : committed(); }
-  [[nodiscard]] bool may_lack_held() const override {
-    return !local_.whole() || !election_.voter_was_whole();
-  }
   [[nodiscard]] Status status() const override;
 
   [[nodiscard]] bool accepts_proposals() const override;
-  Index propose(SharedBytes payload, Index needed_from, Awaited awaited) override;
+  Index propose(SharedBytes payload, Index needed_from) override;
 
   void set_ready_to_lead(bool ready) override { ready_ = ready; }
   void set_cold(bool cold) override { cold_ = cold; }

@@ -58,7 +58,7 @@ class RealLogs : public testing::Test {
     for (const auto& [from, bytes] : std::exchange(copy.inbox, {})) consensus.receive(from, bytes, now);
     const Index needed_from = std::max(consensus.committed(), needed_entries + 1) - needed_entries;
     if (consensus.accepts_proposals()) {
-      consensus.propose(std::make_shared<const Bytes>(to_bytes(copy.log->last() + 1)), needed_from, {});
+      consensus.propose(std::make_shared<const Bytes>(to_bytes(copy.log->last() + 1)), needed_from);
     }
     consensus.poll(now);
     if (needed_from > needed_entries) copy.log->trim_before(needed_from - needed_entries);

@@ -22,7 +22,6 @@ bool Recovery::on_report(CopyId from, const Report& report) {
   Peer& peer = peers_[from];
   peer.latest = report;
   if (round > 1) peer.least_end = std::min(peer.least_end.value_or(report.end), report.end);
-  peer.doubted |= round > 1 && !report.whole;
   if (!first_answer_at_) first_answer_at_ = local_.now();
   if (report.knew_another || report.term > 0) first_start_ = false;
 
@@ -65,10 +64,6 @@ bool Recovery::caught_up() const {
   const storage::Log& log = local_.log();
   const std::optional<Position> goal = target();
   return goal && log.synced() + 1 >= log.first() && position_at(log, log.synced()) >= *goal;
-}
-
-bool Recovery::lost_nothing_held() const {
-  return !has_history() || (target() && std::ranges::none_of(peers_, &Peer::doubted));
 }
 
 bool Recovery::has_history() const { return local_.term() > 0; }

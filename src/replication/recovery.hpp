@@ -26,8 +26,6 @@ class Recovery {
 
   /// Whether the log is known to fall short of another.
   [[nodiscard]] bool needs_entries() const;
-  /// Once it may vote: what it held before the restart was held by a peer too, and that one still has it.
-  [[nodiscard]] bool lost_nothing_held() const;
   [[nodiscard]] Status status() const;
 
  private:
@@ -36,7 +34,6 @@ class Recovery {
     /// The least end reported after the first round. Each covers all that this copy helped to commit, and
     /// the least stays within reach when the peer moves on or loses an unsynced tail.
     std::optional<Position> least_end;
-    bool doubted = false;  // It was not whole in one of those reports.
   };
 
   void ask();

@@ -37,7 +37,7 @@ Duration SoleCopy::poll(Duration /*now*/) {
 
 std::optional<CopyId> SoleCopy::leader() const { return leading() ? std::optional<CopyId>{0} : std::nullopt; }
 
-Index SoleCopy::propose(SharedBytes payload, Index needed_from, Awaited /*awaited*/) {
+Index SoleCopy::propose(SharedBytes payload, Index needed_from) {
   invariant(accepts_proposals(), "only a leader proposes");
   const Index index = log_.last() + 1;
   log_.append({.index = index, .term = term(), .needed_from = needed_from, .payload = std::move(payload)});

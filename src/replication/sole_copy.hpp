@@ -17,12 +17,10 @@ class SoleCopy final : public Consensus {
   [[nodiscard]] Term term() const override { return log_.ballot().term; }
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return committed_; }
-  /// A log of format 1 may end under a lease.
-  [[nodiscard]] bool may_lack_held() const override { return true; }
   [[nodiscard]] Status status() const override { return status_; }
 
   [[nodiscard]] bool accepts_proposals() const override { return leading(); }
-  Index propose(SharedBytes payload, Index needed_from, Awaited awaited) override;
+  Index propose(SharedBytes payload, Index needed_from) override;
 
   void set_ready_to_lead(bool /*ready*/) override {}
   void be_patient(Duration /*duration*/) override {}

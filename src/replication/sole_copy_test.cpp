@@ -17,8 +17,8 @@ TEST(SoleCopy, CommitsWhatIsSyncedAndKeepsItThroughAPowerLoss) {
   MemoryLog log;
   const auto copy = start(log, Origin::created);
   log.set_stuck(true);
-  copy->propose(std::make_shared<const Bytes>(), 1, {});
-  copy->propose(std::make_shared<const Bytes>(), 1, {});
+  copy->propose(std::make_shared<const Bytes>(), 1);
+  copy->propose(std::make_shared<const Bytes>(), 1);
   log.finish(1);
   log.poll();
   copy->poll({});
@@ -28,7 +28,7 @@ TEST(SoleCopy, CommitsWhatIsSyncedAndKeepsItThroughAPowerLoss) {
   const auto next = start(after, Origin::restarted);
   EXPECT_GT(next->term(), copy->term());
   EXPECT_EQ(next->committed(), 1);
-  EXPECT_EQ(next->propose(std::make_shared<const Bytes>(), 1, {}), 2);
+  EXPECT_EQ(next->propose(std::make_shared<const Bytes>(), 1), 2);
 }
 
 TEST(SoleCopy, LeadsOnlyOnceItsTermIsDurable) {

@@ -17,18 +17,18 @@ bool runs_code(const order::Member& member) {
   return member.type->kind == abi::Kind::federate && member.health == order::Health::sound;
 }
 
-Time remake_until(const Tables& tables, bool may_lack) {
-  return std::max({tables.remake.until, tables.lease.bound, may_lack ? tables.lease.until : Time::min()});
+Time remake_until(const Tables& tables, bool at_end) {
+  return std::max({tables.remake.until, tables.lease.bound, at_end ? tables.lease.until : Time::min()});
 }
 
 }  // namespace
 
-std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool may_lack) {
+std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end) {
   // One that is in quarantine needs no code until its release.
   for (const auto& [federate, code] : state.lacking) {
     if (!state.members[federate].quarantined) return code;
   }
-  const Time until = remake_until(tables, may_lack);
+  const Time until = remake_until(tables, at_end);
   if (until == Time::min()) return std::nullopt;
   for (const auto& [federate, parked] : state.parked) {
     const order::Member& member = state.members[federate];
@@ -37,9 +37,9 @@ std::optional<CodeId> lacking_code(const order::State& state, const Tables& tabl
   return std::nullopt;
 }
 
-void settle_code(order::State& state, Tables& tables, bool may_lack, history::Writer& batch) {
+void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
   if (state.codes == nullptr) return;
-  const Time until = remake_until(tables, may_lack);
+  const Time until = remake_until(tables, true);
   if (std::exchange(tables.remake.until, until) != until) batch.note(tables.remake);
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];

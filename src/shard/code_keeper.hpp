@@ -8,13 +8,13 @@
 
 namespace tw::shard {
 
-/// Code that a copy with this replayed state does not have, and cannot lead without. If the log `may_lack`
-/// batches that were let out, their steps are still to be made again.
-std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool may_lack);
+/// Code that a copy with this replayed state does not have, and cannot lead without. `at_end` of the log,
+/// that includes the code for steps that were lost under a lease.
+std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end);
 
 /// For a leader's first batch, before any of the federates' code runs. Afterwards each has an instance of
 /// code that the log names, or is broken.
-void settle_code(order::State& state, Tables& tables, bool may_lack, history::Writer& batch);
+void settle_code(order::State& state, Tables& tables, history::Writer& batch);
 
 /// Moves a leader's federates from the code that the log names to this process's own. That waits until the
 /// other copies have it too, and until the federate is past any step that may have been let out and lost.

@@ -4,23 +4,18 @@
 
 namespace tw::shard {
 
-std::size_t CommitGate::seal(order::News news, Time now, Time furthest, bool subscribed) {
+std::size_t CommitGate::seal(order::News news, Time now) {
   SharedBytes batch;
-  Index needs = 0;
   if (!batch_.empty()) {
-    if (batch_.weight() != history::Weight::routine) leases_.barrier(open_index());
-    needs = leases_.commit_needed(open_index(), furthest);
-    const bool early = needs < open_index();
     if (batch_.noteworthy()) noted_ = open_index();
     batch = std::make_shared<const Bytes>(batch_.seal({now, round_, noted_}));
-    const replication::Awaited awaited{.held = early, .committed = !early || subscribed || !actions_.empty()};
-    invariant(consensus_.propose(batch, needed_from_, awaited) == ++sealed_,
+    invariant(consensus_.propose(batch, needed_from_) == ++sealed_,
               "the log has an entry that its leader did not write");
   }
   const std::size_t size = batch ? batch->size() : 0;
   uncommitted_bytes_ += size;
   if (batch || !actions_.empty()) uncommitted_.push_back({sealed_, size, std::exchange(actions_, {})});
-  if (batch || !news.empty()) waiting_.push_back({sealed_, needs, std::move(batch), std::move(news)});
+  if (batch || !news.empty()) waiting_.push_back({sealed_, std::move(batch), std::move(news)});
   return size;
 }
 
@@ -33,9 +28,7 @@ Time CommitGate::waiting_since() const {
 }
 
 std::optional<CommitGate::Cleared> CommitGate::take_cleared() {
-  if (waiting_.empty() || waiting_.front().index > consensus_.held() ||
-      waiting_.front().needs > consensus_.committed())
-    return std::nullopt;
+  if (waiting_.empty() || waiting_.front().index > consensus_.committed()) return std::nullopt;
   Cleared cleared = std::move(waiting_.front());
   waiting_.pop_front();
   let_out_ = cleared.index;
@@ -44,7 +37,7 @@ std::optional<CommitGate::Cleared> CommitGate::take_cleared() {
 
 bool CommitGate::run_committed() {
   bool ran = false;
-  while (!uncommitted_.empty() && uncommitted_.front().index <= std::min(let_out_, consensus_.committed())) {
+  while (!uncommitted_.empty() && uncommitted_.front().index <= let_out_) {
     const Uncommitted done = std::move(uncommitted_.front());
     uncommitted_.pop_front();
     uncommitted_bytes_ -= done.bytes;

@@ -7,18 +7,16 @@
 #include "history/batch.hpp"
 #include "order/frontiers.hpp"
 #include "replication/consensus.hpp"
-#include "shard/leases.hpp"
 #include "shard/round.hpp"
 
 namespace tw::shard {
 
-/// The one rule: nothing leaves a shard that a recovery could contradict. All that a leader would say waits
-/// here behind the batch that produced it: for the commit, or under a lease for a second copy to hold it.
+/// The one rule: nothing leaves a shard before it is committed. All that a leader would say waits here behind
+/// the batch that produced it.
 class CommitGate {
  public:
   struct Cleared {
     Index index = 0;
-    Index needs = 0;    // This entry must be committed first.
     SharedBytes batch;  // Null if there was nothing to log: then it only waits for the batches before it.
     order::News news;
   };
@@ -29,13 +27,12 @@ class CommitGate {
   }
 
   history::Writer& batch() { return batch_; }
-  Leases& leases() { return leases_; }
   /// The index that the open batch will get.
   [[nodiscard]] Index open_index() const { return sealed_ + 1; }
   [[nodiscard]] Index sealed() const { return sealed_; }
   /// The last entry whose messages may go to other shards and to sinks. At first, earlier leaders' last.
   [[nodiscard]] Index let_out() const { return let_out_; }
-  /// The last of those that is committed. Clients are told of no other.
+  /// The last of those whose actions have run. Clients are told of no other.
   [[nodiscard]] Index released() const { return released_; }
   [[nodiscard]] std::size_t uncommitted_bytes() const { return uncommitted_bytes_ + batch_.size(); }
   [[nodiscard]] bool has_unsealed() const { return !batch_.empty() || !actions_.empty(); }
@@ -52,12 +49,11 @@ class CommitGate {
     needed_from_ = round.needed_from();
   }
 
-  /// Proposes the open batch, and returns its size. No step so far is later than `furthest`. If a client has
-  /// `subscribed` to any of its messages, the commit is wanted at once.
-  std::size_t seal(order::News news, Time now, Time furthest, bool subscribed);
+  /// Proposes the open batch, and returns its size.
+  std::size_t seal(order::News news, Time now);
   /// The next thing that may leave, if there is one.
   std::optional<Cleared> take_cleared();
-  /// Runs the actions whose entries are let out and committed. Returns whether there were any.
+  /// Runs the actions whose entries are let out. Returns whether there were any.
   bool run_committed();
 
  private:
@@ -73,7 +69,6 @@ class CommitGate {
   std::deque<Cleared> waiting_;
   std::deque<Uncommitted> uncommitted_;
   std::size_t uncommitted_bytes_ = 0;
-  Leases leases_;
   Index sealed_;
   Index let_out_;
   Index released_;

@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 
 // One call of `work` ends at the first of these, so that sockets are read and heartbeats sent in time.
 constexpr Duration usual_slice = 1ms;
-constexpr Duration leased_slice = 500us;  // Its batches cost no sync, and each hop waits for three slices.
 constexpr Duration pressed_slice = 150us;
 constexpr int runs_per_slice = 4'096;
 
@@ -28,7 +27,7 @@ Duration until(Duration at, Duration from) { return at == forever ? forever : st
 history::Writer& first_batch(CommitGate& gate, const Seat& seat, Replayer& replayed, Time now) {
   gate.batch().clock(now);
   gate.batch().note(history::Resume{seat.node, seat.consensus.term(), seat.started});
-  settle_code(replayed.state(), replayed.tables(), seat.consensus.may_lack_held(), gate.batch());
+  settle_code(replayed.state(), replayed.tables(), gate.batch());
   return gate.batch();
 }
 
@@ -43,7 +42,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
               seat.clock.local()),
       parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,
              gate_,     seat.log,           seat.network,        seat.observer},
-      lease_keeper_(parts_, seat.consensus.may_lack_held()),
+      lease_bound_(parts_),
       code_keeper_(parts_, seat.roll, seat.clock.source()),
       clock_log_(parts_, seat.clock),
       hold_watch_(parts_),
@@ -98,8 +97,7 @@ void Leader::apply_quota() {
 }
 
 Leader::Slice Leader::slice_from(Time start) {
-  return {start + (parts_.tables.lease.in_force() ? leased_slice : usual_slice), start + pressed_slice,
-          gate_.batch().size() + full_batch_bytes};
+  return {start + usual_slice, start + pressed_slice, gate_.batch().size() + full_batch_bytes};
 }
 
 bool Leader::is_over(Slice slice, Time now) {
@@ -161,10 +159,8 @@ void Leader::seal() {
   if (!seat_.consensus.accepts_proposals()) return;
   if (!wants_replay_) hold_watch_.look(may_log());
   if (now < pacer_.next_seal_at(has_work_)) return;
-  // A released federate's tardy messages are still to come.
-  if (!wants_replay_) lease_keeper_.update(stops_.planned_for(), is_far_behind());
-  const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now(),
-                                       engine_.furthest().time, pacer_.has_news_for_subscribers());
+  if (!wants_replay_) lease_bound_.update();
+  const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now());
   pacer_.sealed(bytes, now);
   // An idle shard would otherwise look drained before the stop itself is committed.
   const bool stop_moved = std::exchange(sealed_stop_, parts_.state.stop) != parts_.state.stop;

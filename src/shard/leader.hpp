@@ -6,7 +6,7 @@
 #include "shard/code_keeper.hpp"
 #include "shard/hold_watch.hpp"
 #include "shard/host_clock.hpp"
-#include "shard/lease_keeper.hpp"
+#include "shard/lease_bound.hpp"
 #include "shard/links.hpp"
 #include "shard/replayer.hpp"
 #include "shard/seal_pacer.hpp"
@@ -120,7 +120,7 @@ class Leader {
   CommitGate gate_;
   order::Engine engine_;
   LeaderParts parts_;
-  LeaseKeeper lease_keeper_;
+  LeaseBound lease_bound_;
   CodeKeeper code_keeper_;
   ClockLog clock_log_;
   HoldWatch hold_watch_;

@@ -18,7 +18,7 @@ constexpr Duration portion_time = 2ms;
 
 bool Rebuilder::replay_through(Index last) {
   if (replayer_ && !fits_log()) abandon();
-  if (lacking_code(false)) {
+  if (lacking_code()) {
     // Later snapshots may not need it.
     const Round* round = rounds_.latest(log_);
     if (round != nullptr && round->index != replayer_->round()) abandon();
@@ -37,8 +37,9 @@ std::optional<Index> Rebuilder::next() const {
   return replayer_ ? std::optional{replayer_->next()} : std::nullopt;
 }
 
-std::optional<CodeId> Rebuilder::lacking_code(bool may_lack) const {
-  return replayer_ ? shard::lacking_code(replayer_->state(), replayer_->tables(), may_lack) : std::nullopt;
+std::optional<CodeId> Rebuilder::lacking_code() const {
+  return replayer_ ? shard::lacking_code(replayer_->state(), replayer_->tables(), next() > log_.last())
+                   : std::nullopt;
 }
 
 std::optional<Rebuilder::Rebuilt> Rebuilder::finish() {

@@ -32,9 +32,8 @@ class Rebuilder {
   bool replay_through(Index last);
   /// The entry that it wants next, if a replay is under way.
   [[nodiscard]] std::optional<Index> next() const;
-  /// Code that this copy does not have, and could not lead without as the replay stands. If the log
-  /// `may_lack` steps that were let out, that includes the code for those.
-  [[nodiscard]] std::optional<CodeId> lacking_code(bool may_lack) const;
+  /// Code that this copy does not have, and could not lead without as the replay stands.
+  [[nodiscard]] std::optional<CodeId> lacking_code() const;
   /// Hands the state over, if the whole log has been replayed.
   std::optional<Rebuilt> finish();
   void abandon() { replayer_.reset(); }

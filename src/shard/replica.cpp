@@ -241,7 +241,7 @@ bool Replica::take_over() {
   leader_term_ = consensus_->term();
   if (rebuilder_.replay_through(log_.last())) return true;
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
-  if (rebuilder_.lacking_code(consensus_->may_lack_held())) {
+  if (rebuilder_.lacking_code()) {
     if (!roll_.lacking()) keep_code(monotonic());
     return false;
   }
@@ -294,12 +294,12 @@ void Replica::halt(const std::string& reason) {
 
 std::optional<CodeId> Replica::lacking_code() const {
   if (leader_) return std::nullopt;
-  return roll_.lacking() ? roll_.lacking() : rebuilder_.lacking_code(false);
+  return roll_.lacking() ? roll_.lacking() : rebuilder_.lacking_code();
 }
 
 void Replica::keep_code(Duration now) {
   // An operator may have brought it meanwhile.
-  const std::optional<CodeId> wanted = rebuilder_.lacking_code(consensus_->may_lack_held());
+  const std::optional<CodeId> wanted = rebuilder_.lacking_code();
   if (wanted && options_.codes->find(*wanted) != nullptr) rebuilder_.abandon();
   if (leader_) {
     roll_.poll(leader_->running_code(), now);

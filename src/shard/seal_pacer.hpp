@@ -16,11 +16,11 @@ class SealPacer {
 
   /// On the monotonic clock. `has_work`: some federate could run now.
   [[nodiscard]] Duration next_seal_at(bool has_work) const;
-  [[nodiscard]] bool has_news_for_subscribers() const;
   /// `bytes` is zero if there was nothing to log.
   void sealed(std::size_t bytes, Duration now);
 
  private:
+  [[nodiscard]] bool has_news_for_subscribers() const;
   /// Whether anything outside the shard waits for the open batch.
   [[nodiscard]] bool is_awaited() const;
 

@@ -61,8 +61,6 @@ class Log {
 
   /// `entry.index` is last + 1.
   virtual void append(Entry entry) = 0;
-  /// While this is set, new entries need not be written, so that more of them share a sync.
-  virtual void gather_writes(bool /*gather*/) {}
   virtual void truncate_after(Index index) = 0;
   /// Drops every entry. The next one will be `index + 1`, after an entry of `term`.
   virtual void restart_after(Index index, Term term) = 0;

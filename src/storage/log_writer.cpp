@@ -65,11 +65,11 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
 
 void LogWriter::start() { schedule(std::unique_lock{inbox_mutex_}); }
 
-void LogWriter::submit(Entry entry, bool gather) {
+void LogWriter::submit(Entry entry) {
   std::unique_lock lock{inbox_mutex_};
   inbox_entries_.push_back(std::move(entry));
   ++entries_submitted_;
-  if (!gather) schedule(std::move(lock));
+  schedule(std::move(lock));
 }
 
 void LogWriter::submit(Order order) {

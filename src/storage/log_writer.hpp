@@ -42,8 +42,7 @@ class LogWriter {
 
   /// These are for any thread.
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
-  /// With `gather` it waits for a later call of `submit` or `start`.
-  void submit(Entry entry, bool gather);
+  void submit(Entry entry);
   void submit(Order order);
 
  private:

@@ -80,11 +80,7 @@ class DiskLog final : public Log {
     recent_bytes_ += cached_bytes(entry);
     read_ahead_.count_appended(cached_bytes(entry));
     recent_.push_back(entry);
-    writer_.submit(std::move(entry), gathering_);
-  }
-
-  void gather_writes(bool gather) override {
-    if (std::exchange(gathering_, gather) && !gather) writer_.start();
+    writer_.submit(std::move(entry));
   }
 
   void truncate_after(Index index) override {
@@ -164,7 +160,6 @@ class DiskLog final : public Log {
   std::unique_ptr<Disk> own_disk_;
   LogOptions options_;
   Background background_;
-  bool gathering_ = false;
   Index cached_from_ = std::numeric_limits<Index>::max();
   LogWriter writer_;
   ReadAhead read_ahead_;

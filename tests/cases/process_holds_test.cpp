@@ -1,6 +1,7 @@
 // Senders that never come, on real nodes.
 
 #include "cases/processes.hpp"
+#include "recovery/lease_entry.hpp"
 
 namespace tw::cases {
 namespace {
@@ -10,7 +11,7 @@ using testing::HasSubstr;
 class ProcessHold : public Processes {
  protected:
   /// Of five nodes, the guard and its probe have no copy on node 0, which leads the lidar.
-  void kill_all_under_a_lease(std::string_view lidar_settings) {
+  void kill_all_at_work(std::string_view lidar_settings) {
     copies_ = 3;
     prepare(fmt::format(R"(
       federate.lidar = {{ type = "Source", {} }}
@@ -23,16 +24,7 @@ class ProcessHold : public Processes {
                         lidar_settings),
             5);
     run_all();
-    await("a lease", [&] {
-      test::Program& history = start({"history", "tagwarden-data", "--kind", "lease"});
-      history.exit_code();
-      const std::vector<json> steps = records_of("guard", "step");
-      json last;
-      for (const json& lease : test::json_lines(history.out())) {
-        if (!steps.empty() && lease["shard"] == steps[0]["shard"]) last = lease["until_ns"];
-      }
-      return !last.is_null();
-    });
+    first(30);
     for (test::Program* node : nodes_) node->signal(SIGKILL);
     for (test::Program* node : nodes_) node->exit_code();
   }
@@ -45,7 +37,7 @@ class ProcessHold : public Processes {
 };
 
 TEST_F(ProcessHold, AGuardDecidesWithoutAPinnedSenderThatDoesNotComeBack) {
-  kill_all_under_a_lease("pin = 0");
+  kill_all_at_work("pin = 0");
   const std::size_t before = seen().size();
   run_nodes({1, 2, 3, 4});
   EXPECT_EQ(first(before + 30).back().text, "?");
@@ -53,8 +45,18 @@ TEST_F(ProcessHold, AGuardDecidesWithoutAPinnedSenderThatDoesNotComeBack) {
   finish();
 }
 
-TEST_F(ProcessHold, AWaitUnderTheRestartRuleIsOnRecordAndTheAdvisedCommandEndsIt) {
-  kill_all_under_a_lease("copies = 3");
+TEST_F(ProcessHold, AGuardDecidesWithoutAShardThatWaitsUnderTheRestartRule) {
+  kill_all_at_work("copies = 3");
+  const std::size_t before = seen().size();
+  run_nodes({1, 2, 3, 4});
+  EXPECT_EQ(first(before + 30).back().text, "?");
+  run_node(0);
+  finish();
+}
+
+TEST_F(ProcessHold, AWaitUnderALeaseIsOnRecordAndTheAdvisedCommandEndsIt) {
+  kill_all_at_work("copies = 3");
+  recovery::append_leases(folder_ / "tagwarden-data");
   // A first start that was slow has left such records too.
   const auto last_recorded = [&] {
     const std::vector<json> holds = records_of("guard", "holding");

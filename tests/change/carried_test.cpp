@@ -6,6 +6,7 @@
 #include "config/load.hpp"
 #include "link/messages.hpp"
 #include "protocol/client_frames.hpp"
+#include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
 #include "shard/envelope.hpp"
 
@@ -216,8 +217,9 @@ TEST_F(Carried, WhatLeftUnderALeaseAndWasLostIsNotSentTwice) {
   Plan planned = plan(file, 3);
   planned.shards[planned.placements.back().shard].lease = {};
   start(planned);
-  cluster_->run_until(552ms);
-  for (NodeId node = 0; node < 3; ++node) cluster_->lose_power(node);
+  cluster_->run_until(545ms);
+  recovery::lose_power_under_leases(*cluster_, 10ms);
+  recovery::mark_as_uncommitted(*cluster_, planned.shards[planned.placements.back().shard]);
   expect_sums(56);
   cluster_->run_until(2s);
   outside.adder_throws_at = 56;

@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "clients/fixture.hpp"
+#include "recovery/lease_entry.hpp"
 
 namespace tw::test {
 namespace {
@@ -130,19 +131,14 @@ class NewCode : public BooksTest {
     for (Program* node : nodes_) node->exit_code();
   }
 
-  /// Kills the nodes once sums have left that are on no disk. Returns the number of such a one.
-  std::size_t crash_under_a_lease() {
-    std::size_t before = 0;
-    await("sums that outrun the disks", [&] {
-      await_sums(30);
-      write("stall", "");
-      before = sums().size();
-      std::this_thread::sleep_for(300ms);
-      return sums().size() > before + 10 || !fs::remove(folder_ / "stall");
-    });
+  /// Kills the nodes while their disks stall. Returns how many sums had left.
+  std::size_t crash_while_disks_stall() {
+    await_sums(30);
+    write("stall", "");
+    std::this_thread::sleep_for(300ms);
     kill_all();
     fs::remove(folder_ / "stall");
-    return before + 10;
+    return sums().size();
   }
 
   void launch_on_disks_that_can_stall() {
@@ -165,8 +161,8 @@ class NewCode : public BooksTest {
 TEST_F(NewCode, NoSinkGetsOneIdWithTwoContentsAfterACrashOfAllNodes) {
   put(1);
   launch_on_disks_that_can_stall();
-  // It repeats the logged steps exactly, so no replay can tell it from the first.
-  ::setenv("DIFFERS_FROM", std::to_string(crash_under_a_lease()).c_str(), 1);
+  // It differs only from the last step that left, so no replay of the others can tell it from the first.
+  ::setenv("DIFFERS_FROM", std::to_string(crash_while_disks_stall()).c_str(), 1);
   put(2);
   run_all();
   await_sums(150);
@@ -255,8 +251,9 @@ TEST_F(NewCode, CodeThatCannotLoadAStateIsRefusedWithoutHarm) {
 TEST_F(NewCode, NodesThatHaveLostTheEarlierCodeSaySoAndGoOnOnceItIsCopiedIn) {
   put(1);
   launch_on_disks_that_can_stall();
-  crash_under_a_lease();
+  crash_while_disks_stall();
   const fs::path data = folder_ / "tagwarden-data";
+  recovery::append_leases(data);  // So the code is needed even just after a snapshot.
   fs::rename(data / "node0/code", folder_ / "backup");
   const fs::path name = fs::directory_iterator { folder_ / "backup" } -> path().filename();
   fs::remove_all(data / "node1/code");

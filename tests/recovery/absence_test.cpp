@@ -5,6 +5,7 @@
 #include <set>
 
 #include "audit/verifier.hpp"
+#include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -106,21 +107,13 @@ TEST(Absence, AGuardDecidesOnTimeWithoutASenderThatOneMachineKeepsAway) {
   }
 }
 
-TEST(Absence, OnlyTheEdgeWaitsForItsDisks) {
+TEST(Absence, ALeaseOfFormatTwoDoesNotBindTheEdge) {
   Chain chain{", pin = 0"};
-  const auto stall = [&](std::string_view federate, Duration length) {
-    for (const WorkerAddress copy : chain.shard_of(federate).copies) {
-      if (federate == "guard" ||
-          std::ranges::count(chain.shard_of("guard").copies, copy.node, &WorkerAddress::node) == 0)
-        chain.host(copy.node).fastest_sync = chain.host(copy.node).slowest_sync = length;
-    }
-  };
-  for (const char* federate : {"lidar", "relay", "brake", "recorder"}) stall(federate, 400ms);
-  chain.run_for(200ms);
-  EXPECT_EQ(Chain::last_decision(), 700ms);
-  stall("guard", 400ms);
-  chain.run_for(200ms);
-  EXPECT_EQ(Chain::last_decision(), 700ms);
+  for (NodeId node = 0; node < 7; ++node) chain.kill(node);
+  append_lease(chain, chain.shard_of("guard"), {.until = 1s, .edge_bound = Time::min()});
+  chain.cut_power_for_good(chain.home_of("lidar"));
+  chain.run_until(3s);
+  EXPECT_GE(Chain::last_decision(), 2970ms);
 }
 
 TEST(Absence, ALeaseOfFormatOneBindsTheEdgeToo) {
@@ -128,21 +121,7 @@ TEST(Absence, ALeaseOfFormatOneBindsTheEdgeToo) {
   chain.run_until(525ms);
   const NodeId absent = chain.home_of("lidar");
   for (NodeId node = 0; node < 7; ++node) chain.kill(node);
-  // Its last entry is one that 0.1.0 could have written.
-  for (const WorkerAddress copy : chain.shard_of("guard").copies) {
-    storage::SimRunner runner;
-    const auto log = storage::open_log(chain.host(copy.node).volumes().at(chain.find("guard").shard).disk,
-                                       runner, storage::small_log_options());
-    std::optional<storage::Entry> last;
-    while (!(last = log->read(log->last()))) runner.run_all(), log->poll();
-    ByteView records = *last->payload;
-    history::Writer batch;
-    batch.note(history::Lease{.until = 1s});
-    log->append({.index = last->index + 1,
-                 .term = last->term,
-                 .payload = std::make_shared<const Bytes>(batch.seal(history::take_header(records)))});
-    while (log->synced() < log->last()) runner.run_all(), log->poll();
-  }
+  append_lease(chain, chain.shard_of("guard"), {.until = 1s});
   chain.cut_power_for_good(absent);
   chain.run_until(3s);
   EXPECT_THAT(chain.records_of<history::Timeout>("guard"), IsEmpty());
@@ -155,8 +134,18 @@ TEST(Absence, ALeaseOfFormatOneBindsTheEdgeToo) {
   EXPECT_EQ(outside.contradictions, 0U);
 }
 
-TEST(Absence, AWaitForAShardUnderTheRestartRuleIsOnRecordWhileItLasts) {
+TEST(Absence, AGuardDecidesWithoutAShardThatWaitsUnderTheRestartRule) {
   Chain chain{""};
+  const ShardSpec& lidar = chain.shard_of("lidar");
+  chain.cut_power_for_good(lidar.copies[0].node, lidar.id);
+  chain.run_until(3s);
+  EXPECT_GE(Chain::last_decision(), 2970ms);
+  EXPECT_EQ(outside.contradictions, 0U);
+}
+
+TEST(Absence, AWaitUnderALeaseIsOnRecordWhileItLasts) {
+  Chain chain{""};
+  lose_power_under_leases(chain, 0ms);
   const ShardSpec& lidar = chain.shard_of("lidar");
   const NodeId absent = lidar.copies[0].node;
   chain.cut_power_for_good(absent, lidar.id);

@@ -1,5 +1,6 @@
 // A busy shard makes up for an outage of every node without turning it into queues or reads of the disk.
 
+#include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -39,7 +40,7 @@ struct Lookout : Federate {
 /// A lookout on node 0 reads a camera there, and a counter elsewhere. All nodes have just been dead for 4 s.
 class Blackout : public Relay {
  public:
-  Blackout()
+  explicit Blackout(bool under_leases = false)
       : Relay(R"(
 [federate.camera]
 type = "Camera"
@@ -61,6 +62,7 @@ to = "lookout.count"
 )",
               catalog_of<Camera, Lookout, Counter>(), 3) {
     run_until(blackout_began);
+    if (under_leases) lose_power_under_leases(*this, 0ms);
     for (NodeId node = 0; node < 3; ++node) {
       kill(node);
       host(node).log_options = {};
@@ -79,7 +81,7 @@ to = "lookout.count"
 };
 
 TEST(Blackout, ASourceDoesNotBuryAReaderThatALeaseMakesWait) {
-  Blackout site;
+  Blackout site{true};
   site.start_all();
   site.out_of_reach = site.find("lookout").shard;
   site.run_for(1s);
@@ -93,7 +95,7 @@ TEST(Blackout, ASourceDoesNotBuryAReaderThatALeaseMakesWait) {
 }
 
 TEST(Blackout, ASourceIsNotHeldForASenderThatStaysAway) {
-  Blackout site;
+  Blackout site{true};
   site.start_all();
   site.out_of_reach = site.find("lookout").shard;
   site.run_for(2300ms);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -53,15 +54,10 @@ class Deployment : public Relay {
     for (NodeId node = 0; node < 3; ++node) restart(node);
   }
 
-  /// The sums up to 700 ms have left, and the last of them are on no disk.
+  /// The sums up to 700 ms have left, and the last of them are on no disk, as in a log of format 2.
   void lose_what_was_let_out() {
     run_until(505ms);
-    for (NodeId node = 0; node < 3; ++node) host(node).fastest_sync = host(node).slowest_sync = 400ms;
-    run_until(705ms);
-    for (NodeId node = 0; node < 3; ++node) {
-      lose_power(node);
-      host(node).fastest_sync = host(node).slowest_sync = 300us;
-    }
+    lose_power_under_leases(*this, 200ms);
     ASSERT_EQ(outside.sums.rbegin()->first, Tag{700ms});
   }
 

@@ -1,3 +1,6 @@
+// Logs of formats 1 and 2 that a crash left under a lease.
+
+#include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -56,33 +59,24 @@ struct Winder : Federate {
   }
 };
 
-std::string timed_relay(const std::string& counter_settings, const std::string& adder) {
+std::string timed_relay(const std::string& adder) {
   std::string file = relay_file();
   const auto replace = [&](const std::string& old, const std::string& with) {
     file.replace(file.find(old), old.size(), with);
   };
   replace("\"Adder\"", "\"" + adder + "\"\nmaxwait = \"20ms\"");
-  replace("\"Counter\"", "\"Counter\"\n" + counter_settings);
   return file;
 }
 
 class Leased : public Relay {
  public:
-  explicit Leased(const std::string& counter_settings = "", const std::string& adder = "TimedAdder")
-      : Relay(timed_relay(counter_settings, adder), catalog_of<Counter, TimedAdder, SeldomAdder, Recorder>(),
-              3) {
+  explicit Leased(const std::string& adder = "TimedAdder")
+      : Relay(timed_relay(adder), catalog_of<Counter, TimedAdder, SeldomAdder, Recorder>(), 3) {
     run_until(500ms + 5ms);
   }
 
-  void set_syncs(Duration length) {
-    for (NodeId node = 0; node < 3; ++node) host(node).fastest_sync = host(node).slowest_sync = length;
-  }
-
   void lose_what_was_let_out() {
-    set_syncs(400ms);
-    run_for(200ms);
-    for (NodeId node = 0; node < 3; ++node) lose_power(node);
-    set_syncs(300us);
+    lose_power_under_leases(*this, 200ms);
     run_for(300ms);
   }
 
@@ -94,33 +88,6 @@ class Leased : public Relay {
   static Time last_sum() { return outside.sums.rbegin()->first.time; }
 };
 
-TEST(Lease, WorkGoesOnWhileEveryDiskStalls) {
-  Leased relay;
-  relay.set_syncs(400ms);
-  relay.run_for(300ms);
-  EXPECT_EQ(Leased::last_sum(), 800ms);
-  relay.set_syncs(300us);
-  relay.expect_exact(2s, 201);
-}
-
-TEST(Lease, NothingLeavesPastItsEnd) {
-  Leased relay;
-  const Time until = relay.records<history::Lease>(relay.find("counter").shard).back().until;
-  relay.set_syncs(5s);
-  relay.run_for(3s);
-  EXPECT_GE(Leased::last_sum(), 1s);
-  // The adder then times out, and that waits for its disks.
-  EXPECT_LT(Leased::last_sum(), until);
-}
-
-TEST(Lease, WhatATimeoutDecidesWaitsForTheDisks) {
-  Leased relay;
-  relay.set_syncs(400ms);
-  relay.set_lag("counter", 60ms);
-  relay.run_for(300ms);
-  EXPECT_EQ(Leased::last_sum(), 500ms);
-}
-
 TEST(Lease, WhatAPowerLossTakesIsMadeAgainTheSame) {
   Leased relay;
   relay.lose_what_was_let_out();
@@ -128,23 +95,6 @@ TEST(Lease, WhatAPowerLossTakesIsMadeAgainTheSame) {
   relay.start_all();
   relay.expect_exact(3s, 301);
   EXPECT_GT(relay.bound_of("adder"), 700ms);
-}
-
-TEST(Lease, AnOnlyCopyLetsNothingOutBeforeItsSyncEvenIfItsPlanHasALease) {
-  const abi::Catalog catalog = catalog_of<Counter, Adder, Recorder>();
-  Plan plan = sim::Cluster{relay_file(), catalog, 3, 1}.plan();
-  for (ShardSpec& shard : plan.shards) shard.lease = 200ms;
-  for (const ShardSpec& shard : plan.shards) {
-    const NodeId stalled = shard.copies[0].node;
-    outside = {};
-    sim::Cluster cluster{plan, catalog};
-    cluster.start_all();
-    cluster.run_until(505ms);
-    cluster.host(stalled).fastest_sync = cluster.host(stalled).slowest_sync = 400ms;
-    cluster.run_for(100ms);
-    EXPECT_EQ(Leased::last_sum(), 500ms);
-    EXPECT_TRUE(cluster.records<history::Lease>(shard.id).empty());
-  }
 }
 
 TEST(Lease, ABoundLeaderWaitsForItsSenderAndSaysSo) {
@@ -169,7 +119,7 @@ TEST(Lease, ABoundLeaderWaitsForItsSenderAndSaysSo) {
 }
 
 TEST(Lease, ATimeoutPastTheBoundClosesNoTagBeforeIt) {
-  Leased relay{"", "SeldomAdder"};
+  Leased relay{"SeldomAdder"};
   relay.lose_what_was_let_out();
   ASSERT_EQ(Leased::last_sum(), 700ms);
   relay.out_of_reach = relay.find("adder").shard;
@@ -205,8 +155,8 @@ TEST(Lease, ABoundOutlastsTheQuarantineOfAFederateThatIsShortOfIt) {
   std::string file = relay_file();
   file.replace(file.find("Counter"), 7, "Winder");
   Relay relay{file, catalog_of<Winder, Adder, Recorder>(), 3};
-  relay.run_until(585ms);
-  for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);
+  relay.run_until(505ms);
+  lose_power_under_leases(relay, 80ms);
   relay.run_until(2s);
   outside.adder_throws_at = 53;
   relay.start_all();
@@ -214,32 +164,6 @@ TEST(Lease, ABoundOutlastsTheQuarantineOfAFederateThatIsShortOfIt) {
   const ShardId shard = relay.find("counter").shard;
   ASSERT_EQ(relay.records<history::Quarantine>(shard).size(), 1U);
   EXPECT_GT(relay.records<history::Lease>(shard).back().bound, 585ms);
-}
-
-TEST(Lease, OneDeadNodeBindsNobodyEvenIfASenderDiesWithIt) {
-  Leased relay;
-  const ShardId adder = relay.find("adder").shard;
-  relay.set_syncs(30ms);
-  relay.run_for(100ms);
-  relay.out_of_reach = adder;
-  relay.lose_power(relay.home_of("adder"));
-  relay.run_for(1s);
-  EXPECT_EQ(relay.bound_of("adder"), Time::min());
-  EXPECT_GT(relay.timeouts(), 50U);
-  EXPECT_EQ(outside.contradictions, 0U);
-}
-
-TEST(Lease, NodesThatRestartInTurnBindNobody) {
-  Leased relay{"pin = 0"};
-  for (const NodeId node : {0U, 1U, 2U, 0U}) {
-    relay.lose_power(node);
-    relay.run_for(200ms);
-    relay.start(node);
-    relay.run_for(1s);
-  }
-  for (const char* federate : {"counter", "adder", "recorder"})
-    EXPECT_EQ(relay.bound_of(federate), Time::min());
-  EXPECT_EQ(outside.contradictions, 0U);
 }
 
 }  // namespace

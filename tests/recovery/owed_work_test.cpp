@@ -5,6 +5,7 @@
 #include "health/tally.hpp"
 #include "model/legend.hpp"
 #include "protocol/client_frames.hpp"
+#include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -73,10 +74,7 @@ TEST(OwedWork, InCalmNobodyIsBehindOrAhead) {
 
 TEST(OwedWork, ALeaderThatALeaseBindsSaysSoAndItsReaderStarves) {
   Guarded relay{3};
-  relay.set_syncs(400ms);
-  relay.run_for(200ms);
-  for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);
-  relay.set_syncs(300us);
+  lose_power_under_leases(relay, 200ms);
   relay.run_for(300ms);
   relay.out_of_reach = relay.find("adder").shard;
   relay.start_all();

@@ -1,6 +1,7 @@
 // Stops that the nodes see through themselves: one that a federate asks for, and one that was planned.
 
 #include "client/stop_tally.hpp"
+#include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
 #include "storage/log_reader.hpp"
 
@@ -160,7 +161,7 @@ TEST(PlannedStop, IsSeenThroughByAnotherShardsNodeIfTheFirstIsDown) {
 TEST(PlannedStop, WithinALeaseAfterAPowerCutMovesToItsEnd) {
   Relay relay{3};
   relay.run_until(1s);
-  for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);
+  lose_power_under_leases(relay, 0ms);
   relay.options.stop_at = Tag{1200ms};
   relay.start_all();
   relay.run_until(4s);

@@ -134,8 +134,7 @@ void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress
 }
 
 void Cluster::use_packets() {
-  wires.emplace(timeline, fabric, std::bind_front(&Cluster::host, this),
-                std::bind_front(&Cluster::deliver, this));
+  wires.emplace(timeline, fabric, std::bind_front(&Cluster::host, this), &shard::Worker::on_peer_frame);
 }
 
 void Cluster::reconnect(NodeId node) {
@@ -177,13 +176,8 @@ void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
   if (wires && from.node != to.node) return wires->send(from, to, frame);
   fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
     host(to.node).post(to.worker,
-                       [this, from, frame](shard::Worker& worker) { deliver(worker, from, *frame); });
+                       [from, frame](shard::Worker& worker) { worker.on_peer_frame(from, *frame); });
   });
-}
-
-void Cluster::deliver(shard::Worker& to, WorkerAddress from, ByteView frame) const {
-  if (arrival_tap) arrival_tap(frame);
-  to.on_peer_frame(from, frame);
 }
 
 shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handler) {

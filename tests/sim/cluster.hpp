@@ -117,9 +117,8 @@ class Cluster : private Surroundings {
   std::optional<Wires> wires;
   shard::ReplicaOptions options;  // For the nodes that start from now on.
   Happenings happenings;
-  std::function<void(ByteView frame)> wiretap;      // Sees each frame that a worker sends to another.
-  std::function<void(ByteView frame)> arrival_tap;  // Sees each one as a worker is handed it.
-  std::optional<ShardId> out_of_reach;              // Whatever other shards send it is lost.
+  std::function<void(ByteView frame)> wiretap;  // Sees each frame that a worker sends to another.
+  std::optional<ShardId> out_of_reach;          // Whatever other shards send it is lost.
 
  private:
   class Witness;
@@ -131,7 +130,6 @@ class Cluster : private Surroundings {
 
   void send(WorkerAddress from, WorkerAddress to, Bytes frame) override;
   void send(shard::ClientId to, Bytes frame) override;
-  void deliver(shard::Worker& to, WorkerAddress from, ByteView frame) const;
   shard::Observer& observer(NodeId node) override;
   void tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress));
   void forget_process(NodeId node);

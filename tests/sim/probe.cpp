@@ -23,7 +23,6 @@ class ProbedLog final : public storage::Log {
     log_->append(std::move(entry));
   }
   void keep_cached_from(Index index) override { log_->keep_cached_from(index); }
-  void gather_writes(bool gather) override { log_->gather_writes(gather); }
   void truncate_after(Index index) override {
     reported_ = std::min(reported_, index);
     log_->truncate_after(index);

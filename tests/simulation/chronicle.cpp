@@ -29,17 +29,15 @@ void Chronicle::compare(NodeId node, ShardId shard, const storage::Entry& entry)
 
 void Chronicle::appended(NodeId node, ShardId shard, const storage::Entry& entry, Term previous_term) {
   thin_copies_ += entry.thin ? 1 : 0;
-  if (Written* original = find(shard, entry.index, entry.term)) {
-    if (node != original->author) original->held_at = std::min(original->held_at, world_.now());
+  if (const Written* original = find(shard, entry.index, entry.term)) {
     if (original->previous_term != previous_term)
       world_.outcome.fail("copies", "node {} puts entry {} of shard {} after a wrong one", node, entry.index,
                           shard);
     return compare(node, shard, entry);
   }
   ++written_;
-  Written& written = versions_[shard][entry.index].emplace_back(
+  versions_[shard][entry.index].push_back(
       Written{entry, previous_term, node, world_.now(), world_.local_time(node)});
-  written.before = find(shard, entry.index - 1, previous_term);
 }
 
 void Chronicle::synced(NodeId node, ShardId shard, Index index, Term term) {
@@ -59,17 +57,6 @@ void Chronicle::was_read(NodeId node, ShardId shard, const storage::Entry& entry
 }
 
 History Chronicle::history_of(const ShardSpec& shard) {
-  std::vector<bool> steps_decide;
-  steps_decide.reserve(shard.federates.size());
-  for (const FederateSpec& federate : shard.federates)
-    steps_decide.push_back(shard.types[federate.type].kind == abi::Kind::ingress);
-  for (const std::uint32_t edge : shard.edges.value()) steps_decide[edge] = true;
-  for (std::list<Written>& versions : versions_[shard.id]) {
-    for (Written& version : versions) {
-      if (shard.lease > Duration{}) version.clearance = Clearance::of(version, version.before, steps_decide);
-      version.may_leave_at = may_leave_at(version);
-    }
-  }
   auto [term, index] = tips_[shard.id];
   History history{std::vector<Written>(index), std::vector<std::vector<Sent>>(shard.own_channels())};
   for (Time safe_at = forever; index > 0; --index) {
@@ -77,20 +64,12 @@ History Chronicle::history_of(const ShardSpec& shard) {
     if (version == nullptr) throw Error("shard {} has a hole at entry {}", shard.id, index);
     Written& written = history.entries[index - 1] = *version;
     written.safe_at = safe_at = std::min(safe_at, written.safe_at);
-    written.may_leave_at = std::min(written.may_leave_at, safe_at);
     term = written.previous_term;
   }
   for (const Written& written : history.entries) {
     history::scan_batch(*written.entry.payload, [&](const history::Emit& emit) {
       history.channels.at(emit.channel).push_back({emit.tag, fingerprint(emit.payload), written.entry.index});
     });
-  }
-  for (const std::list<Written>& versions : versions_[shard.id]) {
-    for (const Written& version : versions) {
-      const Index at = version.entry.index;
-      if (at > history.entries.size() || history.entries[at - 1].entry.term != version.entry.term)
-        history.lost.push_back(&version);
-    }
   }
   return history;
 }

@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "simulation/clearance.hpp"
 #include "simulation/world.hpp"
 
 namespace tw::simulation {
@@ -16,10 +15,6 @@ struct Written {
   Time local_time{};            // The author's clock.
   std::uint32_t synced_on = 0;  // A bit for each node.
   Time safe_at = forever;       // When a majority had synced it. It was not committed before.
-  Time held_at = forever;       // When a second node had it.
-  const Written* before = nullptr;
-  Clearance clearance;
-  Time may_leave_at = forever;  // Known once the run is over.
 };
 
 struct Sent {
@@ -32,14 +27,10 @@ struct Sent {
 struct History {
   std::vector<Written> entries;             // From entry 1.
   std::vector<std::vector<Sent>> channels;  // The messages on each of its own.
-  std::vector<const Written*> lost;         // Entries that were written, and are not part of it.
 
-  /// Both are `forever` if there is no such entry.
+  /// `forever` if there is no such entry.
   [[nodiscard]] Time safe_at(Index index) const {
     return index == 0 ? Time::min() : index <= entries.size() ? entries[index - 1].safe_at : forever;
-  }
-  [[nodiscard]] Time may_leave_at(Index index) const {
-    return index == 0 ? Time::min() : index <= entries.size() ? entries[index - 1].may_leave_at : forever;
   }
 };
 

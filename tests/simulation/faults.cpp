@@ -131,7 +131,6 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
 }
 
 void Faults::inject() {
-  // Most shards have a lease only until the first fault.
   if (first_fault_ == forever && world_.dice.one_in(5)) {
     world_.cluster.run_for(250ms);
     first_fault_ = world_.now();
@@ -330,7 +329,7 @@ void Faults::long_outage() {
 void Faults::long_absence() {
   first_fault_ = std::min(first_fault_, world_.now());
   mend_all();
-  // Long enough for leases, under which slow disks then leave work to be lost.
+  // Long enough to settle. Slow disks then leave work to be lost.
   world_.cluster.run_for(400ms);
   disks_.review();
   for (NodeId node = 0; node < world_.nodes(); ++node)

@@ -68,23 +68,14 @@ void check_contents(World& world) {
 void check_sinks(World& world, const std::vector<History>& histories, bool stopped) {
   std::map<Devices::Delivery, Time> unexplained = world.devices.deliveries;
   for (const ShardSpec& shard : world.shards()) {
-    std::multimap<Devices::Delivery, Time> from_lost_entries;
-    for (const Written* lost : histories[shard.id].lost) {
-      scan_deliveries(shard, *lost, [&](const FederateSpec&, const Devices::Delivery& delivery) {
-        from_lost_entries.emplace(delivery, lost->may_leave_at);
-      });
-    }
     for (const Written& written : histories[shard.id].entries) {
       scan_deliveries(shard, written, [&](const FederateSpec& sink, const Devices::Delivery& delivery) {
         const auto given = unexplained.extract(delivery);
         if (!given && stopped)
           world.outcome.fail("P2 sinks", "{} never got its message for {}", sink.name, to_text(delivery.tag));
-        if (!given || given.mapped() >= written.may_leave_at) return;
-        const auto [first, last] = from_lost_entries.equal_range(delivery);
-        if (std::any_of(first, last, [&](const auto& lost) { return given.mapped() >= lost.second; }))
-          return world.count("reached: messages to sinks that were lost and made again");
-        world.outcome.fail("release", "{} got its message for {} before it was safe or under a lease",
-                           sink.name, to_text(delivery.tag));
+        if (!given || given.mapped() >= written.safe_at) return;
+        world.outcome.fail("release", "{} got its message for {} before it was safe", sink.name,
+                           to_text(delivery.tag));
       });
     }
   }

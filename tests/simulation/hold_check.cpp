@@ -17,15 +17,12 @@ constexpr Duration on_record_within = std::chrono::milliseconds{500};
 
 class HoldCheck {
  public:
-  HoldCheck(World& world, const Faults& faults, const HeardFrontiers& heard, const ShardSpec& shard)
+  HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
       : world_(world),
         faults_(faults),
-        heard_(heard),
         shard_(shard),
         waits_(shard.federates.size()),
-        unbound_(shard.federates.size(), Time::min()),
-        last_steps_(unbound_),
-        stepped_at_(unbound_) {
+        stepped_at_(shard.federates.size(), Time::min()) {
     for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
   }
 
@@ -51,7 +48,6 @@ class HoldCheck {
   void operator()(const history::Resume& /*resume*/) {
     set_shift({});
     recovered_ = clock_;
-    epoch_ = written_->entry.index;
     if (written_->time > Time{} && written_->time < faults_.first_fault())
       world_.outcome.fail("takeover", "shard {} changed leader at {} with no fault", shard_.id,
                           to_text(written_->time));
@@ -66,44 +62,12 @@ class HoldCheck {
     if (std::exchange(stop_, forever) < clock_) recovered_ = clock_;
   }
 
-  /// Only the lease that the last leader left can bind the next.
-  void operator()(const history::Lease& lease) {
-    // Every crash would bind an only copy, and its waits would then be excused.
-    if (shard_.copies.size() == 1)
-      world_.outcome.fail("lease", "shard {} has one copy, yet took one", shard_.id);
-    if (lease.bound == Time::min() && lease_.bound != Time::min()) {
-      world_.count("reached: bounds that were passed and ended");
-      passed_bound_ = lease_.bound;
-    } else if (lease.bound != lease_.bound) {
-      world_.count("reached: leaders bound by a lease");
-      if (lease.bound != lease_.until || recovered_ != clock_)
-        world_.outcome.fail("P3 true time", "shard {} is bound by no lease that it had", shard_.id);
-    }
-    lease_ = lease;
-    timed_out_since_lease_ = false;
-  }
-
-  /// A recovery could put it elsewhere among the steps that were let out, so a lease waits for all that is
-  /// owed.
-  void operator()(const history::Tardy& tardy) {
-    if (lease_.in_force() && !timed_out_since_lease_)
-      world_.outcome.fail("lease", "shard {} took one while a tardy message for {} was still to come",
-                          shard_.id, to_text(tardy.intended));
-  }
-
-  void operator()(const history::Timeout& timeout) {
-    timed_out_since_lease_ = true;
-    if (timeout.from.time >= lease_.bound) return;
-    if (is_at_edge(timeout.federate)) return world_.count("reached: timeouts at the edge of a bound shard");
-    fail(timeout.federate, timeout.event, "closing a tag that is bound");
+  void operator()(const history::Lease& /*lease*/) {
+    world_.outcome.fail("release", "shard {} took a lease", shard_.id);
   }
 
   void operator()(const history::Step& step) {
-    note_if_bound(step.federate);
-    last_steps_[step.federate] = step.tag.time;
     stepped_at_[step.federate] = clock_;
-    if (step.tag.time < passed_bound_ && maxwaits_[step.federate] != forever && !is_at_edge(step.federate))
-      fail(step.federate, step.tag, "after its shard had ended the bound for that tag");
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
     const FederateSpec& federate = shard_.federates[step.federate];
     const bool has_code = shard_.types[federate.type].kind == abi::Kind::federate;
@@ -133,16 +97,6 @@ class HoldCheck {
     // A leader that is still here after a handover has logged nothing for the whole of it.
     const bool may_hand_over =
         can_hand_over() && later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
-    // A bound tag waits for its inputs, and the federate's later tags for it.
-    const Time last_bound_step = unbound_[overrun.federate];
-    note_if_bound(overrun.federate);
-    if (overrun.cause == OverrunCause::recovering &&
-        clock_ <= later_by(unbound_[overrun.federate], history::hold_tolerance)) {
-      const Time known = std::max(
-          {inputs_known_at(overrun.tag), recovered_, thawed, may_hand_over ? silence_ended_ : Time::min()});
-      world_.count(known == forever ? "overruns under a bound: not timed" : "overruns under a bound: timed");
-      if (clock_ <= later_by(known, history::hold_tolerance)) return;
-    }
     const Time cause_ended = overrun.cause == OverrunCause::recovering                ? recovered_
                              : overrun.cause == OverrunCause::frozen                  ? thawed
                              : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
@@ -150,12 +104,6 @@ class HoldCheck {
     // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
     Time limit = wait_ends(overrun.federate, std::max({recovered_, thawed, overrun.tag.time}));
     limit = std::max(limit, clock_ - overrun.held);
-    // A handover may also begin just as a bound has let go of the tag.
-    if (overrun.cause == OverrunCause::capped) {
-      limit = std::max(limit, last_bound_step);
-      if (const Time known = inputs_known_at(overrun.tag); known != forever)
-        limit = std::max(limit, std::min(unbound_[overrun.federate], known));
-    }
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
         clock_ <= later_by(limit, history::hold_tolerance))
@@ -170,28 +118,6 @@ class HoldCheck {
     Time since{};
     Duration length{};
   };
-
-  /// Its inputs may be short of the bound until it has run a tag past it.
-  void note_if_bound(std::uint32_t federate) {
-    if (last_steps_[federate] < lease_.bound && !is_at_edge(federate)) unbound_[federate] = clock_;
-  }
-
-  [[nodiscard]] bool is_at_edge(std::uint32_t federate) const {
-    return std::ranges::binary_search(shard_.edges.value(), federate);
-  }
-
-  /// The local time by which nothing outside the shard held that tag up any more, or `forever`.
-  [[nodiscard]] Time inputs_known_at(Tag tag) const {
-    const Time heard = heard_.all_known_at(shard_, epoch_, tag.next());
-    if (heard == forever) return forever;
-    Time known = faults_.alibis()[written_->author].clock.highest_reading_by(heard);
-    for (const FederateSpec& federate : shard_.federates) {
-      if (shard_.types[federate.type].kind != abi::Kind::ingress) continue;
-      known = std::max(known,
-                       federate.ingress.client_tags ? forever : tag.time + federate.ingress.progress_every);
-    }
-    return known;
-  }
 
   /// Its code was seen to run while this batch was open, no later than the log says.
   [[nodiscard]] bool really_ran_then(FederateId federate, Tag tag) const {
@@ -256,22 +182,15 @@ class HoldCheck {
 
   World& world_;
   const Faults& faults_;
-  const HeardFrontiers& heard_;
   const ShardSpec& shard_;
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
-  history::Lease lease_;
-  bool timed_out_since_lease_ = false;
-  std::vector<Time> unbound_;  // When each federate last ran a tag that a lease had bound.
-  std::vector<Time> last_steps_;
   std::vector<Time> stepped_at_;
   std::set<std::uint32_t> holding_;
-  Time passed_bound_ = Time::min();
   const Written* written_ = nullptr;
   const Written* previous_ = nullptr;
   Time clock_{};
   Time recovered_{};
-  link::Epoch epoch_ = 0;
   bool after_silence_ = false;
   Time silence_ended_ = Time::min();
   Duration shift_{};
@@ -280,9 +199,8 @@ class HoldCheck {
 
 }  // namespace
 
-void check_holds(World& world, const Faults& faults, const HeardFrontiers& heard, const ShardSpec& shard,
-                 const History& history) {
-  HoldCheck check{world, faults, heard, shard};
+void check_holds(World& world, const Faults& faults, const ShardSpec& shard, const History& history) {
+  HoldCheck check{world, faults, shard};
   for (const Written& written : history.entries) check.feed(written);
 }
 

@@ -67,11 +67,11 @@ class Run {
     const bool bulk_sender = std::ranges::any_of(
         world_.shards(), [](const ShardSpec& shard) { return !shard.realtime && !shard.outbound.empty(); });
     bool long_outage = dice.one_in(bulk_sender ? 3 : 20);
-    // Likewise for a lease beside a sender that one machine can keep away.
-    const bool leased_edge = std::ranges::any_of(world_.shards(), [](const ShardSpec& shard) {
-      return shard.lease > 0s && !shard.edges.value().empty();
+    // Likewise for a federate that can time out a sender that one machine can keep away.
+    const bool has_edge = std::ranges::any_of(world_.shards(), [](const ShardSpec& shard) {
+      return shard.realtime && !shard.edges.value().empty();
     });
-    bool long_absence = world_.nodes() > 2 && dice.one_in(leased_edge ? 1 : 12);
+    bool long_absence = world_.nodes() > 2 && dice.one_in(has_edge ? 1 : 12);
     pass(dice.pick({0ms, 3ms, 120ms, 120ms, 120ms, 200ms}));
     for (std::uint64_t burst = 0; burst < 8 * scale && chronicle_.entries_written() < 800 * scale; ++burst) {
       if (dice.one_in(16)) faults_.stop_and_restart();
@@ -137,7 +137,7 @@ class Run {
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     if (stopped) check_room(world_, faults_);
     for (const ShardSpec& shard : world_.shards()) {
-      check_holds(world_, faults_, heard_, shard, histories[shard.id]);
+      check_holds(world_, faults_, shard, histories[shard.id]);
       if (stopped) check_incidents(world_, faults_, shard, histories[shard.id]);
       for (const WorkerAddress copy : shard.copies) {
         sim::Host& host = world_.cluster.host(copy.node);
@@ -153,7 +153,6 @@ class Run {
   World world_;
   Chronicle chronicle_{world_};
   Wiretap wiretap_{world_};
-  HeardFrontiers heard_{world_};
   Faults faults_{world_};
   std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);
   std::size_t told_ = 0;

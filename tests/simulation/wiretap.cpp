@@ -5,33 +5,6 @@
 
 namespace tw::simulation {
 
-namespace {
-
-/// Of the channel's last message in that entry or before it.
-std::optional<Tag> last_tag(const Written& last, Channel channel) {
-  std::optional<Tag> found;
-  for (const Written* written = &last; written != nullptr && !found; written = written->before) {
-    history::scan_batch(*written->entry.payload, [&](const history::Emit& emit) {
-      if (emit.channel == channel) found = emit.tag;
-    });
-  }
-  return found;
-}
-
-/// Whether a later leader was bound past every step of that entry, be its inputs late or not.
-bool was_made_up_for(const Written& lost, const History& history) {
-  bool bound = false;
-  for (Index index = 0; index < history.entries.size() && !bound; ++index) {
-    const storage::Entry& entry = history.entries[index].entry;
-    if (entry.term <= lost.entry.term) continue;
-    history::scan_batch(*entry.payload,
-                        [&](const history::Lease& lease) { bound |= lease.bound > lost.clearance.furthest; });
-  }
-  return bound;
-}
-
-}  // namespace
-
 Wiretap::Wiretap(World& world) : world_(world) {
   world.cluster.wiretap = [this](ByteView frame) { hear(frame); };
 }
@@ -81,25 +54,17 @@ void Wiretap::check(const Claim& claim, const History& history) {
                         to_text(claim.tag), world_.shards()[claim.shard].channel_name(claim.channel),
                         claim.through, what);
   };
-  const auto found_lost = std::ranges::find_if(history.lost, [&](const Written* written) {
-    return written->entry.index == claim.through && written->entry.term == claim.term;
-  });
-  const Written* lost = found_lost == history.lost.end() ? nullptr : *found_lost;
-  if ((lost != nullptr ? lost->may_leave_at : history.may_leave_at(claim.through)) > claim.time)
-    fail("release", "before that entry was on a majority of disks or under a lease");
-  if (lost != nullptr && !was_made_up_for(*lost, history))
-    fail("lease", "which was lost, and no later leader was bound to run it again");
-  if (lost != nullptr) world_.count("reached: messages and frontiers from entries that were then lost");
+  if (history.safe_at(claim.through) > claim.time ||
+      (claim.through > 0 && history.entries[claim.through - 1].entry.term > claim.term))
+    fail("release", "before that entry was on a majority of disks");
   const std::vector<Sent>& sent = history.channels[claim.channel];
   if (claim.content) {
     const auto found = std::ranges::lower_bound(sent, claim.tag, std::less{}, &Sent::tag);
     if (found == sent.end() || found->tag != claim.tag || found->content != claim.content ||
-        (lost == nullptr && found->entry > claim.through))
+        found->entry > claim.through)
       fail("P5 wire", "which its history does not have");
   } else {
-    const auto next = lost != nullptr ? std::ranges::upper_bound(sent, last_tag(*lost, claim.channel),
-                                                                 std::less{}, &Sent::tag)
-                                      : std::ranges::upper_bound(sent, claim.through, {}, &Sent::entry);
+    const auto next = std::ranges::upper_bound(sent, claim.through, {}, &Sent::entry);
     if (next != sent.end() && next->tag < claim.tag)
       fail("P5 frontiers", fmt::format("and entry {} has a message for {}", next->entry, to_text(next->tag)));
   }

@@ -98,7 +98,7 @@ bool Group::propose(Member& member) {
   for (std::uint32_t i = 0; i < count; ++i) {
     Bytes payload = to_bytes(++proposals_);
     payload.resize(payload_bytes, 0);
-    consensus.propose(std::make_shared<const Bytes>(std::move(payload)), needed_from, awaited);
+    consensus.propose(std::make_shared<const Bytes>(std::move(payload)), needed_from);
   }
   return count > 0;
 }

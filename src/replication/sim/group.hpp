@@ -81,7 +81,6 @@ class Group {
   Weather weather;
   std::uint32_t proposals_per_step = 1;
   std::size_t payload_bytes = 16;
-  Awaited awaited;
   /// How many committed entries the owners need. By default they need all, and never trim.
   std::optional<Index> needed_entries;
   bool trims = true;

@@ -21,8 +21,6 @@ def check_progress(record: Record, verdict: Verdict) -> None:
             verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")
     for event in record.events("fault"):
         verdict.checked[f"faults: {event['kind']}"] += 1
-    for event in record.events("leases"):
-        verdict.checked["shards killed under a lease"] += len(event["shards"])
 
 
 def check(record: Record, skew: int) -> Verdict:

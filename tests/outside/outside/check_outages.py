@@ -30,7 +30,7 @@ def check_nothing_after(record: Record, last: Tag, until_ns: int, printed: dict[
 
 
 def check_outage(record: Record, outage: Json, skew: int, verdict: Verdict) -> None:
-    """A lone node can neither commit nor find a second copy to hold work under a lease."""
+    """A lone node cannot commit."""
     last = (outage["since_ns"] - record.origin + skew, 0)
     for output, size in outage["printed"].items():
         if output.endswith(".receipts") and (receipt := last_line(record.folder / output, size)):

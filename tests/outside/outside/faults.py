@@ -42,7 +42,7 @@ class Faults:
         self.deck: list[Callable[[str], None]] = [
             self.kill, self.kill_two, self.kill_all, self.kill_while_recovering, self.terminate, self.pause,
             self.pause_all, self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
-            self.stop_and_start, self.kill_all_under_lease, self.kill_two_under_lease,
+            self.stop_and_start, self.kill_all_in_calm, self.kill_two_in_calm,
             self.kill_all_and_keep_a_sender_away]
         if more:
             self.deck += [
@@ -65,7 +65,6 @@ class Faults:
                 note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
                 fault(victim)
         self.await_health()
-        self.nodes.note_leases()  # It is slow, and between faults would give the nodes a rest.
 
     def linger(self) -> None:
         """The longest is past the replay window."""
@@ -113,13 +112,12 @@ class Faults:
         self.bounce([victim], lambda: self.nodes.back_up(victim))
         self.linger()
 
-    def kill_under_lease(self, names: list[str]) -> None:
-        """Their sinks and receivers have then had work that no disk has."""
+    def kill_in_calm(self, names: list[str]) -> None:
+        """In calm, where work that left before its commit would be lost."""
         self.await_health()
-        time.sleep(1)  # For tardy messages to end, and leases to be taken again.
+        time.sleep(1)  # For tardy messages to end.
         wait_for("the subscribers to be away", self.patience_s, lambda: (readers_away_for() or 0) > 0.2)
         self.nodes.end(names, signal.SIGKILL, self.patience_s)
-        self.nodes.keep_logs(names)
 
     def kill(self, victim: str) -> None:
         self.bounce([victim])
@@ -130,20 +128,20 @@ class Faults:
     def kill_all(self, _: str) -> None:
         self.bounce(self.nodes.names)
 
-    def kill_all_under_lease(self, _: str) -> None:
-        self.kill_under_lease(self.nodes.names)
+    def kill_all_in_calm(self, _: str) -> None:
+        self.kill_in_calm(self.nodes.names)
         self.bring_back(self.nodes.names)
 
-    def kill_two_under_lease(self, _: str) -> None:
+    def kill_two_in_calm(self, _: str) -> None:
         first = self.dice.randrange(len(self.nodes.names))
         neighbours = [self.nodes.names[first - 1], self.nodes.names[first]]
-        self.kill_under_lease(neighbours)
+        self.kill_in_calm(neighbours)
         self.bring_back(neighbours)
 
     def kill_all_and_keep_a_sender_away(self, _: str) -> None:
         """For longer than a lease, and then the sentry's next tick, take."""
         sender = self.nodes.names[BEAT_PIN % len(self.nodes.names)]
-        self.kill_under_lease(self.nodes.names)
+        self.kill_in_calm(self.nodes.names)
         self.bring_back([name for name in self.nodes.names if name != sender])
         time.sleep(3.5)
         self.nodes.start(sender)
@@ -155,7 +153,7 @@ class Faults:
         sentry, status = find_shards(target, ["sentry"], self.patience_s)["sentry"], target.ask("status")
         can_lead = any(shard["id"] == sentry and all(copy["node"] != sender for copy in shard["copies"])
                        for shard in status.get("shards", []))
-        self.kill_under_lease(self.nodes.names)
+        self.kill_in_calm(self.nodes.names)
         self.bring_back([name for name in self.nodes.names if name != sender])
         try:
             if can_lead:
@@ -173,7 +171,6 @@ class Faults:
             self.nodes.start(name, f"at={stall_ns}ns,node=all,sync=2s,for=2s")
         time.sleep(max(0, stall_ns - self.now()) / SECOND + 0.8)
         self.nodes.end(self.nodes.names, signal.SIGKILL, self.patience_s)
-        self.nodes.keep_logs(self.nodes.names)
         self.put_other_code(max(stall_ns, latest_given(self.nodes.record, "gong") - SECOND // 10))
         self.bring_back(self.nodes.names)
 

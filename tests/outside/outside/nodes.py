@@ -1,6 +1,5 @@
 """Node processes on this machine, and what an operator does with them (docs/running.md)."""
 
-import json
 import random
 import re
 import shutil
@@ -43,7 +42,6 @@ class Nodes:
         self.target = Target(program, data / "cluster.toml")
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.network_faults: list[str] = []
-        self.kept_logs: list[Path] = []
         self.too_few = copies // 2  # So many nodes are no majority of any shard.
         self.no_majority_since: int | None = None
         self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
@@ -108,23 +106,6 @@ class Nodes:
         status = self.target.ask("status")
         return bool(status.get("copies_current")) and not any(
             trouble["kind"] in ("quarantine", "clock", "no_room") for trouble in status["troubles"])
-
-    def keep_logs(self, names: list[str]) -> None:
-        """For `note_leases`, which takes too long to run while the nodes are down."""
-        kept = self.backup_of(f"killed-{len(self.kept_logs)}")
-        self.kept_logs.append(kept)
-        for name in names:
-            shutil.copytree(self.data / name, kept / name)
-
-    def note_leases(self) -> None:
-        """What the kept logs end with. It shows what a fault reached, and no promise is judged by it."""
-        while self.kept_logs:
-            kept = self.kept_logs.pop()
-            listing = subprocess.run([self.target.program, "history", *kept.iterdir(), "--kind", "lease"],
-                                     capture_output=True, text=True).stdout
-            last = {lease["shard"]: lease for lease in map(json.loads, listing.splitlines())}
-            note(self.record, "leases", shards=[shard for shard, lease in last.items() if lease["until_ns"]])
-            shutil.rmtree(kept)
 
     def backup_of(self, name: str) -> Path:
         return self.data.with_name(f"{self.data.name}-backups") / name
