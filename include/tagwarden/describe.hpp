@@ -18,14 +18,20 @@ const char* spell_type() {
   return __PRETTY_FUNCTION__;
 }
 
+template <class T>
+std::string_view qualified_name() {
+  std::string_view name = spell_type<T>();
+  name.remove_prefix(name.find("T = ") + 4);
+  name.remove_suffix(1);
+  return name;
+}
+
 /// The name of `T`, without the namespaces or classes around it.
 template <class T>
 std::string type_name() {
   if constexpr (std::is_same_v<T, Duration>) return "Duration";
   if constexpr (std::is_same_v<T, std::string>) return "string";
-  std::string_view name = spell_type<T>();
-  name.remove_prefix(name.find("T = ") + 4);
-  name.remove_suffix(1);
+  const std::string_view name = qualified_name<T>();
   const std::size_t scope = name.rfind("::", name.find('<'));
   return std::string{scope == std::string_view::npos ? name : name.substr(scope + 2)};
 }
@@ -94,6 +100,25 @@ void describe(std::vector<Schema::Node>& nodes, const std::string& field) {
     nodes.push_back({Kind::record, boost::pfr::tuple_size_v<T>, field});
     [&]<std::size_t... Position>(std::index_sequence<Position...>) {
       (describe<boost::pfr::tuple_element_t<Position, T>>(nodes, field_name<T, Position>()), ...);
+    }
+    (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
+  }
+}
+
+/// What a schema leaves out, and two types of one shape can differ in: the whole names of the structs and
+/// enums in `T`, and the units of its durations.
+template <class T>
+void add_meanings(std::vector<std::string>& meanings) {
+  if constexpr (is_a<T, std::chrono::duration>) {
+    meanings.push_back(std::to_string(T::period::num) + "/" + std::to_string(T::period::den) + " s");
+  } else if constexpr (is_array<T> || is_a<T, std::vector> || is_a<T, std::optional>) {
+    add_meanings<typename T::value_type>(meanings);
+  } else if constexpr (std::is_enum_v<T>) {
+    meanings.emplace_back(qualified_name<T>());
+  } else if constexpr (std::is_aggregate_v<T>) {
+    meanings.emplace_back(qualified_name<T>());
+    [&]<std::size_t... Position>(std::index_sequence<Position...>) {
+      (add_meanings<boost::pfr::tuple_element_t<Position, T>>(meanings), ...);
     }
     (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
   }

@@ -24,6 +24,24 @@ void add_type(abi::Catalog& catalog) {
   }
 }
 
+template <class T>
+void find_meanings(const std::string& type, PortMeanings& meanings) {
+  if (type != name_of<T>()) return;
+  if constexpr (IsDriver<T>) {
+    add_meanings<typename T::Value>(meanings["out"]);
+  } else {
+    const T prototype{};
+    meanings = Registry::meanings(prototype);
+  }
+}
+
+template <class... Types>
+PortMeanings meanings_of(const std::string& type) {
+  PortMeanings meanings;
+  (find_meanings<Types>(type, meanings), ...);
+  return meanings;
+}
+
 }  // namespace detail
 
 /// The given types, each under its class name or its `static constexpr auto type_name`.
@@ -42,14 +60,18 @@ extern "C" [[gnu::weak, gnu::visibility("default")]] void tagwarden_module_mappe
     const void* address_in_module);
 
 /// Exports the listed types. Write it once in a module, outside any namespace.
-#define TAGWARDEN_MODULE(...)                                                                   \
-  [[gnu::constructor(101)]] static void tagwarden_before_constructors() {                       \
-    if (tagwarden_module_mapped != nullptr)                                                     \
-      tagwarden_module_mapped(reinterpret_cast<const void*>(&tagwarden_before_constructors));   \
-  }                                                                                             \
-  extern "C" [[gnu::visibility("default")]] std::uint32_t tagwarden_abi_version() {             \
-    return tw::abi::version;                                                                    \
-  }                                                                                             \
-  extern "C" [[gnu::visibility("default")]] void tagwarden_catalog(tw::abi::Catalog& catalog) { \
-    catalog = tw::catalog_of<__VA_ARGS__>();                                                    \
+#define TAGWARDEN_MODULE(...)                                                                     \
+  [[gnu::constructor(101)]] static void tagwarden_before_constructors() {                         \
+    if (tagwarden_module_mapped != nullptr)                                                       \
+      tagwarden_module_mapped(reinterpret_cast<const void*>(&tagwarden_before_constructors));     \
+  }                                                                                               \
+  extern "C" [[gnu::visibility("default")]] std::uint32_t tagwarden_abi_version() {               \
+    return tw::abi::version;                                                                      \
+  }                                                                                               \
+  extern "C" [[gnu::visibility("default")]] void tagwarden_meanings(const std::string& type,      \
+                                                                    tw::PortMeanings& meanings) { \
+    meanings = tw::detail::meanings_of<__VA_ARGS__>(type);                                        \
+  }                                                                                               \
+  extern "C" [[gnu::visibility("default")]] void tagwarden_catalog(tw::abi::Catalog& catalog) {   \
+    catalog = tw::catalog_of<__VA_ARGS__>();                                                      \
   }

@@ -34,11 +34,20 @@ class Owner {
  private:
   friend struct Registry;
   abi::TypeInfo declared_;
+  PortMeanings meanings_;
 };
 
 /// Keeps the bookkeeping out of the names that users inherit.
 struct Registry {
   static const abi::TypeInfo& declared(const Owner& owner) { return owner.declared_; }
+
+  static const PortMeanings& meanings(const Owner& owner) { return owner.meanings_; }
+
+  template <class T>
+  static std::uint16_t add(Owner& owner, Role role, abi::PortInfo port) {
+    add_meanings<T>(owner.meanings_[port.name]);
+    return add(owner, role, std::move(port));
+  }
 
   static std::uint16_t add(Owner& owner, Role role, abi::PortInfo port) {
     abi::TypeInfo& type = owner.declared_;
@@ -89,8 +98,8 @@ struct Port : Member {
   static constexpr bool wide = Wide;
 
   Port(Owner* parent, std::string name)
-      : Member{parent,
-               Registry::add(*parent, role, {std::move(name), schema_of<T>(), wide, role == Role::reply})} {}
+      : Member{parent, Registry::add<T>(*parent, role,
+                                        {std::move(name), schema_of<T>(), wide, role == Role::reply})} {}
 };
 
 }  // namespace detail

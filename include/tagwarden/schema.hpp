@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -40,5 +41,9 @@ struct Schema {
   std::vector<Node> nodes;
   friend bool operator==(const Schema&, const Schema&) = default;
 };
+
+/// For each port of a C++ type, by name: what tells its values from others with the same schema. It is never
+/// stored, so moving a type to another namespace changes no plan.
+using PortMeanings = std::map<std::string, std::vector<std::string>>;
 
 }  // namespace tw

@@ -34,7 +34,9 @@ void CommittedReader::look(bool at_rest) {
   std::vector<Index> ends;
   for (Holder& holder : holders_) {
     holder.current = holder.holds(holder.extent.last) && holder.extent.last_term == newest;
-    if (holder.current) ends.push_back(holder.extent.last);
+    // One that got those entries in a later term may have voted for a leader that has yet to replace them.
+    if (holder.current && (at_rest || holder.extent.ballot_term <= newest))
+      ends.push_back(holder.extent.last);
   }
   std::ranges::sort(ends, std::greater{});
   const std::size_t needed = at_rest ? 1 : majority_;

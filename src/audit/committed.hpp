@@ -23,6 +23,7 @@ class Copy {
     Index first = 1;
     Index last = 0;
     Term last_term = 0;
+    Term ballot_term = 0;
   };
 
   virtual ~Copy() = default;

@@ -18,6 +18,7 @@ struct Disk {
   Index first = 1;
   Index thin_before = 0;
   Index altered = 0;
+  Term ballot_term = 0;
 };
 
 class FakeCopy final : public Copy {
@@ -27,7 +28,7 @@ class FakeCopy final : public Copy {
   [[nodiscard]] std::string name() const override { return name_; }
   [[nodiscard]] std::optional<std::string> damage() const override { return std::nullopt; }
   Extent look(bool /*at_rest*/) override {
-    return {disk_.first, disk_.terms.size(), disk_.terms.empty() ? 0 : disk_.terms.back()};
+    return {disk_.first, disk_.terms.size(), disk_.terms.empty() ? 0 : disk_.terms.back(), disk_.ballot_term};
   }
 
   std::optional<storage::Entry> read(Index index) override {
@@ -91,6 +92,16 @@ TEST_F(Committed, DistrustsAMajorityWhileANewerTermCouldReplaceIt) {
   EXPECT_THAT(read(), IsEmpty());
   a.terms = b.terms = {1, 2, 4};
   EXPECT_THAT(read(), ElementsAre("1/1", "2/2", "3/4"));
+  EXPECT_EQ(violations(), "");
+}
+
+TEST_F(Committed, DistrustsAMajorityThatALaterLeaderMade) {
+  a.terms = b.terms = {1, 3};
+  a.ballot_term = b.ballot_term = 5;
+  c.terms = {1};  // It leads term 4, and its first entry is still to be written.
+  EXPECT_THAT(read(), IsEmpty());
+  a.terms = b.terms = c.terms = {1, 4, 6};
+  EXPECT_THAT(read(), ElementsAre("1/1", "2/4", "3/6"));
   EXPECT_EQ(violations(), "");
 }
 

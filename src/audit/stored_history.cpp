@@ -44,7 +44,7 @@ class StoredCopy final : public Copy {
         reader_.emplace(path_);
     });
     if (!reader_ || reader_->last() < reader_->first()) return {};
-    return {reader_->first(), reader_->last(), reader_->last_term()};
+    return {reader_->first(), reader_->last(), reader_->last_term(), reader_->ballot().term};
   }
 
   std::optional<storage::Entry> read(Index index) override {

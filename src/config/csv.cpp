@@ -117,7 +117,7 @@ CsvLayout find_layout(std::string_view text, const std::set<std::string>& wanted
                          })};
     if (fit <= best_fit) continue;
     best_fit = fit;
-    best = {separator, header.line};
+    best = {separator, header.line, header.width};
   }
   return best;
 }

@@ -14,6 +14,7 @@ using RowReader = std::function<void(std::uint32_t line, const std::vector<std::
 struct CsvLayout {
   char separator = ',';
   std::uint32_t header_line = 1;  // Above it are titles and notes.
+  std::size_t columns = 0;
 };
 
 /// The header is the row that names most of the columns that are `wanted`, which are in lower case.

@@ -17,7 +17,15 @@ constexpr std::size_t max_depth = 100;
 /// The library's own way to watch a parse, a callback, takes quadratic time on an array of objects.
 class StrictBuilder : public nlohmann::detail::json_sax_dom_parser<json> {
  public:
-  using json_sax_dom_parser::json_sax_dom_parser;
+  StrictBuilder(json& value, bool (*stays_text)(const std::string&))
+      : json_sax_dom_parser(value), stays_text_(stays_text) {}
+
+  bool number_float(double number, const std::string& spelling) {
+    if (stays_text_ == nullptr || !stays_text_(spelling))
+      return json_sax_dom_parser::number_float(number, spelling);
+    std::string text = spelling;
+    return string(text);
+  }
 
   bool start_array(std::size_t size) { return descend() && json_sax_dom_parser::start_array(size); }
   bool start_object(std::size_t size) { return descend() && json_sax_dom_parser::start_object(size); }
@@ -41,6 +49,7 @@ class StrictBuilder : public nlohmann::detail::json_sax_dom_parser<json> {
     return true;
   }
 
+  bool (*stays_text_)(const std::string&);
   std::vector<std::set<std::string>> fields_;  // Of each open array or object.
 };
 
@@ -81,10 +90,10 @@ void read_field(Envelope& envelope, const std::string& field, json& value,
 
 }  // namespace
 
-json parse_json(std::string_view text) {
+json parse_json(std::string_view text, bool (*stays_text)(const std::string&)) {
   try {
     json value;
-    StrictBuilder builder{value};
+    StrictBuilder builder{value, stays_text};
     json::sax_parse(text, &builder);
     return value;
   } catch (const json::exception& error) {

@@ -13,7 +13,8 @@ namespace tw::config {
 
 inline constexpr std::size_t max_json_bytes = std::size_t{32} << 20U;
 
-nlohmann::json parse_json(std::string_view text);
+/// A fraction whose spelling passes `stays_text` becomes a string.
+nlohmann::json parse_json(std::string_view text, bool (*stays_text)(const std::string&) = nullptr);
 
 /// Reads "1.5s", or "1.5s+2" for microstep 2.
 Tag parse_tag_text(const std::string& text);

@@ -87,6 +87,32 @@ TEST_F(Keys, BanksArePairedByKeyWhateverTheirOrder) {
   EXPECT_THAT(problems(file), ElementsAre(HasSubstr("there is s[AGV-10] but no d[AGV-10]")));
 }
 
+TEST_F(Keys, RangesAndBanksOfOneRowArePairedByKeyToo) {
+  const auto file = [](std::string_view from, std::string_view to) {
+    return sensors + fmt::format(R"(federate.d = {{ type = "Hub", rows = "d.csv", key = "id" }}
+                                    connect = [{{ from = "{}", to = "{}.scans" }}])",
+                                 from, to);
+  };
+  write("m.csv", "name\nAGV-1\nAGV-2\nAGV-4\n");
+  write("d.csv", "id\nAGV-1\nAGV-3\nAGV-4\n");
+  for (const char* to : {"d[AGV-1..AGV-9]", "d[AGV-1..]"})
+    EXPECT_THAT(problems(file("s[AGV-1..AGV-9]", to)),
+                ElementsAre(HasSubstr("there is s[AGV-2] but no d[AGV-2]")));
+  EXPECT_THAT(problems(file("s[AGV-2..AGV-3]", "d[AGV-2..AGV-3]")),
+              ElementsAre(HasSubstr("but no d[AGV-2]")));
+  EXPECT_THAT(problems(file("s[AGV-3..AGV-4]", "d[AGV-3..AGV-4]")),
+              ElementsAre(HasSubstr("but no s[AGV-3]")));
+  EXPECT_THAT(wires(file("s[AGV-1..AGV-2]", "d[AGV-3..AGV-4]")),
+              ElementsAre("s[AGV-1]>d[AGV-3]", "s[AGV-2]>d[AGV-4]"));
+
+  write("m.csv", "name\nAGV-7\n");
+  for (const char* ids : {"id\nAGV-8\n", "id\nAGV-1\nAGV-2\n"}) {
+    write("d.csv", ids);
+    EXPECT_THAT(problems(file("s", "d")), ElementsAre(HasSubstr("there is s[AGV-7] but no d[AGV-7]")));
+  }
+  EXPECT_THAT(wires(file("s[AGV-7]", "d")), ElementsAre("s[AGV-7]>d[AGV-1]", "s[AGV-7]>d[AGV-2]"));
+}
+
 TEST_F(Keys, NothingIsPairedByTheOrderOfTheirRows) {
   const std::string drives = sensors + "federate.d = { type = 'Drive', count = 3 }\n";
   EXPECT_THAT(problems(drives + "connect = [{ from = 's', to = 'd' }]"),

@@ -17,6 +17,20 @@ void refuse_unknown_keys(std::span<const End> ends) {
 
 bool is_whole_with_keys(const End& end) { return !end.subscript && end.bank->roster; }
 
+bool is_range_of_keys(const End& end) {
+  return end.bank->roster && end.subscript && end.subscript->find("..") != std::string::npos;
+}
+
+/// An edit of its table changes who its members are.
+bool follows_keys(const End& end) { return is_whole_with_keys(end) || is_range_of_keys(end); }
+
+[[noreturn]] void refuse_unmatched(const std::string& has, const std::string& lacks, const std::string& key) {
+  throw Error(
+      "banks with keys are paired by them, and there is {0}[{2}] but no {1}[{2}]; add it, or name a column "
+      "that picks them",
+      has, lacks, key);
+}
+
 /// The items are the members of the first end that is not a single federate, and its table is theirs.
 Rows rows_of_members(std::span<const End> ends) {
   const End* leader = nullptr;
@@ -49,32 +63,46 @@ void match_keys(End& whole, const Roster& roster, const End& other) {
         name, other_name);
   }
   const Roster& others = *other.bank->roster;
-  const auto refuse = [](const std::string& has, const std::string& lacks, const std::string& key) {
-    throw Error(
-        "banks with keys are paired by them, and there is {0}[{2}] but no {1}[{2}]; add it, or name a column "
-        "that picks them",
-        has, lacks, key);
-  };
   std::vector<bool> paired(size_of(whole));
   whole.members.clear();
   for (const std::uint32_t member : other.members) {
     whole.members.push_back(roster.find(others.key(member)));
-    if (whole.members.back() == none) refuse(other_name, name, others.key(member));
+    if (whole.members.back() == none) refuse_unmatched(other_name, name, others.key(member));
     paired[whole.members.back()] = true;
   }
   if (const auto left = std::ranges::find(paired, false); left != paired.end())
-    refuse(name, other_name, roster.key(left - paired.begin()));
+    refuse_unmatched(name, other_name, roster.key(left - paired.begin()));
+}
+
+std::vector<std::string> keys_of(const End& end) {
+  std::vector<std::string> keys;
+  keys.reserve(end.members.size());
+  for (const std::uint32_t member : end.members) keys.push_back(end.bank->roster->key(member));
+  return keys;
+}
+
+/// Ranges pair by place, so that each member can follow another. But if they are written alike, or pair any
+/// member with its namesake, a row that one table lacks would shift those after it.
+void check_ranges_agree(const End& one, const End& other) {
+  std::vector<std::string> ours = keys_of(one);
+  std::vector<std::string> theirs = keys_of(other);
+  const bool pairs_namesakes =
+      std::ranges::mismatch(ours, theirs, std::ranges::not_equal_to{}).in1 - ours.begin() <
+      std::min(std::ssize(ours), std::ssize(theirs));
+  if (one.subscript != other.subscript && !pairs_namesakes) return;
+  std::ranges::sort(ours);
+  std::ranges::sort(theirs);
+  for (const std::string& key : ours) {
+    if (!std::ranges::binary_search(theirs, key)) refuse_unmatched(one.bank->name(), other.bank->name(), key);
+  }
+  for (const std::string& key : theirs) {
+    if (!std::ranges::binary_search(ours, key)) refuse_unmatched(other.bank->name(), one.bank->name(), key);
+  }
 }
 
 /// One member stands for every item, unless it is all that is left of a bank that pairs with another by key.
 bool stands_for_all(const End& end, std::span<const End> ends) {
-  if (size_of(end) != 1) return false;
-  if (end.subscript || !end.bank->roster) return true;
-  const std::string& key = end.bank->roster->key(0);
-  return std::ranges::none_of(ends, [&](const End& other) {
-    return size_of(other) > 1 && !other.subscript && other.bank->roster &&
-           other.bank->roster->find(key) != none;
-  });
+  return size_of(end) == 1 && (!follows_keys(end) || std::ranges::count_if(ends, follows_keys) == 1);
 }
 
 void line_up_keys(std::span<End> ends) {
@@ -86,7 +114,9 @@ void line_up_keys(std::span<End> ends) {
   std::ranges::stable_partition(many, [](const End* end) { return !is_whole_with_keys(*end); });
   for (End* end : many) {
     const std::optional<Roster>& roster = end->bank->roster;
-    if (end != many.front() && !end->subscript && roster) match_keys(*end, *roster, *many.front());
+    if (end == many.front()) continue;
+    if (!end->subscript && roster) match_keys(*end, *roster, *many.front());
+    if (is_range_of_keys(*end) && is_range_of_keys(*many.front())) check_ranges_agree(*many.front(), *end);
   }
 }
 

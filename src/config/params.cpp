@@ -14,6 +14,24 @@ namespace {
 
 using Kind = Schema::Kind;
 
+/// Turns text into a number wherever the type at `position` takes one.
+void read_numbers(const Schema& schema, std::size_t position, Value& value) {
+  const Schema::Node& node = schema.nodes[position];
+  if (node.kind == Kind::optional) return read_numbers(schema, position + 1, value);
+  if (node.kind >= Kind::i8 && node.kind <= Kind::f64) {
+    if (node.kind <= Kind::u64) check_whole_is_plain(value);
+    value = spelt_by(value);
+  } else if (node.kind == Kind::record) {
+    std::size_t child = position + 1;
+    for (std::uint32_t left = node.count; left > 0; --left, child = module::end_of(schema, child)) {
+      const auto field = value.find(schema.nodes[child].field);
+      if (field != value.end()) read_numbers(schema, child, *field);
+    }
+  } else if (node.kind >= Kind::list && value.is_array()) {
+    for (Value& item : value) read_numbers(schema, position + 1, item);
+  }
+}
+
 struct Field {
   std::string name;
   Schema schema;
@@ -22,9 +40,9 @@ struct Field {
   std::vector<std::string> own_names;  // Of its own fields, if it is a record.
 
   [[nodiscard]] Bytes encode(const Value& value) const {
-    const bool takes_text = kind == Kind::string || kind == Kind::duration;
-    if (kind >= Kind::i8 && kind <= Kind::u64) check_whole_is_plain(value);
-    return module::from_json(schema, takes_text ? value : spelt_by(value), default_value);
+    Value given = kind == Kind::boolean || kind >= Kind::list ? spelt_by(value) : value;
+    read_numbers(schema, 0, given);
+    return module::from_json(schema, given, default_value);
   }
 };
 

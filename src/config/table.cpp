@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
-#include <cmath>
 #include <set>
 
 #include "config/csv.hpp"
 #include "config/limits.hpp"
 #include "config/read_file.hpp"
 #include "config/suggest.hpp"
+#include "config/table_ending.hpp"
 
 namespace tw::config {
 namespace {
@@ -33,37 +33,6 @@ Table from_inline_rows(const toml::array& rows, std::uint32_t line) {
     table.add_row(row.source().begin.line, cells);
   }
   return table;
-}
-
-/// A spreadsheet's closing row, which would otherwise become one more federate or connection.
-bool ends_with_totals(const Table& table, std::size_t columns) {
-  if (table.size() < 3) return false;
-  const std::uint32_t last = table.size() - 1;
-  const auto number = [&](std::uint32_t row, std::size_t column) {
-    try {
-      return std::strtod(table.plain_number(row, column).c_str(), nullptr);
-    } catch (const Error&) {
-      return 0.0;  // Whoever reads the column is told.
-    }
-  };
-  if (!boost::icontains(table.cell(last, 0), "total") && !boost::istarts_with(table.cell(last, 0), "sum"))
-    return false;
-  for (std::size_t column = 1; column < columns; ++column) {
-    double sum = 0;
-    for (std::uint32_t row = 0; row < last; ++row) sum += number(row, column);
-    if (std::abs(sum - number(last, column)) < std::abs(sum) * 1e-6) return true;
-  }
-  return false;
-}
-
-/// One cell alone, set off from the rows above.
-bool ends_with_note(const Table& table) {
-  if (table.size() < 2 || table.columns().size() < 2) return false;
-  const std::uint32_t last = table.size() - 1;
-  for (std::size_t column = 1; column < table.columns().size(); ++column) {
-    if (!table.cell(last, column).empty()) return false;
-  }
-  return is_word(table.cell(last, 0)) && table.location(last).line > table.location(last - 1).line + 1;
 }
 
 void add_wanted(const toml::node& node, std::string_view key, std::set<std::string>& wanted) {
@@ -174,20 +143,10 @@ const Table* Tables::from_file(const std::string& name) {
   const std::string text = read_file(path, limits::csv_bytes);
   const std::uint32_t file = problems_.add_file(path.string());
   const CsvLayout layout = find_layout(text, wanted_);
-  Table table{fmt::format("line {} of {}", layout.header_line, name), file, layout.separator == ','};
-  Location last_row{file, 0};
-  std::size_t columns = 0;
-  read_csv(text, layout, file, [&](std::uint32_t line, const auto& cells) {
-    table.add_row(line, cells);
-    last_row.line = line;
-    columns = cells.size();
-  });
-  if (ends_with_totals(table, columns))
-    throw LocatedError(last_row,
-                       "this row is the total of those above it; remove it, or give it another label");
-  if (ends_with_note(table))
-    throw LocatedError(last_row,
-                       "this looks like a note below the table; remove it, or else the gap above it");
+  Table table{fmt::format("line {} of {}", layout.header_line, name), file,
+              layout.separator == ',' && layout.columns > 1};
+  read_csv(text, layout, file, [&](std::uint32_t line, const auto& cells) { table.add_row(line, cells); });
+  refuse_totals_and_notes(table);
   if (!table.has_header()) throw Error("{} is empty; its first line must name the columns", name);
   return entry->second = &tables_.emplace_back(std::move(table));
 }

@@ -66,6 +66,50 @@ TEST_F(Sheets, ANoteOrATotalBelowTheTableIsNoMember) {
   EXPECT_EQ(read("name;margin;mass\na;1;2\nb;;\n").size(), 2);
 }
 
+TEST_F(Sheets, TotalsAndNotesAreFoundInTheFormsThatSpreadsheetsGiveThem) {
+  const std::string table = "id,name,margin,mass,zone\n1,a,500,1.3,n\n2,b,600,2.3,s\n";
+  for (const char* ending : {",Total,1100,,", ",,1100,3.6,", "Total,,,,2", "9,Total,1,3.7,n",
+                             "9,Totaal,1100,1,n", "9,Ergebnis:,1100,1,n", ",Subtotal,1100,,\n3,c,1,1,n"}) {
+    EXPECT_THAT(refusal(table + ending),
+                ElementsAre(AllOf(StartsWith("m.csv:4: "), HasSubstr("the total of"))))
+        << ending;
+  }
+  for (const char* ending : {"Checked by Anna,,,,\nOn 5 January,,,,", "* in mm,,,,", "Checked by:,Anna,,,"}) {
+    EXPECT_THAT(refusal(table + ",,,,\n" + ending),
+                ElementsAre(AllOf(StartsWith("m.csv:5: "), HasSubstr("a note below"))))
+        << ending;
+  }
+  EXPECT_THAT(refusal("name,margin,mass\na,500,1\nTotal,500,1\n"), ElementsAre(HasSubstr("the total of")));
+}
+
+TEST_F(Sheets, MembersThatOnlyResembleTotalsOrNotesAreKept) {
+  for (const char* rows :
+       {"a,1,1\nb,2,2\nc,3,3", "a,1,5\nb,2,5\nc,3,", "a,500,1\nb,600,5\nTotal,700,2",
+        "Total 1,5,1\nTotal 2,5,1\nTotal 3,10,2", "a,1,1\nb,5,2\n\nc,3,", "a,1,1\n\"b\nb\",5,2\nc,,"}) {
+    EXPECT_NO_THROW(EXPECT_EQ(read(fmt::format("name,margin,mass\n{}\n", rows)).size(), 3)) << rows;
+  }
+}
+
+TEST_F(Sheets, AThousandsMarkIsRefusedAtAnyDepthAndInATableOfOneColumn) {
+  write("lists.csv", "name;gains\na;[1, 2.000]\n");
+  write("one.csv", "mass\n1.200\n950\n");
+  for (const char* settings :
+       {"type = 'Sensor', count = 2, params.seed.cycle = [2.000, 3]",
+        "type = 'Sensor', params.gains = [1, 2.000]", "type = 'Sensor', params.cell = { row = 2.000 }",
+        "type = 'Sensor', rows = [{ g = [2.000] }], params.gains.column = 'g'",
+        "type = 'Sensor', rows = 'lists.csv', params.gains.column = 'gains'",
+        "type = 'Carrier', rows = 'one.csv', params.mass_t.column = 'mass'"}) {
+    EXPECT_THAT(problems(fmt::format("federate.c = {{ {} }}", settings)),
+                ElementsAre(HasSubstr("thousands or a fraction")))
+        << settings;
+  }
+  for (const char* settings :
+       {"params.ratios = [2.000, 1.5]", "rows = [{ r = '[2.000, 1.5]' }], params.ratios.column = 'r'"}) {
+    const Federation floats = load(fmt::format("federate.c = {{ type = 'Gearbox', {} }}", settings));
+    EXPECT_EQ(params(floats, 0), R"({"ratios": [2.0, 1.5]})"_json) << settings;
+  }
+}
+
 TEST_F(Sheets, ANumberThatCanBeReadInTwoWaysIsRefused) {
   for (const char* table :
        {"name,margin,mass\na,2.000,61\n", "name,margin,mass\na,\"2,000\",61\n",

@@ -16,8 +16,25 @@ namespace {
 
 constexpr int deepest = 64;
 
+bool may_mark_thousands(const std::string& text) {
+  static const std::regex shape{R"(-?[1-9]\d{0,2}\.\d{3})"};
+  return text.size() >= 5 && text.size() <= 8 && text[text.size() - 4] == '.' &&
+         std::regex_match(text, shape);
+}
+
+/// Such a number stays text until the type that takes it is known.
+bool may_pass_for_whole(const std::string& text) {
+  return text.ends_with(".000") && may_mark_thousands(text);
+}
+
 Value convert(const toml::node& node, int depth) {
   if (depth > deepest) throw Error("the value is nested more than {} deep", deepest);
+  // The parser has dropped the zeros of 2.000, but the width that it took gives them away.
+  if (const auto* number = node.as_floating_point(); number != nullptr && std::trunc(**number) == **number) {
+    std::string text = fmt::format("{:.3f}", **number);
+    const toml::source_region& place = node.source();
+    if (may_pass_for_whole(text) && place.end.column - place.begin.column == text.size()) return text;
+  }
   return node.visit([&]<class Node>(const Node& typed) -> Value {
     if constexpr (toml::is_table<Node>) {
       Value record = Value::object();
@@ -42,27 +59,13 @@ Value whole_if_exact(double number) {
   return exact && !negative_zero ? Value(static_cast<std::int64_t>(number)) : Value(number);
 }
 
-bool may_mark_thousands(const std::string& text) {
-  static const std::regex shape{R"(-?[1-9]\d{0,2}\.\d{3})"};
-  return text.size() >= 5 && text.size() <= 8 && text[text.size() - 4] == '.' &&
-         std::regex_match(text, shape);
-}
-
 [[noreturn]] void expected(std::string_view what, const Value& got) {
   throw Error("expected {}, not {}", what, quoted(got));
 }
 
 }  // namespace
 
-Value to_value(const toml::node& node) {
-  // The parser has dropped the zeros of 2.000, but the width that it took gives them away.
-  if (const auto* number = node.as_floating_point(); number != nullptr && std::trunc(**number) == **number) {
-    std::string text = fmt::format("{:.3f}", **number);
-    const toml::source_region& place = node.source();
-    if (may_mark_thousands(text) && place.end.column - place.begin.column == text.size()) return text;
-  }
-  return convert(node, 0);
-}
+Value to_value(const toml::node& node) { return convert(node, 0); }
 
 bool is_word(std::string_view text) {
   if (text.empty() || boost::iequals(text, "true") || boost::iequals(text, "false")) return false;
@@ -81,7 +84,7 @@ Value spelt_by(const Value& value) {
   const auto& text = value.get_ref<const std::string&>();
   if (boost::iequals(text, "true")) return true;
   if (boost::iequals(text, "false")) return false;
-  if (text.starts_with('[') || text.starts_with('{')) return parse_json(text);
+  if (text.starts_with('[') || text.starts_with('{')) return parse_json(text, may_pass_for_whole);
   Value parsed = Value::parse(text, nullptr, false);
   if (parsed.is_discarded()) return value;
   return parsed.is_number_float() ? whole_if_exact(parsed.get<double>()) : parsed;

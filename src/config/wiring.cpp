@@ -6,6 +6,7 @@
 #include "config/limits.hpp"
 #include "config/pairing.hpp"
 #include "config/ports.hpp"
+#include "module/load.hpp"
 
 namespace tw::config {
 namespace {
@@ -107,7 +108,7 @@ class Wiring {
     abi::PortInfo& output = draft_.type_of(sender).outputs[from.port];
     const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
     if (sender.ingress && !typed(sender)) output.schema = input.schema;
-    if (output.schema == input.schema) return;
+    if (output.schema == input.schema) return match_meanings(sender, output, *to.end.bank, input);
     // The two languages have their own names for numbers and lists.
     const bool python =
         draft_.type_of(sender).python || draft_.type_of(*to.end.bank).python || sender.ingress;
@@ -119,6 +120,27 @@ class Wiring {
         sender.ingress && !sender.section.has("driver") ? "already feeds an input that takes" : "sends",
         output.schema.name, to.end.bank->name(), input.name, input.schema.name,
         output.schema.name == input.schema.name ? " with other fields" : "");
+  }
+
+  [[nodiscard]] const std::vector<std::string>* meanings_of(const Bank& bank,
+                                                            const abi::PortInfo& port) const {
+    const abi::Type* type = draft_.catalog.find(draft_.type_of(bank).name);
+    return type == nullptr ? nullptr : module::meanings_of(*type, port.name);
+  }
+
+  void match_meanings(const Bank& sender, const abi::PortInfo& output, const Bank& receiver,
+                      const abi::PortInfo& input) {
+    const std::vector<std::string>* taken = meanings_of(receiver, input);
+    if (taken == nullptr) return;
+    const bool by_clients = sender.ingress && !sender.section.has("driver");
+    const std::vector<std::string>* sent =
+        by_clients ? client_meanings_.try_emplace(&sender, taken).first->second : meanings_of(sender, output);
+    if (sent == nullptr || *sent == *taken) return;
+    const auto [one, other] = std::ranges::mismatch(*sent, *taken);
+    throw Error("{}.{} and {}.{} carry different types named {}: one has {} where the other has {}",
+                sender.name(), output.name, receiver.name(), input.name, input.schema.name,
+                one == sent->end() ? "a plain number" : *one,
+                other == taken->end() ? "a plain number" : *other);
   }
 
   Rows pair_ends(const Section& section, std::span<End, 2> ends) {
@@ -246,6 +268,7 @@ class Wiring {
   }
 
   Draft& draft_;
+  std::map<const Bank*, const std::vector<std::string>*> client_meanings_;  // Of each port's first receiver.
   Federation& federation_;
   std::vector<abi::Mask> wired_;                                 // The inputs of each federate.
   std::unordered_map<std::uint64_t, std::uint32_t> next_slots_;  // By federate and output.

@@ -24,18 +24,21 @@ namespace fs = std::filesystem;
 
 class LoadedType final : public abi::Type {
  public:
-  LoadedType(std::shared_ptr<const abi::Type> type, std::shared_ptr<const Source> source)
-      : type_(std::move(type)), source_(std::move(source)) {}
+  LoadedType(std::shared_ptr<const abi::Type> type, std::shared_ptr<const Source> source,
+             PortMeanings meanings)
+      : type_(std::move(type)), source_(std::move(source)), meanings_(std::move(meanings)) {}
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return type_->info(); }
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
     return type_->create(identity);
   }
   [[nodiscard]] const Source& source() const { return *source_; }
+  [[nodiscard]] const PortMeanings& meanings() const { return meanings_; }
 
  private:
   std::shared_ptr<const abi::Type> type_;
   std::shared_ptr<const Source> source_;
+  PortMeanings meanings_;
 };
 
 void ask(const fs::path& module, const std::function<void()>& question) {
@@ -111,25 +114,38 @@ abi::Catalog load(const fs::path& path) {
   const auto written = fs::last_write_time(path, missing);
   abi::Catalog catalog;
   Files files;
+  void (*find_meanings)(const std::string&, PortMeanings&) = nullptr;
   if (is_python(path)) {
     catalog = python_types(path);
     files = python_companions(path);
   } else {
-    catalog = library_types(open_library(path), path);
+    void* const library = open_library(path);
+    catalog = library_types(library, path);
+    find_meanings = reinterpret_cast<decltype(find_meanings)>(dlsym(library, "tagwarden_meanings"));
     files = libraries_of(path);
   }
   files.emplace(is_python(path) ? python_name : library_name, fs::absolute(path));
   const auto source = std::make_shared<const Source>(std::move(files));
   if (fs::last_write_time(path, missing) != written)
     throw Error("the module {} changed while it was being loaded: try again", path.string());
-  for (std::shared_ptr<const abi::Type>& type : catalog.types)
-    type = std::make_shared<LoadedType>(type, source);
+  for (std::shared_ptr<const abi::Type>& type : catalog.types) {
+    PortMeanings meanings;
+    if (find_meanings != nullptr) ask(path, [&] { find_meanings(type->info().name, meanings); });
+    type = std::make_shared<LoadedType>(type, source, std::move(meanings));
+  }
   return catalog;
 }
 
 const Source* source_of(const abi::Type& type) {
   const auto* loaded = dynamic_cast<const LoadedType*>(&type);
   return loaded == nullptr ? nullptr : &loaded->source();
+}
+
+const std::vector<std::string>* meanings_of(const abi::Type& type, const std::string& port) {
+  const auto* loaded = dynamic_cast<const LoadedType*>(&type);
+  if (loaded == nullptr) return nullptr;
+  const auto found = loaded->meanings().find(port);
+  return found == loaded->meanings().end() ? nullptr : &found->second;
 }
 
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded) {

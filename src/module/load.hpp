@@ -19,6 +19,9 @@ abi::Catalog load_all(std::span<const std::filesystem::path> paths);
 /// What `load` made that type from. Null for any other type.
 const Source* source_of(const abi::Type& type);
 
+/// See PortMeanings. Null unless `load` made that type from a C++ module that gives them.
+const std::vector<std::string>* meanings_of(const abi::Type& type, const std::string& port);
+
 /// The types of an earlier version of the modules that are `loaded`, with which it shares nothing that
 /// differs. Throws Error.
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
