@@ -151,6 +151,7 @@ struct Delivery {
   bool stale = false;  // The sink has a deadline, and `lag` is past it.
   bool tardy = false;  // It came after the sink had closed its tag.
   ByteView payload;
+  Duration deadline = forever;  // For a sink that has to wait before it can act.
 };
 
 struct DriverContext {

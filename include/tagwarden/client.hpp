@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "tagwarden/client_age.hpp"
 #include "tagwarden/client_publisher.hpp"
 #include "tagwarden/client_subscription.hpp"
 #include "tagwarden/client_watchdog.hpp"
@@ -51,7 +52,7 @@ class Client {
   /// The time, for a tag. It is this host's clock, counted from the origin, or the nodes' if that is wrong.
   [[nodiscard]] Time now() const;
   /// The most that a message with this tag can have aged by now, whatever this host's clock says.
-  [[nodiscard]] Duration age(Tag tag) const;
+  [[nodiscard]] Age age(Tag tag) const;
   [[nodiscard]] ClockCheck clock() const;
 
   std::unique_ptr<Publisher> publisher(PublisherOptions options = {});

@@ -7,8 +7,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
-#include <ctime>
+#include <condition_variable>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -16,8 +18,10 @@
 #include <system_error>
 #include <thread>
 #include <tuple>
+#include <utility>
 #include <vector>
 
+#include "tagwarden/client_age.hpp"
 #include "tagwarden/client_process.hpp"
 #include "tagwarden/time.hpp"
 
@@ -68,89 +72,177 @@ class CommandTimer {
   std::optional<Tag> last_;
 };
 
-/// Watches some devices from one thread, on CLOCK_BOOTTIME, which also counts time spent suspended.
-class Watchdog {
+namespace detail {
+
+/// A watchdog's state and threads. One thread keeps the time and runs none of the user's code. Another calls
+/// the fail-safes, and is given helpers if they fall behind. Nobody holds the lock during a call.
+class Vigil {
  public:
-  /// `fail_safe` is given a position in `devices`, once for each lapse. It must be quick, and must neither
-  /// throw nor call the watchdog. `on_start` runs first on the watchdog's thread, to raise its priority.
-  Watchdog(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
-           std::function<void()> on_start = nullptr)
-      : fail_safe_(std::move(fail_safe)), alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
+  Vigil(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
+        std::function<void()> on_start)
+      : fail_safe_(std::move(fail_safe)),
+        on_start_(std::move(on_start)),
+        alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
     if (alarm_ < 0)
       throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
-    const Duration start = now();
-    for (const CommandSchedule& device : devices) timers_.emplace_back(device, start);
-    thread_ = std::make_unique<std::thread>([this, on_start = std::move(on_start)] {
-      if (on_start) on_start();
-      watch();
-    });
+    const Duration start = boot_time();
+    for (const CommandSchedule& schedule : devices) devices_.emplace_back(CommandTimer{schedule, start});
+    callers_.emplace_back(&Vigil::call, this);
+    timekeeper_ = std::thread{&Vigil::keep_time, this};
   }
 
-  Watchdog(CommandSchedule device, std::function<void()> fail_safe)
-      : Watchdog(std::vector{device}, [fire = std::move(fail_safe)](std::size_t) { fire(); }) {}
+  Vigil(const Vigil&) = delete;
+  Vigil& operator=(const Vigil&) = delete;
 
-  Watchdog(const Watchdog&) = delete;
-  Watchdog& operator=(const Watchdog&) = delete;
-
-  ~Watchdog() {
-    if (!home_.is_this_one()) {
-      std::ignore = thread_.release();  // NOLINT(bugprone-unused-return-value): the thread is the parent's.
-      return;
-    }
+  ~Vigil() {
     {
       const std::scoped_lock lock(mutex_);
       closing_ = true;
-      wake_at(now());
+      wake_at(boot_time());
     }
-    thread_->join();
+    timekeeper_.join();
+    work_.notify_all();
+    for (std::thread& caller : callers_) caller.join();
     close(alarm_);
   }
 
-  /// Call this for each command, with its `Client::age`, and obey the command only if it returns true.
-  bool feed(Tag tag, Duration lag, std::size_t device = 0) {
-    home_.require("watchdog");
-    const std::scoped_lock lock(mutex_);
-    const Duration time = now();
-    CommandTimer& timer = timers_.at(device);
-    // After a pause of the whole process this call can win the race with the thread. The lapse still counts.
-    if (timer.expire(time)) fail_safe_(device);
-    const bool fresh = timer.feed(tag, lag, time);
-    if (timer.due() < wakes_at_) wake_at(timer.due());
-    return fresh;
+  /// For a fresh command, returns what to give to `end_command`.
+  std::optional<std::uint64_t> begin_command(Tag tag, const Age& age, std::size_t position) {
+    Device& device = devices_.at(position);
+    std::unique_lock lock(mutex_);
+    Duration now = boot_time();
+    // After a pause of the whole process this can win the race with the timekeeper. The lapse still counts.
+    if (device.timer.expire(now)) owe(position);
+    if (device.stopping) {
+      await_stop(lock, device);
+      lock.lock();
+      now = boot_time();
+    }
+    // A device whose fail-safe is stuck could not be stopped again.
+    if (device.stopping || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
+    if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
+    ++unsettled_;
+    return device.stops;
   }
 
-  /// Feeds the watchdog, and calls `act` with whether the command is fresh. If the device lapses while `act`
-  /// runs, the fail-safe fires once more afterwards, so that the command cannot undo it.
-  template <class Act>
-  void supervise(Tag tag, Duration lag, Act act, std::size_t device = 0) {
-    const bool fresh = feed(tag, lag, device);
-    act(fresh);
+  void end_command(std::size_t position, std::optional<std::uint64_t> stops) {
+    std::unique_lock lock(mutex_);
+    const bool undone = stops && *stops != devices_[position].stops;
+    if (undone) owe(position);
+    --unsettled_;
+    if (undone) await_stop(lock, devices_[position]);
+  }
+
+  void fire(std::size_t position) {
     const std::scoped_lock lock(mutex_);
-    if (fresh && timers_[device].due() == forever) fail_safe_(device);
+    owe(position);
+  }
+
+  bool stop_all(Duration patience) {
+    const Duration give_up = later_by(boot_time(), patience);
+    ending_ = true;
+    while (!ended_ || unsettled_ > 0) {
+      const Duration now = boot_time();
+      if (!ended_) set_alarm(now);
+      if (now >= give_up) return false;
+      std::this_thread::sleep_for(between_looks);
+    }
+    return true;
   }
 
  private:
-  static Duration now() {
-    timespec time{};
-    clock_gettime(CLOCK_BOOTTIME, &time);
-    return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
-  }
+  /// A call that has waited this long for its turn gets more threads.
+  static constexpr Duration longest_turn = std::chrono::milliseconds{5};
+  /// Commands wait for their device's fail-safe until it has been owed for this long.
+  static constexpr Duration longest_stop = std::chrono::seconds{1};
+  static constexpr Duration between_looks = std::chrono::microseconds{100};
 
-  void wake_at(Duration time) {
-    wakes_at_ = time;
+  struct Device {
+    explicit Device(CommandTimer its) : timer(its) {}
+
+    CommandTimer timer;
+    std::uint64_t stops = 0;             // How often its fail-safe has been asked for.
+    bool owed = false;                   // A call has yet to begin.
+    std::atomic<bool> stopping = false;  // A call is owed or under way.
+    Duration stopping_since{};
+  };
+
+  void set_alarm(Duration time) const {
     const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
     const itimerspec setting{.it_interval = {}, .it_value = {seconds.count(), (time - seconds).count()}};
     timerfd_settime(alarm_, TFD_TIMER_ABSTIME, &setting, nullptr);
   }
 
-  void watch() {
+  // The rest need the lock, or take it.
+
+  void wake_at(Duration time) { set_alarm(wakes_at_ = time); }
+
+  /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
+  static void await_stop(std::unique_lock<std::mutex>& lock, const Device& device) {
+    const Duration give_up = device.stopping_since + longest_stop;
+    lock.unlock();
+    while (device.stopping && boot_time() < give_up) std::this_thread::sleep_for(between_looks);
+  }
+
+  void owe(std::size_t position) {
+    Device& device = devices_.at(position);
+    ++device.stops;
+    device.owed = true;
+    if (device.stopping.exchange(true)) return;
+    ++unsettled_;
+    device.stopping_since = boot_time();
+    queue_.push_back(position);
+    if (queue_.size() > 1) return;
+    work_.notify_one();
+    if (device.stopping_since + longest_turn < wakes_at_) wake_at(device.stopping_since + longest_turn);
+  }
+
+  void call() {
+    if (on_start_) on_start_();
     std::unique_lock lock(mutex_);
-    while (!closing_) {
-      const Duration time = now();
+    while (true) {
+      work_.wait(lock, [this] { return closing_ || !queue_.empty(); });
+      if (queue_.empty()) return;
+      const std::size_t position = queue_.front();
+      queue_.pop_front();
+      ++busy_callers_;
+      while (std::exchange(devices_[position].owed, false)) {
+        lock.unlock();
+        fail_safe_(position);
+        lock.lock();
+      }
+      --busy_callers_;
+      devices_[position].stopping = false;
+      --unsettled_;
+    }
+  }
+
+  /// Doubling them gets past any number of blocked devices in a few turns.
+  void add_callers() {
+    work_.notify_all();
+    if (busy_callers_ < callers_.size()) return;
+    try {
+      for (std::size_t more = std::min(busy_callers_, queue_.size()); more > 0; --more)
+        callers_.emplace_back(&Vigil::call, this);
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next turn tries again.
+    }
+  }
+
+  void keep_time() {
+    if (on_start_) on_start_();
+    std::unique_lock lock(mutex_);
+    while (!closing_ || !queue_.empty()) {
+      const Duration now = boot_time();
+      const bool ends = ending_;
       Duration earliest = forever;
-      for (std::size_t device = 0; device < timers_.size(); ++device) {
-        if (timers_[device].expire(time)) fail_safe_(device);
-        earliest = std::min(earliest, timers_[device].due());
+      for (std::size_t position = 0; position < devices_.size() && !ended_; ++position) {
+        if (devices_[position].timer.expire(now) || ends) owe(position);
+        earliest = std::min(earliest, devices_[position].timer.due());
+      }
+      ended_ = ends;
+      if (!queue_.empty()) {
+        if (now - devices_[queue_.front()].stopping_since >= longest_turn) add_callers();
+        earliest = std::min(earliest, boot_time() + longest_turn);
       }
       wake_at(earliest);
       lock.unlock();
@@ -161,13 +253,79 @@ class Watchdog {
   }
 
   std::function<void(std::size_t)> fail_safe_;
+  std::function<void()> on_start_;
   int alarm_;
   std::mutex mutex_;
-  std::vector<CommandTimer> timers_;
+  std::condition_variable work_;
+  std::deque<Device> devices_;
+  std::deque<std::size_t> queue_;  // The devices that wait for a caller.
   Duration wakes_at_ = forever;
   bool closing_ = false;
+  std::atomic<bool> ending_ = false;
+  std::atomic<bool> ended_ = false;         // Each device's last call has been asked for.
+  std::atomic<std::size_t> unsettled_ = 0;  // Devices that are stopping, and commands that are being obeyed.
+  std::size_t busy_callers_ = 0;
+  std::vector<std::thread> callers_;
+  std::thread timekeeper_;
+};
+
+}  // namespace detail
+
+/// Watches some devices on CLOCK_BOOTTIME, which also counts time spent suspended.
+class Watchdog {
+ public:
+  /// `fail_safe` is given a position in `devices`, once for each lapse. It must neither throw nor call the
+  /// watchdog. Calls take turns, but once one has waited 5 ms, those for different devices may overlap.
+  /// `on_start` runs first on each of the watchdog's threads, to raise its priority.
+  Watchdog(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
+           std::function<void()> on_start = nullptr)
+      : vigil_(std::make_unique<detail::Vigil>(devices, std::move(fail_safe), std::move(on_start))) {}
+
+  Watchdog(CommandSchedule device, std::function<void()> fail_safe)
+      : Watchdog(std::vector{device}, [fire = std::move(fail_safe)](std::size_t) { fire(); }) {}
+
+  Watchdog(const Watchdog&) = delete;
+  Watchdog& operator=(const Watchdog&) = delete;
+
+  /// Waits for the calls that are owed.
+  ~Watchdog() {
+    // NOLINTNEXTLINE(bugprone-unused-return-value): the threads are the parent's.
+    if (!home_.is_this_one()) std::ignore = vigil_.release();
+  }
+
+  /// Call this for each command, with its `Client::age`, and obey the command only if it returns true. While
+  /// the device's fail-safe runs it waits, and once that has taken a second no command is fresh.
+  bool feed(Tag tag, Age age, std::size_t device = 0) {
+    const bool fresh = vigil().begin_command(tag, age, device).has_value();
+    if (fresh) vigil_->end_command(device, std::nullopt);
+    return fresh;
+  }
+
+  /// Feeds the watchdog, and calls `act` with whether the command is fresh. If the device lapses while `act`
+  /// runs, the fail-safe fires once more after it has returned or thrown, so that the command cannot undo it.
+  template <class Act>
+  void supervise(Tag tag, Age age, Act&& act, std::size_t device = 0) {
+    const std::optional<std::uint64_t> stops = vigil().begin_command(tag, age, device);
+    const auto end = [&](detail::Vigil* vigil) { vigil->end_command(device, stops); };
+    const std::unique_ptr<detail::Vigil, decltype(end)> guard(stops ? vigil_.get() : nullptr, end);
+    act(stops.has_value());
+  }
+
+  /// Has that device's fail-safe called soon, lapse or not.
+  void fire(std::size_t device = 0) { vigil().fire(device); }
+
+  /// Fires every fail-safe for the last time: no command is fresh from now on. Returns whether all have
+  /// returned within `patience`. It may be called again, and takes no lock, so a signal handler may call it.
+  bool stop_all(Duration patience) { return vigil().stop_all(patience); }
+
+ private:
+  detail::Vigil& vigil() {
+    home_.require("watchdog");
+    return *vigil_;
+  }
+
   detail::HomeProcess home_;
-  std::unique_ptr<std::thread> thread_;
+  std::unique_ptr<detail::Vigil> vigil_;
 };
 
 }  // namespace tw

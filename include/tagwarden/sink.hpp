@@ -21,8 +21,8 @@ namespace tw {
 ///     void fail_safe();                            // Optional; see below.
 ///
 /// On a pinned sink with a `command_period`, `fail_safe` runs when an owed command is not there by the sink's
-/// deadline, and when the node exits. It has another thread, so it may run during a callback. It must not
-/// block.
+/// deadline, and when the node exits. It has another thread, so it may run during a callback. It has the
+/// sink's `time_limit`, as `open` and the callbacks do.
 struct Sink : detail::Owner {};
 
 /// A committed message. After a crash it may come again, with the same id.

@@ -7,12 +7,13 @@ namespace {
 
 constexpr std::string_view too_long = "it ran for longer than its time_limit";
 
-/// Under the GIL. A node has only one thread that is watched and runs Python.
-unsigned long interrupted_thread = 0;
+/// Under the GIL.
+std::vector<unsigned long> interrupted_threads;
 
 bool take_interruption() {
-  if (interrupted_thread == 0 || interrupted_thread != PyThread_get_thread_ident()) return false;
-  PyThreadState_SetAsyncExc(std::exchange(interrupted_thread, 0), nullptr);
+  if (interrupted_threads.empty() || std::erase(interrupted_threads, PyThread_get_thread_ident()) == 0)
+    return false;
+  PyThreadState_SetAsyncExc(PyThread_get_thread_ident(), nullptr);
   return true;
 }
 
@@ -54,7 +55,7 @@ void Entry::fail(py::error_already_set& error) {
 }
 
 void interrupt(unsigned long thread, py::handle exception) {
-  interrupted_thread = thread;
+  interrupted_threads.push_back(thread);
   PyThreadState_SetAsyncExc(thread, exception.ptr());
 }
 

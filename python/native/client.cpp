@@ -71,7 +71,11 @@ void bind_client(py::module_& core) {
           "origin",
           [](const PythonClient& self) -> Duration { return self.client.get()->origin().time_since_epoch(); })
       .def("now", [](const PythonClient& self) { return self.client.get()->now(); })
-      .def("age", [](const PythonClient& self, Tag tag) { return self.client.get()->age(tag); })
+      .def("age",
+           [](const PythonClient& self, Tag tag) {
+             const Age age = self.client.get()->age(tag);
+             return std::tuple{Duration{age}, age.as_of};
+           })
       .def("clock",
            [](const PythonClient& self) {
              const ClockCheck check = self.client.get()->clock();

@@ -1,10 +1,9 @@
-#include <fmt/core.h>
+#include "tagwarden/sink.hpp"
 
-#include <boost/interprocess/sync/interprocess_semaphore.hpp>
+#include <chrono>
 
 #include "native/calls.hpp"
 #include "native/declaration.hpp"
-#include "tagwarden/sink.hpp"
 
 namespace tw::python {
 namespace {
@@ -18,7 +17,6 @@ class PythonSink final : public abi::Instance {
         delivery_type_(py::module_::import("tagwarden.sink").attr("Delivery")) {
     self_.attr("__init__")();
     self_.attr("open")();
-    if (declared.info.has_fail_safe) caller_ = std::thread{[this] { serve_lapses(); }};
   }
 
   PythonSink(const PythonSink&) = delete;
@@ -26,52 +24,31 @@ class PythonSink final : public abi::Instance {
 
   ~PythonSink() override {
     const Entry entry;
-    if (caller_.joinable()) {
-      closing_ = true;
-      wake_.post();
-      unlocked([&] { caller_.join(); });
-    }
     self_ = delivery_type_ = {};
   }
 
   void deliver(const abi::Delivery& got) override {
     const Declaration::Handler& handler = declared_.handlers[got.port];
+    const auto given = std::chrono::steady_clock::now();
     call_python([&] {
+      const py::object value = handler.argument->decode(got.payload);
+      // The GIL may have been long in coming.
+      const Duration lag = got.lag + (std::chrono::steady_clock::now() - given);
       call(handler.function, self_,
-           delivery_type_(handler.argument->decode(got.payload), name_, declared_.info.inputs[got.port].name,
-                          got.slot, got.tag, got.lag, got.stale, got.tardy));
+           delivery_type_(value, name_, declared_.info.inputs[got.port].name, got.slot, got.tag, lag,
+                          got.stale || lag > got.deadline, got.tardy));
     });
   }
 
-  /// The caller holds a lock that real-time threads need for their own sinks, so it must not wait for the
-  /// GIL.
   void fail_safe() override {
-    if (!lapsed_.exchange(true)) wake_.post();
+    call_python([&] { self_.attr("fail_safe")(); });
   }
 
  private:
-  void serve_lapses() {
-    ::pthread_setname_np(::pthread_self(), "python lapses");
-    for (bool last = false; !last;) {
-      wake_.wait();
-      last = closing_;
-      if (!lapsed_.exchange(false)) continue;
-      try {
-        call_python([&] { self_.attr("fail_safe")(); });
-      } catch (const std::exception& error) {
-        fmt::print(stderr, "the fail-safe of {} failed: {}\n", name_, error.what());
-      }
-    }
-  }
-
   const Declaration& declared_;
   std::string name_;
   py::object self_;
   py::object delivery_type_;
-  std::atomic<bool> lapsed_ = false;
-  std::atomic<bool> closing_ = false;
-  boost::interprocess::interprocess_semaphore wake_{0};
-  std::thread caller_;
 };
 
 }  // namespace

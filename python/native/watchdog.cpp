@@ -1,4 +1,4 @@
-#include "native/bindings.hpp"
+#include "native/client.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
 namespace tw::python {
@@ -7,11 +7,15 @@ namespace {
 /// Period, deadline, and a descriptor (or -1) with the bytes that stop the device.
 using Device = std::tuple<Duration, Duration, int, std::string>;
 
-/// Knows nothing of Python. At a lapse it writes the device's bytes, and then the device's position and the
-/// write's errno to the pipe `lapses`, which it owns and a Python thread reads.
+/// A device's position and its write's errno, for each lapse. The last has no position.
+using Lapses = std::vector<std::pair<std::optional<std::size_t>, int>>;
+
+/// Knows nothing of Python. At a lapse it writes the device's bytes, notes the lapse, and wakes a Python
+/// thread through the pipe `wake`, which it owns.
 class Supervisor {
  public:
-  Supervisor(std::vector<Device> devices, int lapses) : devices_(std::move(devices)), lapses_(lapses) {
+  Supervisor(std::vector<Device> devices, std::shared_ptr<Mailbox<Lapses>> lapses, int wake)
+      : devices_(std::move(devices)), lapses_(std::move(lapses)), wake_(wake) {
     std::vector<CommandSchedule> schedules;
     schedules.reserve(devices_.size());
     for (const auto& [period, deadline, file, bytes] : devices_) schedules.push_back({period, deadline});
@@ -22,56 +26,82 @@ class Supervisor {
   Supervisor& operator=(const Supervisor&) = delete;
 
   ~Supervisor() {
-    watchdog_.reset();
     if (!home_.is_this_one()) return;  // The parent still commands the devices.
-    for (std::size_t device = 0; device < devices_.size(); ++device) fire(device);
-    ::close(lapses_);
+    give_up_at_ = boot_time() + patience_at_close;
+    watchdog_->stop_all(forever);
+    watchdog_.reset();
+    tell(std::nullopt, 0);
+    ::close(wake_);
   }
 
-  /// An exception waits, because the fail-safe must get the last word if the device lapsed meanwhile.
-  void supervise(Tag tag, Duration lag, const py::function& act, std::size_t device) {
-    std::exception_ptr thrown;
-    const auto guarded = [&](bool fresh) {
-      try {
-        act(fresh);
-      } catch (const py::error_already_set&) {
-        thrown = std::current_exception();
-      }
-    };
-    watchdog_->supervise(tag, lag, guarded, device);
-    if (thrown) std::rethrow_exception(thrown);
-  }
+  Watchdog& watchdog() { return *watchdog_; }
 
  private:
+  static constexpr Duration patience_at_close = std::chrono::seconds{1};
+
+  /// A line that has backed up is a likely cause of the lapse, so the write waits for room. `on_lapse` does
+  /// not.
   void fire(std::size_t device) const {
     const auto& [period, deadline, file, bytes] = devices_[device];
-    std::array<std::int32_t, 2> lapse{static_cast<std::int32_t>(device), 0};
-    if (file >= 0) {
-      const ssize_t written = ::write(file, bytes.data(), bytes.size());
-      if (written != std::ssize(bytes)) lapse[1] = written < 0 ? errno : EAGAIN;
+    std::string_view rest = bytes;
+    int error = write_some(file, rest);
+    tell(device, error);
+    while (error == EAGAIN && boot_time() < give_up_at_.load()) {
+      pollfd room{.fd = file, .events = POLLOUT, .revents = 0};
+      ::poll(&room, 1, 50);
+      error = write_some(file, rest);
     }
-    std::ignore = ::write(lapses_, lapse.data(), sizeof lapse);
+  }
+
+  /// Returns an errno, which is EAGAIN if some is left.
+  static int write_some(int file, std::string_view& rest) {
+    if (rest.empty()) return 0;
+    const ssize_t written = ::write(file, rest.data(), rest.size());
+    if (written < 0) return errno;
+    rest.remove_prefix(written);
+    return rest.empty() ? 0 : EAGAIN;
+  }
+
+  void tell(std::optional<std::size_t> device, int error) const {
+    lapses_->open([&](Lapses& all) {
+      all.emplace_back(device, error);
+      std::ignore = ::write(wake_, "!", 1);  // A pipe that is full wakes its reader too.
+    });
   }
 
   std::vector<Device> devices_;
-  int lapses_;
+  std::shared_ptr<Mailbox<Lapses>> lapses_;
+  int wake_;
+  std::atomic<Duration> give_up_at_ = forever;
   tw::detail::HomeProcess home_;
   std::unique_ptr<Watchdog> watchdog_;
+};
+
+struct PythonWatchdog {
+  std::shared_ptr<Mailbox<Lapses>> lapses;
+  Closable<Supervisor> supervisor;
 };
 
 }  // namespace
 
 void bind_watchdog(py::module_& core) {
-  using Self = Closable<Supervisor>;
-  py::class_<Self>(core, "Watchdog")
-      .def(py::init([](std::vector<Device> devices, int lapses) {
-        return Self{"watchdog", std::make_shared<Supervisor>(std::move(devices), lapses)};
+  py::class_<PythonWatchdog>(core, "Watchdog")
+      .def(py::init([](std::vector<Device> devices, int wake) {
+        const auto lapses = std::make_shared<Mailbox<Lapses>>();
+        return PythonWatchdog{lapses,
+                              {"watchdog", std::make_shared<Supervisor>(std::move(devices), lapses, wake)}};
       }))
       .def("supervise",
-           [](const Self& self, Tag tag, Duration lag, const py::function& act, std::size_t device) {
-             std::shared_ptr { self.get() } -> supervise(tag, lag, act, device);
+           [](const PythonWatchdog& self, Tag tag, Duration lag, std::optional<Duration> as_of,
+              const py::function& act, std::size_t device) {
+             const std::shared_ptr<Supervisor> kept = self.supervisor.get();
+             kept->watchdog().supervise(tag, as_of ? Age{lag, *as_of} : Age{lag}, act, device);
            })
-      .def("close", &Self::close);
+      .def("take_lapses",
+           [](const PythonWatchdog& self) {
+             return self.lapses->open([](Lapses& all) { return std::exchange(all, {}); });
+           })
+      .def("close", [](PythonWatchdog& self) { self.supervisor.close(); });
 }
 
 }  // namespace tw::python

@@ -11,6 +11,7 @@ from ._shapes import codec_of
 from .publisher import Publisher
 from .subscription import Message, Subscription
 from .time import Tag, wait_of
+from .watchdog import Age
 
 T = TypeVar("T")
 File = str | os.PathLike[str]
@@ -60,7 +61,10 @@ class Client(Scoped):
 
     def age(self, tag: Tag) -> int:
         """The most that a message with this tag can have aged by now, whatever this host's clock says."""
-        return self._core.age(tag)
+        nanoseconds, as_of = self._core.age(tag)
+        age = Age(nanoseconds)
+        age.as_of = as_of
+        return age
 
     def clock(self) -> ClockCheck:
         return ClockCheck(*self._core.clock())

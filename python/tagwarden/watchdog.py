@@ -1,8 +1,9 @@
 """The fail-safe beside a device. This is supervisory control, and no certified protective stop."""
 
+import errno
 import logging
 import os
-import struct
+import queue
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -11,8 +12,14 @@ from . import _core
 from ._scope import Scoped
 from .time import Tag
 
-LAPSE = struct.Struct("=ii")  # A device's position, and the errno of its write.
+TURN = 0.005  # The seconds for which one device's `on_lapse` may hold up the next.
 log = logging.getLogger("tagwarden")
+
+
+class Age(int):
+    """Nanoseconds that know when they were measured, since the program may be paused before it uses them."""
+
+    as_of: int
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,17 +42,47 @@ class Device:
             raise ValueError("a write that blocks would hold up the watchdog: use os.set_blocking(fd, False)")
 
 
+class _Caller(threading.Thread):
+    """Calls `on_lapse`. While it is busy it serves only the same device, so that it holds up no other."""
+
+    def __init__(self) -> None:
+        super().__init__(name="fail-safe", daemon=True)
+        self.position = 0
+        self.done = threading.Event()  # Of the last call.
+        self._calls: queue.SimpleQueue[tuple[Callable[[], object], threading.Event] | None]
+        self._calls = queue.SimpleQueue()
+        self.start()
+
+    def call(self, position: int, on_lapse: Callable[[], object]) -> None:
+        self.position, self.done = position, threading.Event()
+        self._calls.put((on_lapse, self.done))
+
+    def finish(self) -> None:
+        self._calls.put(None)
+        self.join()
+
+    def run(self) -> None:
+        while call := self._calls.get():
+            on_lapse, done = call
+            try:
+                on_lapse()
+            except BaseException:
+                log.exception("the fail-safe of device %d failed", self.position)
+            done.set()
+
+
 class Watchdog(Scoped):
     """Watches devices until it is closed, even if the program drops it. It fires once for each lapse."""
 
     def __init__(self, *devices: Device) -> None:
         self._devices = devices
-        lapses, tell = os.pipe()
-        os.set_blocking(tell, False)
+        woken, wake = os.pipe()
+        os.set_blocking(wake, False)
         self._core = _core.Watchdog([(device.period, device.deadline, *(device.write or (-1, b"")))
-                                     for device in devices], tell)
-        self._caller = threading.Thread(target=self._call_back, args=[lapses], name="fail-safe", daemon=True)
-        self._caller.start()
+                                     for device in devices], wake)
+        self._callers: list[_Caller] = []
+        self._reader = threading.Thread(target=self._read, args=[woken], name="lapses", daemon=True)
+        self._reader.start()
 
     def supervise(self, tag: Tag, lag: int, act: Callable[[bool], object], device: int = 0) -> None:
         """Calls `act` with whether the command is fresh. `lag` is `client.age(tag)`.
@@ -54,22 +91,37 @@ class Watchdog(Scoped):
         """
         if not 0 <= device < len(self._devices):
             raise IndexError(f"there is no device {device}")
-        self._core.supervise(tag, lag, act, device)
+        self._core.supervise(tag, lag, lag.as_of if isinstance(lag, Age) else None, act, device)
 
     def close(self) -> None:
         """Stops watching. Nobody will command the devices any more, so each gets its fail-safe."""
         self._core.close()
-        if threading.current_thread() is not self._caller:
-            self._caller.join()
+        if not isinstance(threading.current_thread(), _Caller):
+            self._reader.join()
 
-    def _call_back(self, lapses: int) -> None:
-        while lapse := os.read(lapses, LAPSE.size):
-            position, errno = LAPSE.unpack(lapse)
-            if errno:
-                log.error("the fail-safe of device %d could not write: %s", position, os.strerror(errno))
-            try:
-                if on_lapse := self._devices[position].on_lapse:
-                    on_lapse()
-            except BaseException:
-                log.exception("the fail-safe of device %d failed", position)
-        os.close(lapses)
+    def _read(self, woken: int) -> None:
+        watching = True
+        while watching and os.read(woken, 65536):
+            for position, error in self._core.take_lapses():
+                if position is None:
+                    watching = False
+                else:
+                    self._heed(position, error)
+        os.close(woken)
+        for caller in self._callers:
+            caller.finish()
+
+    def _heed(self, position: int, error: int) -> None:
+        if error == errno.EAGAIN:
+            log.error("the line of device %d is full, so its fail-safe waits for room", position)
+        elif error:
+            log.error("the fail-safe of device %d could not write: %s", position, os.strerror(error))
+        if not (on_lapse := self._devices[position].on_lapse):
+            return
+        fit = ([each for each in self._callers if each.position == position and not each.done.is_set()]
+               or [each for each in self._callers if each.done.is_set()])
+        if not fit:
+            fit = [_Caller()]
+            self._callers += fit
+        fit[0].call(position, on_lapse)
+        fit[0].done.wait(TURN)

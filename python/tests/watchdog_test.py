@@ -1,6 +1,8 @@
 import ctypes
 import os
 import queue
+import select
+import threading
 import unittest
 
 import tagwarden as tw
@@ -31,7 +33,42 @@ class WatchdogTest(unittest.TestCase):
             with self.assertRaises(ZeroDivisionError):
                 dog.supervise(tw.Tag(1), 0, lambda _: lapses.get(timeout=PATIENCE) and 1 / 0, device=1)
             self.assertEqual(lapses.get(timeout=PATIENCE), "fast")  # So that the command cannot undo it.
-        self.assertEqual(list(lapses.queue), ["slow", "fast"])  # For closing.
+        self.assertCountEqual(lapses.queue, ["slow", "fast"])  # For closing.
+
+    def test_an_on_lapse_that_blocks_holds_up_no_other(self):
+        other = threading.Event()
+        seen = queue.Queue()
+        with tw.Watchdog(tw.Device(period=1, deadline=1, on_lapse=lambda: seen.put(other.wait(PATIENCE))),
+                         tw.Device(period=1, deadline=1, on_lapse=other.set)):
+            self.assertTrue(seen.get())
+
+    def test_the_write_waits_for_room(self):
+        device, wire = os.pipe()
+        os.set_blocking(wire, False)
+        backlog = os.write(wire, bytes(1 << 20))
+        lapsed = threading.Event()
+        with tw.Watchdog(tw.Device(period=1, deadline=1, write=(wire, b"STOP"), on_lapse=lapsed.set)):
+            self.assertTrue(lapsed.wait(PATIENCE))
+            self.assertEqual(len(os.read(device, backlog)), backlog)
+            self.assertTrue(select.select([device], [], [], PATIENCE)[0])
+            self.assertEqual(os.read(device, 4), b"STOP")
+
+    def test_no_lapse_is_lost_among_many(self):
+        calls = []
+        tw.Watchdog(*[tw.Device(period=HOUR, deadline=1, on_lapse=lambda: calls.append(1))] * 20_000).close()
+        self.assertEqual(len(calls), 20_000)
+
+    def test_a_child_does_not_hold_up_closing(self):
+        watchdog = tw.Watchdog(tw.Device(period=HOUR, deadline=1, on_lapse=lambda: None))
+        held, hold = os.pipe()
+        if (child := os.fork()) == 0:
+            os.close(hold)
+            select.select([held], [], [], PATIENCE)
+            os._exit(0)
+        watchdog.close()
+        self.assertEqual(os.waitpid(child, os.WNOHANG), (0, 0))
+        os.close(hold)
+        os.waitpid(child, 0)
 
     def test_a_device_that_could_not_be_stopped_is_refused(self):
         for why, settings in [("nanoseconds", {"period": 0.01, "on_lapse": print}),

@@ -19,7 +19,10 @@ std::chrono::system_clock::time_point Client::origin() const {
 
 Time Client::now() const { return hub_->clock().now(); }
 
-Duration Client::age(Tag tag) const { return hub_->clock().latest() - tag.time; }
+Age Client::age(Tag tag) const {
+  const Duration as_of = boot_time();
+  return {hub_->clock().latest() - tag.time, as_of};
+}
 
 ClockCheck Client::clock() const { return hub_->clock().check(); }
 

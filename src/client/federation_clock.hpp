@@ -13,9 +13,6 @@
 
 namespace tw::client {
 
-/// It never steps, and counts time spent suspended.
-inline Duration boot_time() { return os::read_clock(CLOCK_BOOTTIME); }
-
 struct ClockSample {
   Duration asked{};  // These two are boot times.
   Duration heard{};

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <array>
 
 #include "os/priority.hpp"
@@ -68,24 +69,25 @@ Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi:
 void Containment::keep_watch(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   for (Duration silence{}; !sleeper_.wait_for(lock, stop, tick, [&] { return stop.stop_requested(); });) {
-    for (Watch& watch : watches_) look_at(watch);
+    const bool sound = std::ranges::all_of(watches_, [this](Watch& watch) { return look_at(watch); });
     silence = heard_.exchange(false) || !legacy_.tainted() ? Duration{} : silence + tick;
-    if (silence > longest_silence) legacy_.restart();
+    if (sound && silence <= longest_silence) continue;
+    lock.unlock();  // The last duty may need new threads, with guards.
+    legacy_.restart();
   }
 }
 
-void Containment::look_at(Watch& watch) {
+bool Containment::look_at(Watch& watch) {
   const std::uint64_t call = watch.trap.current_call();
   if (call == 0) {
     watch.stuck = watch.trap.has_verdicts() && is_asleep(watch.stat) ? watch.stuck + tick : Duration{};
-    if (watch.stuck > longest_stuck) legacy_.restart();
-    return;
+    return watch.stuck <= longest_stuck;
   }
   const Duration cpu_time = os::read_clock(watch.cpu_clock);
   const Duration used = cpu_time - std::exchange(watch.cpu_time, cpu_time);
   if (std::exchange(watch.call, call) != call) {
     watch.running = watch.blocked = {};
-    return;
+    return true;
   }
   const Duration running = std::min(used, tick);
   watch.running += running;
@@ -93,13 +95,15 @@ void Containment::look_at(Watch& watch) {
   if (asleep) watch.blocked += tick - running;
 
   // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.
-  if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) legacy_.restart();
-  if (watch.running + watch.blocked <= time_limit(call)) return;
+  if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) return false;
+  if (watch.running + watch.blocked <= time_limit(call)) return true;
   if (in_python_.contains(order::Calls::federate_of(call)) &&
       watch.running + watch.blocked - time_limit(call) <= python_grace) {
-    return watch.trap.interrupt_python(call);
+    watch.trap.interrupt_python(call);
+  } else {
+    watch.trap.interrupt(call, watch.blocked > watch.running ? Offence::blocked : Offence::spun, asleep);
   }
-  watch.trap.interrupt(call, watch.blocked > watch.running ? Offence::blocked : Offence::spun, asleep);
+  return true;
 }
 
 }  // namespace tw::containment

@@ -61,7 +61,8 @@ class Containment {
   };
 
   void keep_watch(const std::stop_token& stop);
-  void look_at(Watch& watch);
+  /// Returns false if only a restart can free the thread.
+  bool look_at(Watch& watch);
   [[nodiscard]] Duration time_limit(std::uint64_t call) const {
     return time_limits_.at(order::Calls::federate_of(call));
   }

@@ -16,7 +16,7 @@ namespace {
 
 constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
 
-enum class Kind : std::uint32_t { convicted, pardoned, kept };
+enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes };
 
 template <class Record>
 std::vector<Record> read_all(int file) {
@@ -32,7 +32,7 @@ std::vector<Record> read_all(int file) {
 struct Legacy::Record {
   Kind kind{};
   std::uint32_t subject = 0;  // A federate or a shard.
-  std::uint32_t offence = 0;
+  std::uint32_t detail = 0;   // An offence or a count.
 };
 
 Legacy::Legacy(std::optional<int> status_fd)
@@ -72,7 +72,7 @@ void Legacy::keep(ShardId shard) { append({Kind::kept, shard}); }
 std::vector<Verdict> Legacy::verdicts() const {
   std::map<FederateId, Offence> standing;
   for (const Record& record : read_all<Record>(file_.get())) {
-    if (record.kind == Kind::convicted) standing[record.subject] = static_cast<Offence>(record.offence);
+    if (record.kind == Kind::convicted) standing[record.subject] = static_cast<Offence>(record.detail);
     if (record.kind == Kind::pardoned) standing.erase(record.subject);
   }
   std::vector<Verdict> verdicts;
@@ -81,7 +81,30 @@ std::vector<Verdict> Legacy::verdicts() const {
   return verdicts;
 }
 
+std::uint32_t Legacy::convictions(FederateId federate) const {
+  std::uint32_t count = 0;
+  for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.subject != federate) continue;
+    if (record.kind == Kind::convicted) ++count;
+    if (record.kind == Kind::pardoned) count = 0;
+  }
+  return count;
+}
+
+void Legacy::set_driver_crashes(FederateId port, std::uint32_t count) {
+  append({Kind::driver_crashes, port, count});
+}
+
+std::uint32_t Legacy::driver_crashes(FederateId port) const {
+  std::uint32_t count = 0;
+  for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.kind == Kind::driver_crashes && record.subject == port) count = record.detail;
+  }
+  return count;
+}
+
 void Legacy::restart() {
+  if (LastDuty* const duty = last_duty_) duty->discharge();
   if (!forbidden_) {
     // Sockets are not opened with O_CLOEXEC.
     ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);

@@ -11,6 +11,14 @@
 
 namespace tw::containment {
 
+/// What must be done before the process goes, however it goes.
+class LastDuty {
+ public:
+  virtual ~LastDuty() = default;
+  /// It must be brief, and safe in a signal handler.
+  virtual void discharge() = 0;
+};
+
 /// What a node hands down when it restarts itself. It is kept in a nameless file that the next process
 /// inherits, so it needs no disk, and a start by an operator gives every federate a fresh chance.
 ///
@@ -24,6 +32,11 @@ class Legacy {
   void pardon(FederateId federate);
   /// Those that stand, from this process and the ones before it.
   [[nodiscard]] std::vector<Verdict> verdicts() const;
+  /// How often it has been convicted since it was last pardoned.
+  [[nodiscard]] std::uint32_t convictions(FederateId federate) const;
+  /// How many processes in a row that port's driver has soon crashed in.
+  void set_driver_crashes(FederateId port, std::uint32_t count);
+  [[nodiscard]] std::uint32_t driver_crashes(FederateId port) const;
   /// A call has been abandoned in this very process.
   [[nodiscard]] bool tainted() const { return tainted_; }
 
@@ -33,6 +46,8 @@ class Legacy {
 
   /// Replaces the process with a fresh one that has the same id and arguments.
   [[noreturn]] void restart();
+  /// For `restart`. It may be null.
+  void set_last_duty(LastDuty* duty) { last_duty_ = duty; }
   /// The node has been told to leave. From now on `restart` exits instead.
   void forbid_restart() { forbidden_ = true; }
 
@@ -45,6 +60,7 @@ class Legacy {
   std::set<ShardId> kept_;
   std::atomic<bool> tainted_ = false;
   std::atomic<bool> forbidden_ = false;
+  std::atomic<LastDuty*> last_duty_ = nullptr;
   std::vector<std::string> arguments_;
   std::vector<std::string> environment_;
   std::vector<char*> argv_;

@@ -32,7 +32,7 @@ class Inbound final : public Leg {
     std::vector<RawPort> ports;
     for (const InRoute& route : routes) add(route, ports);
     const std::vector<Tag> progress = publisher_->progress(ports);
-    const Duration asked_at = client::boot_time();
+    const Duration asked_at = boot_time();
     const std::vector<Time> latest = publisher_->latest(ports);
     for (std::size_t i = 0; i < ports.size(); ++i)
       ranges_[ports[i].handle] = {progress[i], latest[i], asked_at};
@@ -124,7 +124,7 @@ class Inbound final : public Leg {
   bool is_too_far_ahead(const RawPort& port, Tag tag) {
     Range& range = ranges_.at(port.handle);
     if (tag == Tag::never() || tag.time <= range.latest) return false;
-    const Duration now = client::boot_time();
+    const Duration now = boot_time();
     if (now - range.asked_at < word_lasts && tag.time > range.latest + word_lasts) return true;
     range.asked_at = now;
     range.latest = publisher_->latest({&port, 1}).front();
@@ -186,7 +186,7 @@ class Inbound final : public Leg {
   }
 
   void complain(const char* topic, const std::string& cause) {
-    const auto second = std::chrono::floor<std::chrono::seconds>(client::boot_time());
+    const auto second = std::chrono::floor<std::chrono::seconds>(boot_time());
     if (std::exchange(complained_in_, second) != second) complaints_ = 0;
     if (++complaints_ > complaints_a_second) return;
     shared_.say(fmt::format("dropped a message on {}: {}", quoted(topic), quoted(cause)));

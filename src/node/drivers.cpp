@@ -1,10 +1,10 @@
 #include "node/drivers.hpp"
 
-#include <thread>
-
+#include "base/text.hpp"
 #include "model/member_name.hpp"
 #include "node/logging.hpp"
 #include "order/user_code.hpp"
+#include "os/rest.hpp"
 
 namespace tw::node {
 namespace {
@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 /// A driver that waits for its shard looks this often whether the node is exiting.
 constexpr Duration client_timeout = 250ms;
 constexpr Duration restart_delay = 1s;
+/// It doubles with each further crash, up to `long_run`, and a driver that lasts that long starts afresh.
+constexpr Duration pause_after_two_crashes = 10s;
+constexpr Duration long_run = 10min;
 
 /// A driver that has failed may be unable to read those messages again.
 void save_what_is_left(Publisher& publisher, const std::stop_token& stop) {
@@ -61,21 +64,29 @@ std::optional<std::string> Drivers::stuck_after(Duration wait) {
 
 void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
   ::pthread_setname_np(::pthread_self(), "driver");
-  SideTrap trap{legacy_, overseer_};
+  const containment::Trap trap{legacy_};
+  const FederateSpec& port = shard.federates[federate];
+  const std::uint32_t crashes = legacy_.driver_crashes(port.id);
+  if (crashes > 1) {
+    // Each crash costs a restart of the whole node.
+    const Duration pause = std::min(pause_after_two_crashes * (1 << std::min(crashes - 2, 10U)), long_run);
+    spdlog::error("the driver of {} has crashed {} times in a row, and is next tried in {}", port.name,
+                  crashes, to_text(pause));
+    if (!os::rest(pause, stop_.get_token())) return;
+  }
+  const auto began = std::chrono::steady_clock::now();
   while (true) {
-    const auto failure =
-        order::attempt(shard.federates[federate].id, [&] { run_once(shard, federate, type); });
+    const auto failure = order::attempt(port.id, [&] { run_once(shard, federate, type); });
     if (failure && failure->abandoned) {
-      legacy_.pardon(
-          shard.federates[federate].id);  // Its port is sound, and the next process tries it again.
-      return spdlog::error("the driver of {} was stopped at {}: {}", shard.federates[federate].name,
-                           trap.heed(), failure->reason);
+      legacy_.pardon(port.id);  // Its port is sound, and the next process tries it again.
+      legacy_.set_driver_crashes(port.id,
+                                 std::chrono::steady_clock::now() - began > long_run ? 1 : crashes + 1);
+      return spdlog::error("the driver of {} was stopped at {}: {}", port.name, heed_side_trap(overseer_),
+                           failure->reason);
     }
     if (!failure || stop_.stop_requested()) return;
-    spdlog::warn("the driver of {} failed, and starts again: {}", shard.federates[federate].name,
-                 failure->reason);
-    std::this_thread::sleep_for(restart_delay);
-    if (stop_.stop_requested()) return;
+    spdlog::warn("the driver of {} failed, and starts again: {}", port.name, failure->reason);
+    if (!os::rest(restart_delay, stop_.get_token())) return;
   }
 }
 

@@ -4,46 +4,78 @@
 // work when there is neither. So the node makes such sinks itself before it opens any log, keeps them until
 // it exits, and lends them to the shard through the catalog.
 
+#include <array>
+#include <deque>
 #include <map>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "model/shard_spec.hpp"
-#include "node/side_trap.hpp"
+#include "node/surroundings.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
 namespace tw::node {
 
-/// Watches the sinks that are pinned to this node and have a command period.
-class FailSafes {
+/// Watches the sinks that are pinned to this node and have a command period. One's failure is its own.
+class FailSafes : containment::LastDuty {
  public:
-  /// Throws Error if one of them cannot be opened.
+  /// Returns once each has been opened or has failed to. Those are tried again in the background.
   FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime,
-            containment::Legacy& legacy, Overseer& overseer);
-  /// Fires every fail-safe, since no more commands will come.
-  ~FailSafes();
+            std::function<Time()> now, containment::Containment& containment, Overseer& overseer);
+  /// Stops the devices, if nobody has.
+  ~FailSafes() override;
   FailSafes(const FailSafes&) = delete;
   FailSafes& operator=(const FailSafes&) = delete;
 
   /// The catalog for the node's workers.
   [[nodiscard]] const abi::Catalog& catalog() const { return catalog_; }
 
+  /// Fires every fail-safe, unless it has before, and no command is fresh from now on. Returns whether all
+  /// have ended within `patience`.
+  bool stop_devices(Duration patience);
+
  private:
   class LentSink;
   class LendingType;
+  struct Bank;
 
   struct Watched {
-    std::string name;
-    FederateId id = 0;
+    const ShardSpec& shard;
+    std::uint32_t federate = 0;
+    const abi::Type& type;
+    Bank& bank;
+    std::size_t position = 0;  // In its bank.
     std::unique_ptr<abi::Instance> sink;
+    std::string why_closed;
+    std::atomic<bool> open = false;
+    std::atomic<bool> has_lapsed = false;
+    std::atomic<bool> delivery_abandoned = false;
+    std::atomic<bool> abandoned = false;  // Its `open` or its fail-safe was, so this process calls neither.
+
+    [[nodiscard]] const FederateSpec& spec() const { return shard.federates[federate]; }
   };
 
-  void fire(std::size_t device);
+  struct Bank {
+    std::vector<Watched*> devices;
+    std::optional<Watchdog> watchdog;
+  };
+
+  void watch(Bank& bank, bool realtime);
+  void open_all(const std::stop_token& stop);
+  void open(Watched& device);
+  void fire(Watched& device);
+  void discharge() override;
 
   abi::Catalog catalog_;
-  std::vector<Watched> watched_;
-  std::map<std::string, std::size_t, std::less<>> devices_;  // Positions in `watched_`, by name.
-  std::optional<Watchdog> watchdog_;
+  std::function<Time()> now_;
+  containment::Containment& containment_;
+  Overseer& overseer_;
+  Duration started_ = boot_time();
+  std::deque<Watched> watched_;
+  std::map<std::string, Watched*, std::less<>> by_name_;
+  std::array<Bank, 2> banks_;  // In C++ and in Python, so that the former never wait for the GIL.
+  std::jthread opener_;
 };
 
 }  // namespace tw::node

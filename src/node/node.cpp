@@ -104,7 +104,9 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       setup_(options),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
       containment_(legacy, setup_.shards, setup_.catalog.interpreter, options.realtime),
-      fail_safes_(setup_.shards, setup_.catalog, setup_.station.node, options.realtime, legacy, *this),
+      fail_safes_(
+          setup_.shards, setup_.catalog, setup_.station.node, options.realtime,
+          [this] { return setup_.now(); }, containment_, *this),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
                 room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards)),
       directory_(
@@ -142,6 +144,7 @@ std::optional<int> Node::run() {
 
   tell_counters();
   drivers_->request_stop();
+  if (!fail_safes_.stop_devices(time_to_quit)) exit_without("a fail-safe that is stuck");
   if (const std::optional<std::string> port = drivers_->stuck_after(time_to_retire)) {
     exit_without(fmt::format("the driver of {}, which is stuck", *port));
   }
@@ -298,6 +301,7 @@ void Node::quit() {
 }
 
 void Node::exit_without(const std::string& what) {
+  fail_safes_.stop_devices(time_to_retire);
   spdlog::error("it exits without {}", what);
   logging_.finish();
   if (restarting_) containment_.legacy().restart();

@@ -5,20 +5,11 @@
 
 namespace tw::node {
 
-/// Traps crashes on a thread that runs users' code beside the workers: a driver's, or the fail-safes'.
-class SideTrap {
- public:
-  SideTrap(containment::Legacy& legacy, Overseer& overseer) : trap_(legacy), overseer_(overseer) {}
-
-  /// After a call was abandoned on its thread: has the node restart, and returns the place of the failure.
-  std::string heed() {
-    overseer_.memory_suspect(std::chrono::seconds{1});
-    return containment::locate(containment::Trap::take_verdicts().at(0).place);
-  }
-
- private:
-  containment::Trap trap_;
-  Overseer& overseer_;
-};
+/// For a thread that runs users' code beside the workers, a driver's or a fail-safe's, after its trap has
+/// abandoned a call: has the node restart, and returns the place of the failure.
+inline std::string heed_side_trap(Overseer& overseer) {
+  overseer.memory_suspect(std::chrono::seconds{1});
+  return containment::locate(containment::Trap::take_verdicts().at(0).place);
+}
 
 }  // namespace tw::node

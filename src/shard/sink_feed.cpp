@@ -52,8 +52,8 @@ bool SinkFeed::deliver(const history::Effect& effect) {
       sink =
           order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
     const Duration lag = std::max(clock_.local(), parts_.engine.now()) - effect.tag.time;
-    sink->deliver(
-        {input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload});
+    sink->deliver({input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload,
+                   spec.deadline});
   });
   if (timed && !failure) parts_.observer.released(parts_.spec, effect.federate, effect.tag, began);
   unrecorded_ |= !failure;

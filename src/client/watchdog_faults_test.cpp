@@ -1,0 +1,74 @@
+// Fail-safes that block, and commands that are slow.
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+
+#include "tagwarden/client_watchdog.hpp"
+
+namespace tw {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr CommandSchedule patient{.period = 1h, .deadline = 1h};
+
+bool comes_true(const std::function<bool()>& condition) {
+  const Duration give_up = boot_time() + 90s;
+  while (!condition() && boot_time() < give_up) std::this_thread::sleep_for(1ms);
+  return condition();
+}
+
+TEST(Watchdog, BlockedFailSafesHoldUpNoOther) {
+  constexpr std::size_t blocked = 20;
+  std::vector devices(blocked + 1, CommandSchedule{.period = 1ms, .deadline = 1ms});
+  devices.push_back(patient);
+  std::latch unblock{1};
+  std::atomic<bool> stopped = false;
+  Watchdog watchdog(devices, [&](std::size_t device) {
+    if (device < blocked) return unblock.wait();
+    stopped = true;
+  });
+  EXPECT_TRUE(comes_true([&] { return stopped.load(); }));
+  if (stopped) {
+    EXPECT_TRUE(watchdog.feed(Tag{1s}, 0s, blocked + 1));
+    EXPECT_FALSE(watchdog.feed(Tag{1s}, 0s, 0));
+  }
+  unblock.count_down();
+}
+
+TEST(Watchdog, ACommandThatThrowsCannotUndoALapse) {
+  std::atomic<int> fired = 0;
+  Watchdog watchdog(patient, [&] { ++fired; });
+  const auto act = [&](bool fresh) {
+    EXPECT_TRUE(fresh);
+    watchdog.fire();
+    EXPECT_TRUE(comes_true([&] { return fired == 1; }));
+    throw std::runtime_error("no acknowledgement");
+  };
+  EXPECT_THROW(watchdog.supervise(Tag{1s}, 0s, act), std::runtime_error);
+  EXPECT_TRUE(comes_true([&] { return fired == 2; }));
+}
+
+TEST(Watchdog, APauseAfterTheAgeWasReadCounts) {
+  Watchdog watchdog({.period = 1h, .deadline = 20ms}, [] {});
+  const Age age{1ms, boot_time()};
+  std::this_thread::sleep_for(20ms);
+  EXPECT_FALSE(watchdog.feed(Tag{1s}, age));
+}
+
+TEST(Watchdog, StoppingAllOutlastsACommandAndTakesNoMore) {
+  std::atomic<int> fired = 0;
+  Watchdog watchdog(patient, [&] { ++fired; });
+  watchdog.supervise(Tag{1s}, 0s, [&](bool /*fresh*/) {
+    EXPECT_FALSE(watchdog.stop_all(10ms));
+    EXPECT_TRUE(comes_true([&] { return fired == 1; }));
+  });
+  EXPECT_TRUE(watchdog.stop_all(90s));
+  EXPECT_EQ(fired, 2);
+  EXPECT_FALSE(watchdog.feed(Tag{2s}, 0s));
+}
+
+}  // namespace
+}  // namespace tw

@@ -1,0 +1,6 @@
+tagwarden_module(pumps module/pumps.cpp)
+tagwarden_tests(devices tw_launch tw_client nlohmann_json::nlohmann_json)
+target_compile_definitions(devices_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
+                                                COUNTING_MODULE="$<TARGET_FILE:counting>"
+                                                BOOKS_MODULE="$<TARGET_FILE:pumps>")
+add_dependencies(devices_test tagwarden pumps)

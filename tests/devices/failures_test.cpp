@@ -1,0 +1,115 @@
+// One device's failure is its own.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+class Pumps : public BooksTest {
+ protected:
+  /// With the default period a pump never lapses.
+  void run(const std::string& period = "1h", const std::string& deadline = "1h") {
+    create(1, fmt::format(R"(
+ingress.to_a = {{}}
+ingress.to_b = {{}}
+ingress.gauge = {{ driver = "Gauge", pin = 0 }}
+federate.a = {{ type = "Pump", pin = 0, command_period = "{0}", deadline = "{1}", time_limit = "2s" }}
+federate.b = {{ type = "Pump", pin = 0, command_period = "{0}", deadline = "{1}" }}
+connect = [{{ from = "to_a", to = "a" }}, {{ from = "to_b", to = "b" }}])",
+                          period, deadline));
+    run_node(0);
+  }
+
+  Program& node() { return *nodes_[0]; }
+
+  void order(const std::string& pump, std::int64_t number) {
+    const auto publisher = connect().publisher();
+    publisher->publish(publisher->port<std::int64_t>("to_" + pump), number);
+    publisher->flush();
+    await("the delivery", [&] {
+      return testing::Value(node().out(),
+                            testing::ContainsRegex(fmt::format("{} [a-z]+ {}\n", pump, number)));
+    });
+  }
+
+  int terminate() {
+    node().signal(SIGTERM);
+    return node().exit_code();
+  }
+};
+
+TEST_F(Pumps, AFailSafeThatHangsIsNamedAndTheOtherFiresFirst) {
+  write("a.fail_safe.hangs", "");
+  run("10ms", "10ms");
+  node().await_text("b stopped");
+  node().await_text("the fail-safe of a failed");
+  EXPECT_THAT(node().err(), HasSubstr("blocked for longer than its time_limit"));
+}
+
+TEST_F(Pumps, AFailSafeThatCrashesAtExitSkipsNoOther) {
+  write("a.fail_safe.crashes", "");
+  run();
+  order("b", 1);
+  terminate();
+  EXPECT_THAT(node().out(), testing::EndsWith("b stopped\n"));
+  EXPECT_THAT(node().err(), HasSubstr("the fail-safe of a failed"));
+}
+
+TEST_F(Pumps, ADriverThatIsStuckAtExitSkipsNoFailSafe) {
+  write("gauge.hangs", "");
+  run();
+  node().await_text("gauge runs");
+  EXPECT_EQ(terminate(), 1);
+  EXPECT_THAT(node().out(), testing::AllOf(HasSubstr("a stopped"), HasSubstr("b stopped")));
+}
+
+TEST_F(Pumps, ACommandFromBeforeTheStartIsStale) {
+  write("a.delivery.hangs", "");
+  run();
+  order("a", 1);
+  kill_node(0);
+  fs::remove(folder_ / "a.delivery.hangs");
+  run_node(0);
+  await("the repeat", [&] { return node().out().find(" 1\n") != std::string::npos; });
+  EXPECT_THAT(node().out(), HasSubstr("a stale 1"));
+  order("a", 2);
+  EXPECT_THAT(node().out(), HasSubstr("a fresh 2"));
+}
+
+TEST_F(Pumps, OneThatCannotBeOpenedIsWatchedOnceItCan) {
+  write("a.open.throws", "");
+  run("10ms", "10ms");
+  node().await_text("a cannot be opened");
+  node().await_text("b stopped");
+  order("b", 1);
+  fs::remove(folder_ / "a.open.throws");
+  node().await_text("a stopped");
+  order("a", 1);
+}
+
+class Offender : public Pumps, public testing::WithParamInterface<std::string> {};
+
+TEST_P(Offender, IsLeftAloneAfterTwoTriesUntilItIsReleased) {
+  write(GetParam(), "");
+  run("10ms", "10ms");
+  node().await_text("a has no fail-safe until it is released");
+  order("b", 1);
+  fs::remove(folder_ / GetParam());
+  EXPECT_THAT(node().out(), testing::Not(HasSubstr("a stopped")));
+  await("the release", [&] { return command({"release", "a"}).exit_code() == 0; });
+  node().await_text("a stopped");
+  order("a", 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, Offender,
+                         testing::Values("a.fail_safe.crashes", "a.open.crashes", "a.open.hangs"));
+
+TEST_F(Pumps, ADriverThatKeepsCrashingIsTriedEverMoreRarely) {
+  write("gauge.crashes", "");
+  run();
+  node().await_text("the driver of gauge has crashed 2 times in a row, and is next tried in 10s");
+  order("b", 1);
+}
+
+}  // namespace
+}  // namespace tw::test

@@ -1,0 +1,53 @@
+// Devices that fail as files in the node's folder tell them to: "a.open.throws", "b.fail_safe.hangs".
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <tagwarden/module.hpp>
+
+namespace {
+
+void say(const std::string& line) {
+  std::ignore = ::write(STDOUT_FILENO, (line + "\n").data(), line.size() + 1);
+}
+
+void fail_as_told(const std::string& place) {
+  const auto told = [&](const char* how) { return ::access((place + how).c_str(), F_OK) == 0; };
+  while (told(".hangs")) ::usleep(10'000);
+  if (told(".crashes")) std::abort();
+  if (told(".throws")) throw std::runtime_error("no such device");
+}
+
+}  // namespace
+
+struct Pump : tw::Sink {
+  struct Params {};
+  tw::Input<std::int64_t> command{this, "command"};
+  std::string name;
+
+  void open(const Params& /*params*/, const tw::Self& self) {
+    name = self.name;
+    fail_as_told(name + ".open");
+  }
+
+  void declare(tw::Deliveries& deliver) {
+    deliver.on(command, [this](const tw::Delivery<std::int64_t>& got) {
+      say(name + (got.stale ? " stale " : " fresh ") + std::to_string(*got));
+      fail_as_told(name + ".delivery");
+    });
+  }
+
+  void fail_safe() const {
+    fail_as_told(name + ".fail_safe");
+    say(name + " stopped");
+  }
+};
+
+struct Gauge : tw::Driver<std::int64_t> {
+  static void run(tw::Feed<std::int64_t>& /*feed*/) {
+    say("gauge runs");
+    fail_as_told("gauge");
+  }
+};
+
+TAGWARDEN_MODULE(Pump, Gauge)
