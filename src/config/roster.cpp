@@ -107,9 +107,16 @@ void Roster::add_range(std::vector<std::uint32_t>& members, const std::string& r
         bank_, range);
   }
   const std::size_t before = members.size();
-  for (auto next = std::ranges::lower_bound(numbered_, first); next != numbered_.end() && *next < last;
-       ++next) {
-    if ((next->number - first.number) % step == 0) members.push_back(next->member);
+  for (auto next = std::ranges::lower_bound(numbered_, first); next != numbered_.end() && *next < last;) {
+    const std::uint64_t past = (next->number - first.number) % step;
+    if (past == 0) {
+      members.push_back((next++)->member);
+      continue;
+    }
+    // Clients send these, so a long step must not cost a pass over the bank.
+    Numbered wanted{.stem = first.stem};
+    if (__builtin_add_overflow(next->number, step - past, &wanted.number)) break;
+    next = std::lower_bound(next, numbered_.end(), wanted);
   }
   if (members.size() == before)
     throw Error("{}[{}] names no member: they go by their keys{}", bank_, range, suggest(head, keys_));

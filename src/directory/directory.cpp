@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
+#include "config/pattern.hpp"
 #include "config/roster.hpp"
 #include "config/select.hpp"
 #include "config/suggest.hpp"
@@ -57,11 +58,13 @@ class PortList {
     for (std::size_t port = 0; port < outputs.size(); ++port) {
       if (output && output->name != outputs[port].name) continue;
       found = true;
-      std::vector<std::uint32_t> slots(spec.outputs[port].width);
-      std::iota(slots.begin(), slots.end(), 0);
+      std::vector<std::uint32_t> slots;
       if (output && output->ranges) {
         slots = config::select_members(*output->ranges, spec.name + '.' + outputs[port].name,
                                        spec.outputs[port].width);
+      } else {
+        slots.resize(spec.outputs[port].width);
+        std::iota(slots.begin(), slots.end(), 0);
       }
       for (const std::uint32_t slot : slots)
         add(shard, federate, port, spec.outputs[port].first_channel + slot);
@@ -171,9 +174,10 @@ protocol::Overview Directory::overview() const {
 }
 
 // A gateway asks for thousands of names, so a known bank is found without a pass over every federate.
+// Any other pattern names them all, or ends the question.
 std::vector<FederateId> Directory::select(std::string_view pattern) {
   if (!names_) names_ = std::make_unique<Names>(plan_);
-  const auto [name, ranges] = split_brackets(pattern);
+  const auto [name, ranges] = config::Pattern::parse(pattern);
   const auto bank = names_->banks.find(name);
   if (bank == names_->banks.end()) return config::select(names_->federates, pattern);
   if (!ranges) return bank->second;

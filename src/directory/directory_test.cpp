@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "config/load.hpp"
 #include "config/suggest.hpp"
 #include "tagwarden/module.hpp"
@@ -54,6 +56,30 @@ class DirectoryTest : public testing::Test {
   Plan plan = config::prepare_text(federation, catalog_of<Splitter>(), config::local_cluster(3)).plan;
   Directory directory{plan};
 };
+
+// Processor time, against that of the plainest spelling: a pass over the bank for each pattern is many
+// times as much.
+TEST(DirectoryWork, ANameCostsNoPassOverItsBankHoweverItIsSpelt) {
+  std::string rows;
+  for (int row = 1; row <= 10'000; ++row) rows += fmt::format("{{ id = 'M{}' }},", row);
+  const std::string file = fmt::format(R"(ingress.meter = {{ rows = [{}], key = "id" }}
+    federate.splitter = {{ type = "Splitter", widths.parts = 100000 }}
+    federate.reader = {{ type = "Splitter", count = 10000 }}
+    connect = [{{ from = "meter[M1..]", to = "reader.in" }}, {{ from = "meter[M1]", to = "splitter.in" }}])",
+                                       rows);
+  const Plan plan = config::prepare_text(file, catalog_of<Splitter>(), config::local_cluster(1)).plan;
+  Directory directory{plan};
+  const auto cost_of = [&](const std::string& pattern) {
+    const std::clock_t start = std::clock();
+    const auto found = std::get<protocol::Ports>(directory.answer(protocol::FindPorts{{5000, pattern}}));
+    EXPECT_EQ(found.ports.size(), 5000) << pattern;
+    return std::clock() - start;
+  };
+  cost_of("meter[M7]");
+  const std::clock_t plain = cost_of("meter[M7..M7]");
+  for (const char* pattern : {"meter [M7]", "meter[M7.. by 20000]", "splitter.parts[7]"})
+    EXPECT_LT(cost_of(pattern), 8 * plain) << pattern;
+}
 
 TEST_F(DirectoryTest, FindsOutputsAndSlotsInTheOrderAsked) {
   const protocol::Ports found = find({"splitter[2..3].whole", "splitter[0].parts[1..]", "splitter[1]"});

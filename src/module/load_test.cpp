@@ -86,6 +86,12 @@ TEST(Load, TheFingerprintIsOfTheContentAlone) {
   EXPECT_NE(id_of(fixture("other_module.so")), id_of(fixture("good_module.so")));
 }
 
+TEST(Load, ALibraryThatIsNamedAfterTagwardenIsPartOfTheCode) {
+  const abi::Catalog catalog = load(fixture("namesake.so"));
+  EXPECT_THAT(source_of(*catalog.types.at(0))->files,
+              testing::Contains(testing::Key("with/libtagwarden_rates.so")));
+}
+
 TEST(Load, AKeptVersionRunsBesideALaterOneWithItsOwnLibrariesAndVariables) {
   const abi::Catalog present = load(fixture("version-2/priced_2.so"));
   const Source* loaded = source_of(*present.types.at(0));

@@ -62,8 +62,9 @@ Source read_kept(const fs::path& folder) {
 }
 
 bool is_installed(const std::string& name, const std::string& path) {
-  const auto is_under = [&](std::string_view folder) { return path.starts_with(folder); };
-  return name.starts_with("libtagwarden") ||
+  const std::string place = fs::path{path}.lexically_normal();
+  const auto is_under = [&](std::string_view folder) { return place.starts_with(folder); };
+  return name.starts_with("libtagwarden-client.so") ||
          std::ranges::any_of(std::array{"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"}, is_under);
 }
 

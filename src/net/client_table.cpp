@@ -8,6 +8,7 @@ namespace tw::net {
 namespace {
 
 constexpr std::size_t max_clients = 4096;
+constexpr std::size_t more_for_operators = max_clients / 8;
 constexpr long max_of_one_client = 256;
 
 }  // namespace
@@ -18,12 +19,12 @@ ClientTable::~ClientTable() {
 
 void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
                       std::function<void(Id)> on_closed) {
-  if (connections_.size() >= max_clients) {
-    return reject(std::move(stream),
-                  fmt::format("this thread of the node has {} clients already", max_clients));
-  }
   const trust::Peer* peer = stream.peer();
   const bool trusted = peer == nullptr || peer->operates();
+  if (connections_.size() >= max_clients + (trusted ? more_for_operators : 0)) {
+    return reject(std::move(stream),
+                  fmt::format("this thread of the node has {} clients already", connections_.size()));
+  }
   const std::string who = peer != nullptr ? peer->label() : "a client";
   std::shared_ptr<Ration> ration = ration_of(peer);
   if (!trusted && ration.use_count() > max_of_one_client) {

@@ -256,6 +256,20 @@ TEST_F(Security, SilentCallersAndOneClientsManyConnectionsCrowdNobodyOut) {
   EXPECT_EQ(closed, boost::asio::error::eof);
 }
 
+TEST_F(Security, AFleetThatFillsAThreadLeavesRoomForOperators) {
+  client::raise_open_file_limit();
+  secure(1);
+  const protocol::Hello hello{.purpose = protocol::DirectoryPurpose{}};
+  std::list<Caller> held;
+  for (int holder = 0; held.empty() || std::holds_alternative<protocol::Welcome>(held.back().greeting);
+       ++holder) {
+    certify({fmt::format("--client=idle{}", holder)});
+    for (int calls = 0; calls < 242; ++calls)
+      held.emplace_back(dial(), identity(fmt::format("client-idle{}", holder)), hello);
+  }
+  EXPECT_TRUE(call("operator-admin", protocol::DirectoryPurpose{}).is_answered());
+}
+
 class FewFiles : public Security {
  protected:
   FewFiles() {

@@ -31,6 +31,8 @@ class CMakeTest(ScratchTest):
         self.shell(f"cmake --install '{BUILD}' --prefix \"$PWD/first\" && mv first 'the prefix'")
         self.use(self.folder / "the prefix")
         self.shell(f"grep -rF '{SOURCE}' 'the prefix/lib/cmake'", code=1)
+        # A client that was built for an earlier release must not load this library.
+        self.shell("ls 'the prefix'/lib/libtagwarden-client.so.0.1", code=2)
         self.shell("tagwarden new oven")
         self.folder /= "oven"
         (self.folder / "client.cpp").write_text(CLIENT)
