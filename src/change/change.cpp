@@ -1,12 +1,11 @@
 #include "change/change.hpp"
 
-#include <future>
 #include <random>
 #include <set>
 
+#include "change/read_folders.hpp"
 #include "change/successor.hpp"
 #include "folder/directory_turn.hpp"
-#include "module/load.hpp"
 #include "storage/file_shelf.hpp"
 
 namespace tw::change {
@@ -27,15 +26,6 @@ Cluster new_cluster(const Options& options, Cluster stored) {
   stored.copies = options.copies.value_or(stored.copies);
   for (NodeSpec& node : stored.nodes) node.threads = options.threads.value_or(node.threads);
   return stored;
-}
-
-/// New code can stand in for the old if it does the same, which the replay checks.
-OldCode old_code(const Options& options, const abi::Catalog* fallback) {
-  if (!options.old_modules.empty()) return [code = module::load_all(options.old_modules)] { return code; };
-  return [fallback] {
-    if (fallback == nullptr) throw Error("the export was given no module");
-    return *fallback;
-  };
 }
 
 void require_every_node(const Cluster& cluster, const std::vector<Export>& exports, const Options& options) {
@@ -109,22 +99,6 @@ void install_all(const fs::path& data, const Progress& progress) {
   discard(pack);
 }
 
-std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders, const OldCode& code,
-                                 bool running) {
-  const std::size_t threads = std::min<std::size_t>(folders.size(), std::thread::hardware_concurrency());
-  std::vector<Export> exports(folders.size());
-  std::vector<std::future<void>> readers;
-  readers.reserve(threads);
-  for (std::size_t first = 0; first < threads; ++first) {
-    readers.push_back(std::async(std::launch::async, [&, first] {
-      for (std::size_t next = first; next < folders.size(); next += threads)
-        exports[next] = read_folder(folders[next], code, running);
-    }));
-  }
-  for (std::future<void>& reader : readers) reader.get();
-  return exports;
-}
-
 /// Returns whether it froze the folders and wrote the pack.
 bool prepare_in_place(const fs::path& data, const Options& options, Review& review) {
   const std::vector<folder::FolderView> folders = folder::find_folders({data});
@@ -142,11 +116,13 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
     }
   }
   const Plan before = folders.front().load_plan();
-  options.progress("planning " + options.federation.string());
+  options.progress(fmt::format("reading the folders of {} nodes, and planning {}", folders.size(),
+                               options.federation.string()));
+  std::vector<Export> exports;
+  if (!options.old_modules.empty()) exports = read_folders(folders, options.old_modules, running);
   const config::Prepared after =
       prepare_successor(before, options.federation, new_cluster(options, before.cluster));
-  options.progress(fmt::format("reading the folders of {} nodes", folders.size()));
-  std::vector<Export> exports = read_folders(folders, old_code(options, &after.catalog), running);
+  if (options.old_modules.empty()) exports = read_folders(folders, after.catalog, running);
   Carried carried = carry_exports(before, exports, after, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
@@ -191,7 +167,10 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
   if (!options.dry_run) held.emplace(path, folder::Expected{.may_be_frozen = true});
   const folder::FolderView folder{path};
   options.progress(fmt::format("reading the {} shards of {}", folder.shard_ids().size(), folder.node_name()));
-  Export saved = read_folder(folder, old_code(options, nullptr), !held && folder::is_in_use(path));
+  const bool running = !held && folder::is_in_use(path);
+  Export saved =
+      std::move(options.old_modules.empty() ? read_folders({folder}, abi::Catalog{}, running).front()
+                                            : read_folders({folder}, options.old_modules, running).front());
   for (const SavedShard& shard : saved.shards) {
     if (!shard.trouble.empty())
       options.progress(fmt::format("shard {} needs another copy: {}", shard.id, shard.trouble));

@@ -2,7 +2,6 @@
 
 #include "base/random.hpp"
 #include "folder/directory_turn.hpp"
-#include "folder/kept_code.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
 
@@ -98,16 +97,15 @@ bool thaw(const fs::path& folder) {
   return true;
 }
 
-Export read_folder(const folder::FolderView& folder, const OldCode& code, bool running) {
+Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeStore* kept, bool running) {
   Export saved{folder.identity(), {folder.node_name()}};
   const std::unique_ptr<Shelf> shelf = storage::open_shelf(folder.path());
-  folder::KeptCode kept{{}, {.folders = {folder.path()}}};
   for (const ShardSpec& shard : folder.load_node_plan().shards) {
     if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);
     const auto read = [&]() -> SavedShard {
       try {
         return running ? foresee_shard(shard, folder.read_log(shard.id), *shelf)
-                       : read_shard(shard, folder.read_log(shard.id), code, *shelf, &kept);
+                       : read_shard(shard, folder.read_log(shard.id), code, *shelf, kept);
       } catch (const Error& error) {
         return {.id = shard.id, .trouble = error.what()};
       }

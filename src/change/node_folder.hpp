@@ -13,7 +13,8 @@ Frozen freeze(const folder::DataFolder& folder);
 bool thaw(const std::filesystem::path& folder);
 
 /// Changes nothing, and leaves `folder.token` at zero.
-Export read_folder(const folder::FolderView& folder, const OldCode& code, bool running = false);
+Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeStore* kept = nullptr,
+                   bool running = false);
 
 enum class Installed : std::uint8_t { now, already, retired };
 

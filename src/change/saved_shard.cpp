@@ -46,14 +46,14 @@ void replay_to_end(shard::Replayer& replayer, storage::LogReader& log) {
 }
 
 /// Runs the federates that are `unreadable` again with their own code, and leaves those for which that fails.
-void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round, const OldCode& code,
-           CodeStore* kept, Shelf& shelf, SavedShard& saved) {
+void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round,
+           const abi::Catalog& code, CodeStore* kept, Shelf& shelf, SavedShard& saved) {
   try {
     abi::Catalog catalog = stand_ins(spec.types);
     std::set<std::string_view> needed;
     for (const Unreadable& each : saved.unreadable)
       needed.insert(spec.types[spec.federates[each.federate].type].name);
-    for (const auto& type : code().types) {
+    for (const auto& type : code.types) {
       if (needed.contains(type->info().name)) catalog.types.insert(catalog.types.begin(), type);
     }
     shard::Replayer replayer{spec, catalog, shelf, round, {}, kept};
@@ -61,7 +61,8 @@ void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& r
     order::State& state = replayer.state();
     for (Unreadable& each : saved.unreadable) {
       if (const auto broken = state.broken.find(each.federate); broken != state.broken.end()) {
-        each.reason = broken->second.reason;
+        const bool unnamed = code.types.empty() && state.made_by[each.federate] == unknown_code;
+        each.reason = unnamed ? "its log does not say which code made its last steps" : broken->second.reason;
         continue;
       }
       try {
@@ -168,17 +169,8 @@ SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCo
     const shard::Round round = last_round(log);
     read_federates(spec, log, round, shelf, saved);
     if (!saved.tables.stop) return saved;  // The change is refused anyway.
-    if (!saved.unreadable.empty() && kept != nullptr) {
-      // Why the kept code fails matters less than why the given code does.
-      std::vector<Unreadable> before = saved.unreadable;
-      rerun(
-          spec, log, round, [] { return abi::Catalog{}; }, kept, shelf, saved);
-      std::erase_if(before, [&](const Unreadable& each) {
-        return std::ranges::count(saved.unreadable, each.federate, &Unreadable::federate) == 0;
-      });
-      saved.unreadable = std::move(before);
-    }
-    if (!saved.unreadable.empty()) rerun(spec, log, round, code, nullptr, shelf, saved);
+    if (!saved.unreadable.empty() && kept != nullptr) rerun(spec, log, round, {}, kept, shelf, saved);
+    if (!saved.unreadable.empty() && code) rerun(spec, log, round, code(), nullptr, shelf, saved);
     read_messages(spec, log, saved);
   } catch (const std::exception& error) {
     return {spec.id, saved.term, saved.last, error.what()};

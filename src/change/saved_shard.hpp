@@ -56,8 +56,8 @@ struct SavedShard {
   std::vector<Owed> owed;
 };
 
-/// Gives the code that ran. It is asked only if a federate has taken steps since its last snapshot. It may
-/// throw Error.
+/// Gives the code that ran, on the word of an operator, if there is one. It is asked only if a federate has
+/// taken steps since its last snapshot.
 using OldCode = std::function<abi::Catalog()>;
 
 /// `code` is asked only for what the code that the node has `kept` cannot do.

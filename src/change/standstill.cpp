@@ -10,7 +10,7 @@ namespace {
 
 void choose_copies(const Plan& plan, std::vector<SavedShard> copies, Standstill& still) {
   const auto rank = [](const SavedShard& copy) {
-    return std::tuple{copy.term, copy.last, copy.trouble.empty()};
+    return std::tuple{copy.term, copy.last, copy.trouble.empty(), -std::ssize(copy.unreadable)};
   };
   still.shards.resize(plan.shards.size(), {.trouble = "its log is empty"});
   std::vector<std::size_t> heard(plan.shards.size());

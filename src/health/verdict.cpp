@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/code_advice.hpp"
 #include "base/text.hpp"
 #include "health/limits.hpp"
 #include "health/wording.hpp"
@@ -76,9 +77,7 @@ class Judge {
       add(copy, Kind::code,
           fmt::format("{} LACKS THE CODE {}, and cannot lead the shards that need it", node,
                       code_name(*code)),
-          fmt::format(
-              "Copy code/{} into its data folder from a node that has it, or start it with that module.",
-              code_name(*code)));
+          how_to_supply(*code, node));
     }
     if (!status.code.refusal.empty()) {
       add(copy, Kind::code, "NEW CODE REFUSED: " + status.code.refusal,

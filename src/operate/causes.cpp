@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/code_advice.hpp"
 #include "base/text.hpp"
 #include "operate/text.hpp"
 
@@ -95,11 +96,7 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
   // A node that is down comes first, since it may have the code.
   if (lacking != shard.copies.end() && down.empty()) {
     const std::string& node = survey.nodes[lacking->node].entry.name;
-    return {"code", text,
-            fmt::format("Copy code/{} into the data folder of {} from a node that has it, or start it with "
-                        "that module.",
-                        code_name(*lacking->status->code.lacking), node),
-            node};
+    return {"code", text, how_to_supply(*lacking->status->code.lacking, node), node};
   }
   if (shard.copies.size() == 1 && shard.copies[0].status)
     return {"takeover", text, "It is starting. Ask again in a moment.",

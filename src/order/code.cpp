@@ -49,8 +49,7 @@ void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<Sa
   state.made_by[federate] = code;
   state.parked.erase(federate);
   if (!runs_code(member)) return;
-  if (state.codes == nullptr || code == unknown_code || state.written_off.contains(federate) ||
-      code == own_code(state, federate)) {
+  if (state.codes == nullptr || state.written_off.contains(federate) || code == own_code(state, federate)) {
     if (auto failure = start(state, federate, *member.type->code, saved, member.instance))
       state.mark_broken(federate, member.floor, std::move(*failure));
     return;
@@ -81,8 +80,9 @@ void follow(State& state, const history::NewCode& note) {
 
 void require_instance(State& state, std::uint32_t federate) {
   const CodeId code = state.made_by[federate];
+  if (!state.parked.contains(federate)) take_up(state, federate, code, {});
   const auto parked = state.parked.extract(federate);
-  if (!parked) return take_up(state, federate, code, {});
+  if (!parked) return;
   const std::optional<std::string>& failure = parked.mapped().failure;
   if (!failure) state.lacking[federate] = code;
   state.mark_broken(federate, state.members[federate].floor,

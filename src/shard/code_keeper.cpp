@@ -32,6 +32,8 @@ std::optional<CodeId> lacking_code(const order::State& state, const Tables& tabl
   if (until == Time::min()) return std::nullopt;
   for (const auto& [federate, parked] : state.parked) {
     const order::Member& member = state.members[federate];
+    // No earlier start has noted that unnamed code got past its bound, so only an open lease counts.
+    if (state.made_by[federate] == unknown_code && !(at_end && tables.lease.in_force())) continue;
     if (!parked.failure && !member.quarantined && member.floor.time < until) return state.made_by[federate];
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/code_advice.hpp"
 #include "base/error.hpp"
 #include "replication/disk_state.hpp"
 
@@ -14,10 +15,8 @@ using namespace std::chrono_literals;
 Duration election_timeout(const ShardSpec& spec) { return spec.realtime ? 45ms : 500ms; }
 
 std::string describe_lack(CodeId code) {
-  return fmt::format(
-      "it cannot lead without the code {0}, which the shard's last steps need. Copy code/{0} from the data "
-      "folder of a node that has it, or start this node with that module",
-      code_name(code));
+  return fmt::format("it cannot lead without the code {}, which the shard's last steps need. {}",
+                     code_name(code), how_to_supply(code, "this node"));
 }
 
 }  // namespace

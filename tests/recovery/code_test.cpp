@@ -246,6 +246,26 @@ TEST(Code, CodeThatFailsAtAStepThatMayHaveLeftGivesWayOnlyWhenAnOperatorSaysSo) 
   EXPECT_THAT(relay.status_of("adder").code.running, testing::ElementsAre(3U));
 }
 
+TEST(Code, StepsThatNameNoCodeAreMadeAgainOnlyWithConsent) {
+  Deployment relay;
+  relay.put_everywhere({unknown_code, version<1>().catalog});
+  for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+  relay.start_all();
+  relay.run_until(755ms);
+  for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+  const std::size_t sums = outside.sums.size();
+  relay.put_everywhere(version<1>());
+  relay.start_all();
+  relay.run_for(2s);
+  EXPECT_EQ(outside.sums.size(), sums);
+  EXPECT_EQ(relay.copy_status(0).code.lacking, unknown_code);
+  EXPECT_THAT(relay.copy_status(0).detail, HasSubstr("--stand-in-for 0000000000000000"));
+
+  for (NodeId node = 0; node < 3; ++node) relay.host(node).stands_in_for = {unknown_code};
+  relay.restart_all_with(version<1>());
+  relay.expect_versions({1});
+}
+
 TEST(Code, ALogThatNamesNoCodeRunsOnAndThenNamesIt) {
   Deployment relay;
   relay.put_everywhere({unknown_code, version<1>().catalog});
@@ -253,6 +273,7 @@ TEST(Code, ALogThatNamesNoCodeRunsOnAndThenNamesIt) {
   relay.start_all();
   relay.lose_what_was_let_out();
   relay.put_everywhere(version<1>());
+  for (NodeId node = 0; node < 3; ++node) relay.host(node).stands_in_for = {unknown_code};
   relay.start_all();
   relay.run_for(300ms);
   EXPECT_EQ(relay.records<history::NewCode>(relay.find("adder").shard).at(0).afresh, false);

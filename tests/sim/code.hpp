@@ -25,7 +25,7 @@ class Code final : public CodeStore {
   [[nodiscard]] std::vector<CodeId> stood_in_for() const override { return stood_in_for_; }
   const abi::Catalog* find(CodeId code) override {
     if (code == own_.id || std::ranges::count(stood_in_for_, code) > 0) return &own_.catalog;
-    const auto found = kept_.find(code);
+    const auto found = code == unknown_code ? kept_.end() : kept_.find(code);
     return found == kept_.end() ? nullptr : &found->second;
   }
 

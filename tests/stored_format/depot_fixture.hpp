@@ -25,6 +25,7 @@ class DepotFixture : public BooksTest {
   Program& start_node(NodeId node, Arguments more = {}) {
     more.insert(more.begin(), {"node", "depot.toml", "--data=data", fmt::format("--name=node{}", node),
                                "--no-realtime", "--measure"});
+    more.insert(more.end(), always_.begin(), always_.end());
     return command(more);
   }
 
@@ -83,6 +84,8 @@ class DepotFixture : public BooksTest {
                                               boost::process::start_dir = directory.string());
     if (status != 0) throw std::runtime_error("tar failed");
   }
+
+  Arguments always_;  // For each start of a node.
 };
 
 }  // namespace tw::test

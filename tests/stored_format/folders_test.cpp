@@ -22,6 +22,8 @@ class Unpacked : public DepotFixture {
       fs::rename(entry, folder_ / entry.path().filename());
     fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
     write_cluster(depot_nodes);
+    // The module is the same source, which a log of format 1 cannot show.
+    if (format == 1 && name == "killed") always_.emplace_back("--stand-in-for=0000000000000000");
   }
 
   void expect_sound(Arguments arguments) {
