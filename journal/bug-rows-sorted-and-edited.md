@@ -24,8 +24,11 @@ a spreadsheet fills it in again after a sort.
 
 A setting that is the same in all rows says nothing, and nor does a column that nothing reads, so `up` still starts after such an edit.
 
+My first version trusted a number as it does a word, and looked no further. A model that tested it sorted a table whose first column was 10, 20, 30, which had been refused before (`fix1-number-column-hides-moved-rows`).
+Now a number silences no other evidence, and proves nothing while a setting that tells the rows apart has a value in another row. Its mark has sixteen bits cleared, since a new field would alter each stored plan's fingerprint.
+
 **Cost.** A plan of an earlier release has no mark for such a column, so the first edit of several rows there asks for a key.
 
-**Left.** A column that a formula derives from the row's place, other than a count, passes for a name if it is the first with distinct numbers. And one row that is overwritten by another vehicle's is an edit: only a key says otherwise.
+**Left.** A column that a formula derives from the row's place, other than a count, passes for a name if it is the first with distinct numbers, and every value that reaches the plan is edited too. And one row that is overwritten by another vehicle's is an edit: only a key says otherwise.
 
 **Tests.** `Rows.ThatAreAllEditedMustShowThatTheyStayed` failed before. `Rows.WithoutNamesOrMarksTheirValuesTell` had asserted that "1 2 3 3" may become "5 6 7 8", which is this bug, and now asserts the refusal.

@@ -121,7 +121,9 @@ class Survivor {
           same_names(old_type_.timers, type_.timers) && same_names(old_type_.actions, type_.actions)))
       return "it is in the middle of a tag, and its ports have changed";
     const bool migrates = old_type_.state_version != type_.state_version;
-    if (crossing_.lineage.shifted_slots(spec_.id) > 0 && !saved_.state.empty() && !migrates &&
+    // A migration sees no actions.
+    const bool holds = (!saved_.state.empty() && !migrates) || !saved_.actions.empty() || saved_.open_tag;
+    if (crossing_.lineage.shifted_slots(spec_.id) > 0 && holds &&
         !crossing_.may_shift.contains(old_spec_.name)) {
       return fmt::format(
           "its slots shift, so what it holds for one connection would pass to another, now or in a later "

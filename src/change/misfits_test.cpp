@@ -227,6 +227,11 @@ TEST_F(Rows, ThatAreAllEditedMustShowThatTheyStayed) {
   EXPECT_FALSE(is_refused(numbered({{101, 11}, {102, 22}, {103, 33}})));
   EXPECT_FALSE(is_refused(numbered({{101, 10}, {102, 20}, {103, 30}}, "gain.step = 7")));
 
+  // These numbers belong to the places, and the gains have changed theirs.
+  store(numbered({{10, 15}, {20, 25}, {30, 5}}));
+  EXPECT_TRUE(is_refused(numbered({{10, 5}, {20, 15}, {30, 25}})));
+  EXPECT_TRUE(is_refused(numbered({{10, 6}, {20, 15}, {30, 26}})));
+
   // A column that counts the rows is no proof.
   store(numbered({{1, 10}, {2, 20}, {3, 30}}));
   EXPECT_TRUE(is_refused(numbered({{1, 33}, {2, 22}, {3, 11}})));

@@ -48,6 +48,11 @@ bool share_any(const Marks& before, const Marks& after) {
   return std::ranges::any_of(after, [&](std::uint64_t mark) { return mark != 0 && known.contains(mark); });
 }
 
+bool are_words(const Marks& labels) {
+  return std::ranges::any_of(labels,
+                             [](std::uint64_t label) { return (label & config::word_label_bits) != 0; });
+}
+
 /// A bank on one side of the change.
 struct Side {
   const Atlas& atlas;
@@ -137,18 +142,33 @@ std::optional<Move> find_move_by_settings(const Lineage& lineage, const Side& be
   return edited.empty() ? std::nullopt : find_move(old_marks, new_marks);
 }
 
+/// Whether it tells the rows apart, and one of its values has gone to another row.
+bool has_moved(const EditedColumn& column) {
+  const auto& [old_cells, cells] = column;
+  if (std::set(old_cells.begin(), old_cells.end()).size() != old_cells.size()) return false;
+  Marks old_marks(old_cells.size());
+  Marks new_marks(cells.size());
+  blend(old_marks, old_cells);
+  blend(new_marks, cells);
+  return find_move(old_marks, new_marks).has_value();
+}
+
 /// A row that has other settings, and nothing to show that it stayed, may have come from another such place
 /// or from past the end. Returns one for which that is so.
 std::optional<std::size_t> find_doubtful_row(const Lineage& lineage, const Side& before, const Side& after) {
   const std::size_t common = std::min(before.members.size(), after.members.size());
+  const Marks old_rows = before.marks(&RowMarks::whole);
+  const Marks new_rows = after.marks(&RowMarks::whole);
+  if (old_rows == new_rows) return std::nullopt;
+  std::vector<EditedColumn> edited = edited_settings(lineage, before, after);
+  const Marks old_labels = before.marks(&RowMarks::label);
+  const Marks new_labels = after.marks(&RowMarks::label);
+  const bool labels_hold = are_words(new_labels) || std::ranges::none_of(edited, has_moved);
   std::vector<std::size_t> strangers;
   for (std::size_t row = 0; row < common; ++row) {
-    const RowMarks old = before.atlas.federate(before.members[row]).row;
-    const RowMarks now = after.atlas.federate(after.members[row]).row;
-    if (old.whole != now.whole && (old.label == 0 || old.label != now.label)) strangers.push_back(row);
+    const bool named = labels_hold && old_labels[row] != 0 && old_labels[row] == new_labels[row];
+    if (old_rows[row] != new_rows[row] && !named) strangers.push_back(row);
   }
-  if (strangers.empty()) return std::nullopt;
-  std::vector<EditedColumn> edited = edited_settings(lineage, before, after);
   const auto is_uniform = [](const auto& cells) {
     return std::ranges::adjacent_find(cells, std::not_equal_to{}) == cells.end();
   };
@@ -168,7 +188,9 @@ std::optional<std::size_t> find_doubtful_row(const Lineage& lineage, const Side&
 std::optional<Move> find_move(const Lineage& lineage, const Side& before, const Side& after) {
   const Marks old_labels = before.marks(&RowMarks::label);
   const Marks new_labels = after.marks(&RowMarks::label);
-  if (share_any(old_labels, new_labels)) return find_move(old_labels, new_labels);
+  if (share_any(old_labels, new_labels)) {
+    if (const auto move = find_move(old_labels, new_labels); move || are_words(new_labels)) return move;
+  }
   const Marks old_rows = before.marks(&RowMarks::whole);
   const Marks new_rows = after.marks(&RowMarks::whole);
   // A column that counts the rows hides those that have closed a gap.

@@ -93,9 +93,11 @@ void mark_rows(Draft& draft) {
     if (bank.rows.table == nullptr) continue;
     const Table& table = *bank.rows.table;
     const std::optional<std::size_t> label = label_column(table, draft.cluster);
+    bool words = label.has_value();
+    for (std::uint32_t row = 0; words && row < table.size(); ++row) words = is_word(table.cell(row, *label));
     for (std::uint32_t row = 0; row < table.size(); ++row) {
       RowMarks& marks = draft.federation.federates[bank.first + row].row;
-      if (label) marks.label = mark_of(table, row, *label);
+      if (label) marks.label = mark_of(table, row, *label) & (words ? ~std::uint64_t{} : ~word_label_bits);
       marks.whole = 1;
       for (std::size_t column = 0; column < table.columns().size(); ++column)
         marks.whole += mark_of(table, row, column);

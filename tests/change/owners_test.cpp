@@ -1,5 +1,7 @@
 // What a federate holds by slot never passes to another connection unasked.
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "change/simulated.hpp"
 #include "change/successor.hpp"
 #include "tagwarden/module.hpp"
@@ -34,6 +36,22 @@ struct Payer : Federate {
 
   void declare(Reactions<State>& react) const {
     react.on(bill).run([](const Event<std::int64_t>&) {});
+  }
+};
+
+/// It has no state, but its actions name slots.
+struct Deferrer : Federate {
+  struct State {};
+  WideInput<std::int64_t> charges{this, "charges"};
+  WideOutput<std::int64_t> bills{this, "bills"};
+  Timer start{this, "start", {}};
+  Action<std::uint32_t> later{this, "later"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(start).reads(charges).writes(later).run(
+        [](WideReading<std::int64_t>, Scheduler<std::uint32_t> slot) { slot.after(1h, 0); });
+    react.on(later).writes(bills).run(
+        [](const Event<std::uint32_t>& slot, WideWriter<std::int64_t> out) { out.set(*slot, 1); });
   }
 };
 
@@ -85,7 +103,7 @@ class Owners : public testing::Test {
   }
   std::vector<std::string> at_risk(const std::string& file) { return at_risk(file, code_); }
 
-  abi::Catalog code_ = catalog_of<Bank<false>, Payer>();
+  abi::Catalog code_ = catalog_of<Bank<false>, Payer, Deferrer>();
   std::unique_ptr<sim::Cluster> cluster_;
 };
 
@@ -118,6 +136,27 @@ TEST_F(Owners, AVacantSlotOfAnOutputMayHaveBeenAnothers) {
   EXPECT_THAT(at_risk(others + payer('q', "[1]")), ElementsAre("bank"));
   EXPECT_THAT(at_risk(others + payer('q', "[3]")), IsEmpty());
   EXPECT_THAT(at_risk(senders("a") + payer('p', "[2]") + subscriber('t', "[0]")), ElementsAre("bank"));
+}
+
+TEST_F(Owners, ActionsAreHeldBySlotToo) {
+  const auto file = [](std::string_view names) {
+    return boost::replace_first_copy(senders(names), "Bank", "Deferrer") + payer('p');
+  };
+  run(file("b"));
+  EXPECT_THAT(at_risk(file("ab")), ElementsAre("bank"));
+  EXPECT_THAT(at_risk(file("ba")), IsEmpty());
+}
+
+TEST_F(Owners, AnotherSlotOfTheSameSenderIsAnotherOwner) {
+  const auto file = [](std::string_view slots) {
+    std::string text = senders("a") + "[federate.ledger]\ntype = 'Bank'\n";
+    for (const char slot : slots)
+      text += fmt::format("[[connect]]\nfrom = 'bank.bills[{}]'\nto = 'ledger'\n", slot);
+    return text;
+  };
+  run(file("01"));
+  EXPECT_THAT(at_risk(file("02")), testing::Contains("ledger"));
+  EXPECT_THAT(at_risk(file("012")), IsEmpty());
 }
 
 }  // namespace
