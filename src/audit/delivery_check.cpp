@@ -1,6 +1,7 @@
 #include "audit/delivery_check.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "audit/fingerprint.hpp"
 
@@ -22,12 +23,18 @@ Delivery pop(std::vector<Delivery>& heap) {
 
 void DeliveryCheck::restore(const history::Snapshot& snapshot) {
   inboxes_[snapshot.federate] = {};
+  postponed_[snapshot.federate].clear();
   for (const history::InputSnapshot& input : snapshot.inputs) {
-    for (const history::QueuedMessage& message : input.queue) {
-      const bool timed_out = message.tag >= input.timed_out_from && message.tag < input.timed_out_until;
-      enqueue(scene_.wiring.receiver(snapshot.federate, input.input),
-              {message.tag, fingerprint(message.payload), scene_.clock, input.input,
-               timed_out || message.tag < oldest_tag(snapshot)});
+    const Receiver& to = scene_.wiring.receiver(snapshot.federate, input.input);
+    const auto ranges =
+        std::ranges::equal_range(snapshot.inputs, input.input, {}, &history::InputSnapshot::input);
+    for (const auto& [tag, payload] : input.queue) {
+      const bool tardy = tag < (to.reply ? oldest_tag(snapshot) : snapshot.floor) ||
+                         std::ranges::any_of(ranges, [tag](const history::InputSnapshot& range) {
+                           return range.timed_out_from <= tag && tag < range.timed_out_until;
+                         });
+      const Delivery message{tag, fingerprint(payload), scene_.clock, input.input};
+      tardy ? postpone(to, message) : enqueue(to, message);
     }
   }
 }
@@ -44,6 +51,8 @@ void DeliveryCheck::compare(const history::Snapshot& snapshot) {
     for (const Delivery& message : heap)
       difference -= fingerprint(message.fingerprint, message.tag, message.input);
   }
+  for (const auto& [place, payload] : postponed_[snapshot.federate])
+    difference -= fingerprint(payload, place.second, place.first);
   if (difference == 0) return;
   scene_.flag(Promise::delivery, "a snapshot of {} holds {} messages that are not the {} waiting for it",
               scene_.name(snapshot.federate), held, waiting(snapshot.federate));
@@ -55,31 +64,21 @@ void DeliveryCheck::enqueue(const Receiver& to, const Delivery& message) {
   std::ranges::push_heap(heap, later);
 }
 
-void DeliveryCheck::tardy(const Receiver& to, const Delivery& message,
-                          std::span<const history::Tardy> verdicts) {
-  if (verdicts.size() > 1) {
-    scene_.flag(Promise::delivery, "the message for {} at {} was tardy {} times", scene_.name(to),
-                to_text(message.tag), verdicts.size());
-  }
-  const history::Tardy& verdict = verdicts.front();
-  if (verdict.delivered < message.tag) {
-    scene_.flag(Promise::delivery, "the tardy message for {} at {} is recorded as given earlier, at {}",
-                scene_.name(to), to_text(message.tag), to_text(verdict.delivered));
-  }
-  if (to.sink) owed_.push_back({to.federate, to.input, true, message.tag, message.fingerprint});
+void DeliveryCheck::postpone(const Receiver& to, const Delivery& message) {
+  if (postponed_[to.federate].try_emplace({to.input, message.tag}, message.fingerprint).second) return;
+  scene_.flag(Promise::delivery, "the tardy message for {} at {} came twice", scene_.name(to),
+              to_text(message.tag));
 }
 
-bool DeliveryCheck::tardy_at_last(const history::Tardy& verdict) {
+bool DeliveryCheck::tardy(const history::Tardy& verdict) {
   const Receiver& to = scene_.wiring.receiver(verdict.federate, verdict.input);
-  Heap& heap = inboxes_[to.federate][to.reply ? 1 : 0];
-  const auto found = std::ranges::find_if(heap, [&](const Delivery& message) {
-    return message.postponed && message.input == to.input && message.tag == verdict.intended;
-  });
-  if (found == heap.end()) return false;
-  tardy(to, *found, {&verdict, 1});
-  found->tag = earliest_tag;  // Lifts it to the top, where it can be taken off.
-  std::ranges::push_heap(heap.begin(), found + 1, later);
-  pop(heap);
+  const auto found = postponed_[to.federate].extract({to.input, verdict.intended});
+  if (!found) return false;
+  if (verdict.delivered < verdict.intended) {
+    scene_.flag(Promise::delivery, "the tardy message for {} at {} is recorded as given earlier, at {}",
+                scene_.name(to), to_text(verdict.intended), to_text(verdict.delivered));
+  }
+  if (to.sink) owed_.push_back({to.federate, to.input, true, verdict.intended, found.mapped()});
   return true;
 }
 
@@ -138,6 +137,13 @@ void DeliveryCheck::compare_effects() {
 
 void DeliveryCheck::expect_done(std::uint32_t federate, Tag tag) {
   for (Heap& heap : inboxes_[federate]) pop_before(federate, heap, tag.next());
+}
+
+void DeliveryCheck::expect_verdicts(std::uint32_t federate) {
+  for (const auto& [place, payload] : std::exchange(postponed_[federate], {})) {
+    scene_.flag(Promise::tardiness, "{} had timed out {}, but its message was not recorded as tardy",
+                scene_.wiring.input_name(federate, place.first), to_text(place.second));
+  }
 }
 
 }  // namespace tw::audit

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "audit/scene.hpp"
@@ -11,17 +12,18 @@ namespace tw::audit {
 /// once, or still waits. A sink is given each one, unchanged and in order.
 class DeliveryCheck {
  public:
-  explicit DeliveryCheck(Scene& scene) : scene_(scene), inboxes_(scene.wiring.federates()) {}
+  explicit DeliveryCheck(Scene& scene)
+      : scene_(scene), inboxes_(scene.wiring.federates()), postponed_(scene.wiring.federates()) {}
 
   void restore(const history::Snapshot& snapshot);
   /// A snapshot that lacks a waiting message would lose it in a crash.
   void compare(const history::Snapshot& snapshot);
 
   void enqueue(const Receiver& to, const Delivery& message);
-  /// `verdicts` are all the Tardy records for this one delivery.
-  void tardy(const Receiver& to, const Delivery& message, std::span<const history::Tardy> verdicts);
-  /// Returns whether the verdict is for a message that was postponed.
-  bool tardy_at_last(const history::Tardy& verdict);
+  /// It is tardy, and its verdict is still to come.
+  void postpone(const Receiver& to, const Delivery& message);
+  /// Returns whether a message was waiting for the verdict.
+  bool tardy(const history::Tardy& verdict);
   /// When the first message for the step's tag arrived, even a reply; `forever` if there is none.
   [[nodiscard]] Time first_arrival(const history::Step& step, std::span<const Delivery> taken) const;
   /// Takes the messages at the step's tag, in source order. The view lasts until the next call.
@@ -34,10 +36,12 @@ class DeliveryCheck {
 
   /// The federate should have done everything through `tag`.
   void expect_done(std::uint32_t federate, Tag tag);
-  /// The federate's earliest waiting message, or null.
+  /// The federate should have had all its tardy messages.
+  void expect_verdicts(std::uint32_t federate);
+  /// The federate's earliest message that is on time and waits, or null.
   [[nodiscard]] const Delivery* next(std::uint32_t federate) const;
   [[nodiscard]] std::size_t waiting(std::uint32_t federate) const {
-    return inboxes_[federate][0].size() + inboxes_[federate][1].size();
+    return inboxes_[federate][0].size() + inboxes_[federate][1].size() + postponed_[federate].size();
   }
 
  private:
@@ -57,6 +61,8 @@ class DeliveryCheck {
 
   Scene& scene_;
   std::vector<std::array<Heap, 2>> inboxes_;  // For each federate, one for each phase.
+  /// For each federate, the fingerprints by input and tag.
+  std::vector<std::map<std::pair<std::uint32_t, Tag>, std::uint64_t>> postponed_;
   std::vector<Delivery> taken_;
   std::vector<Effect> owed_;
   std::vector<Effect> given_;

@@ -1,6 +1,7 @@
 #include "audit/order_check.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tw::audit {
 namespace {
@@ -188,7 +189,7 @@ void OrderCheck::on(const history::Skip& skip) {
 
 void OrderCheck::on(const history::EndOfStream& end) {
   std::ranges::fill(federates_[end.federate].next_ticks, forever);
-  federates_[end.federate].stamps.clear();
+  federates_[end.federate].ended_with_stamps |= !std::exchange(federates_[end.federate].stamps, {}).empty();
 }
 
 void OrderCheck::on(const history::Gap& gap) {

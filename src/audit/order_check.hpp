@@ -35,6 +35,10 @@ class OrderCheck {
   [[nodiscard]] bool passed(const Receiver& to, Tag tag) const;
   /// Its open tag, or else its next tick or stamped action. The log does not show other actions.
   [[nodiscard]] Tag next_own_event(std::uint32_t federate) const;
+  /// Whether a tardy handler's action may be left to run.
+  [[nodiscard]] bool may_have_stamps(std::uint32_t federate) const {
+    return !federates_[federate].stamps.empty() || federates_[federate].ended_with_stamps;
+  }
   [[nodiscard]] std::optional<Tag> stop() const { return stop_; }
 
  private:
@@ -44,6 +48,7 @@ class OrderCheck {
     bool two_phases = false;
     std::vector<Time> next_ticks;
     std::set<Tag> stamps;
+    bool ended_with_stamps = false;
   };
 
   bool take_ticks(std::uint32_t federate, Tag tag);

@@ -21,7 +21,6 @@ struct Delivery {
   std::uint64_t fingerprint = 0;  // Of the payload.
   Time arrived{};
   std::uint32_t input = 0;
-  bool postponed = false;  // It is tardy, and waits for its receiver's release from quarantine.
 };
 
 /// The first tag that the federate in a snapshot has not finished.

@@ -67,36 +67,34 @@ void ShardCheck::settle() {
       deliver(to, {to.delay.apply(undecided_.tag), undecided_.fingerprint, undecided_.arrived, to.input},
               undecided_.overtaken);
   }
-  for (const history::Tardy& stray : verdicts_) {
-    if (!judged(stray.federate) || delivery_.tardy_at_last(stray)) continue;
+  for (const history::Tardy& verdict : verdicts_) {
+    if (!judged(verdict.federate) || delivery_.tardy(verdict)) continue;
     scene_.flag(Promise::tardiness, "{} has a tardy record for {}, but no such message came",
-                scene_.wiring.input_name(stray.federate, stray.input), to_text(stray.intended));
+                scene_.wiring.input_name(verdict.federate, verdict.input), to_text(verdict.intended));
   }
   verdicts_.clear();
   delivery_.settle_effects();
 }
 
 void ShardCheck::deliver(const Receiver& to, Delivery message, bool overtaken) {
-  const auto own = std::ranges::stable_partition(verdicts_, [&](const history::Tardy& verdict) {
-    return verdict.federate != to.federate || verdict.input != to.input || verdict.intended != message.tag;
-  });
-  if (judged(to.federate)) {
-    ++coverage_.messages_checked;
-    const bool closed = tardy_.closed(to, message.tag);
-    message.postponed = closed && own.empty() && quarantined_[to.federate];
-    tardy_.on(to, message.tag, !own.empty() || message.postponed, overtaken);
-    if (!own.empty()) {
-      delivery_.tardy(to, message, own);
-    } else if (message.postponed) {
-      delivery_.enqueue(to, message);
-    } else if (!closed) {
-      order_.on_time(to, message.tag);
-      delivery_.enqueue(to, message);
-    }
+  const auto is_own = [&](const history::Tardy& verdict) {
+    return verdict.federate == to.federate && verdict.input == to.input && verdict.intended == message.tag;
+  };
+  if (!judged(to.federate)) return leave_unchecked(1);
+  ++coverage_.messages_checked;
+  const auto verdicts = std::ranges::count_if(verdicts_, is_own);
+  const bool tardy = verdicts > 0 || tardy_.closed(to, message.tag);
+  tardy_.on(to, message.tag, tardy, overtaken);
+  if (tardy) {
+    delivery_.postpone(to, message);
   } else {
-    leave_unchecked(1);
+    order_.on_time(to, message.tag);
+    delivery_.enqueue(to, message);
   }
-  verdicts_.erase(own.begin(), own.end());
+  if (verdicts > 1) {
+    scene_.flag(Promise::delivery, "the message for {} at {} was tardy {} times", scene_.name(to),
+                to_text(message.tag), verdicts);
+  }
 }
 
 void ShardCheck::on(const history::Step& step) {
@@ -104,7 +102,6 @@ void ShardCheck::on(const history::Step& step) {
   content_.on(step);
   if (!judged(step.federate)) return;
   const std::span<const Delivery> waiting = delivery_.take(step);
-  for (const Delivery& message : waiting) tardy_.on_consumed(step.federate, message);
   hold_.on(step, order_.on(step, waiting), delivery_.first_arrival(step, waiting));
 }
 
@@ -250,6 +247,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
     if (stop_completed && order_.stop() && !quarantined_[federate]) {
       order_.expect_done(federate, *order_.stop());
       delivery_.expect_done(federate, *order_.stop());
+      if (!order_.may_have_stamps(federate)) delivery_.expect_verdicts(federate);
     }
     if (!quarantined_[federate]) finish_hold(federate);
     findings.pending += delivery_.waiting(federate);

@@ -27,12 +27,6 @@ void TardyCheck::on(const history::Timeout& timeout) {
   input.closed_until = std::max(input.closed_until, timeout.until);
 }
 
-void TardyCheck::on_consumed(std::uint32_t federate, const Delivery& message) {
-  if (!message.postponed) return;
-  scene_.flag(Promise::tardiness, "{} processed a tardy message for {}", scene_.name(federate),
-              to_text(message.tag));
-}
-
 void TardyCheck::on(const Receiver& to, Tag tag, bool tardy, bool overtaken) {
   Input& input = inputs_[to.id];
   if (overtaken && !tardy) {
@@ -43,9 +37,6 @@ void TardyCheck::on(const Receiver& to, Tag tag, bool tardy, bool overtaken) {
                 scene_.name(to), to_text(tag));
   } else if (tardy && !closed(to, tag)) {
     scene_.flag(Promise::tardiness, "{} called a message for {} tardy, but had not timed that tag out",
-                scene_.name(to), to_text(tag));
-  } else if (!tardy && closed(to, tag)) {
-    scene_.flag(Promise::tardiness, "{} had timed out {}, but its message was not recorded as tardy",
                 scene_.name(to), to_text(tag));
   }
   input.unheard_from = std::max(input.unheard_from, tag.next());

@@ -15,7 +15,6 @@ class TardyCheck {
   void on(const history::Timeout& timeout);
   /// An overtaken message comes after later ones. LinkCheck shows that it is no duplicate.
   void on(const Receiver& to, Tag tag, bool tardy, bool overtaken);
-  void on_consumed(std::uint32_t federate, const Delivery& message);
 
   [[nodiscard]] bool closed(const Receiver& to, Tag tag) const { return tag < inputs_[to.id].closed_until; }
 

@@ -195,7 +195,7 @@ TEST_F(Verify, LetsATardyVerdictWaitForTheEndOfAQuarantine) {
   const Tardy verdict = receiver.at<Tardy>();
   *receiver.place<Tardy>() = Quarantine{fusion, {10ms}, "its tardy handler threw"};
   receiver.insert_after<LinkPosition>(1, {Release{fusion}});
-  expect_caught("P2", "fusion.scan at 10ms was neither processed nor tardy");
+  expect_caught("P4", "fusion.scan had timed out 10ms, but its message was not recorded as tardy");
   receiver.insert_after<Release>(0, {verdict});
   expect_clean();
 }

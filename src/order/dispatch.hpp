@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "order/frontiers.hpp"
 #include "order/recorder.hpp"
 #include "order/stepper.hpp"
@@ -7,29 +9,53 @@
 namespace tw::order {
 
 /// Takes a logged message to each of its readers: into the queue, or to the tardy handler.
+///
+/// After an outage tardy messages come as fast as a link can bring them. So once their actions or their
+/// records pile up they wait, and each federate takes them in portions when it has nothing else to do.
 class Dispatch {
  public:
-  Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers)
-      : state_(state), recorder_(recorder), agenda_(agenda), frontiers_(frontiers), handlers_(state) {}
+  Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers);
 
   void route(Channel channel, Tag tag, ByteView payload);
 
-  /// Gives a released federate the late messages that came during its quarantine.
-  void deliver_postponed(std::uint32_t federate);
+  /// Tardy messages wait for it, and the actions of its last portion have run.
+  [[nodiscard]] bool may_take_tardy(std::uint32_t federate) const {
+    const Member& member = state_.members[federate];
+    return !member.latecomers.empty() && !member.quarantined && member.floor >= portion_ends_[federate];
+  }
+  /// The federate has no step to make, so it gets in line for a portion if it may take one.
+  void offer_tardy(std::uint32_t federate);
+  /// Hands a few tardy messages to those in line. Returns whether it did.
+  bool serve_line();
+  [[nodiscard]] bool can_serve_line() const { return !line_.empty() && log_has_room(); }
+  /// See Engine.
+  std::size_t claim_logged();
+  void note_committed(std::size_t bytes) { claimed_bytes_ -= bytes; }
 
   void quarantine(std::uint32_t federate, Tag tag, std::string reason);
 
   [[nodiscard]] std::uint64_t subscribed_messages() const { return subscribed_messages_; }
 
  private:
-  /// Returns false if the federate cannot take it now.
-  bool deliver_tardy(std::uint32_t federate, const Input& input, const Message& message);
+  /// Fresh work is committed behind these.
+  static constexpr std::size_t most_uncommitted = std::size_t{1} << 20U;
+
+  void route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload);
+  /// Its actions get `stamp`. Returns false if the handler fails, which quarantines the federate.
+  bool deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload, Tag stamp);
+  [[nodiscard]] bool log_has_room() const { return claimed_bytes_ + unclaimed_bytes_ < most_uncommitted; }
 
   State& state_;
   Recorder& recorder_;
   Agenda& agenda_;
   Frontiers& frontiers_;
   std::uint64_t subscribed_messages_ = 0;
+  std::deque<std::uint32_t> line_;
+  Agenda in_line_;
+  std::vector<Tag> portion_ends_;  // For each federate, the tag after its last portion's actions.
+  // What tardy messages have added to the log, and is not known to be committed.
+  std::size_t claimed_bytes_ = 0;
+  std::size_t unclaimed_bytes_ = 0;
   Stepper handlers_;  // Its own, because a handler runs while the sender's effects are being routed.
 };
 

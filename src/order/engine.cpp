@@ -51,14 +51,13 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     } else if (member.floor.microstep > 0) {
       furthest_ = std::max(furthest_, Tag{member.floor.time, member.floor.microstep - 1});
     }
-    dispatch_.deliver_postponed(federate);
     if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
   }
   // With no alarm set, the first sweep would let every tick of the outage through at once. But it never
   // goes behind the last leader's, or one federate's backlog would hold up all the others.
   horizon_ = std::min(now, std::max(wakes_.next(), furthest_.time));
   agenda_.set();
-  waits_.excuse(history::OverrunCause::recovering, forever);
+  waits_.take_over();
   if (!state.stop) skip_missed_ticks(forever);
 }
 
@@ -69,7 +68,7 @@ bool Engine::run(Time heard) {
     std::size_t next = cursor_ == Agenda::npos ? Agenda::npos : agenda_.find_next(cursor_);
     if (next == Agenda::npos) {
       cursor_ = Agenda::npos;
-      if (!begin_sweep(heard)) return false;
+      if (!begin_sweep(heard)) return dispatch_.can_serve_line();
       next = agenda_.find_first();
       scout_.begin_sweep(next);
     }
@@ -114,6 +113,7 @@ bool Engine::begin_sweep(Time heard) {
     horizon_ = std::max(horizon_, std::min({now(), later_by(first_alarm, sweep_width), last_tick_}));
   }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
+  if (dispatch_.can_serve_line() && dispatch_.serve_line()) ++activity_;
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));
   spinners_.begin_sweep(agenda_);
@@ -134,7 +134,9 @@ bool Engine::visit(std::uint32_t federate) {
       is_due(federate, event) && waits_.satisfied(federate, event) && !spinners_.is_aside(federate);
   if (runs) {
     step(federate, event);
-    if (is_due(federate, member.next_event())) agenda_[federate] = true;
+    if (is_due(federate, member.next_event()) || dispatch_.may_take_tardy(federate)) agenda_[federate] = true;
+  } else {
+    dispatch_.offer_tardy(federate);
   }
   frontiers_.refresh(member);
   return runs;
@@ -289,7 +291,7 @@ void Engine::request_stop(std::uint32_t federate) {
 }
 
 void Engine::set_stop(Tag tag, bool requested) {
-  if (state_.stop && state_.stop->time < now()) waits_.excuse(history::OverrunCause::recovering, forever);
+  if (state_.stop && state_.stop->time < now()) waits_.end_stop();
   const history::StopAt stop{tag, now(), requested};
   note(stop);
   state_.set_stop(stop);
@@ -306,7 +308,7 @@ bool Engine::pause_after(Tag tag) {
 void Engine::resume(Time time) {
   const history::Gap gap{state_.stop->time, std::max(time, state_.stop->time)};
   note(gap);
-  if (gap.stopped < now()) waits_.excuse(history::OverrunCause::recovering, forever);
+  if (gap.stopped < now()) waits_.end_stop();
   state_.add_gap(gap);
   skip_missed_ticks(forever);
   agenda_.set();
@@ -354,9 +356,11 @@ Tag Engine::oldest_event() const {
 bool Engine::reached_stop() const {
   if (!state_.stop || now() <= state_.stop->time) return false;
   if (std::exchange(stop_checked_at_, activity_) == activity_) return reached_stop_;
-  const std::size_t all = state_.members.size();
-  for (std::size_t left = all; left > 0; --left, short_of_stop_ = (short_of_stop_ + 1) % all) {
-    if (!is_past_stop(state_.members[short_of_stop_].next_event())) return reached_stop_ = false;
+  const auto all = static_cast<std::uint32_t>(state_.members.size());
+  for (std::uint32_t left = all; left > 0; --left, short_of_stop_ = (short_of_stop_ + 1) % all) {
+    if (!is_past_stop(state_.members[short_of_stop_].next_event()) ||
+        dispatch_.may_take_tardy(short_of_stop_))
+      return reached_stop_ = false;
   }
   return reached_stop_ = true;
 }

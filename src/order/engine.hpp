@@ -50,6 +50,10 @@ class Engine {
   /// A message from another shard. Each must come once, and in its channel's order unless it is sure to
   /// be tardy (see overtaking.hpp).
   void arrive(Channel channel, Tag tag, ByteView payload);
+  /// What tardy messages have added to the log since the last answer, or 0 if that is little. They wait while
+  /// too much of it is uncommitted, so pass it back when the open batch is committed.
+  std::size_t claim_tardy_bytes() { return dispatch_.claim_logged(); }
+  void commit_tardy_bytes(std::size_t bytes) { dispatch_.note_committed(bytes); }
   Frontiers& frontiers() { return frontiers_; }
   [[nodiscard]] const State& state() const { return state_; }
 
@@ -84,7 +88,9 @@ class Engine {
   void bind(const history::Lease& lease);
   [[nodiscard]] bool has_passed_bound() const { return waits_.has_passed_bound(); }
 
-  /// The shard could not run for `outage`, until now.
+  /// Senders can reach this leader from that time on. Until it is told, it gives them a whole maxwait.
+  void listen_from(Time time) { waits_.listen_from(time); }
+  /// The shard was frozen or capped for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
   /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
   std::vector<history::Hold> holds_over(Duration length) { return waits_.holds_over(length); }
@@ -154,7 +160,7 @@ class Engine {
   std::uint64_t results_ = 0;
   std::uint64_t close_calls_ = 0;
   // `reached_stop` looks again only when its answer may have changed, and first where it last found work.
-  mutable std::size_t short_of_stop_ = 0;
+  mutable std::uint32_t short_of_stop_ = 0;
   mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.
   mutable bool reached_stop_ = false;
   std::vector<std::pair<std::uint32_t, std::uint16_t>> skipping_timers_;

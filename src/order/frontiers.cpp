@@ -58,6 +58,8 @@ Frontiers::Frontiers(State& state, Agenda& agenda)
         unprompted = earlier(unprompted, member.closed_until(input).next());
     }
   }
+  if (triggers.tardy_inputs != 0 && !member.latecomers.empty()) [[unlikely]]
+    unprompted = earlier(unprompted, member.first_stamp());
   return {later(floor, unprompted), later(floor, earlier(unprompted, prompted))};
 }
 

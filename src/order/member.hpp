@@ -13,6 +13,7 @@
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
 #include "model/triggers.hpp"
+#include "order/latecomers.hpp"
 #include "order/lower_bounds.hpp"
 #include "order/message_queue.hpp"
 
@@ -66,7 +67,20 @@ struct Action {
   std::uint16_t action = 0;
   Time scheduled{};
   Bytes payload;
+  bool stamped = false;  // By a tardy handler.
 };
+
+/// Some of a federate's scheduled actions.
+struct ActionLoad {
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+};
+
+/// The steps for a burst of tardy messages must not use up anybody's microsteps.
+inline Tag uncrowded(Tag stamp) {
+  constexpr std::uint32_t most_at_one_time = 1000;
+  return stamp.microstep <= most_at_one_time ? stamp : Tag{stamp.time + Duration{1}};
+}
 
 struct Output {
   Tag frontier;  // The earliest tag at which it might still emit.
@@ -117,7 +131,10 @@ struct alignas(cache_line_bytes) Member {
   history::OpenTag open_tag;
   history::Haste haste;  // Under this leader.
   Time opened{};         // When the first event of the open tag arrived.
-  std::size_t action_bytes = 0;
+  ActionLoad own_actions;
+  ActionLoad stamped_actions;  // The runtime chooses their pace, so they count against no limit of its own.
+  Latecomers latecomers;
+  Tag timed_out_until;  // The furthest of its inputs.
 
   [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
 
@@ -131,15 +148,34 @@ struct alignas(cache_line_bytes) Member {
     return next;
   }
 
+  ActionLoad& load_of(const Action& action) { return action.stamped ? stamped_actions : own_actions; }
+
   void schedule(Tag tag, Action action) {
-    action_bytes += action.payload.size();
+    ++load_of(action).count;
+    load_of(action).bytes += action.payload.size();
     actions.emplace(tag, std::move(action));
   }
 
   void drop_actions_through(Tag tag) {
-    for (; !actions.empty() && actions.begin()->first <= tag; actions.erase(actions.begin()))
-      action_bytes -= actions.begin()->second.payload.size();
+    for (; !actions.empty() && actions.begin()->first <= tag; actions.erase(actions.begin())) {
+      const Action& action = actions.begin()->second;
+      --load_of(action).count;
+      load_of(action).bytes -= action.payload.size();
+    }
   }
+
+  void count_as_stamped_through(Time time) {
+    for (auto& [tag, action] : actions) {
+      if (tag.time > time) return;
+      if (std::exchange(action.stamped, true)) continue;
+      own_actions = {own_actions.count - 1, own_actions.bytes - action.payload.size()};
+      stamped_actions = {stamped_actions.count + 1, stamped_actions.bytes + action.payload.size()};
+    }
+  }
+
+  /// No tardy handler's action gets an earlier tag than this from now on. An output that it can trigger has
+  /// promised no more than the tag after what was closed.
+  [[nodiscard]] Tag first_stamp() const { return uncrowded(std::max(floor, timed_out_until).next()); }
 
   /// Visits in source order at least the inputs that have a message at `tag`, or have timed out.
   void each_input_at(Tag tag, const auto& visit) const {
@@ -202,6 +238,7 @@ struct alignas(cache_line_bytes) Member {
 
   void time_out(const TimedOut& range) {
     inputs[range.input].timed_out_until = range.until;
+    timed_out_until = std::max(timed_out_until, range.until);
     timeouts.insert(std::ranges::upper_bound(timeouts, range.input, std::less{}, &TimedOut::input), range);
   }
 
@@ -215,6 +252,12 @@ struct alignas(cache_line_bytes) Member {
     const auto own = std::ranges::equal_range(timeouts, position_of(input), std::less{}, &TimedOut::input);
     return std::ranges::any_of(
         own, [tag](const TimedOut& range) { return range.from <= tag && tag < range.until; });
+  }
+
+  /// For a message that waits. One that came before the timeout is on time, however far the input was closed
+  /// after it.
+  [[nodiscard]] bool was_tardy(const Input& input, Tag tag) const {
+    return tag < (input.reply && open ? open_tag.tag : floor) || timed_out(input, tag);
   }
 
   /// A message before this tag is tardy.

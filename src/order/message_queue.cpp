@@ -29,16 +29,6 @@ void MessageQueue::push(const Message& message, Shelf& shelf) {
   copies_changed();
 }
 
-void MessageQueue::insert(const Message& message, Shelf& shelf) {
-  if (!copies_) copies_ = std::make_unique<PackedQueue>();
-  if (first_ != nullptr && message.tag < next_tag_) {
-    copies_->insert(front(), shelf);
-    std::exchange(first_, nullptr)->let_go();
-  }
-  copies_->insert(message, shelf);
-  copies_changed();
-}
-
 void MessageQueue::pop_among_copies() {
   if (first_ != nullptr) {
     std::exchange(first_, nullptr)->let_go();
@@ -48,21 +38,10 @@ void MessageQueue::pop_among_copies() {
   copies_changed();
 }
 
-bool MessageQueue::remove(Tag tag) {
-  if (!empty() && tag == next_tag_) {
-    pop();
-    return true;
-  }
-  if (!has_copies_ || !copies_->remove(tag)) return false;
-  copies_changed();
-  return true;
-}
-
-std::vector<std::pair<Tag, Bytes>> MessageQueue::before(Tag until) const {
+std::vector<std::pair<Tag, Bytes>> MessageQueue::copies() const {
   std::vector<std::pair<Tag, Bytes>> found;
-  if (has_copies_) found = copies_->before(until);
-  if (first_ != nullptr && next_tag_ < until)
-    found.emplace(found.begin(), next_tag_, copy_of(front().payload));
+  if (has_copies_) found = copies_->copies();
+  if (first_ != nullptr) found.emplace(found.begin(), next_tag_, copy_of(front().payload));
   return found;
 }
 

@@ -62,20 +62,13 @@ class MessageQueue {
     next_tag_ = tag;
   }
 
-  /// Like `push`, for a message that later ones may have overtaken.
-  void insert(const Message& message, Shelf& shelf);
-
   void pop() {
     if (has_copies_) return pop_among_copies();
     std::exchange(first_, nullptr)->let_go();
     next_tag_ = Tag::never();
   }
 
-  /// Returns false if no message has that tag.
-  bool remove(Tag tag);
-
-  /// Copies of the messages before `until`.
-  [[nodiscard]] std::vector<std::pair<Tag, Bytes>> before(Tag until) const;
+  [[nodiscard]] std::vector<std::pair<Tag, Bytes>> copies() const;
 
  private:
   void pop_among_copies();

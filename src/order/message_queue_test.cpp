@@ -20,16 +20,10 @@ TEST(MessageQueue, ActsLikeAnOrderedMapWhileItsMiddleIsShelved) {
     std::map<Tag, Bytes> model;
     for (std::int64_t step = 1; step < 40'000; ++step) {
       const bool growing = step / 1000 % 2 == 0;
-      const Tag somewhere{Time{step - static_cast<std::int64_t>(random() % 500)}};
       if (random() % 10 < (growing ? 7U : 1U)) {
         const Bytes& payload = model[{Time{step}}] = Bytes(random() % 100, static_cast<std::uint8_t>(step));
         Shipment shipment{pool, {}, payload};
         queue.push({Time{step}}, shipment, shelf);
-      } else if (growing && random() % 2 == 0 && !model.contains(somewhere)) {
-        const Bytes& payload = model[somewhere] = Bytes(random() % 100, static_cast<std::uint8_t>(step));
-        queue.insert({somewhere, {}, payload}, shelf);
-      } else if (random() % 3 == 0) {
-        ASSERT_EQ(queue.remove(somewhere), model.erase(somewhere) == 1);
       } else if (!model.empty()) {
         ASSERT_EQ(copy_of(queue.front().payload), model.begin()->second);
         queue.pop();
@@ -37,8 +31,8 @@ TEST(MessageQueue, ActsLikeAnOrderedMapWhileItsMiddleIsShelved) {
       }
       ASSERT_EQ(queue.next_tag(), model.empty() ? Tag::never() : model.begin()->first);
       if (step % 100 == 0) {
-        const std::vector<std::pair<Tag, Bytes>> expected(model.begin(), model.lower_bound(somewhere));
-        ASSERT_EQ(queue.before(somewhere), expected);
+        const std::vector<std::pair<Tag, Bytes>> expected(model.begin(), model.end());
+        ASSERT_EQ(queue.copies(), expected);
       }
       most_shelved = std::max(most_shelved, shelf.portions());
     }
@@ -55,13 +49,11 @@ TEST(MessageQueue, SharesAPoolThatFillsUpAndIsUsedAgain) {
     std::vector<MessageQueue> queues(40);
     std::vector<std::map<Tag, Bytes>> models(queues.size());
     for (std::int64_t step = 1; step < 20'000; ++step) {
-      const bool overtaken = random() % 8 == 0;
-      const Tag tag{Time{overtaken ? 2 * step - 41 : 2 * step}};
+      const Tag tag{Time{step}};
       const Bytes payload(random() % (step % 50 == 0 ? 40'000 : 3'000), static_cast<std::uint8_t>(step));
       Shipment shipment{pool, tag.time, payload};
       for (std::size_t reader = random() % 20; reader < queues.size(); reader += 1 + random() % 30) {
-        overtaken ? queues[reader].insert(shipment.at(tag), shelf)
-                  : queues[reader].push(tag, shipment, shelf);
+        queues[reader].push(tag, shipment, shelf);
         models[reader][tag] = payload;
       }
       for (std::size_t reader = random() % 8; reader < queues.size(); reader += 8) {

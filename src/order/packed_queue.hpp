@@ -36,19 +36,12 @@ class PackedQueue {
     pack(head_, message);
   }
 
-  /// Like `push`, for a message that later ones may have overtaken.
-  void insert(const Message& message, Shelf& shelf);
-
   void pop() {
     front_ += packed_size(front());
     settle();
   }
 
-  /// Returns false if no message has that tag.
-  bool remove(Tag tag);
-
-  /// Copies of the messages before `until`.
-  [[nodiscard]] std::vector<std::pair<Tag, Bytes>> before(Tag until) const;
+  [[nodiscard]] std::vector<std::pair<Tag, Bytes>> copies() const;
 
   static std::size_t packed_size(const Message& message) { return sizeof(Header) + message.payload.size(); }
 
@@ -79,10 +72,6 @@ class PackedQueue {
             header.arrived,
             {packed.data() + offset + sizeof header, header.size}};
   }
-
-  /// Puts it before the first later message from `offset` on. Returns false if there is none.
-  static bool insert_before_later(Bytes& packed, std::size_t offset, const Message& message);
-  static bool erase(Bytes& packed, std::size_t offset, Tag tag);
 
   void settle() {
     if (front_ < head_.size() || backlog_) return move_on();

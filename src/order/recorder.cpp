@@ -25,8 +25,7 @@ void Recorder::state_bearing() {
 }
 
 void Recorder::note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway) {
-  const history::Passage passage =
-      passage_.value_or(history::Passage{.sent = now_, .arrived = now_, .offset = {{}, {}}});
+  const history::Passage passage = this->passage();
   tardy.verdict = skew::judge({tardy.intended.time, wait, shift, leeway, started_}, passage);
   timed();
   state_bearing();

@@ -28,6 +28,8 @@ class Recorder {
     return batch_;
   }
 
+  [[nodiscard]] const history::Writer& batch() const { return batch_; }
+
   template <class Note>
   void note(const Note& note) {
     timed(now_).note(note);
@@ -41,6 +43,10 @@ class Recorder {
     batch_.note(note);
     mishaps_.add(note, now_);
   }
+  /// How a message that arrives now got here.
+  [[nodiscard]] history::Passage passage() const { return passage_.value_or(from_nearby(now_)); }
+  /// For a message that was waiting when this leader began.
+  [[nodiscard]] history::Passage inherited_passage() const { return from_nearby(started_); }
   /// Adds the verdict and its evidence. `wait` is the input's before the `shift`.
   void note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway);
 
@@ -53,6 +59,9 @@ class Recorder {
   [[nodiscard]] const Mishaps& mishaps() const { return mishaps_; }
 
  private:
+  static history::Passage from_nearby(Time time) {
+    return {.sent = time, .arrived = time, .offset = {{}, {}}};
+  }
   /// Logs it, unless the batch has one that still holds.
   void state_bearing();
 

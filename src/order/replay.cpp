@@ -40,7 +40,6 @@ ChannelState& Replay::channel_at(Channel channel) { return item(std::span{state_
 
 void Replay::operator()(const history::Step& step) {
   expect_no_more_emits();
-  queue_late();
   Member* member = awake(step.federate);
   if (member == nullptr) return;
   look_ahead(state_, step.federate);
@@ -105,29 +104,22 @@ void Replay::differs(const std::string& how) {
 }
 
 void Replay::route(Channel channel, Tag tag, ByteView payload) {
-  queue_late();
   ChannelState& state = channel_at(channel);
   ++state.messages;
   Shipment shipment{state_.pool, now_, payload};
   for (const Reader& reader : state.readers) {
-    if (state_.members[reader.federate].health == Health::dormant) continue;
+    Member& member = state_.members[reader.federate];
+    if (member.health == Health::dormant) continue;
+    Input& input = *reader.input;
     const Tag due = reader.delay.apply(tag);
-    if (reader.fan_in != nullptr) reader.fan_in->queued.fell(*reader.input, due);
-    if (due < reader.input->known) [[unlikely]] {
-      if (late_.empty()) late_payload_ = copy_of(payload);
-      late_.push_back({reader.input, due, now_});
-    } else {
-      reader.input->queue.push(due, shipment, state_.shelf);
-      reader.input->known = due.next();
+    if (due < member.closed_until(input)) [[unlikely]] {
+      member.latecomers.add(member.position_of(input), {.tag = due, .payload = payload}, state_.shelf);
+      continue;
     }
+    if (reader.fan_in != nullptr) reader.fan_in->queued.fell(input, due);
+    input.queue.push(due, shipment, state_.shelf);
+    input.known = std::max(input.known, due.next());
   }
-}
-
-void Replay::queue_late() {
-  if (late_.empty()) return;
-  for (const Late& late : late_)
-    late.input->queue.insert({late.due, late.arrived, late_payload_}, state_.shelf);
-  late_.clear();
 }
 
 void Replay::operator()(const history::Timeout& timeout) {
@@ -139,19 +131,16 @@ void Replay::operator()(const history::Timeout& timeout) {
 void Replay::operator()(const history::Tardy& tardy) {
   Member* member = awake(tardy.federate);
   if (member == nullptr) return;
-  Input& input = item(member->inputs, tardy.input);
-  const auto is_it = [&](const Late& late) { return late.input == &input && late.due == tardy.intended; };
-  if (const auto late = std::ranges::find_if(late_, is_it); late != late_.end()) {
-    late_.erase(late);
-  } else if (!input.queue.remove(tardy.intended)) {
+  if (!member->latecomers.holds(tardy.input) || member->latecomers.front(tardy.input).tag != tardy.intended) {
     throw Error("the log has a tardy verdict for {} on a message that it never got",
                 state_.spec.federates[tardy.federate].name);
   }
+  member->latecomers.pop(tardy.input);
 }
 
 void Replay::operator()(const history::Stamp& stamp) {
   if (Member* member = awake(stamp.federate)) {
-    member->schedule(stamp.tag, {stamp.action, now_, stamp.payload});
+    member->schedule(stamp.tag, {stamp.action, now_, stamp.payload, true});
   }
 }
 
@@ -175,7 +164,6 @@ void Replay::operator()(const history::NewCode& note) {
 
 void Replay::operator()(const history::Snapshot& snapshot) {
   expect_no_more_emits();
-  queue_late();
   const Member* member = awake(snapshot.federate);
   if (member == nullptr) return restore(state_, snapshot);
   if (member->health != Health::sound || !member->instance) return;

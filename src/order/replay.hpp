@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "history/batch.hpp"
 #include "order/stepper.hpp"
 
@@ -17,10 +15,7 @@ class Replay {
   explicit Replay(State& state) : state_(state), stepper_(state) {}
 
   /// Call after the last record of each batch.
-  void end_batch() {
-    expect_no_more_emits();
-    queue_late();
-  }
+  void end_batch() { expect_no_more_emits(); }
 
   void operator()(const history::ClockReading& clock) { now_ = clock.now; }
   void operator()(const history::Step& step);
@@ -45,20 +40,10 @@ class Replay {
   [[nodiscard]] std::uint64_t messages_compared() const { return messages_compared_; }
 
  private:
-  /// A message that came after later ones. Its tardy verdict mostly follows at once, so it waits here for
-  /// that: going into the middle of a long queue and out again would cost many times what it cost the leader.
-  struct Late {
-    Input* input = nullptr;
-    Tag due;
-    Time arrived{};
-  };
-
   /// Null if it is dormant.
   Member* awake(std::uint32_t federate);
   ChannelState& channel_at(Channel channel);
   void route(Channel channel, Tag tag, ByteView payload);
-  /// Call before anything reads the queues.
-  void queue_late();
   const abi::Effects::Write* next_expected_emit();
   void expect_no_more_emits();
   void differs(const std::string& how);
@@ -68,8 +53,6 @@ class Replay {
   Time now_{};
   history::Step compared_{.federate = none};  // The step whose emits are being compared.
   std::size_t next_write_ = 0;
-  std::deque<Late> late_;  // The readers of one message.
-  Bytes late_payload_;
   std::uint64_t steps_rerun_ = 0;
   std::uint64_t messages_compared_ = 0;
 };

@@ -4,9 +4,21 @@
 #include "order/code.hpp"
 
 namespace tw::order {
+namespace {
+
+/// On time or tardy, in tag order.
+std::vector<std::pair<Tag, Bytes>> waiting_at(const Member& member, std::uint32_t input) {
+  std::vector<std::pair<Tag, Bytes>> all = member.inputs[input].queue.copies();
+  if (!member.latecomers.holds(input)) return all;
+  std::ranges::move(member.latecomers.copies(input), std::back_inserter(all));
+  std::ranges::sort(all, std::less{}, &std::pair<Tag, Bytes>::first);
+  return all;
+}
+
+}  // namespace
 
 std::size_t backlog_bytes(const Member& member) {
-  std::size_t bytes = 0;
+  std::size_t bytes = member.latecomers.size_in_bytes();
   for (const Input& input : member.inputs) bytes += input.queue.size_in_bytes();
   return bytes;
 }
@@ -33,8 +45,8 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
     for (; range != member.timeouts.end() && range->input == position; ++range) {
       snapshot.inputs.push_back({position, range->from, range->until});
     }
-    if (member.inputs[position].queue.empty()) continue;
-    for (auto& [tag, payload] : member.inputs[position].queue.before(Tag::never())) {
+    if (member.inputs[position].queue.empty() && !member.latecomers.holds(position)) continue;
+    for (auto& [tag, payload] : waiting_at(member, position)) {
       if (snapshot.inputs.size() == earlier) snapshot.inputs.push_back({position});
       snapshot.inputs.back().queue.push_back({tag, std::move(payload)});
     }
@@ -71,7 +83,11 @@ void restore(State& state, const history::Snapshot& snapshot) {
     if (saved.timed_out_from < saved.timed_out_until)
       member.time_out({saved.input, saved.timed_out_from, saved.timed_out_until});
     for (const history::QueuedMessage& message : saved.queue) {
-      input.queue.push({message.tag, {}, message.payload}, state.shelf);
+      if (member.was_tardy(input, message.tag)) {
+        member.latecomers.add(saved.input, {.tag = message.tag, .payload = message.payload}, state.shelf);
+      } else {
+        input.queue.push({message.tag, {}, message.payload}, state.shelf);
+      }
       input.known = std::max(input.known, message.tag.next());
     }
     if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());

@@ -45,6 +45,14 @@ struct Parked {
   std::optional<std::string> failure;  // None: the code is not at hand.
 };
 
+/// How fast a backlog of tardy messages goes to a handler.
+struct TardyPace {
+  /// They go as they come while the handler's pending actions are under this.
+  ActionLoad most_stamped{100'000, std::size_t{16} << 20U};
+  /// Then in portions. A federate runs the actions of a whole one before its next fresh event.
+  ActionLoad portion{256, std::size_t{1} << 20U};
+};
+
 /// Whether the two agree in all on which the plan and the stored messages depend.
 bool same_interface(const abi::TypeInfo& one, const abi::TypeInfo& other);
 
@@ -83,6 +91,7 @@ class State {
   const ShardSpec& spec;
   SharedShelf shelf;  // For long backlogs.
   PayloadPool pool;
+  TardyPace pace;
   std::vector<Member> members;
   std::vector<ChannelState> channels;
   Time ceiling{};

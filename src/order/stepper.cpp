@@ -1,5 +1,7 @@
 #include "order/stepper.hpp"
 
+#include <ranges>
+
 #include "base/error.hpp"
 #include "base/text.hpp"
 
@@ -103,13 +105,18 @@ void Stepper::check_spin_and_actions() const {
         "cycle, and fewer with large values",
         spin_allowance / cost_of_own_round, spin_allowance / cost_of_cycle_round);
   }
-  if (schedules_) check_actions();
+  if (!schedules_) return;
+  ActionLoad left = member_->own_actions;
+  for (const auto& [due, action] : member_->actions | std::views::take(actions_.size())) {
+    if (action.stamped) continue;
+    --left.count;
+    left.bytes -= action.payload.size();
+  }
+  check_actions(left);
 }
 
-void Stepper::check_actions() const {
-  std::size_t count = member_->actions.size() - actions_.size();
-  std::size_t bytes = member_->action_bytes;
-  for (const abi::ActionEvent& fired : actions_) bytes -= fired.payload.size();
+void Stepper::check_actions(ActionLoad scheduled) const {
+  auto [count, bytes] = scheduled;
   for (const abi::Effects::Write& write : effects_.writes) {
     count += write.action ? 1 : 0;
     bytes += write.action ? write.size : 0;
@@ -191,7 +198,7 @@ void Stepper::handle_tardy(std::uint32_t federate, const abi::TardyEvent& event)
     if (!write.action) throw Error("its tardy handler wrote an output");
     check(write);
   }
-  if (!effects_.writes.empty()) check_actions();
+  if (!effects_.writes.empty()) check_actions({});
 }
 
 }  // namespace tw::order

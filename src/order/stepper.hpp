@@ -42,7 +42,7 @@ class Stepper {
   void check(const abi::Effects::Write& write);
   void check_maxwait(Duration maxwait) const;
   void check_spin_and_actions() const;
-  void check_actions() const;
+  void check_actions(ActionLoad scheduled) const;
   [[nodiscard]] bool comes_back(const abi::Effects::Write& write) const;
   [[nodiscard]] std::uint32_t cost_of_round() const;
   /// The federate's `spun` once this step is done.

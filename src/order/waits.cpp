@@ -13,15 +13,13 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       frontiers_(frontiers),
       deadlines_(state.members.size()),
       is_urgent_(state.members.size()),
+      grace_(state.spec.hop),
       seen_in_(state.members.size()),
       loop_seen_in_(state.spec.loops.size()) {}
 
-Time Waits::deadline(const Member& member, const Input& input, Tag event) const {
+Time Waits::deadline(const Member& member, const Input& input, Tag event) {
   if (is_bound(member, input)) return forever;
-  const Duration wait = std::min(member.patience(), input.absent_after);
-  const Time usual = later_by(std::max(event.time, recovered_), wait);
-  // Senders on the same host were frozen too, and need a moment to catch up.
-  return event.time < thawed_ ? std::max(usual, thawed_ + std::min(wait, frozen_for_ / 2)) : usual;
+  return grace_.deadline(input, event.time, std::min(member.patience(), input.absent_after), recorder_.now());
 }
 
 bool Waits::satisfied(std::uint32_t federate, Tag event) {
@@ -127,15 +125,28 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
     recorder_.note_late(history::Timeout{federate, position, event, input.known, needed});
     member.time_out({position, input.known, needed});
     input.known = needed;
+    grace_.note_timeout(input);
   });
 }
 
+void Waits::take_over() {
+  excuses_.recover(recovered_ = recorder_.now());
+  grace_.take_over(recovered_);
+}
+
+void Waits::listen_from(Time time) {
+  grace_.listen_from(time);
+  agenda_.set();
+}
+
+void Waits::end_stop() {
+  excuses_.recover(recovered_ = recorder_.now());
+  grace_.end_stop(recovered_);
+}
+
 void Waits::excuse(history::OverrunCause cause, Duration outage) {
-  if (cause == history::OverrunCause::recovering) return excuses_.recover(recovered_ = recorder_.now());
   excuses_.lose(cause, outage);
-  if (cause != history::OverrunCause::frozen) return;
-  thawed_ = recorder_.now();
-  frozen_for_ = outage;
+  if (cause == history::OverrunCause::frozen) grace_.thaw(recorder_.now(), outage);
 }
 
 void Waits::shift(Duration shift) {

@@ -5,6 +5,7 @@
 #include "order/calendar.hpp"
 #include "order/excuses.hpp"
 #include "order/frontiers.hpp"
+#include "order/grace.hpp"
 #include "order/recorder.hpp"
 
 namespace tw::order {
@@ -32,10 +33,13 @@ class Waits {
   /// A federate that is at or near its deadline, and so goes ahead of the sweep; or `none`.
   std::uint32_t take_urgent();
 
-  /// The shard could not run for `outage`, until now. Overruns that this accounts for get its cause. After a
-  /// recovery or a freeze, inputs get up to one more maxwait, so that saved messages are not made tardy for
-  /// nothing.
+  // Each of these ends an outage. Overruns that it accounts for get its cause, and its tags get a Grace.
+  void take_over();
+  void end_stop();
+  /// The shard was frozen or capped for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
+  /// Since the takeover, senders could not be heard before this time.
+  void listen_from(Time time);
   /// No input is timed out for a tag before the lease's bound.
   void bind(const history::Lease& lease) { lease_ = lease; }
   /// No tag before the bound is left to run, or to be closed by a timeout.
@@ -75,7 +79,7 @@ class Waits {
     std::uint32_t federate = 0;
   };
 
-  [[nodiscard]] Time deadline(const Member& member, const Input& input, Tag event) const;
+  Time deadline(const Member& member, const Input& input, Tag event);
   bool awaits_runnable_sender(std::uint32_t federate, Tag event);
   /// Looks at each sender once in a search, and leaves its own senders to be explored.
   bool is_runnable(std::uint32_t sender, Tag event);
@@ -97,8 +101,7 @@ class Waits {
   Time held_by_bound_ = Time::min();  // The latest event that has waited for such an input.
   Time last_bound_step_ = Time::min();
   Time recovered_ = Time::min();
-  Time thawed_ = Time::min();
-  Duration frozen_for_{};
+  Grace grace_;
   Excuses excuses_;
 
   // The search for a runnable sender.

@@ -18,6 +18,9 @@ constexpr int runs_per_slice = 4'096;
 /// While ticks are held back, no alarm says when they may go on.
 constexpr Duration held_ticks_poll = 2ms;
 
+/// For a process that has just started to get its links and clients.
+constexpr Duration time_to_connect = 500ms;
+
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20U;
 constexpr std::size_t backlogs_in_status = 8;
 
@@ -58,6 +61,10 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       stops_(parts_, seat.options, seat.started, seat.is_first_leader),
       lost_(seat.clock.lost()),
       last_active_(epoch_) {
+  gate_.after_commit([this] {
+    engine_.listen_from(std::max(read_clock(), seat_.started + time_to_connect));
+    has_work_ = true;
+  });
   seal();
 }
 
@@ -160,6 +167,12 @@ void Leader::seal() {
   if (!wants_replay_) hold_watch_.look(may_log());
   if (now < pacer_.next_seal_at(has_work_)) return;
   if (!wants_replay_) lease_bound_.update();
+  if (const std::size_t tardy = engine_.claim_tardy_bytes()) {
+    gate_.after_commit([this, tardy] {
+      engine_.commit_tardy_bytes(tardy);
+      has_work_ = true;
+    });
+  }
   const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now());
   pacer_.sealed(bytes, now);
   // An idle shard would otherwise look drained before the stop itself is committed.

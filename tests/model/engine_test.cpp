@@ -100,6 +100,12 @@ TEST(Maxwait, SeveralShards) { EXPECT_GT(explore({}, 3, {.stalls = true, .skew =
 
 TEST(Maxwait, PausesAndRestarts) { EXPECT_GT(explore({}, 2, storm).stamps, 0); }
 
+TEST(Maxwait, TardyMessagesThatWaitForRoom) {
+  Weather weather = storm;
+  weather.cramped = true;
+  EXPECT_GT(explore({}, 3, weather).stamps, 0);
+}
+
 TEST(Maxwait, TimeoutIsRememberedWhenItsTickIsDropped) {
   EXPECT_GT(explore({}, 2, storm, true, {.first = 2259, .count = 1}).timeouts, 0);
 }

@@ -15,7 +15,7 @@ Bytes snapshot_bytes(order::State& state, std::uint32_t federate) {
 
 }  // namespace
 
-Host::Host(const ShardSpec& spec, const abi::Catalog& catalog, Spy& spy, Time now)
+Host::Host(const ShardSpec& spec, const abi::Catalog& catalog, Spy& spy, Time now, order::TardyPace pace)
     : spec_(spec),
       catalog_(catalog),
       spy_(spy),
@@ -23,6 +23,7 @@ Host::Host(const ShardSpec& spec, const abi::Catalog& catalog, Spy& spy, Time no
       announced_(spec.own_channels()),
       back_since_(now) {
   for (const FederateSpec& federate : spec.federates) maxwaits_.push_back(federate.maxwait.initial);
+  state_->pace = pace;
   start_engine(now);
 }
 
@@ -59,7 +60,8 @@ void Host::commit() {
           },
           [&](const history::Stamp& note) {
             Observed& federate = observed(note.federate);
-            federate.stamps.push_back({federate.steps.size(), note.tag, {note.action, note.payload}});
+            federate.stamps.push_back(
+                {federate.steps.size(), note.tag, {note.action, note.payload}, engine_->now()});
           },
           [&](const history::Quarantine& note) {
             throw Error("{} was quarantined at {}: {}", spec_.federates[note.federate].name,
@@ -163,9 +165,19 @@ void Host::restart(bool from_snapshots, Time now) {
   }
   back_since_ = now;
   engine_.reset();
+  replayed->pace = state_->pace;
   state_ = std::move(replayed);
   start_engine(now);
   commit();
+}
+
+void Host::note_what_waits() {
+  for (std::uint32_t federate = 0; federate < spec_.federates.size(); ++federate) {
+    for (std::uint32_t input = 0; input < spec_.federates[federate].inputs.size(); ++input) {
+      for (const auto& [tag, payload] : state_->members[federate].latecomers.copies(input))
+        observed(federate).left_waiting.emplace(input, tag);
+    }
+  }
 }
 
 void Host::back_from_pause(Duration pause) {

@@ -18,7 +18,7 @@ class Host {
     Bytes payload;
   };
 
-  Host(const ShardSpec& spec, const abi::Catalog& catalog, Spy& spy, Time now);
+  Host(const ShardSpec& spec, const abi::Catalog& catalog, Spy& spy, Time now, order::TardyPace pace);
 
   [[nodiscard]] const ShardSpec& spec() const { return spec_; }
   order::Engine& engine() { return *engine_; }
@@ -34,6 +34,8 @@ class Host {
   /// The new clock may be behind the old one.
   void restart(bool from_snapshots, Time now);
   void back_from_pause(Duration pause);
+  /// Call at the end of the run.
+  void note_what_waits();
 
  private:
   Observed& observed(std::uint32_t federate) { return (*spy_.trace)[spec_.federates[federate].id]; }

@@ -23,7 +23,7 @@ std::uint32_t position_of(const std::vector<Source>& sources, const Turn::Input&
 }
 
 Choices choices_in(const Observed& seen, const std::vector<Source>& sources) {
-  Choices choices{.published = seen.published, .stamps = seen.stamps};
+  Choices choices{.published = seen.published, .tardy = seen.left_waiting, .stamps = seen.stamps};
   for (const Observed::Tardy& tardy : seen.tardies) choices.tardy.insert(tardy.message);
   for (const Turn& turn : seen.turns) {
     for (const Turn::Input& input : turn.inputs) {
@@ -88,6 +88,9 @@ struct Hearing {
   /// When the first of the tag's events was there.
   [[nodiscard]] Time available(const Turn& turn) const {
     Time first = (turn.fired.timers | turn.fired.actions) != 0 ? turn.tag.time : forever;
+    if (const auto stamp = std::ranges::find(seen.stamps, turn.tag, &Stamp::tag);
+        stamp != seen.stamps.end() && turn.fired.timers == 0)
+      first = std::max(first, stamp->made);
     for (std::uint32_t input = 0; input < sources.size(); ++input) {
       const auto arrival = seen.arrivals.find({input, turn.tag});
       if (arrival != seen.arrivals.end() && !choices.tardy.contains(arrival->first))
@@ -128,8 +131,12 @@ struct Hearing {
   }
 
   /// P2 and P4. The reference has used each message that is not tardy, and none that is.
-  void check_tardies() const {
-    demand(choices.tardy.size() == seen.tardies.size(), {}, "a message was tardy twice");
+  void check_tardies(Tag last) const {
+    demand(choices.tardy.size() == seen.tardies.size() + seen.left_waiting.size(), {},
+           "a message was tardy twice");
+    demand(seen.left_waiting.empty() ||
+               std::ranges::any_of(seen.stamps, [&](const Stamp& stamp) { return stamp.tag > last; }),
+           {}, "tardy messages wait, though all their handler's actions have run");
     std::vector<Observed::HandlerCall> calls;
     for (const Observed::Tardy& tardy : seen.tardies) {
       const auto [input, tag] = tardy.message;
@@ -206,7 +213,7 @@ void judge(const Federation& federation, const abi::Catalog& catalog, const Trac
   for (const Hearing& hearing : hearings) {
     hearing.check_timeouts();
     hearing.check_turns();
-    hearing.check_tardies();
+    hearing.check_tardies(last);
   }
 }
 

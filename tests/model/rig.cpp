@@ -45,9 +45,12 @@ class Rig {
         weather_(weather),
         last_(last),
         dice_(seed) {
+    order::TardyPace pace;
+    if (weather.cramped) pace.most_stamped.count = seed % 3, pace.portion.count = 1 + seed % 4;
     for (const ShardSpec& spec : plan.shards) {
       const Duration skew = draw_skew();
-      Host& host = *sites_.emplace_back(std::make_unique<Host>(spec, catalog_, spy_, now_ + skew), skew).host;
+      Host& host =
+          *sites_.emplace_back(std::make_unique<Host>(spec, catalog_, spy_, now_ + skew, pace), skew).host;
       host.engine().stop_at(last);
       host.commit();
       for (std::uint32_t federate = 0; federate < spec.federates.size(); ++federate) {
@@ -64,6 +67,7 @@ class Rig {
       advance_clock();
     }
     for (Site& site : sites_) site.host->restart(true, now_ + site.skew);
+    for (Site& site : sites_) site.host->note_what_waits();
     return std::move(trace_);
   }
 

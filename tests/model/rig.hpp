@@ -10,6 +10,7 @@ struct Weather {
   bool stalls = false;    // Links that hold everything up for longer than any finite maxwait.
   bool skew = false;      // Clocks up to 4 ms apart.
   bool pauses = false;    // Shards that do nothing for a while.
+  bool cramped = false;   // Hardly any room for the actions of tardy messages.
   bool restarts = false;  // Shards that start again from their logs.
 };
 

@@ -43,6 +43,7 @@ struct Stamp {
   std::size_t turns_before = 0;
   Tag tag;
   Turn::Action action;
+  Time made{};
 };
 
 /// All that the contract leaves to timing, for one federate. Given these, a run has only one right outcome.
@@ -92,6 +93,7 @@ struct Observed {
   std::map<InputAt, Moment> arrivals;
   std::vector<Timeout> timeouts;
   std::vector<Tardy> tardies;
+  std::set<InputAt> left_waiting;  // Tardy too, but kept for after the stop.
   std::vector<HandlerCall> handler_calls;
   std::vector<Stamp> stamps;
   std::map<Tag, Bytes> published;

@@ -96,7 +96,7 @@ TEST(Endless, AReaderThatSchedulesForEachRoundIsNotTakenForTheCulprit) {
   EXPECT_THAT(cluster.quarantines(), ElementsAre(StartsWith("culprit")));
 }
 
-TEST(Endless, ATardyHandlersActionsCountToo) {
+TEST(Endless, ATardyHandlersActionsThatCannotRunStayWithinTheLimit) {
   // It waits for `slow` without limit, so the actions cannot run.
   Spinning cluster{
       {.path = Spin::its_ticks, .rounds = 20'000, .more = std::string{hoarder} + R"(absent_after = "0ms"
@@ -109,9 +109,11 @@ from = "slow.beat"
 to = "hoarder.in"
 )"}};
   cluster.set_lag("slow", 1h);
-  ASSERT_TRUE(cluster.run_until_quarantine());
-  EXPECT_THAT(cluster.quarantines(), ElementsAre(AllOf(StartsWith("hoarder"), HasSubstr("tardy handler"),
-                                                       HasSubstr("limit is 32 MiB"))));
+  EXPECT_FALSE(cluster.run_until_quarantine());
+  std::size_t bytes = 0;
+  for (const history::Stamp& stamp : cluster.records<history::Stamp>(cluster.find("hoarder").shard))
+    bytes += stamp.payload.size();
+  EXPECT_THAT(bytes, testing::AllOf(testing::Gt(std::size_t{1} << 20U), testing::Lt(std::size_t{32} << 20U)));
 }
 
 TEST(Endless, RoundsUpToTheLimitsAreNobodysFault) {

@@ -1,6 +1,8 @@
 // A copy that replays shares its thread with other shards. If replay is much dearer than the work that it
 // repeats, or does not yield, their leaders are deposed, and then those shards must be replayed as well.
 
+#include <gmock/gmock.h>
+
 #include "order/replay.hpp"
 #include "recovery/relay.hpp"
 
@@ -11,6 +13,7 @@ namespace {
 class ReplayOfLateMessages : public testing::Test {
  protected:
   ReplayOfLateMessages() {
+    replay(history::Timeout{adder, 0, Tag{9s}, Tag{}, Tag{9s, 1}});
     for (Time time = 10s; time < 11s; time += 1ms) arrive(time);
   }
 
@@ -36,7 +39,7 @@ TEST_F(ReplayOfLateMessages, TardyOnesNeverEnterTheQueue) {
     judge_tardy(time);
   }
   replay.end_batch();
-  EXPECT_EQ(queue().before(Tag::never()).size(), 1000U);
+  EXPECT_EQ(queue().copies().size(), 1000U);
   EXPECT_EQ(shelf.portions_ever_put(), shelved);
 }
 
@@ -44,10 +47,13 @@ TEST_F(ReplayOfLateMessages, ThoseWithNoVerdictYetWaitInOrder) {
   arrive(2s);
   arrive(1s);
   replay.end_batch();
-  const std::vector<std::pair<Tag, Bytes>> expected{{Tag{1s}, payload}, {Tag{2s}, payload}};
-  EXPECT_EQ(queue().before(Tag{10s}), expected);
+  const order::Latecomers& waiting = state.members[adder].latecomers;
+  EXPECT_THAT(waiting.copies(0),
+              testing::UnorderedElementsAre(std::pair{Tag{1s}, payload}, std::pair{Tag{2s}, payload}));
+  EXPECT_EQ(waiting.front(0).tag, Tag{1s});
   judge_tardy(1s);
-  EXPECT_EQ(queue().next_tag(), Tag{2s});
+  EXPECT_EQ(waiting.front(0).tag, Tag{2s});
+  EXPECT_EQ(queue().next_tag(), Tag{10s});
 }
 
 /// Its reactions take a millisecond each.
