@@ -14,7 +14,27 @@ struct StatusOptions {
   bool all = false;
   bool json = false;
   bool copies = false;
+  std::string disk_of;
 };
+
+/// Names each only copy that the disk in question may hold, and returns whether there is any.
+bool warn_of_only_copies(const client::Survey& survey, const std::string& disk_of) {
+  const auto is_named = [&](const client::NodeState& node) { return node.entry.name == disk_of; };
+  if (!disk_of.empty() && std::ranges::none_of(survey.nodes, is_named))
+    throw Error("there is no node \"{}\"; `tagwarden status --all` lists them", disk_of);
+  if (disk_of.empty() && survey.nodes.size() == 1) return false;
+  bool any = false;
+  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+    const std::vector<client::CopyState>& copies = survey.shards[shard].copies;
+    const client::NodeState& node = survey.nodes[copies.front().node];
+    if (copies.size() > 1 || (!disk_of.empty() && !is_named(node))) continue;
+    fmt::print(stderr, "{} has the only copy of shard {}, which would be lost with its disk\n",
+               node.entry.name, shard);
+    any = true;
+  }
+  if (any && disk_of.empty()) fmt::print(stderr, "Ask about another node's disk with --disk-of NODE.\n");
+  return any;
+}
 
 void status(const StatusOptions& options) {
   client::Operator federation = options.connect.as_operator();
@@ -27,7 +47,8 @@ void status(const StatusOptions& options) {
     const std::size_t most = options.all ? std::numeric_limits<std::size_t>::max() : lines_in_a_list;
     fmt::print("{}", health::status_text(survey, verdict, most));
   }
-  if (!(options.copies ? survey.copies_current() : verdict.healthy()))
+  if (!(options.copies ? !warn_of_only_copies(survey, options.disk_of) && survey.copies_current()
+                       : verdict.healthy()))
     throw CLI::RuntimeError(exit_unavailable);
 }
 
@@ -39,7 +60,11 @@ void add_status(CLI::App& app) {
       "status", "Say whether the work that is owed is being done, and what is safe to restart");
   command.add_flag("--all", options->all, "List every node and shard, and not only the worst 20");
   command.add_flag("--json", options->json, "Print all of it as JSON");
-  command.add_flag("--copies", options->copies, "Exit with 0 if every copy is current, healthy or not");
+  CLI::Option* const copies = command.add_flag(
+      "--copies", options->copies, "Exit with 0 if any one disk could go with no loss, healthy or not");
+  command.add_option("--disk-of", options->disk_of, "With --copies: ask only about this node's disk")
+      ->type_name("NODE")
+      ->needs(copies);
   options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
   command.footer(
       R"(LAG is how long a shard's oldest event has been due. BACKLOG is the log entries that its slowest reader has

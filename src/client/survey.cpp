@@ -25,7 +25,8 @@ bool ShardState::copies_current() const {
   if (leading == nullptr || leading->status->current_copies != copies.size()) return false;
   const protocol::CodeStatus& code = leading->status->code;
   return !code.moving && code.refusal.empty() && std::ranges::all_of(copies, [](const CopyState& copy) {
-    return copy.sound() && copy.status->damage.empty() && !copy.status->code.lacking;
+    return copy.sound() && copy.status->damage.empty() && !copy.status->code.lacking &&
+           !copy.status->borrows_incidents;
   });
 }
 
@@ -102,6 +103,9 @@ std::optional<std::string> passing_risk(const Survey& survey, ShardId id, NodeId
   for (const CopyState& copy : shard.copies) {
     if (copy.node == node) continue;
     if (auto trouble = trouble_of(survey, id, copy)) return trouble;
+    // It may need this node's entries to mend its own, and could not refill this one's log.
+    if (!copy.status->damage.empty())
+      return fmt::format("the copy of shard {} on {} is damaged", id, survey.nodes[copy.node].entry.name);
   }
   const auto could_lead = [node](const CopyState& copy) {
     return copy.node != node && !copy.status->code.lacking;

@@ -26,6 +26,19 @@ TEST(Survey, AnyOfThreeCurrentCopiesMayRestart) {
   EXPECT_THAT(restart_risks(one_shard(3)), Each(safe));
 }
 
+TEST(Survey, NoNodeMayRestartWhileAnotherCopyIsDamaged) {
+  Survey survey = one_shard(3);
+  survey.shards[0].copies[2].status->damage = "a bad sum";
+  const std::string risk = "the copy of shard 0 on n2 is damaged";
+  EXPECT_THAT(restart_risks(survey), ElementsAre(risk, risk, safe));
+}
+
+TEST(Survey, ACopyIsNotCurrentWhileItBorrowsIncidents) {
+  Survey survey = one_shard(3);
+  survey.shards[0].copies[2].status->borrows_incidents = true;
+  EXPECT_FALSE(survey.copies_current());
+}
+
 TEST(Survey, WithOneCopyOutOnlyThatOneMayRestart) {
   Survey survey = one_shard(3);
   survey.shards[0].copies[2].status->role = "recovering";

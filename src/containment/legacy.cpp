@@ -33,6 +33,7 @@ struct Legacy::Record {
   Kind kind{};
   std::uint32_t subject = 0;  // A federate or a shard.
   std::uint32_t detail = 0;   // An offence or a count.
+  KeptLog log;
 };
 
 Legacy::Legacy(std::optional<int> status_fd)
@@ -43,12 +44,13 @@ Legacy::Legacy(std::optional<int> status_fd)
     const storage::Descriptor inherited{std::stoi(number)};
     for (const Record& record : read_all<Record>(inherited.get())) {
       if (record.kind == Kind::kept) {
-        kept_.insert(record.subject);
+        kept_[record.subject] = record.log;
       } else {
         append(record);
       }
     }
     ::unsetenv(variable);
+    inherited_ = true;
   }
 
   arguments_ = os::own_arguments();
@@ -67,7 +69,12 @@ void Legacy::convict(const Verdict& verdict) {
 
 void Legacy::pardon(FederateId federate) { append({Kind::pardoned, federate}); }
 
-void Legacy::keep(ShardId shard) { append({Kind::kept, shard}); }
+void Legacy::keep(ShardId shard, KeptLog log) { append({.kind = Kind::kept, .subject = shard, .log = log}); }
+
+std::optional<KeptLog> Legacy::kept(ShardId shard) const {
+  const auto found = kept_.find(shard);
+  return found == kept_.end() ? std::nullopt : std::optional{found->second};
+}
 
 std::vector<Verdict> Legacy::verdicts() const {
   std::map<FederateId, Offence> standing;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -17,6 +18,13 @@ class LastDuty {
   virtual ~LastDuty() = default;
   /// It must be brief, and safe in a signal handler.
   virtual void discharge() = 0;
+};
+
+/// How a log was left.
+struct KeptLog {
+  std::uint64_t synced = 0;
+  std::uint64_t digest = 0;
+  friend bool operator==(KeptLog, KeptLog) = default;
 };
 
 /// What a node hands down when it restarts itself. It is kept in a nameless file that the next process
@@ -40,9 +48,11 @@ class Legacy {
   /// A call has been abandoned in this very process.
   [[nodiscard]] bool tainted() const { return tainted_; }
 
-  /// That shard's copy was a full member when it was closed, so the next process need not doubt its disk.
-  void keep(ShardId shard);
-  [[nodiscard]] bool kept(ShardId shard) const { return kept_.contains(shard); }
+  /// That shard's copy was a full member when it was closed, so the next process need not doubt that log.
+  void keep(ShardId shard, KeptLog log);
+  [[nodiscard]] std::optional<KeptLog> kept(ShardId shard) const;
+  /// This process has replaced another, and was not started by an operator.
+  [[nodiscard]] bool is_inherited() const { return inherited_; }
 
   /// Replaces the process with a fresh one that has the same id and arguments.
   [[noreturn]] void restart();
@@ -57,7 +67,8 @@ class Legacy {
 
   storage::Descriptor file_;
   std::optional<int> status_fd_;
-  std::set<ShardId> kept_;
+  std::map<ShardId, KeptLog> kept_;
+  bool inherited_ = false;
   std::atomic<bool> tainted_ = false;
   std::atomic<bool> forbidden_ = false;
   std::atomic<LastDuty*> last_duty_ = nullptr;

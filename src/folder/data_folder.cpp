@@ -1,7 +1,9 @@
 #include "folder/data_folder.hpp"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -20,12 +22,19 @@ using replication::Origin;
 
 std::string last_reason() { return std::generic_category().message(errno); }
 
-/// What no copy of a file shares with it: the kernel sets both, and no tool can.
+/// What no copy of a file shares with it: the kernel sets these, and no tool does.
 struct Birthmark {
   std::uint64_t inode = 0;
   std::int64_t born_s = 0;  // Zero where the file system does not record it.
   std::uint32_t born_ns = 0;
-  friend bool operator==(const Birthmark&, const Birthmark&) = default;
+  std::uint32_t generation = 0;  // Tells the files apart that have had one inode. Zero where there is none.
+
+  static constexpr std::size_t format_2_fields = 3;
+
+  [[nodiscard]] bool fits(const Birthmark& found) const {
+    return inode == found.inode && born_s == found.born_s && born_ns == found.born_ns &&
+           (generation == 0 || generation == found.generation);
+  }
 };
 
 Birthmark birthmark_of(const fs::path& file) {
@@ -33,7 +42,11 @@ Birthmark birthmark_of(const fs::path& file) {
   if (::statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
     throw Error("cannot examine {}: {}", file.string(), last_reason());
   }
-  return {status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec};
+  long generation = 0;
+  ::ioctl(storage::Descriptor{::open(file.c_str(), O_RDONLY | O_CLOEXEC)}.get(), FS_IOC_GETVERSION,
+          &generation);
+  return {status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec,
+          static_cast<std::uint32_t>(generation)};
 }
 
 /// The file holds its own birthmark, so a copy of it gives itself away.
@@ -57,10 +70,19 @@ Origin take_origin(const fs::path& directory) {
   if (!token) return open(started_file) ? Origin::restarted : Origin::empty;
   const auto recorded =
       storage::unseal<Birthmark>(storage::read_whole(*token), 0, disk->describe(unstarted_file));
-  if (recorded != birthmark_of(directory / unstarted_file)) return Origin::empty;
+  if (!recorded || !recorded->fits(birthmark_of(directory / unstarted_file))) return Origin::empty;
   disk->rename(unstarted_file, started_file);
   disk->sync_names();
   return Origin::created;
+}
+
+/// `init` makes the log with its marker, so a marker with no log has outlived it.
+void drop_markers_of_a_lost_log(const fs::path& directory) {
+  storage::make_directory(directory);
+  const auto disk = storage::open_disk(directory);
+  if (storage::has_log(*disk)) return;
+  for (const char* marker : {unstarted_file, started_file}) disk->remove(marker);
+  disk->sync_names();
 }
 
 void check_unused(const fs::path& path) {
@@ -149,6 +171,13 @@ DataFolder::DataFolder(const fs::path& path, const Expected& expected)
         "change cancel`",
         path.string());
   }
+  if (fs::exists(path / superseded_file)) {
+    throw Error(
+        "another process has taken the place of node {}, so {} must not run on. If that one is gone for "
+        "good, "
+        "delete {}",
+        node_name(), path.string(), (path / superseded_file).string());
+  }
   if (expected.identity && *expected.identity != identity()) {
     throw Error("{} belongs to another federation: {}, not {}", path.string(), identity().text(),
                 expected.identity->text());
@@ -162,9 +191,11 @@ DataFolder::DataFolder(DataFolder&&) noexcept = default;
 DataFolder& DataFolder::operator=(DataFolder&&) noexcept = default;
 DataFolder::~DataFolder() = default;
 
-OpenedLog DataFolder::open_log(ShardId shard, const storage::LogOptions& options,
+OpenedLog DataFolder::open_log(ShardId shard, storage::LogOptions options,
                                const std::function<void(storage::Lane)>& on_thread_start) {
   const fs::path directory = log_path(shard);
+  drop_markers_of_a_lost_log(directory);
+  options.owner = log_owner(shard);
   auto log = storage::open_log(directory, options, on_thread_start);
   const Origin origin = log->ballot().term > 0 ? Origin::restarted : take_origin(directory);
   return {std::move(log), origin};
@@ -177,6 +208,10 @@ void DataFolder::set_drained(bool drained) const {
   if (drained) return storage::write_atomically(*disk, drained_file, {});
   fs::remove(path() / drained_file);
   disk->sync_names();
+}
+
+void DataFolder::set_superseded() const {
+  storage::write_atomically(*storage::open_disk(path()), superseded_file, {});
 }
 
 fs::path DataFolder::set_log_aside(ShardId shard) {

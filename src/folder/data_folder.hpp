@@ -47,6 +47,8 @@ class FolderView {
   [[nodiscard]] NodePlan load_node_plan() const;
 
   [[nodiscard]] std::filesystem::path log_path(ShardId shard) const;
+  /// Ties a log to this federation, generation and shard.
+  [[nodiscard]] std::uint64_t log_owner(ShardId shard) const;
   [[nodiscard]] storage::LogReader read_log(ShardId shard) const;
 
  private:
@@ -101,7 +103,7 @@ class DataFolder : public FolderView {
   /// Opens this node's copy of a shard. Its origin is `created` the first time only, so do first whatever
   /// else may fail, such as listening. A replacement or a log that was set aside is `empty` until its ballot
   /// has a term. Threads may open different shards at once. Throws storage::Damaged.
-  OpenedLog open_log(ShardId shard, const storage::LogOptions& options = {},
+  OpenedLog open_log(ShardId shard, storage::LogOptions options = {},
                      const std::function<void(storage::Lane)>& on_thread_start = {});
 
   /// Moves a damaged log, which is not open, out of the way, and returns where to. The next `open_log` gives
@@ -111,6 +113,8 @@ class DataFolder : public FolderView {
   /// An operator has taken leadership off this node.
   [[nodiscard]] bool drained() const;
   void set_drained(bool drained) const;
+  /// Another process runs as this node. The folder does not open again until an operator says so.
+  void set_superseded() const;
 
  private:
   class Lock;

@@ -55,6 +55,50 @@ class Folder : public testing::Test {
   Identity identity = new_identity(fingerprint(plan), 1234);
 };
 
+TEST_F(Folder, ALogThatIsLostIsEmptyThoughItsMarkerRemains) {
+  join_a_term(north);
+  for (const auto& file : fs::directory_iterator{north / "shard-0"}) {
+    if (file.path().filename() != started_file) fs::remove(file);
+  }
+  EXPECT_EQ(start(north), Origin::empty);
+  EXPECT_EQ(start(north), Origin::empty);
+}
+
+TEST_F(Folder, RefusesTheLogOfAnotherShardGenerationOrFederation) {
+  join_a_term(north);
+  fs::remove_all(north / "shard-2");
+  fs::copy(north / "shard-0", north / "shard-2");
+  EXPECT_THAT([&] { start(north, 2); }, refused("the log of another shard"));
+  EXPECT_THAT([&] { std::ignore = FolderView{north}.read_log(2); }, refused("the log of another shard"));
+
+  Identity later = identity;
+  ++later.generation;
+  for (const Identity& other : {later, new_identity(fingerprint(plan), 1234)}) {
+    fs::remove_all(south);
+    DataFolder::create_replacement(south, Packer{plan}.kit_for(0), other);
+    fs::copy(north / "shard-0", south / "shard-0");
+    EXPECT_THAT([&] { start(south); }, refused((south / "shard-0").string()));
+  }
+}
+
+TEST_F(Folder, AnUnstartedLogIsNotNewOnALaterFileWithItsInode) {
+  const fs::path marker = north / "shard-0" / unstarted_file;
+  const auto file = storage::open_disk(marker.parent_path())
+                        ->open(unstarted_file, storage::Access::write, storage::Caching::cached);
+  const Bytes sealed = storage::read_whole(*file);
+  Bytes mark = copy_of(storage::unseal_body(sealed, 0, marker).value().body);
+  mark.back() ^= 0x80U;  // Its generation.
+  file->write(0, storage::seal(mark));
+  EXPECT_EQ(start(north), Origin::empty);
+}
+
+TEST_F(Folder, OneThatWasSupersededOpensOnlyOnceAnOperatorSaysSo) {
+  DataFolder{north}.set_superseded();
+  EXPECT_THAT([&] { start(north); }, refused("delete " + (north / superseded_file).string()));
+  fs::remove(north / superseded_file);
+  EXPECT_EQ(start(north), Origin::created);
+}
+
 TEST_F(Folder, HoldsTheIdentityTheWholePlanAndTheNodesOwnShards) {
   const FolderView folder{north};
   EXPECT_EQ(folder.identity(), identity);

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "folder/files.hpp"
+#include "storage/state_file.hpp"
 
 namespace tw::folder {
 namespace {
@@ -68,7 +69,17 @@ fs::path FolderView::log_path(ShardId shard) const {
   return path_ / log_directory(shard);
 }
 
-storage::LogReader FolderView::read_log(ShardId shard) const { return storage::LogReader{log_path(shard)}; }
+std::uint64_t FolderView::log_owner(ShardId shard) const {
+  Bytes name = to_bytes(identity_.id);
+  for (const std::uint32_t part : {identity_.generation, identity_.change, shard}) encode(name, part);
+  return storage::checksum(name, 0);
+}
+
+storage::LogReader FolderView::read_log(ShardId shard) const {
+  storage::LogReader reader{log_path(shard)};
+  storage::require_owner(reader.owner(), log_owner(shard), log_path(shard));
+  return reader;
+}
 
 std::vector<FolderView> find_folders(const std::vector<fs::path>& paths) {
   std::vector<FolderView> folders;

@@ -22,6 +22,9 @@ class ClientTable {
   /// A client that lets too much pile up is disconnected. One that has gone is passed over.
   void send(Id client, ByteView frame);
   void send_to_all(ByteView frame);
+  void disconnect_all(const std::string& reason) {
+    for (const auto& [id, connection] : decltype(connections_){connections_}) connection->fail(reason);
+  }
   /// That client will see its connection close only when this process ends.
   void hold_until_exit(Id client) { connections_.at(client)->outlive_owner(); }
   /// A client that has had its share of the thread counts as one that has taken nothing.

@@ -128,9 +128,11 @@ void PeerLink::greet(Stream stream) {
   }
   lacked_socket_ = false;
   greeted_at_ = station_.now();
-  attempt_->greet(to_bytes(
-      protocol::Hello{.federation = station_.federation,
-                      .purpose = protocol::PeerPurpose{station_.plan, self_, peer_, station_.arithmetic}}));
+  const NodeSpec& own = station_.cluster.nodes[self_.node];
+  attempt_->greet(
+      to_bytes(protocol::Hello{.federation = station_.federation,
+                               .purpose = protocol::PeerPurpose{station_.plan, self_, peer_,
+                                                                station_.arithmetic, own.host, own.port}}));
 }
 
 void PeerLink::answer(Stream stream) {

@@ -55,6 +55,17 @@ void DirectoryServer::pass_on(net::Stream stream, ShardId shard, net::Transport&
   });
 }
 
+void DirectoryServer::note_address(NodeId node, std::string host, std::uint16_t port) {
+  loop_.post([this, node, host = std::move(host), port] {
+    NodeSpec& known = nodes_.at(node);
+    if (port == 0 || (known.host == host && known.port == port)) return;
+    known.host = host;
+    known.port = port;
+    // They ask for the addresses only as they connect.
+    clients_.disconnect_all("a node has moved");
+  });
+}
+
 void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool operates) {
   protocol::Answer answer;
   try {
@@ -69,6 +80,12 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       return clients_.send(client, to_bytes(protocol::Answer{monitor_.read(*asked)}));
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
+    if (auto* overview = std::get_if<protocol::Overview>(&answer)) {
+      for (NodeId node = 0; node < overview->nodes.size(); ++node) {
+        overview->nodes[node].host = nodes_.at(node).host;
+        overview->nodes[node].port = nodes_.at(node).port;
+      }
+    }
   } catch (const DecodeError& error) {
     answer = protocol::Unknown{std::string{"the question is malformed: "} + error.what()};
   } catch (const std::exception& error) {

@@ -26,6 +26,8 @@ class DirectoryServer {
   void answer(net::Stream stream);
   /// Gives a client's call to a shard's worker, with what the client may do there. Any thread may call it.
   void pass_on(net::Stream stream, ShardId shard, net::Transport& worker);
+  /// Clients are told of that node's address from now on. Any thread may call it.
+  void note_address(NodeId node, std::string host, std::uint16_t port);
 
  private:
   void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
@@ -38,6 +40,7 @@ class DirectoryServer {
   OnExit on_exit_;
   net::EventLoop loop_;
   net::ClientTable clients_;
+  std::vector<NodeSpec> nodes_ = station_.cluster.nodes;  // With the addresses that they last stated.
   std::optional<Plan> plan_;
   std::optional<directory::Directory> directory_;
   std::optional<Permits> permits_;

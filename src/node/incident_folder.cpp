@@ -11,6 +11,7 @@ IncidentFolder::IncidentFolder(const folder::DataFolder& folder, const ShardSpec
     : shard_(spec.id),
       path_(folder::incident_log_path(folder, spec.id)),
       options_(shard::incident_log_options(spec.retention, std::move(wake))) {
+  options_.owner = ~folder.log_owner(spec.id);
   try {
     open();
   } catch (const storage::Damaged& damage) {

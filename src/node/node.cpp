@@ -63,6 +63,7 @@ class Node final : Overseer {
   void worker_ended(std::optional<std::string> failure) override;
   void shard_serving(ShardId shard, bool serving) override;
   void shard_halted(ShardId shard, std::string reason) override;
+  void superseded() override;
   void see_stop_through(Tag earliest) override;
   void memory_suspect(Duration delay) override;
 
@@ -94,6 +95,7 @@ class Node final : Overseer {
   bool leaving_ = false;
   bool restarting_ = false;
   bool failed_ = false;
+  bool superseded_ = false;
   std::stop_source give_up_stop_;
   std::future<void> coordinator_;
 };
@@ -179,6 +181,7 @@ std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream
                    const auto worker = workers_.find(peer.to.worker);
                    if (worker == workers_.end())
                      return fmt::format("{} has no worker {}", self_.name, peer.to.worker);
+                   directory_.note_address(peer.from.node, peer.host, peer.port);
                    worker->second.transport().answer_peer(peer.from, std::move(stream));
                    return std::nullopt;
                  },
@@ -339,6 +342,18 @@ void Node::shard_serving(ShardId shard, bool serving) {
 
 void Node::shard_halted(ShardId shard, std::string reason) {
   loop_.post([this, shard, reason = std::move(reason)] { on_halted(shard, reason); });
+}
+
+// Any new start would shut the other process out in turn, so the service manager must not make one.
+void Node::superseded() {
+  loop_.post([this] {
+    if (std::exchange(superseded_, true)) return;
+    spdlog::error("another process has taken the place of {}, so this one ends", self_.name);
+    setup_.folder.set_superseded();
+    failed_ = true;
+    stay_down();
+    quit();
+  });
 }
 
 void Node::see_stop_through(Tag earliest) {

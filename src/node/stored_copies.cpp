@@ -2,22 +2,32 @@
 
 #include "node/logging.hpp"
 #include "os/priority.hpp"
+#include "storage/sealed.hpp"
 
 namespace tw::node {
 
+namespace {
+
+containment::KeptLog as_of(const storage::Log& log, Index synced) {
+  return {synced, storage::checksum(to_bytes(log.ballot()), log.term_at(synced))};
+}
+
+/// The folder is opened by its path, where somebody may have put a backup meanwhile.
+bool is_as_left(const storage::Log& log, containment::KeptLog left) {
+  return log.first() <= left.synced + 1 && left.synced <= log.last() && as_of(log, left.synced) == left;
+}
+
+}  // namespace
+
 void StoredCopies::open(const ShardSpec& spec) {
-  folder::OpenedLog opened;
-  try {
-    opened = open_log(spec);
-  } catch (const storage::Damaged& damage) {
-    if (spec.copies.size() == 1) throw;
-    opened = replace_log(spec, damage.what());
-  }
-  if (around_.options.vouch && opened.origin == replication::Origin::restarted) {
-    opened.origin = replication::Origin::vouched;
-  }
-  if (around_.containment.legacy().kept(spec.id) && opened.origin == replication::Origin::restarted) {
-    opened.origin = replication::Origin::kept;
+  folder::OpenedLog opened = open_log(spec);
+  const containment::Legacy& legacy = around_.containment.legacy();
+  if (opened.origin != replication::Origin::empty) {
+    // An operator vouches for one start, and not for those that the node then makes by itself.
+    if (around_.options.vouch && !legacy.is_inherited()) opened.origin = replication::Origin::vouched;
+    if (const auto left = legacy.kept(spec.id);
+        left && opened.origin == replication::Origin::restarted && is_as_left(*opened.log, *left))
+      opened.origin = replication::Origin::kept;
   }
   copies_[spec.id] = {&spec, std::move(opened),
                       std::make_unique<IncidentFolder>(around_.folder, spec, wake_)};
@@ -30,21 +40,24 @@ folder::OpenedLog StoredCopies::open_log(const ShardSpec& spec) {
     ::pthread_setname_np(::pthread_self(), fmt::format("{} {}", syncs ? "sync" : "disk", id).c_str());
     if (realtime && syncs) os::set_priority(os::Priority::sync);
   };
-  return around_.folder.open_log(spec.id, {.wake = wake_}, on_thread_start);
-}
-
-folder::OpenedLog StoredCopies::replace_log(const ShardSpec& spec, const std::string& damage) {
-  spdlog::warn("shard {}: {}. The log is set aside in {}, and the other copies will refill it", spec.id,
-               damage, around_.folder.set_log_aside(spec.id).string());
-  return open_log(spec);
+  return around_.folder.open_log(
+      spec.id, {.only_copy = spec.copies.size() == 1, .opens_damaged = spec.copies.size() > 1, .wake = wake_},
+      on_thread_start);
 }
 
 const StoredCopy& StoredCopies::replace(ShardId shard) {
   StoredCopy& copy = copies_.at(shard);
   const std::string damage = copy.opened.log->failure().value();
   copy.opened.log.reset();
-  copy.opened = replace_log(*copy.spec, damage);
+  spdlog::warn("shard {}: {}. The log is set aside in {}, and the other copies will refill it", shard, damage,
+               around_.folder.set_log_aside(shard).string());
+  copy.opened = open_log(*copy.spec);
   return copy;
+}
+
+void StoredCopies::hand_down(ShardId shard) const {
+  const storage::Log& log = *copies_.at(shard).opened.log;
+  around_.containment.legacy().keep(shard, as_of(log, std::max(log.synced(), log.first() - 1)));
 }
 
 }  // namespace tw::node

@@ -13,7 +13,7 @@ struct StoredCopy {
   std::unique_ptr<IncidentFolder> incidents;
 };
 
-/// The logs of one worker's copies. A damaged one is set aside, for the shard's other copies to refill.
+/// The logs of one worker's copies.
 class StoredCopies {
  public:
   /// The disk threads call `wake` when they have finished something.
@@ -22,13 +22,14 @@ class StoredCopies {
 
   /// Throws Error, and storage::Damaged if no other copy can refill a damaged log.
   void open(const ShardSpec& spec);
-  /// Swaps a log that has failed for an empty one. It waits for the disk.
+  /// Swaps a log that its mender has given up for an empty one. It waits for the disk.
   const StoredCopy& replace(ShardId shard);
+  /// That copy is a full member, so a process that replaces this one need not doubt the same log.
+  void hand_down(ShardId shard) const;
   [[nodiscard]] const std::map<ShardId, StoredCopy>& all() const { return copies_; }
 
  private:
   folder::OpenedLog open_log(const ShardSpec& spec);
-  folder::OpenedLog replace_log(const ShardSpec& spec, const std::string& damage);
 
   const Surroundings& around_;
   std::function<void()> wake_;

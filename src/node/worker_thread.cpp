@@ -90,7 +90,7 @@ void WorkerThread::run() {
     around_.overseer.worker_ready();
     loop();
     for (const auto& [id, copy] : copies_.all()) {
-      if (worker_->has_joined(id)) around_.containment.legacy().keep(id);
+      if (worker_->has_joined(id)) copies_.hand_down(id);
     }
     const std::lock_guard lock{counters_mutex_};
     counters_ = worker_->counters();

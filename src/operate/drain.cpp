@@ -154,6 +154,8 @@ DrainResult drain(client::Operator& federation, const std::string& node, Duratio
   around.set_drained(true);
   Lines obstacles = around.await_handover(limit);
   if (obstacles.empty()) obstacles = around.watch_for_overload(trial);
+  // An heir may have died of its new work.
+  if (obstacles.empty()) obstacles = around.await_handover(limit);
   return {around.outages(), std::move(obstacles)};
 }
 

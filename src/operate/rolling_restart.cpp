@@ -57,8 +57,10 @@ class Turn {
       around_.set_drained(true);
       result_.left_drained = true;
     }
+    // Safety is judged again last, since an heir may die of its new work.
     if (blocked(around_.await_handover(options_.limit)) ||
-        blocked(around_.watch_for_overload(options_.trial)) || is_harmed())
+        blocked(around_.watch_for_overload(options_.trial)) || is_harmed() ||
+        blocked(around_.await_handover(options_.limit)))
       return undrain();
     if (!restart(before) || blocked(around_.await_return(before.process, options_.limit))) return;
     // One that an operator had drained stays so.

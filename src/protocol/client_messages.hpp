@@ -207,8 +207,9 @@ struct ShardStatus {
   ClockStatus clock;
   std::uint64_t quota_bytes = 0;
   bool disk_full = false;
-  std::vector<NodeId> behind;  // As a leader sees it: the copies that are not current.
-  std::string damage;          // What is wrong with its log, until that is repaired.
+  std::vector<NodeId> behind;      // As a leader sees it: the copies that are not current.
+  std::string damage;              // What is wrong with its log, until that is repaired.
+  bool borrows_incidents = false;  // It lacks timeout or tardy records that other copies may have.
   Standing standing;
   CodeStatus code;
   // The rest is filled in by a leader that has finished recovering.

@@ -47,6 +47,7 @@ struct Status {
   std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, itself included.
   std::string detail;                // What it waits for, or why it halted.
   std::vector<CopyId> behind;        // As a leader sees it: those that are not current.
+  bool superseded = false;           // It has halted because another process has taken its place.
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.

@@ -18,10 +18,10 @@ TEST_F(Elections, CopyZeroWinsTheFirstEvenIfItStartsLate) {
   EXPECT_EQ(group[0].term(), 1);
 }
 
-TEST_F(Elections, AFirstStartNeedsOnlyTwoCopies) {
+TEST_F(Elections, AFirstStartNeedsEveryCopy) {
   group.start(1, Origin::created);
   group.start(2, Origin::created);
-  ASSERT_TRUE(commits());
+  EXPECT_FALSE(commits());
   group.start(0, Origin::created);
   EXPECT_TRUE(becomes_healthy());
 }

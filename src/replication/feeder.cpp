@@ -15,8 +15,6 @@ constexpr std::int64_t hurried_bytes_per_microsecond = 4;
 constexpr Duration pacing_step = 1ms;
 /// A peer is catching up once it is this many entries behind the commit index.
 constexpr Index catch_up_lag = 64;
-/// Skipping costs the peer its history, which is not worth it to save sending fewer entries than this.
-constexpr Index least_skip = 256;
 constexpr int entries_per_poll = 256;
 
 }  // namespace
@@ -62,13 +60,12 @@ void Feeder::go_to(Index next) {
 
 bool Feeder::responsive() const { return local_.now() - heard_at_ < local_.settings().election_timeout; }
 
-void Feeder::skip_if_far_behind() {
-  const Index start = local_.catch_up_from();
-  const bool worth_it = next_ + least_skip < start && responsive() && peer_has_room_;
-  if (next_ >= local_.log().first() && !worth_it) return;
+// Skipping costs the peer its whole log, so it skips nothing that this one holds.
+void Feeder::skip_trimmed_entries() {
+  if (next_ >= local_.log().first()) return;
   in_flight_.drop_after(0);
-  next_ = start;
-  skipped_to_ = start;
+  next_ = local_.log().first();
+  skipped_to_ = next_;
 }
 
 void Feeder::earn_credit() {
@@ -92,7 +89,7 @@ bool Feeder::may_send(bool paced) {
 }
 
 void Feeder::poll(Pacing pacing) {
-  skip_if_far_behind();
+  skip_trimmed_entries();
   earn_credit();
   for (int sent = 0;; ++sent) {
     const bool paced = pacing == Pacing::always ||
@@ -117,7 +114,7 @@ void Feeder::poll(Pacing pacing) {
 }
 
 void Feeder::send_heartbeat(bool take_over) {
-  skip_if_far_behind();
+  skip_trimmed_entries();
   Append append = next_head();
   append.take_over = take_over;
   send(append, {});

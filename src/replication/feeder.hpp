@@ -29,7 +29,7 @@ class Feeder {
   [[nodiscard]] bool responsive() const;
 
  private:
-  void skip_if_far_behind();
+  void skip_trimmed_entries();
   void go_to(Index next);
   void earn_credit();
   bool may_send(bool paced);

@@ -80,7 +80,7 @@ TEST_F(Streams, ADeposedLeaderIsSentOnlyWhatDiffers) {
   EXPECT_LE(entries, log(1).last() - shared);
 }
 
-TEST_F(Streams, ACopyFarBehindSkipsWhatTheShardNoLongerNeeds) {
+TEST_F(Streams, ACopyFarBehindSkipsNothingThatItsLeaderHolds) {
   group.needed_entries = 100;
   group.trims = false;
   found();
@@ -89,7 +89,7 @@ TEST_F(Streams, ACopyFarBehindSkipsWhatTheShardNoLongerNeeds) {
   group.heal();
   ASSERT_TRUE(becomes_healthy());
   EXPECT_EQ(log(0).first(), 1);
-  EXPECT_GT(log(2).first(), 1800);
+  EXPECT_EQ(log(2).first(), 1);
   EXPECT_TRUE(holds_all_needed(log(2)));
 }
 

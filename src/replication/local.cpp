@@ -28,7 +28,8 @@ std::string Local::name_of(CopyId copy) const {
   return copy < settings_.names.size() ? settings_.names[copy] : "copy " + std::to_string(copy);
 }
 
-void Local::send(CopyId to, const Message& message, const SharedBytes& body) {
+void Local::send(CopyId to, Message message, const SharedBytes& body) {
+  if (StartNumber* const start = start_of(message)) *start = start_;
   write_message(head_, message);
   send_(to, head_, body);
 }
@@ -88,32 +89,24 @@ void Local::restart_after(Position position) {
 
 void Local::note_cut(Index kept) {
   unsynced_.drop_after(kept);
-  uncommitted_need_.reset();
   ++cuts_;
 }
 
 bool Local::has_room() const { return !log_.disk_full() && unsynced_.bytes() < max_unsynced_bytes; }
 
 void Local::save_vote(Term term, CopyId voted_for) {
-  log_.save_ballot({.term = term, .voted_for = voted_for, .incarnation = log_.ballot().incarnation});
+  log_.save_ballot(
+      {.term = term, .voted_for = voted_for, .incarnation = log_.ballot().incarnation, .roster = roster()});
 }
 
 void Local::save_incarnation(std::uint64_t incarnation, CopyId voted_for) {
-  log_.save_ballot({.term = term(), .voted_for = voted_for, .incarnation = incarnation});
+  log_.save_ballot({.term = term(), .voted_for = voted_for, .incarnation = incarnation, .roster = roster()});
 }
 
-void Local::commit(Index index) {
-  committed_ = std::max(committed_, index);
-  if (!uncommitted_need_ && log_.last() >= log_.first())
-    uncommitted_need_ = {log_.last(), log_.needed_from()};
-  if (uncommitted_need_ && uncommitted_need_->stated_at <= committed_) {
-    committed_need_ = uncommitted_need_->from;
-    uncommitted_need_.reset();
-  }
-}
-
-Index Local::catch_up_from() const {
-  return std::max(log_.first(), std::min(committed_need_, committed_ + 1));
+void Local::save_start(CopyId copy, StartNumber start) {
+  storage::Ballot ballot = log_.ballot();
+  ballot.roster.at(copy) = start;
+  log_.save_ballot(ballot);
 }
 
 }  // namespace tw::replication

@@ -12,7 +12,7 @@
 
 namespace tw::replication {
 
-inline constexpr std::uint32_t max_copies = 3;
+inline constexpr std::uint32_t max_copies = std::tuple_size_v<Roster>;
 
 /// Earlier than any timer cares about, yet safe to subtract from.
 inline constexpr Duration long_ago = -forever / 4;
@@ -33,7 +33,8 @@ class Local {
   [[nodiscard]] Duration usual_election_timeout() const { return patience_.usual(); }
   [[nodiscard]] const auto& peers() const { return peers_; }
   [[nodiscard]] std::string name_of(CopyId copy) const;
-  void send(CopyId to, const Message& message, const SharedBytes& body = {});
+  /// Puts this copy's start number on the message, once it has joined.
+  void send(CopyId to, Message message, const SharedBytes& body = {});
   Nonce new_nonce();
   /// Uniform in [0, limit].
   Duration random_wait(Duration limit);
@@ -68,19 +69,17 @@ class Local {
   [[nodiscard]] Term term() const { return log_.ballot().term; }
   void save_vote(Term term, CopyId voted_for);
   void save_incarnation(std::uint64_t incarnation, CopyId voted_for);
+  [[nodiscard]] const Roster& roster() const { return log_.ballot().roster; }
+  void save_start(CopyId copy, StartNumber start);
+  /// From now on it goes by its own number in the roster.
+  void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
+  /// Zero until it has joined.
+  [[nodiscard]] StartNumber start() const { return start_; }
 
   [[nodiscard]] Index committed() const { return committed_; }
-  void commit(Index index);
-  /// Where a copy that is far behind should start. It comes from a committed entry, so that such a copy is
-  /// never ahead of the others while it still lacks something: nobody could then be elected.
-  [[nodiscard]] Index catch_up_from() const;
+  void commit(Index index) { committed_ = std::max(committed_, index); }
 
  private:
-  struct Need {
-    Index stated_at = 0;
-    Index from = 1;
-  };
-
   /// A copy should be heard again within a heartbeat, unless the term goes past `through`.
   struct Expected {
     Duration since = long_ago;
@@ -96,6 +95,7 @@ class Local {
   Bytes head_;
   std::mt19937_64 random_;
 
+  StartNumber start_ = 0;
   Duration owner_now_;
   Duration awake_{};
   Duration next_step_ = forever;
@@ -107,8 +107,6 @@ class Local {
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t cuts_ = 0;
   Index committed_ = 0;
-  Index committed_need_ = 1;
-  std::optional<Need> uncommitted_need_;
 };
 
 }  // namespace tw::replication

@@ -23,24 +23,35 @@ bool possible(const Append& append) {
 }
 
 bool possible(const Message& message) {
-  return std::visit(Overloaded{
-                        [](const Append& append) { return possible(append); },
-                        [](const Ack& ack) {
-                          return ack.synced <= ack.received &&
-                                 possible(ack.resend_after.value_or(Position{}), ack.term);
-                        },
-                        [](const VoteRequest& request) { return possible(request.end, request.term); },
-                        [](const VoteReply& reply) { return possible(reply.end, reply.term); },
-                        [](const Hello& hello) { return hello.incarnation != 0; },
-                        [](const Report& report) {
-                          return possible(report.end, report.term) && report.disk <= DiskState::vouched;
-                        },
-                        [](const Pull& pull) { return pull.nonce != from_leader; },
-                    },
-                    message);
+  return std::visit(
+      Overloaded{
+          [](const Append& append) { return possible(append); },
+          [](const Ack& ack) {
+            return ack.synced <= ack.received && possible(ack.resend_after.value_or(Position{}), ack.term);
+          },
+          [](const VoteRequest& request) { return possible(request.end, request.term); },
+          [](const VoteReply& reply) { return possible(reply.end, reply.term); },
+          [](const Hello& hello) { return hello.incarnation != 0 && hello.claim < largest_number; },
+          [](const Report& report) {
+            return possible(report.end, report.term) && report.disk <= DiskState::vouched &&
+                   std::ranges::max(report.roster) < largest_number;
+          },
+          [](const Pull& pull) { return pull.nonce != from_leader; },
+          [](const Superseded&) { return true; },
+      },
+      message);
 }
 
 }  // namespace
+
+StartNumber* start_of(Message& message) {
+  return std::visit(
+      [](auto& kind) -> StartNumber* {
+        if constexpr (requires { kind.start; }) return &kind.start;
+        return nullptr;
+      },
+      message);
+}
 
 Message take_message(ByteView& bytes) {
   Message message;

@@ -1,6 +1,7 @@
 #pragma once
 
 // What the copies of a shard say to each other. Only an Append that has an entry is followed by a body.
+// `start` is the sender's start number once it has joined, and zero while nothing that it says counts.
 
 #include <optional>
 #include <variant>
@@ -9,6 +10,9 @@
 #include "replication/position.hpp"
 
 namespace tw::replication {
+
+using storage::Roster;
+using storage::StartNumber;
 
 /// A random number that ties an answer to its question. Never zero.
 using Nonce = std::uint64_t;
@@ -34,6 +38,7 @@ struct Append {
   bool take_over = false;  // The leader asks the receiver to stand for election now.
   std::optional<EntryHead> entry;
   bool heir = false;  // The leader wants to hand over to the receiver, once that is no longer cold.
+  StartNumber start = 0;
 };
 
 /// The receiver's whole state, so that any Ack makes up for those lost before it.
@@ -50,6 +55,7 @@ struct Ack {
   bool ready = false;
   bool cold = false;
   bool hurried = false;
+  StartNumber start = 0;
 };
 
 struct VoteRequest {
@@ -57,6 +63,7 @@ struct VoteRequest {
   bool trial = false;  // A pre-vote: `term` is the one that the sender would stand in.
   Nonce nonce = 0;
   Position end;
+  StartNumber start = 0;
 };
 
 struct VoteReply {
@@ -64,12 +71,15 @@ struct VoteReply {
   Nonce nonce = 0;
   bool granted = false;
   Position end;
+  StartNumber start = 0;
 };
 
 /// From a recovering copy: forget what my earlier incarnations told you, and say where you are.
 struct Hello {
   Nonce incarnation = 0;
   std::uint64_t round = 0;
+  StartNumber claim = 0;  // Shut out every process of this copy with a lower number.
+  Nonce token = 0;        // From the receiver's last Report, so that a dead process's claim is void.
 };
 
 struct Report {
@@ -77,7 +87,9 @@ struct Report {
   Term term = 0;
   Position end;
   DiskState disk = DiskState::blank;
-  bool knew_another = false;  // The sender has heard from a different incarnation of the asker.
+  Nonce token = 0;
+  Roster roster{};  // As far as it is on the sender's disk.
+  StartNumber start = 0;
 };
 
 /// Asks a copy that does not lead to stream its log.
@@ -85,7 +97,15 @@ struct Pull {
   Nonce nonce = 0;
 };
 
-using Message = std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull>;
+/// Answers a message from a process that a later start of the same copy has shut out.
+struct Superseded {
+  StartNumber by = 0;
+};
+
+using Message = std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded>;
+
+/// Null if that kind of message has none.
+StartNumber* start_of(Message& message);
 
 /// Takes a message from the front of `bytes`, leaving its body. Throws DecodeError.
 Message take_message(ByteView& bytes);

@@ -10,9 +10,10 @@ PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Durat
     : local_(settings, log, std::move(send), now), disk_(disk_state_at_start(settings.origin, log)) {
   if (disk_ == DiskState::vouched || (disk_ == DiskState::used && settings.origin == Origin::kept)) {
     local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
+    local_.join();
     election_.join();
   } else {
-    recovery_.emplace(local_, disk_, settings.origin == Origin::created && never_written(log));
+    recovery_.emplace(local_, disk_);
   }
 }
 
@@ -44,12 +45,40 @@ void PeerCopy::adopt(Term term) {
 
 void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
   if (!is_peer(from)) throw DecodeError("a replication message came from no other copy of the shard");
-  const Message head = take_message(message);
+  Message head = take_message(message);
   if (!begin_step(now)) return;
+  if (const StartNumber* start = start_of(head); start != nullptr && !admits(from, *start)) return;
   local_.heard(from, head);
   std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
                         [&](const auto& other) { on(from, other); }},
              head);
+}
+
+bool PeerCopy::admits(CopyId from, StartNumber start) {
+  if (start != 0 && start < local_.roster()[from]) {
+    local_.send(from, Superseded{local_.roster()[from]});
+    return false;
+  }
+  learn_of_start(from, start);
+  return true;
+}
+
+void PeerCopy::learn_of_start(CopyId copy, StartNumber start) {
+  if (start <= local_.roster()[copy]) return;
+  local_.save_start(copy, start);
+  void_word_of(copy);
+  if (recovery_) recovery_->start_over();
+}
+
+void PeerCopy::void_word_of(CopyId copy) {
+  election_.lose(copy);
+  if (leadership_) leadership_->on_restarted(copy);
+}
+
+void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
+  if (recovery_ || superseded.by <= local_.start()) return;
+  superseded_ = true;
+  halt("another process has taken this copy's place");
 }
 
 void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
@@ -104,16 +133,36 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
   // acknowledgements too, which costs one round trip.
   Acquaintance& known = acquaintances_[from];
   if (known.incarnation != hello.incarnation) {
-    known = {hello.incarnation, known.incarnation != 0};
-    election_.lose(from);
-    if (leadership_) leadership_->on_restarted(from);
+    known = {hello.incarnation, local_.new_nonce()};
+    void_word_of(from);
   }
-  local_.send(from, Report{hello, term(), end_of(local_.log()), disk_, known.knew_another});
+  if (hello.token == known.token && hello.claim > saved_roster_[from]) {
+    learn_of_start(from, hello.claim);
+    known.claiming = hello;
+  }
+  answer(from, hello);
+}
+
+void PeerCopy::answer(CopyId to, const Hello& hello) {
+  local_.send(to,
+              Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token, saved_roster_});
+}
+
+void PeerCopy::confirm_claims() {
+  if (saved_roster_ == local_.roster() || !local_.log().settled()) return;
+  saved_roster_ = local_.roster();
+  for (const CopyId peer : local_.peers()) {
+    if (const auto hello = std::exchange(acquaintances_[peer].claiming, std::nullopt)) answer(peer, *hello);
+  }
 }
 
 void PeerCopy::on(CopyId from, const Report& report) {
   if (!recovery_) return;
   adopt(report.term);
+  // The sender's own number may be one that it has not claimed yet.
+  for (const CopyId peer : local_.peers()) {
+    if (peer != from) learn_of_start(peer, report.roster[peer]);
+  }
   if (recovery_->on_report(from, report)) pulls_.saw(from, report.end);
 }
 
@@ -129,7 +178,9 @@ void PeerCopy::suspect(CopyId copy, Duration now) {
 
 Duration PeerCopy::poll(Duration now) {
   if (!begin_step(now)) return forever;
+  confirm_claims();
   if (recovery_ && recovery_->poll()) {
+    local_.join();
     recovery_.reset();
     disk_ = DiskState::used;
     election_.join();
@@ -191,7 +242,7 @@ std::optional<CopyId> PeerCopy::leader() const {
 }
 
 Status PeerCopy::status() const {
-  if (halted_) return {Role::halted, 0, *halted_};
+  if (halted_) return {.role = Role::halted, .detail = *halted_, .superseded = superseded_};
   if (recovery_) return recovery_->status();
   if (leadership_) return leadership_->status();
   if (pulls_.asking()) return {Role::candidate, 0, "fetching a better log before it leads"};

@@ -41,7 +41,8 @@ class PeerCopy final : public Consensus {
  private:
   struct Acquaintance {
     Nonce incarnation = 0;
-    bool knew_another = false;
+    Nonce token = 0;
+    std::optional<Hello> claiming;  // To be answered again once its claim is on disk.
   };
 
   void on(CopyId from, const Append& append, ByteView body);
@@ -51,6 +52,14 @@ class PeerCopy final : public Consensus {
   void on(CopyId from, const Hello& hello);
   void on(CopyId from, const Report& report);
   void on(CopyId from, const Pull& pull);
+  void on(CopyId from, const Superseded& superseded);
+
+  /// Returns false, and says so to the sender, if a later start has shut it out.
+  bool admits(CopyId from, StartNumber start);
+  void learn_of_start(CopyId copy, StartNumber start);
+  void void_word_of(CopyId copy);
+  void answer(CopyId to, const Hello& hello);
+  void confirm_claims();
 
   /// Returns false if the copy has halted.
   bool begin_step(Duration now);
@@ -69,7 +78,9 @@ class PeerCopy final : public Consensus {
   std::optional<Intake> intake_;
   std::optional<Leadership> leadership_;
   std::array<Acquaintance, max_copies> acquaintances_;
+  Roster saved_roster_ = local_.roster();
   std::optional<std::string> halted_;
+  bool superseded_ = false;
   bool ready_ = false;
   bool cold_ = false;
   bool heir_ = false;

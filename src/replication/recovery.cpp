@@ -4,8 +4,7 @@
 
 namespace tw::replication {
 
-Recovery::Recovery(Local& local, DiskState disk, bool first_start)
-    : local_(local), disk_(disk), first_start_(first_start), hello_{local.new_nonce(), 1} {
+Recovery::Recovery(Local& local, DiskState disk) : local_(local), disk_(disk), hello_{local.new_nonce(), 1} {
   if (disk == DiskState::unused && never_written(local.log()))
     local.save_incarnation(unused_incarnation, none);
 }
@@ -16,35 +15,79 @@ bool Recovery::answered(CopyId peer, std::uint64_t round) const {
 
 bool Recovery::on_report(CopyId from, const Report& report) {
   const std::uint64_t round = report.answers.round;
-  if (report.answers.incarnation != hello_.incarnation || round > hello_.round || answered(from, round + 1)) {
+  if (report.answers.incarnation != hello_.incarnation || round < first_round_ || round > hello_.round ||
+      answered(from, round + 1)) {
     return false;
   }
   Peer& peer = peers_[from];
   peer.latest = report;
-  if (round > 1) peer.least_end = std::min(peer.least_end.value_or(report.end), report.end);
-  if (!first_answer_at_) first_answer_at_ = local_.now();
-  if (report.knew_another || report.term > 0) first_start_ = false;
+  tokens_[from] = report.token;
+  if (shut_out_ && round >= *shut_out_)
+    peer.least_end = std::min(peer.least_end.value_or(report.end), report.end);
 
   if (std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, hello_.round); })) {
     rounds_with_too_many_empty_ = too_many_empty() ? rounds_with_too_many_empty_ + 1 : 0;
-    if (++hello_.round == 2) asked_at_ = long_ago;
+    ++hello_.round;
   }
+  const bool heard_all = std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, 1); });
+  if (heard_all && !joining_ && !too_many_empty()) claim();
   return true;
 }
 
+void Recovery::claim() {
+  const CopyId self = local_.settings().self;
+  StartNumber lowest = std::numeric_limits<StartNumber>::max();
+  StartNumber highest = local_.roster()[self];
+  for (const CopyId peer : local_.peers()) {
+    lowest = std::min(lowest, peers_[peer].latest->roster[self]);
+    highest = std::max(highest, peers_[peer].latest->roster[self]);
+  }
+  if (claim_ == 0 || highest > claim_) {
+    // The high half counts starts, and the low half parts two processes that start at once.
+    constexpr unsigned half = 32;
+    claim_ = (((highest >> half) + 1) << half) | (local_.new_nonce() >> half);
+    local_.save_start(self, claim_);
+    shut_out_.reset();
+    for (Peer& peer : peers_) peer.least_end.reset();
+  } else if (lowest == claim_ && !shut_out_) {
+    next_round();
+    shut_out_ = hello_.round;
+  }
+}
+
+void Recovery::start_over() {
+  if (joining_) return;
+  peers_ = {};
+  shut_out_.reset();
+  next_round();
+  first_round_ = hello_.round;
+}
+
+void Recovery::next_round() {
+  ++hello_.round;
+  asked_at_ = long_ago;
+}
+
 bool Recovery::poll() {
-  if (!joining_ && (may_found() || caught_up())) {
+  if (!joining_ && caught_up()) {
     // It may have voted in the term that it has adopted, so that vote is spent.
     local_.save_incarnation(next_incarnation(local_.log().ballot()), local_.settings().self);
     joining_ = true;
   }
   if (joining_) return local_.log().settled();
+  if (hello_.claim != claim_ && local_.log().settled()) {
+    hello_.claim = claim_;
+    asked_at_ = long_ago;
+  }
   if (local_.due(asked_at_ + local_.settings().heartbeat)) ask();
   return false;
 }
 
 void Recovery::ask() {
-  for (const CopyId peer : local_.peers()) local_.send(peer, hello_);
+  for (const CopyId peer : local_.peers()) {
+    hello_.token = tokens_[peer];
+    local_.send(peer, hello_);
+  }
   asked_at_ = local_.now();
 }
 
@@ -82,13 +125,6 @@ bool Recovery::too_many_empty() const {
   return count > 1;
 }
 
-// A new federation starts with two copies up. The third gets a while to say that it is not new after all.
-bool Recovery::may_found() const {
-  const auto is_new = [](const Peer& peer) { return peer.latest && peer.latest->disk != DiskState::blank; };
-  return first_start_ && !has_history() && std::ranges::any_of(peers_, is_new) &&
-         local_.now() - *first_answer_at_ >= 2 * local_.settings().election_timeout;
-}
-
 Status Recovery::status() const {
   const auto waiting = [](std::string detail) { return Status{Role::recovering, 0, std::move(detail)}; };
   // The answers of one round come from different moments, so it takes two to be sure.
@@ -104,10 +140,17 @@ Status Recovery::status() const {
   }
   std::vector<std::string> silent;
   for (const CopyId peer : local_.peers()) {
-    if (!answered(peer, hello_.round)) silent.push_back(local_.name_of(peer));
+    const std::optional<Report>& latest = peers_[peer].latest;
+    const bool awaited = claim_ != 0 && !shut_out_
+                             ? !latest || latest->roster[local_.settings().self] != claim_
+                             : !answered(peer, hello_.round);
+    if (awaited) silent.push_back(local_.name_of(peer));
   }
+  if (hello_.claim != claim_) return waiting("waiting for its disk to sync");
   return waiting(fmt::format("waiting to hear from {}{}", fmt::join(silent, " and "),
-                             disk_ == DiskState::used ? ", or for an operator to vouch for this disk" : ""));
+                             disk_ == DiskState::used || (disk_ == DiskState::unused && !has_history())
+                                 ? ", or for an operator to vouch for this disk"
+                                 : ""));
 }
 
 }  // namespace tw::replication

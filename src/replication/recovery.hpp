@@ -6,8 +6,15 @@
 //
 // Asking each once is not enough. An acknowledgement from before the restart may still complete a commit
 // after one peer has answered, and the leader may lose that entry in a crash before it answers in turn, which
-// leaves a committed entry on one disk. So the first round only makes both peers void what they were told,
-// and the answers of later rounds say where the log must reach.
+// leaves a committed entry on one disk. Nor need the process before this one be dead: its host may only
+// have been cut off, and then replaced. So a start has three steps, each with both peers:
+//
+// 1. Ask for their rosters.
+// 2. Store a start number above all that they know of, and claim it. They store it, void what they were told,
+//    and take nothing more from a lower number.
+// 3. Ask where the log must reach, and catch up.
+//
+// A new federation takes the same steps, so no two copies can found a shard that the third already has.
 
 #include <array>
 
@@ -17,10 +24,12 @@ namespace tw::replication {
 
 class Recovery {
  public:
-  Recovery(Local& local, DiskState disk, bool first_start);
+  Recovery(Local& local, DiskState disk);
 
   /// Returns false if the report answers another incarnation. The caller adopts its term.
   bool on_report(CopyId from, const Report& report);
+  /// A peer has started again. What its earlier process said is void, and the new one must take the claim.
+  void start_over();
   /// Returns true once the copy may vote and count toward commits.
   bool poll();
 
@@ -31,27 +40,30 @@ class Recovery {
  private:
   struct Peer {
     std::optional<Report> latest;
-    /// The least end reported after the first round. Each covers all that this copy helped to commit, and
+    /// The least end reported after the claim. Each covers all that this copy helped to commit, and
     /// the least stays within reach when the peer moves on or loses an unsynced tail.
     std::optional<Position> least_end;
   };
 
   void ask();
+  void next_round();
+  void claim();
   [[nodiscard]] bool answered(CopyId peer, std::uint64_t round) const;
   [[nodiscard]] std::optional<Position> target() const;
   [[nodiscard]] bool has_history() const;
   [[nodiscard]] bool empty(DiskState disk) const;
   [[nodiscard]] bool too_many_empty() const;
-  [[nodiscard]] bool may_found() const;
   [[nodiscard]] bool caught_up() const;
 
   Local& local_;
   DiskState disk_;
-  bool first_start_;
   Hello hello_;
   Duration asked_at_ = long_ago;
-  std::optional<Duration> first_answer_at_;
+  StartNumber claim_ = 0;                  // It is told to the peers once it is on disk.
+  std::uint64_t first_round_ = 1;          // Earlier answers are void.
+  std::optional<std::uint64_t> shut_out_;  // The first round after both peers had stored the claim.
   std::array<Peer, max_copies> peers_;
+  std::array<Nonce, max_copies> tokens_{};
   std::uint32_t rounds_with_too_many_empty_ = 0;
   bool joining_ = false;  // Only the ballot remains to be synced.
 };

@@ -111,6 +111,18 @@ TEST_F(Restarts, ACopyCreatedTwiceFallsBackToTheRule) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(Restarts, NorDoesItFoundTheShardAnewWithOneThatNeverStarted) {
+  group.start(0, Origin::created);
+  group.start(1, Origin::created);
+  group.run(1s);
+  group.power_off(0);
+  group.restart(1, Origin::created, {});
+  group.start(2, Origin::created);
+  EXPECT_FALSE(commits());
+  group.restart(0);
+  EXPECT_TRUE(commits());
+}
+
 TEST_F(Restarts, TwoEmptyDisksHaltEvenAfterARestart) {
   found();
   group.restart(0, Origin::empty, {});

@@ -175,7 +175,14 @@ void IncidentKeeper::on_peer_frame(WorkerAddress from, Envelope::Kind kind, Byte
     if (!boost::icl::contains(place_.missing, excerpt.index)) continue;
     place_.missing -= entries(excerpt.covers_from(), excerpt.index);
     keep(std::move(excerpt));
+    place_.borrowed_page = store_->log().last() + 1;
   }
+}
+
+bool IncidentKeeper::is_borrowing() const {
+  if (store_ == nullptr || lenders_.empty()) return false;
+  return !place_.loaded || place_.next < log_.first() || place_.borrowed_page > store_->log().synced() ||
+         (!place_.missing.empty() && !std::ranges::all_of(lenders_, &Lender::is_done));
 }
 
 Index IncidentKeeper::needed_from() const {

@@ -26,6 +26,8 @@ class IncidentKeeper {
   void scrub();
   /// Throws DecodeError.
   void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message);
+  /// It may yet get records from other copies, or has some from them that are not on its disk.
+  [[nodiscard]] bool is_borrowing() const;
   /// The log should keep its entries whole from this one on.
   [[nodiscard]] Index needed_from() const;
 
@@ -64,6 +66,7 @@ class IncidentKeeper {
     // The first excerpt from this copy's own log in the next page, and in those that are being synced.
     std::optional<Index> unwritten_from;
     std::deque<Unsynced> unsynced;
+    Index borrowed_page = 0;  // The last with excerpts from other copies. It may be the next to be written.
     Duration write_at = Duration::min();
     IncidentPruner pruner;
   };

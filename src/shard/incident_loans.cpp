@@ -48,17 +48,19 @@ Lent lend(const Borrow& question, storage::Log& pages) {
 void Lender::start_over() {
   page_ = 0;
   passes_left_ = passes;
+  asked_ = false;
   ask_at_ = Duration::min();
 }
 
 std::optional<Index> Lender::poll(Duration now) {
   if (passes_left_ == 0 || now < ask_at_) return std::nullopt;
   ask_at_ = now + resend_after;
+  asked_ = true;
   return page_;
 }
 
 void Lender::on_answer(const Lent& answer, Duration now) {
-  if (passes_left_ == 0 || answer.asked_page != page_) return;
+  if (passes_left_ == 0 || answer.asked_page != page_ || !std::exchange(asked_, false)) return;
   page_ = answer.finished ? 0 : answer.next_page;
   passes_left_ -= answer.finished ? 1 : 0;
   ask_at_ = now + (answer.finished ? between_passes : between_questions);

@@ -40,6 +40,8 @@ class Lender {
   explicit Lender(WorkerAddress address) : address_(address) {}
 
   [[nodiscard]] WorkerAddress address() const { return address_; }
+  /// It has been asked for all that it has.
+  [[nodiscard]] bool is_done() const { return passes_left_ == 0; }
   /// More has gone missing.
   void start_over();
   /// The page to ask for now, if a question is due.
@@ -50,6 +52,7 @@ class Lender {
   WorkerAddress address_;
   Index page_ = 0;
   int passes_left_ = 0;
+  bool asked_ = false;  // Answers that were already on their way must not use up the passes.
   Duration ask_at_ = Duration::min();
 };
 

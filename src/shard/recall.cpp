@@ -13,13 +13,16 @@ constexpr Duration after_a_disk_read = 2ms;
 constexpr Duration resend_after = 100ms;
 /// For a copy that is silent, or that is up but gets nowhere.
 constexpr Duration patience = 2s;
+constexpr Index no_entry = std::numeric_limits<Index>::max();
 
 }  // namespace
 
 Recalled answer(Recall question, const ShardSpec& spec, storage::Log& log, Index committed) {
   if (!are_outputs(question.channels, spec))
     throw DecodeError("a recall names an output that the shard does not have");
-  Recalled result{.gone = log.first() > question.through, .after = question.from};
+  const Index wanted = question.from.cursor.index;
+  Recalled result{.gone = wanted < log.first() || wanted > log.last(), .after = question.from};
+  if (wanted < log.first()) result.first = log.first();
   if (!result.gone) {
     const Reading::Progress progress = Reading{question.channels, spec}.collect(
         log, std::min(question.through, committed), std::nullopt, result.after, result.messages);
@@ -33,8 +36,12 @@ Lenders::Lenders(const ShardSpec& spec, NodeId self, Duration now) : copies_(spe
   std::erase_if(copies_, [self](WorkerAddress copy) { return copy.node == self; });
 }
 
-std::optional<WorkerAddress> Lenders::poll(Duration now) {
-  if (give_up_at_ && now >= *give_up_at_) turn_to_next(now);
+std::optional<WorkerAddress> Lenders::poll(Duration now, bool patient) {
+  if (give_up_at_ && now >= *give_up_at_) {
+    if (!patient) lacking_.emplace(copies_.front().node, no_entry);
+    stuck_ = true;
+    turn_to_next(now);
+  }
   if (exhausted() || now < ask_at_) return std::nullopt;
   ask_at_ = now + resend_after;
   if (!give_up_at_) give_up_at_ = now + patience;
@@ -43,21 +50,30 @@ std::optional<WorkerAddress> Lenders::poll(Duration now) {
 
 void Lenders::on_answer(WorkerAddress from, const Recalled& answer, Duration now) {
   if (answer.after != answer.question.from) {
-    failures_ = 0;
+    lacking_.clear();
+    stuck_ = false;
     give_up_at_.reset();
     ask_at_ = now;
   } else if (exhausted() || from != copies_.front()) {
     return;
   } else if (answer.gone) {
+    lacking_[from.node] = answer.first.value_or(no_entry);
     turn_to_next(now);
   } else {
     ask_at_ = now + after_a_disk_read;
   }
 }
 
+Index Lenders::earliest() const {
+  Index earliest = no_entry;
+  for (const auto& [node, first] : lacking_) earliest = std::min(earliest, first);
+  return earliest;
+}
+
 void Lenders::turn_to_next(Duration now) {
-  std::ranges::rotate(copies_, copies_.begin() + 1);
-  ++failures_;
+  do {
+    std::ranges::rotate(copies_, copies_.begin() + 1);
+  } while (!exhausted() && lacking_.contains(copies_.front().node));
   give_up_at_.reset();
   ask_at_ = now;
 }

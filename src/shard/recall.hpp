@@ -1,7 +1,9 @@
 #pragma once
 
-// A copy that was refilled skips the history that the shard itself no longer needs. While it leads, the other
-// copies read that part of the replay window for its subscribers. They keep no state for it.
+// A copy may lack part of the replay window, as after damage or on a fuller disk. While it leads, the other
+// copies read that part for its subscribers. They keep no state for it.
+
+#include <map>
 
 #include "shard/environment.hpp"
 #include "shard/reading.hpp"
@@ -18,7 +20,8 @@ struct Recall {
 struct Recalled {
   Recall question;
   bool gone = false;
-  Bookmark after;  // Unchanged if the entry is still on its way from the disk.
+  std::optional<Index> first;  // Of its log, if that begins after the entry that was asked for.
+  Bookmark after;              // Unchanged if the entry is still on its way from the disk.
   std::vector<protocol::Message> messages;
 };
 
@@ -30,21 +33,26 @@ class Lenders {
  public:
   Lenders(const ShardSpec& spec, NodeId self, Duration now);
 
-  /// The copy to ask now, if one is due.
-  std::optional<WorkerAddress> poll(Duration now);
+  /// The copy to ask now, if one is due. Unless `patient`, one that stays silent is taken to lack the entry.
+  std::optional<WorkerAddress> poll(Duration now, bool patient);
   void on_answer(WorkerAddress from, const Recalled& answer, Duration now);
 
-  /// Each copy in turn has lacked the entry, or has been silent.
-  [[nodiscard]] bool exhausted() const { return failures_ >= copies_.size(); }
+  /// Every copy lacks the entry.
+  [[nodiscard]] bool exhausted() const { return lacking_.size() == copies_.size(); }
+  /// The earliest later entry that any of those holds.
+  [[nodiscard]] Index earliest() const;
+  /// It waits for a copy that has long been silent.
+  [[nodiscard]] bool is_stuck() const { return stuck_; }
   [[nodiscard]] Duration ask_at() const { return ask_at_; }
 
  private:
   void turn_to_next(Duration now);
 
   std::vector<WorkerAddress> copies_;  // The first is being asked.
-  std::size_t failures_ = 0;
+  std::map<NodeId, Index> lacking_;    // With where each one's log begins.
   Duration ask_at_;
   std::optional<Duration> give_up_at_;
+  bool stuck_ = false;
 };
 
 }  // namespace tw::shard

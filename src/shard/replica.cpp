@@ -83,8 +83,9 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     // One that has restarted may be waiting for the very entries that the other cannot read.
     const bool has_log =
         replication::disk_state_at_start(options_.origin, log_) != replication::DiskState::blank;
-    return mender_.on_peer_frame(from, envelope.kind, message, has_log);
+    return mender_.on_peer_frame(from, envelope.kind, message, has_log, monotonic());
   }
+  if (mender_.is_in_doubt()) return;
   if (envelope.kind == Envelope::Kind::code) {
     roll_.on_report(from, from_bytes<CodeReport>(message), monotonic());
     return review_reluctance();
@@ -158,6 +159,10 @@ Duration Replica::poll(Time heard) {
   log_.poll();
   if (!halted_ && log_.failure()) halt(*log_.failure());
   if (halted_) return forever;
+  if (mender_.is_in_doubt()) {
+    const Duration now = monotonic();
+    return mender_.poll(now, 0) - now;
+  }
   Duration wake = poll_consensus();
   Duration wait = forever;
   if (!leader_ && consensus_->accepts_proposals() && clock_check_.passes() && take_over()) wait = {};
@@ -205,7 +210,7 @@ void Replica::bar(std::uint32_t federate, std::string reason) {
 
 bool Replica::has_joined() const {
   const replication::Role role = consensus_->status().role;
-  return !halted_ && role != replication::Role::recovering && role != replication::Role::halted;
+  return takes_part() && role != replication::Role::recovering && role != replication::Role::halted;
 }
 
 void Replica::set_hurried(bool hurried) {
@@ -223,13 +228,13 @@ bool Replica::catch_up(Time heard) {
 }
 
 bool Replica::feed_lagging_copies() {
-  const bool fed = !halted_ && consensus_->catch_up(monotonic());
+  const bool fed = takes_part() && consensus_->catch_up(monotonic());
   step_down_if_deposed();
   return fed;
 }
 
 bool Replica::stand_by() {
-  if (halted_ || consensus_->leading()) return false;
+  if (!takes_part() || consensus_->leading()) return false;
   const bool more = standby_.poll(monotonic());
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
   review_reluctance();
@@ -324,7 +329,8 @@ void Replica::keep_house(Duration now) {
   // With other copies this can end, when an operator vouches for one of them.
   const replication::Status copy = consensus_->status();
   if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {
-    if (spec_.copies.size() == 1) return halt(copy.detail);
+    if (copy.superseded) observer_.superseded(spec_);
+    if (spec_.copies.size() == 1 || copy.superseded) return halt(copy.detail);
     observer_.warn(spec_, copy.detail);
   }
   if (!serving_) return;
@@ -352,6 +358,14 @@ protocol::ShardStatus Replica::status(bool brief) const {
   status.quota_bytes = housekeeper_.trimmer().quota();
   status.disk_full = log_.disk_full();
   status.damage = mender_.describe_damage();
+  status.borrows_incidents = incidents_.is_borrowing();
+  if (!halted_ && mender_.is_in_doubt()) {
+    status.role = roles.front();
+    status.detail =
+        "its log is damaged, and it waits for the other copies to mend or refill it. If another is as "
+        "damaged, "
+        "move both logs away and vouch for the third";
+  }
   for (const replication::CopyId behind : copy.behind) status.behind.push_back(spec_.copies[behind].node);
   if (leader_) leader_->describe(status, brief);
   return status;

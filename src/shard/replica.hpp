@@ -34,7 +34,7 @@ class Replica {
   bool catch_up(Time heard);
   /// For spare time too. Returns whether there is more.
   bool keep_incidents() {
-    return !halted_ && incidents_.poll(std::max(consensus_->committed(), last_round_));
+    return takes_part() && incidents_.poll(std::max(consensus_->committed(), last_round_));
   }
   /// Sends some old entries to copies that no commit waits for. Returns whether it did.
   bool feed_lagging_copies();
@@ -57,6 +57,7 @@ class Replica {
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
+  [[nodiscard]] bool takes_part() const { return !halted_ && !mender_.is_in_doubt(); }
   Duration monotonic() { return clock_.source().monotonic(); }
   [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
   void send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body);

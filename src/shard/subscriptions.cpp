@@ -100,11 +100,19 @@ bool Subscriptions::borrows(const Feed& feed) const {
 
 Duration Subscriptions::borrow(ClientId client, Feed& feed, Duration now) {
   if (!feed.lenders) feed.lenders.emplace(parts_.spec, node_, now);
-  if (const std::optional<WorkerAddress> lender = feed.lenders->poll(now)) {
+  if (const std::optional<WorkerAddress> lender = feed.lenders->poll(now, !trimmer_.has_cut_window())) {
     const Recall question{client, feed.reading.channels(), feed.place, parts_.log.first() - 1};
     parts_.network.send(*lender, to_other_copy(Envelope::Kind::recall, parts_.spec.id, question), nullptr);
   }
-  return feed.lenders->ask_at();
+  seek_earliest_lender(feed);
+  return feed.lenders ? feed.lenders->ask_at() : now;
+}
+
+void Subscriptions::seek_earliest_lender(Feed& feed) const {
+  if (!feed.place.seeking || !feed.lenders->exhausted() || feed.lenders->earliest() >= parts_.log.first())
+    return;
+  feed.place.cursor = {feed.lenders->earliest()};
+  feed.lenders.reset();
 }
 
 void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration now) {
@@ -115,6 +123,7 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
   if (!feed.lenders || feed.place != question.from || feed.reading.channels() != question.channels) return;
   feed.lenders->on_answer(from, answer, now);
   feed.place = answer.after;
+  seek_earliest_lender(feed);
   if (!answer.messages.empty())
     reply(parts_.network, question.client, protocol::Messages{std::move(answer.messages), feed.place.cursor});
 }
@@ -243,7 +252,8 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
 
 bool Subscriptions::sent(Index index) const {
   return std::ranges::all_of(feeds_, [&](const auto& feed) {
-    return feed.second.place.cursor.index > index || is_congested(feed.first);
+    return feed.second.place.cursor.index > index || is_congested(feed.first) ||
+           (borrows(feed.second) && feed.second.lenders && feed.second.lenders->is_stuck());
   });
 }
 

@@ -56,6 +56,8 @@ class Subscriptions {
   [[nodiscard]] bool borrows(const Feed& feed) const;
   /// Returns when to call it again.
   Duration borrow(ClientId client, Feed& feed, Duration now);
+  /// Once every copy has said where its log begins, a reader from the start goes to the earliest.
+  void seek_earliest_lender(Feed& feed) const;
   /// Reads towards `head_`, taking along the feeds that it passes, and adds the bytes to `scanned`.
   Reading::Progress catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned);
   [[nodiscard]] history::Cursor resume_at(const Feed& feed) const;

@@ -21,14 +21,24 @@ constexpr Duration between_rounds = std::chrono::seconds{2};
 
 }  // namespace
 
+std::optional<Time> Trimmer::sealed_at(Index index) {
+  const std::optional<storage::Entry> entry = log_.read(index);
+  if (!entry) return std::nullopt;
+  ByteView batch = *entry->payload;
+  return history::take_header(batch).sealed;
+}
+
 Index Trimmer::window_start(Time now) {
   const Duration window = spec_.retention.replay_window;
-  if (window != forever && log_.last() >= log_.first() &&
-      (marks_.empty() || marks_.back().index < log_.last())) {
-    if (const std::optional<storage::Entry> last = log_.read(log_.last())) {
-      ByteView batch = *last->payload;
-      marks_.push_back({last->index, history::take_header(batch).sealed});
-    }
+  if (window == forever) return aged_ + 1;
+  if (marks_.empty() || marks_.back().index < log_.last()) {
+    if (const std::optional<Time> sealed = sealed_at(log_.last())) marks_.push_back({log_.last(), *sealed});
+  }
+  // After a restart or a refill, only the first entry tells whether other copies need be asked for more.
+  if (spec_.copies.size() > 1 && !holds_whole_window() &&
+      (marks_.empty() || marks_.front().index >= log_.first())) {
+    if (const std::optional<Time> sealed = sealed_at(log_.first()))
+      marks_.push_front({log_.first() - 1, *sealed});
   }
   for (; !marks_.empty() && later_by(marks_.front().time, window) <= now; marks_.pop_front())
     aged_ = marks_.front().index;

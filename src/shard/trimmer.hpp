@@ -23,6 +23,8 @@ class Trimmer {
   [[nodiscard]] std::string describe_quota() const;
   /// If not, the log may lack entries that the replay window still covers.
   [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
+  /// This copy has itself given up the part that it lacks, for lack of room.
+  [[nodiscard]] bool has_cut_window() const { return cut_before_ >= log_.first(); }
   /// Set for as long as the lack of room keeps cutting into the replay window.
   [[nodiscard]] const std::optional<protocol::WindowCut>& window_cut() const { return window_cut_; }
 
@@ -34,6 +36,7 @@ class Trimmer {
 
   /// The first entry that the replay window still covers.
   Index window_start(Time now);
+  std::optional<Time> sealed_at(Index index);
   [[nodiscard]] std::uint64_t room(std::uint64_t reserved) const;
   void watch_window(bool pressed, Index unwanted_before, Time now);
 

@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "storage/flaws.hpp"
 #include "storage/open_log.hpp"
-#include "storage/segment.hpp"
 
 namespace tw::storage {
 
@@ -32,14 +32,6 @@ struct Fetched {
   std::vector<Entry> entries;
 };
 
-/// An entry that was synced and cannot be read back, unless its file has left the log meanwhile.
-struct Flaw {
-  SegmentFile file;
-  Index index = 0;
-  std::string text;
-  bool awaited = false;
-};
-
 struct Scrubbed {
   Index from = 0;
 };
@@ -47,6 +39,7 @@ struct Scrubbed {
 struct Mended {
   Index first = 0;
   bool whole = false;
+  std::vector<Run> runs;  // If they were in doubt.
 };
 
 struct News {
@@ -80,14 +73,14 @@ class Background {
   void report(Fetched fetched) {
     tell([&] { news_.fetched.push_back(std::move(fetched)); });
   }
-  void report(Flaw flaw) {
-    tell([&] { news_.flaws.push_back(std::move(flaw)); });
+  void report(const std::vector<Flaw>& flaws) {
+    if (!flaws.empty()) tell([&] { news_.flaws.insert(news_.flaws.end(), flaws.begin(), flaws.end()); });
   }
   void report(Scrubbed scrubbed) {
     tell([&] { news_.scrubbed = scrubbed; });
   }
   void report(Mended mended) {
-    tell([&] { news_.mended.push_back(mended); });
+    tell([&] { news_.mended.push_back(std::move(mended)); });
   }
 
   void fail(const std::exception& error) {

@@ -25,6 +25,11 @@ void Catalog::add(SegmentFile file, std::uint64_t records_at, std::span<const En
   stored_bytes_ += newest.bytes;
 }
 
+void Catalog::correct(const Run& run) {
+  const std::lock_guard lock{mutex_};
+  correct_runs(std::ranges::lower_bound(segments_, run.first, {}, &Segment::last)->runs, run);
+}
+
 std::vector<SegmentFile> Catalog::cut_after(Index index) {
   const std::lock_guard lock{mutex_};
   std::vector<SegmentFile> dropped;

@@ -20,6 +20,8 @@ class Catalog {
 
   /// Extends the newest segment, or starts one if `file` is another.
   void add(SegmentFile file, std::uint64_t records_at, std::span<const Entry> entries);
+  /// For entries whose terms were guessed.
+  void correct(const Run& run);
   /// These return the files that are no longer part of the log.
   std::vector<SegmentFile> cut_after(Index index);
   SegmentFile drop_oldest();

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <system_error>
@@ -66,6 +67,9 @@ class HostFile final : public File {
       const ssize_t count =
           ::pread(descriptor_.get(), &into[done], into.size() - done, static_cast<off_t>(offset + done));
       if (count < 0 && errno == EINTR) continue;
+      // This is how drives, and file systems with checksums, report decay.
+      if (count < 0 && (errno == EIO || errno == EBADMSG || errno == EUCLEAN))
+        throw Damaged("cannot read {}: {}", path_.string(), reason(errno));
       if (count < 0) fail("read", path_);
       done += static_cast<std::size_t>(count);
       if (count == 0 || done % host_block_bytes != 0) break;  // The end of the file.
@@ -182,6 +186,24 @@ void write_atomically(Disk& disk, const std::string& name, ByteView content) {
   file->sync();
   disk.rename(draft, name);
   disk.sync_names();
+}
+
+Salvaged salvage(File& file, std::uint64_t offset, std::span<std::uint8_t> into, std::size_t block_bytes) {
+  try {
+    return {file.read(offset, into)};
+  } catch (const Damaged&) {
+    Salvaged found{std::min<std::uint64_t>(into.size(), std::max(file.size(), offset) - offset)};
+    for (std::size_t at = 0; at < found.bytes; at += block_bytes) {
+      const std::span block = into.subspan(at, std::min(block_bytes, into.size() - at));
+      try {
+        file.read(offset + at, block);
+      } catch (const Damaged&) {
+        std::ranges::fill(block, 0);
+        found.whole = false;
+      }
+    }
+    return found;
+  }
 }
 
 Bytes read_whole(File& file) {

@@ -21,7 +21,6 @@ struct DiskFull : Error {
 /// What was once synced is not there, or is not what was written. The text names the file and the entry.
 struct Damaged : Error {
   using Error::Error;
-  std::uint64_t entry = 0;  // Zero if a whole file is at fault.
 };
 
 /// An open file. Every call may wait for the disk, and throws DiskFull or Error.
@@ -29,7 +28,8 @@ class File {
  public:
   virtual ~File() = default;
   [[nodiscard]] virtual std::uint64_t size() = 0;
-  /// Returns how much it read, which is less than asked only at the end of the file.
+  /// Returns how much it read, which is less than asked only at the end of the file. Throws Damaged if the
+  /// disk cannot read some of it.
   virtual std::size_t read(std::uint64_t offset, std::span<std::uint8_t> into) = 0;
   /// Until the next `sync`, a power loss may keep any of the sectors written and drop the others.
   virtual void write(std::uint64_t offset, ByteView bytes) = 0;
@@ -74,6 +74,14 @@ void write_atomically(Disk& disk, const std::string& name, ByteView content);
 
 /// Ends the name of a file that `write_atomically` has not finished.
 inline constexpr std::string_view draft_suffix = ".draft";
+
+struct Salvaged {
+  std::size_t bytes = 0;
+  bool whole = true;
+};
+
+/// As `File::read`, from the start of a block, but blocks that the disk cannot read come as zeros.
+Salvaged salvage(File& file, std::uint64_t offset, std::span<std::uint8_t> into, std::size_t block_bytes);
 
 /// For a cached file.
 Bytes read_whole(File& file);

@@ -12,7 +12,12 @@ constexpr std::uint64_t scan_chunk_blocks = 512;
 
 class Finder {
  public:
-  Finder(Disk& disk, const StateFile& file) : disk_(disk), state_(file.state()), synced_(file.synced()) {}
+  Finder(Disk& disk, const StateFile& file, std::vector<Flaw>* flaws)
+      : disk_(disk),
+        state_(file.state()),
+        synced_(file.synced()),
+        has_mark_(file.mark_was_readable()),
+        flaws_(flaws) {}
 
   Segments recover() {
     std::vector<SegmentFile> unheaded;
@@ -20,7 +25,7 @@ class Finder {
     for (const SegmentNumber number : open_numbers() | std::views::reverse) {
       SegmentReader reader = open({number});
       if (const auto header = reader.read_header()) {
-        scan(reader, *header, std::numeric_limits<Index>::max());
+        scan(reader, *header, synced_, std::numeric_limits<Index>::max());
         newest.emplace(std::move(reader));
         break;
       }
@@ -32,7 +37,12 @@ class Finder {
     if (missing <= synced_.last) {
       throw open({synced_.segment}).damage_at(missing);
     }
-    if (newest && newest->shows_synced(missing)) throw newest->damage_at(missing);
+    // A disk that fails its reads for a moment must not lose its tail by that.
+    if (newest && newest->met_bad_block() && !has_mark_) throw newest->damage_at(missing);
+    // Guessed terms must not be saved as the tail's.
+    if (flaws_ != nullptr && !flaws_->empty() && flaws_->back().damage.anchor &&
+        flaws_->back().damage.anchor->index >= missing)
+      throw Damaged("{}", flaws_->back().damage.text);
     for (const SegmentFile file : unheaded) {
       if (SegmentReader reader = open(file); reader.shows_synced(missing)) throw reader.damage_at(missing);
     }
@@ -69,30 +79,64 @@ class Finder {
     return open(disk_.open(thin.name(), Access::read, Caching::cached) ? thin : SegmentFile{number});
   }
 
-  SegmentHeader header_of(SegmentReader& reader, Index last) {
+  static SegmentHeader header_of(SegmentReader& reader, Index last) {
     auto header = reader.read_header();
-    if (header) return std::move(*header);
-    throw Damaged("{} is damaged: its header cannot be read, and it held the entries up to {}",
-                  disk_.describe(reader.file().name()), last);
+    if (!header) throw reader.damaged_header(last);
+    return std::move(*header);
   }
 
-  void scan(SegmentReader& reader, const SegmentHeader& header, Index through) {
+  void scan(SegmentReader& reader, const SegmentHeader& header, const Tail& synced, Index through) {
     Summary summary = Summary::starting_at(reader.file(), header.first);
     while (summary.last < through) {
-      const auto record = reader.try_next();
-      if (!record) break;
-      summary.add(record->header.term, record->header.needed_from, record->payload.size());
+      if (const auto record = reader.try_next()) {
+        summary.add(record->header.term, record->header.needed_from, record->payload.size());
+        continue;
+      }
+      const Index bad = reader.position();
+      const bool marked = synced.segment == reader.file().number && bad <= synced.last;
+      if (!marked && !reader.shows_synced(bad)) break;
+      if (flaws_ == nullptr) throw reader.damage_at(bad);
+      flaws_->push_back(pass_damage(reader, header, marked ? &synced : nullptr, summary));
     }
     const Index last = summary.last;
     add(reader, header, std::move(summary), last);
+  }
+
+  /// Goes on to the next sound header, or to the end of `synced` if that is sooner.
+  Flaw pass_damage(SegmentReader& reader, const SegmentHeader& header, const Tail* synced, Summary& summary) {
+    const SeekPoint from = reader.point();
+    Damage damage{.first = from.index, .last = from.index, .text = reader.damage_at(from.index).what()};
+    if (const std::optional<RecordHeader> own = reader.peek()) {
+      reader.skip_damage();
+      summary.add(own->term, own->needed_from, own->payload_bytes);
+      damage.bytes = summary.bytes - from.offset;
+      return {reader.file(), from.offset, std::move(damage)};
+    }
+    const bool found = reader.skip_damage() && (synced == nullptr || reader.position() <= synced->last);
+    if (!found && synced == nullptr) throw reader.damage_at(from.index);
+    const Anchor anchor =
+        found ? Anchor{reader.position(), reader.peek().value().term} : Anchor{synced->last, synced->term};
+    if (!found) reader.go_to(SeekPoint{synced->last + 1, synced->bytes});
+    damage.last = reader.position() - 1;
+
+    // Terms never fall, so they are known if they are the same on both sides. If not, these are guesses.
+    const Run before = !summary.runs.empty() ? summary.runs.back()
+                       : header.previous     ? header.previous->runs.back()
+                                             : Run{0, state_.term_before, 1};
+    if (anchor.term != before.term && anchor.index > from.index) damage.anchor = anchor;
+    summary.add(before.term, before.needed_from, 0);
+    summary.last = damage.last;
+    summary.bytes = reader.point().offset;
+    if (!found) correct_runs(summary.runs, {anchor.index, anchor.term, before.needed_from});
+    damage.bytes = summary.bytes - from.offset;
+    return {reader.file(), from.offset, std::move(damage)};
   }
 
   void add_closed_tail() {
     SegmentReader reader = open_either(state_.tail.segment);
     const SegmentHeader header = header_of(reader, state_.tail.last);
     if (header.own) return add(reader, header, *header.own, state_.tail.last);
-    scan(reader, header, state_.tail.last);
-    if (reader.position() <= state_.tail.last) throw reader.damage_at(reader.position());
+    scan(reader, header, state_.tail, state_.tail.last);
   }
 
   /// Puts a segment in front of those found so far.
@@ -126,6 +170,8 @@ class Finder {
   Disk& disk_;
   const State& state_;
   const Tail& synced_;
+  bool has_mark_;
+  std::vector<Flaw>* flaws_;
   Segments segments_;
   Index first_ = 0;                  // Of the oldest segment found so far,
   std::optional<Summary> previous_;  // and what its header says of the one before.
@@ -133,10 +179,12 @@ class Finder {
 
 }  // namespace
 
-Segments recover_segments(Disk& disk, const StateFile& state) { return Finder{disk, state}.recover(); }
+Segments recover_segments(Disk& disk, const StateFile& state, std::vector<Flaw>* flaws) {
+  return Finder{disk, state, flaws}.recover();
+}
 
 Segments synced_segments(Disk& disk, const StateFile& state, Index since) {
-  return Finder{disk, state}.synced(since);
+  return Finder{disk, state, nullptr}.synced(since);
 }
 
 }  // namespace tw::storage

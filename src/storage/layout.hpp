@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "storage/flaws.hpp"
 #include "storage/state_file.hpp"
 
 namespace tw::storage {
@@ -11,8 +12,9 @@ namespace tw::storage {
 using Segments = std::deque<Segment>;  // Oldest first. None is empty.
 
 /// Every entry that can be read, as after a crash: the newest segment is scanned up to its torn tail, if it
-/// has one. Throws Damaged if that loses an entry that is known to have been synced.
-Segments recover_segments(Disk& disk, const StateFile& state);
+/// has one. Throws Damaged if that loses an entry that is known to have been synced, except that given
+/// `flaws` it notes damaged records there, and goes on past them.
+Segments recover_segments(Disk& disk, const StateFile& state, std::vector<Flaw>* flaws = nullptr);
 
 /// The entries from `since` on that are known to have been synced. Nothing is scanned, so this suits a log
 /// that is being written; of the newest segment, only the last entry's term may be known.

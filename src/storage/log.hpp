@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <limits>
@@ -22,11 +23,19 @@ struct Entry {
   SharedBytes payload;
 };
 
+/// Tells a copy's processes apart, a later start by a higher number. Zero for none.
+using StartNumber = std::uint64_t;
+/// For each of a shard's copies, the latest start that is known.
+using Roster = std::array<StartNumber, 3>;
+
 /// What a copy remembers beside its entries.
 struct Ballot {
   Term term = 0;
   std::uint32_t voted_for = none;
   std::uint64_t incarnation = 0;
+  Roster roster{};
+
+  static constexpr std::size_t format_2_fields = 3;
 };
 
 /// Returns what is to be kept of an entry's payload. It runs on a background thread.

@@ -168,6 +168,7 @@ Term LogReader::last_term() const {
   return segments.empty() ? term_before() : segments.back().runs.back().term;
 }
 const Ballot& LogReader::ballot() const { return body_->view().state.ballot; }
+std::uint64_t LogReader::owner() const { return body_->view().state.owner; }
 Index LogReader::position() const { return body_->position(); }
 void LogReader::seek(Index index) { body_->seek(index); }
 std::optional<Entry> LogReader::next() { return body_->next(); }

@@ -39,6 +39,8 @@ class LogReader {
   /// The term of entry `last`, without reading it.
   [[nodiscard]] Term last_term() const;
   [[nodiscard]] const Ballot& ballot() const;
+  /// As in LogOptions.
+  [[nodiscard]] std::uint64_t owner() const;
 
   /// The entry that `next` returns next.
   [[nodiscard]] Index position() const;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/overloaded.hpp"
+#include "storage/blocks.hpp"
 
 namespace tw::storage {
 namespace {
@@ -28,9 +29,9 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
     : disk_(disk),
       background_(background),
       options_(options),
-      state_file_(disk, Access::write),
+      state_file_(disk, Access::write, options.only_copy),
       state_(state_file_.state()),
-      catalog_(recover_segments(disk, state_file_)),
+      catalog_(recover()),
       segment_(state_.log_id, disk.block_bytes()),
       group_limit_(options.max_segment_bytes),
       janitor_(disk, state_.log_id) {
@@ -46,10 +47,7 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
   }
   next_number_ = last_begun_ + 1;
 
-  // What a killed process left may be in a cache only. Earlier segments were synced before the newest began.
-  if (!catalog_.segments().empty()) {
-    disk.open(catalog_.segments().back().file.name(), Access::write, Caching::direct)->sync();
-  }
+  secure_tail();
   disk.sync_names();
   // Nothing is ever written after a torn tail, so no part of one can come back.
   close_segment();
@@ -61,6 +59,27 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
                .stored_bytes = catalog_.stored_bytes(),
                .free_bytes = disk.free_bytes()};
   reported_ = progress_;
+}
+
+Segments LogWriter::recover() {
+  require_owner(state_.owner, options_.owner, disk_.describe(""));
+  if (options_.owner != 0) state_.owner = options_.owner;
+  return recover_segments(disk_, state_file_, options_.opens_damaged ? &flaws_ : nullptr);
+}
+
+// What lies past the mark may be in a cache only. After a failed sync that cache takes it for clean, so a
+// sync alone would write nothing. Earlier segments were synced before the newest began.
+void LogWriter::secure_tail() {
+  const Tail& synced = state_file_.synced();
+  if (tail().last <= synced.last) return;
+  const Segment& newest = catalog_.segments().back();
+  const std::uint64_t from = synced.segment == newest.file.number ? newest.records_at + synced.bytes : 0;
+  const auto file = disk_.open(newest.file.name(), Access::write, Caching::direct);
+  Blocks blocks{*file, from, newest.records_at + newest.bytes, disk_.block_bytes()};
+  // Zeros must not replace what was readable a moment ago.
+  if (!blocks.whole() && flaws_.empty())
+    throw Damaged("{} is damaged: its end cannot be read back", disk_.describe(newest.file.name()));
+  blocks.write();
 }
 
 void LogWriter::start() { schedule(std::unique_lock{inbox_mutex_}); }
@@ -298,21 +317,30 @@ void LogWriter::thin_next() {
     thinning_ = false;
     thin_next();
   };
-  background_.post(Lane::tidy, [this, go_on, segment = *next, thinner = thin_.thinner] {
-    try {
-      background_.post(Lane::sync, [this, go_on, thin = janitor_.thin(segment, thinner)]() mutable {
-        retire(catalog_.replace_by_thin(std::move(thin)));
-        report();
-        go_on();
+  background_.post(
+      Lane::tidy, [this, go_on, segment = *next, thinner = thin_.thinner, log_id = state_.log_id] {
+        try {
+          background_.post(Lane::sync, [this, go_on, thin = janitor_.thin(segment, thinner)]() mutable {
+            retire(catalog_.replace_by_thin(std::move(thin)));
+            report();
+            go_on();
+          });
+        } catch (const DiskFull&) {
+          janitor_.keep_at_most(0);
+          background_.post_later(Lane::sync, go_on);
+        } catch (const Damaged&) {
+          report_flaws(segment, log_id);
+          background_.post_later(Lane::sync, go_on);
+        }
       });
-    } catch (const DiskFull&) {
-      janitor_.keep_at_most(0);
-      background_.post_later(Lane::sync, go_on);
-    } catch (const Damaged& damage) {
-      background_.report(Flaw{segment.file, std::max(damage.entry, segment.first), damage.what(), true});
-      background_.post_later(Lane::sync, go_on);
-    }
-  });
+}
+
+void LogWriter::report_flaws(const Segment& segment, std::uint64_t log_id) {
+  for (Index index = segment.first; index <= segment.last; index = segment.seek_point_after(index).index) {
+    std::vector<Flaw> flaws = find_flaws(disk_, log_id, Place::of(segment, index));
+    for (Flaw& flaw : flaws) flaw.damage.awaited = true;
+    background_.report(flaws);
+  }
 }
 
 void LogWriter::retire(SegmentFile file) {

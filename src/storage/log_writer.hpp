@@ -38,10 +38,11 @@ class LogWriter {
   /// As recovered: these may be used until `start`.
   [[nodiscard]] const State& state() const { return state_; }
   [[nodiscard]] const Progress& progress() const { return progress_; }
+  [[nodiscard]] const std::vector<Flaw>& flaws() const { return flaws_; }
   void start();
 
   /// These are for any thread.
-  [[nodiscard]] const Catalog& catalog() const { return catalog_; }
+  [[nodiscard]] Catalog& catalog() { return catalog_; }
   void submit(Entry entry);
   void submit(Order order);
 
@@ -51,6 +52,8 @@ class LogWriter {
     Order order;
   };
 
+  Segments recover();
+  void secure_tail();
   void schedule(std::unique_lock<std::mutex> inbox_lock);
   void step();
   void take_inbox();
@@ -72,6 +75,7 @@ class LogWriter {
   [[nodiscard]] bool prewriting_pays() const;
   void ask_for_spare();
   void thin_next();
+  void report_flaws(const Segment& segment, std::uint64_t log_id);
   void retire(SegmentFile file);
   void measure_room();
   void report();
@@ -94,6 +98,7 @@ class LogWriter {
   State state_;
   bool state_changed_ = false;
   std::vector<SegmentFile> dropped_;  // To retire once the state is saved.
+  std::vector<Flaw> flaws_;
   Catalog catalog_;
   Progress progress_;
   Progress reported_;

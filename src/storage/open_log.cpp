@@ -4,6 +4,7 @@
 #include "storage/log_writer.hpp"
 #include "storage/read_ahead.hpp"
 #include "storage/scrubber.hpp"
+#include "storage/unopened_log.hpp"
 
 namespace tw::storage {
 namespace {
@@ -26,6 +27,7 @@ class DiskLog final : public Log {
     for (const Segment& segment : writer_.catalog().segments()) {
       for (const Run& run : segment.runs) extend_runs(runs_, run);
     }
+    scrubber_.accept({.flaws = writer_.flaws()});
     writer_.start();
   }
 
@@ -39,6 +41,9 @@ class DiskLog final : public Log {
     if (!news || failure_) return;
     if (news->progress) take_note(*news->progress);
     read_ahead_.accept(std::move(news->fetched));
+    for (const Mended& mended : news->mended) {
+      for (const Run& run : mended.runs) correct_runs(runs_, run);
+    }
     scrubber_.accept(*news);
     failure_ = std::move(news->failure);
     damaged_ = news->damaged;
@@ -196,7 +201,12 @@ bool has_log(Disk& disk) {
 }
 
 std::unique_ptr<Log> open_log(Disk& disk, Runner& runner, const LogOptions& options) {
-  return std::make_unique<DiskLog>(disk, runner, options);
+  try {
+    return std::make_unique<DiskLog>(disk, runner, options);
+  } catch (const Damaged& damage) {
+    if (!options.opens_damaged) throw;
+    return unopened_log(damage.what(), options.wake);
+  }
 }
 
 std::unique_ptr<Log> open_log(const std::filesystem::path& directory, const LogOptions& options,
@@ -205,8 +215,8 @@ std::unique_ptr<Log> open_log(const std::filesystem::path& directory, const LogO
   auto disk = open_disk(directory);
   if (!has_log(*disk)) create_log(*disk);
   auto runner = make_thread_runner(on_thread_start);
-  auto log = std::make_unique<DiskLog>(*disk, *runner, options);
-  log->own(std::move(disk), std::move(runner));
+  auto log = open_log(*disk, *runner, options);
+  if (auto* opened = dynamic_cast<DiskLog*>(log.get())) opened->own(std::move(disk), std::move(runner));
   return log;
 }
 

@@ -60,8 +60,8 @@ std::vector<Entry> ReadAhead::load(Index index, Index through, std::uint64_t mos
         entries.push_back(reader.read(index).to_entry());
         bytes += cached_bytes(entries.back());
       }
-    } catch (const Damaged& damage) {
-      background_.report(Flaw{place->file, damage.entry == 0 ? index : damage.entry, damage.what()});
+    } catch (const Damaged&) {
+      background_.report(find_flaws(disk_, log_id_, catalog_.locate(index).value_or(*place)));
       break;
     }
   }

@@ -1,5 +1,6 @@
 #include "storage/scrubber.hpp"
 
+#include "storage/blocks.hpp"
 #include "storage/segment_reader.hpp"
 
 namespace tw::storage {
@@ -28,24 +29,11 @@ Index Scrubber::check_before(Index end, std::uint64_t most_bytes) const {
   for (std::uint64_t bytes = 0; bytes < most_bytes;) {
     const std::optional<Place> place = catalog_.locate(end - 1);
     if (!place) return 0;
-    if (std::optional<Flaw> flaw = check(*place)) background_.report(std::move(*flaw));
+    background_.report(find_flaws(disk_, log_id_, *place));
     bytes += place->stretch_bytes();
     end = place->from.index;
   }
   return end;
-}
-
-std::optional<Flaw> Scrubber::check(const Place& place) const {
-  Index index = place.from.index;
-  try {
-    SegmentReader reader{disk_, log_id_, place.file, place.stretch_bytes()};
-    if (place.from.offset == 0 && !reader.read_header()) throw reader.damage_at(index);
-    reader.go_to(place);
-    for (; index < place.until.index; ++index) reader.read(index);
-    return std::nullopt;
-  } catch (const Damaged& damage) {
-    return Flaw{place.file, index, damage.what()};
-  }
 }
 
 void Scrubber::accept(const News& news) {
@@ -54,10 +42,10 @@ void Scrubber::accept(const News& news) {
     checked_from_ = news.scrubbed->from;
   }
   for (const Mended& mended : news.mended) {
-    const auto found = stretches_.find(mended.first);
-    if (found == stretches_.end()) continue;
+    const auto found = flaws_.find(mended.first);
+    if (found == flaws_.end()) continue;
     found->second.damage.mending = false;
-    if (mended.whole) stretches_.erase(found);
+    if (mended.whole) flaws_.erase(found);
   }
   for (const Flaw& flaw : news.flaws) note(flaw);
   review();
@@ -65,78 +53,93 @@ void Scrubber::accept(const News& news) {
 
 // A file that was trimmed, cut or thinned while it was read may already have held something else.
 void Scrubber::note(const Flaw& flaw) {
-  const std::optional<Place> place = catalog_.locate(flaw.index);
+  const std::optional<Place> place = catalog_.locate(flaw.damage.first);
   if (!place || place->file != flaw.file) return;
-  Stretch& stretch = stretches_[place->from.index];
-  stretch.place = *place;
-  stretch.bad = flaw.index;
-  stretch.damage.first = place->from.index;
-  stretch.damage.last = place->until.index - 1;
-  stretch.damage.text = flaw.text;
-  stretch.damage.awaited |= flaw.awaited;
+  Flaw& known = flaws_[flaw.damage.first];
+  if (known.damage.anchor || known.damage.mending) return;
+  const bool awaited = known.damage.awaited;
+  known = flaw;
+  known.damage.awaited |= awaited;
 }
 
 void Scrubber::review() {
-  for (auto each = stretches_.begin(); each != stretches_.end();) {
+  for (auto each = flaws_.begin(); each != flaws_.end();) {
     Damage& damage = each->second.damage;
-    const std::optional<Place> now = catalog_.locate(damage.last);
-    const bool stays = now && now->file == each->second.place.file && damage.first >= log_.first() &&
-                       damage.last <= log_.synced();
+    const std::optional<Place> now = catalog_.locate(damage.first);
+    const bool stays = now && now->file == each->second.file && damage.first >= log_.first() &&
+                       damage.last <= std::min(now->last, log_.synced());
     if (stays) damage.segment_last = now->last;
-    each = stays ? std::next(each) : stretches_.erase(each);
+    each = stays ? std::next(each) : flaws_.erase(each);
   }
 }
 
 std::vector<Damage> Scrubber::damage() const {
   std::vector<Damage> all;
-  all.reserve(stretches_.size());
-  for (const auto& [first, stretch] : stretches_) all.push_back(stretch.damage);
+  all.reserve(flaws_.size());
+  for (const auto& [first, flaw] : flaws_) all.push_back(flaw.damage);
   return all;
 }
 
+bool Scrubber::is_in_doubt() const {
+  return std::ranges::any_of(flaws_, [](const auto& flaw) { return flaw.second.damage.anchor.has_value(); });
+}
+
 bool Scrubber::hides(Index index) {
-  const auto after = stretches_.upper_bound(index);
-  if (after == stretches_.begin()) return false;
-  Stretch& stretch = std::prev(after)->second;
-  if (index < stretch.bad || index > stretch.damage.last) return false;
-  return stretch.damage.awaited = true;
+  const auto after = flaws_.upper_bound(index);
+  if (after == flaws_.begin()) return false;
+  Damage& damage = std::prev(after)->second.damage;
+  return damage.covers(index) && (damage.awaited = true);
 }
 
 void Scrubber::mend(std::vector<Entry> entries) {
-  const auto found = entries.empty() ? stretches_.end() : stretches_.find(entries.front().index);
-  if (found == stretches_.end() || entries.back().index != found->second.damage.last) return;
-  const Place& place = found->second.place;
+  const auto found = entries.empty() ? flaws_.end() : flaws_.find(entries.front().index);
+  if (found == flaws_.end() || entries.back().index != found->second.damage.last) return;
+  Flaw& flaw = found->second;
   std::uint64_t bytes = 0;
   for (const Entry& entry : entries) {
-    if (entry.term != log_.term_at(entry.index)) return;
+    if (!flaw.damage.anchor && entry.term != log_.term_at(entry.index)) return;
     bytes += record_bytes(entry.payload->size());
   }
   // An index and a term name one entry, but copies thin it differently. Only a cut leaves room to spare.
-  if (bytes != place.stretch_bytes() &&
-      (bytes > place.stretch_bytes() || std::ranges::any_of(entries, &Entry::thin)))
+  if (bytes != flaw.damage.bytes && (bytes > flaw.damage.bytes || std::ranges::any_of(entries, &Entry::thin)))
     return;
-  if (std::exchange(found->second.damage.mending, true)) return;
-  background_.post(Lane::sync, [this, place, entries = std::move(entries)] {
-    const std::optional<Place> now = catalog_.locate(place.from.index);
-    const bool written = now && now->file == place.file && rewrite(place, entries);
-    background_.report(Mended{place.from.index, written && !check(place)});
+  if (std::exchange(flaw.damage.mending, true)) return;
+  background_.post(Lane::sync, [this, flaw, entries = std::move(entries)] {
+    Mended mended{flaw.damage.first, rewrite(flaw, entries)};
+    if (mended.whole && flaw.damage.anchor) {
+      for (const Entry& entry : entries)
+        extend_runs(mended.runs, {entry.index, entry.term, entry.needed_from});
+      for (const Run& run : mended.runs) catalog_.correct(run);
+    }
+    background_.report(std::move(mended));
   });
 }
 
-// The sound records among them get the bytes that they had, so a power loss here makes nothing worse.
-bool Scrubber::rewrite(const Place& place, const std::vector<Entry>& entries) const {
-  const auto file = disk_.open(place.file.name(), Access::write, Caching::cached);
+// Sound records in the same blocks get the bytes that they had, so a power loss here makes nothing worse.
+bool Scrubber::rewrite(const Flaw& flaw, const std::vector<Entry>& entries) const {
+  const std::optional<Place> place = catalog_.locate(flaw.damage.first);
+  if (!place || place->file != flaw.file) return false;
+  const auto file = disk_.open(flaw.file.name(), Access::write, Caching::direct);
   if (!file) return false;
   Bytes records;
   for (const Entry& entry : entries)
-    put_record(entry, 0, place.file.seed(log_id_), [&](ByteView piece) { append(records, piece); });
+    put_record(entry, 0, flaw.file.seed(log_id_), [&](ByteView piece) { append(records, piece); });
+  const std::uint64_t from = place->records_at + flaw.offset;
   try {
-    file->write(place.records_at + place.from.offset, records);
+    Blocks blocks{*file, from, from + records.size(), disk_.block_bytes()};
+    blocks.replace_by(records);
+    blocks.write();
+
+    SegmentReader reader{disk_, log_id_, flaw.file, records.size()};
+    reader.go_to(*place);
+    reader.go_to(SeekPoint{flaw.damage.first, flaw.offset});
+    for (const Entry& entry : entries) reader.read(entry.index);
+    return true;
   } catch (const DiskFull&) {
     return false;
+  } catch (const Damaged&) {
+    return false;
   }
-  file->sync();
-  return true;
 }
 
 void Scrubber::give_up(std::string reason) { background_.fail(Damaged{"{}", reason}); }

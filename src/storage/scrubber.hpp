@@ -12,7 +12,7 @@ namespace tw::storage {
 /// damaged. The owner's thread calls it.
 class Scrubber final : public Repairs {
  public:
-  Scrubber(const Log& log, Disk& disk, std::uint64_t log_id, const Catalog& catalog, Background& background,
+  Scrubber(const Log& log, Disk& disk, std::uint64_t log_id, Catalog& catalog, Background& background,
            const LogOptions& options)
       : log_(log),
         disk_(disk),
@@ -24,7 +24,8 @@ class Scrubber final : public Repairs {
   void take_on() override { taken_on_ = true; }
   void scrub() override;
   [[nodiscard]] std::vector<Damage> damage() const override;
-  [[nodiscard]] bool has_damage() const override { return !stretches_.empty(); }
+  [[nodiscard]] bool has_damage() const override { return !flaws_.empty(); }
+  [[nodiscard]] bool is_in_doubt() const override;
   void mend(std::vector<Entry> entries) override;
   void give_up(std::string reason) override;
 
@@ -36,27 +37,20 @@ class Scrubber final : public Repairs {
   bool hides(Index index);
 
  private:
-  struct Stretch {
-    Place place;
-    Index bad = 0;  // The first entry that cannot be read.
-    Damage damage;
-  };
-
   void note(const Flaw& flaw);
 
   // These run in the background.
   [[nodiscard]] Index check_before(Index end, std::uint64_t most_bytes) const;
-  [[nodiscard]] std::optional<Flaw> check(const Place& place) const;
-  [[nodiscard]] bool rewrite(const Place& place, const std::vector<Entry>& entries) const;
+  [[nodiscard]] bool rewrite(const Flaw& flaw, const std::vector<Entry>& entries) const;
 
   const Log& log_;
   Disk& disk_;
   std::uint64_t log_id_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
   Background& background_;
   const LogOptions& options_;
-  std::map<Index, Stretch> stretches_;  // By their first entries.
-  Index checked_from_ = 0;              // In this pass.
+  std::map<Index, Flaw> flaws_;  // By their first entries.
+  Index checked_from_ = 0;       // In this pass.
   std::uint32_t calls_in_pass_ = 0;
   bool checking_ = false;
   bool taken_on_ = false;

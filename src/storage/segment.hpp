@@ -89,6 +89,17 @@ void extend_runs(Runs& runs, const Run& next) {
   }
 }
 
+/// Puts right the entries from `run.first` up to the next run.
+template <class Runs>
+void correct_runs(Runs& runs, const Run& run) {
+  const auto place = std::ranges::lower_bound(runs, run.first, {}, &Run::first);
+  if (place != runs.end() && place->first == run.first) {
+    *place = run;
+  } else {
+    runs.insert(place, run);
+  }
+}
+
 /// Where an entry's record starts, counted from the segment's first record.
 struct SeekPoint {
   Index index = 0;

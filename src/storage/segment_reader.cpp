@@ -31,14 +31,23 @@ std::optional<SegmentHeader> SegmentReader::read_header() {
 
 void SegmentReader::go_to(const Place& place) {
   records_at_ = place.records_at;
-  offset_ = records_at_ + place.from.offset;
-  position_ = place.from.index;
+  go_to(place.from);
   set_limit(place.bytes);
 }
 
-std::optional<Record> SegmentReader::try_next() {
+void SegmentReader::go_to(SeekPoint point) {
+  offset_ = records_at_ + point.offset;
+  position_ = point.index;
+}
+
+std::optional<RecordHeader> SegmentReader::peek() {
   const auto header = RecordHeader::parse(view(offset_, sizeof(RecordHeader), chunk_bytes_), seed_);
-  if (!header || header->index != position_) return std::nullopt;
+  return header && header->index == position_ ? header : std::nullopt;
+}
+
+std::optional<Record> SegmentReader::try_next() {
+  const auto header = peek();
+  if (!header) return std::nullopt;
   const ByteView payload = view(offset_ + sizeof(RecordHeader), header->payload_bytes, chunk_bytes_);
   if (payload.size() != header->payload_bytes || checksum(payload, 0) != header->payload_checksum) {
     return std::nullopt;
@@ -48,37 +57,55 @@ std::optional<Record> SegmentReader::try_next() {
   return Record{*header, payload};
 }
 
+bool SegmentReader::skip_damage() {
+  const auto header = peek();
+  const auto next = header ? SeekPoint{position_ + 1, point().offset + record_bytes(header->payload_bytes)}
+                           : search(position_, [](const RecordHeader&) { return true; });
+  if (next) go_to(*next);
+  return next.has_value();
+}
+
 Record SegmentReader::read(Index index) {
   invariant(position_ <= index, "a segment is read forwards");
-  while (true) {
-    const auto record = try_next();
-    if (!record) throw damage_at(position_);
-    if (record->header.index == index) return *record;
+  while (position_ < index) {
+    if (!try_next() && !skip_damage()) break;
   }
+  const auto record = position_ == index ? try_next() : std::nullopt;
+  if (!record) throw damage_at(index);
+  return *record;
 }
 
 bool SegmentReader::shows_synced(Index index) {
+  return search(index, [index](auto& header) { return header.index - header.place_in_write > index; })
+      .has_value();
+}
+
+std::optional<SeekPoint> SegmentReader::search(Index after,
+                                               const std::function<bool(const RecordHeader&)>& wanted) {
   // Cheaper than a checksum at every offset: no log is written that far past an entry in one segment.
   constexpr Index plausible_distance = Index{1} << 32U;
   for (std::uint64_t offset = offset_;;) {
     ByteView rest = view(offset, std::max<std::uint64_t>(chunk_bytes_, sizeof(RecordHeader)), 0);
-    if (rest.size() < sizeof(RecordHeader)) return false;
-    for (; rest.size() >= sizeof(RecordHeader); rest = rest.subspan(record_alignment)) {
-      offset += record_alignment;
+    if (rest.size() < sizeof(RecordHeader)) return std::nullopt;
+    for (; rest.size() >= sizeof(RecordHeader);
+         rest = rest.subspan(record_alignment), offset += record_alignment) {
       Index candidate = 0;
       std::memcpy(&candidate, rest.data(), sizeof candidate);
-      if (candidate - index > plausible_distance) continue;
+      if (candidate - after - 1 > plausible_distance) continue;
       const auto header = RecordHeader::parse(rest, seed_);
-      if (header && header->index - header->place_in_write > index) return true;
+      if (header && wanted(*header)) return SeekPoint{header->index, offset - records_at_};
     }
   }
 }
 
 Damaged SegmentReader::damage_at(Index index) const {
-  Damaged damage{"{} is damaged: entry {} was synced, but cannot be read back", disk_.describe(name_.name()),
+  return Damaged{"{} is damaged: entry {} was synced, but cannot be read back", disk_.describe(name_.name()),
                  index};
-  damage.entry = index;
-  return damage;
+}
+
+Damaged SegmentReader::damaged_header(Index last) const {
+  return Damaged{"{} is damaged: its header cannot be read, and it held the entries up to {}",
+                 disk_.describe(name_.name()), last};
 }
 
 ByteView SegmentReader::view(std::uint64_t offset, std::uint64_t size, std::uint64_t read_at_least) {
@@ -88,7 +115,9 @@ ByteView SegmentReader::view(std::uint64_t offset, std::uint64_t size, std::uint
     buffer_at_ = round_down(offset, disk_.block_bytes());
     buffer_.clear();
     buffer_.resize(round_up(end, disk_.block_bytes()) - buffer_at_);
-    buffer_.resize(std::min<std::uint64_t>(file_->read(buffer_at_, buffer_), limit_ - buffer_at_));
+    const Salvaged found = salvage(*file_, buffer_at_, buffer_, disk_.block_bytes());
+    met_bad_block_ |= !found.whole;
+    buffer_.resize(std::min<std::uint64_t>(found.bytes, limit_ - buffer_at_));
   }
   const ByteView rest =
       ByteView{buffer_}.subspan(std::min<std::uint64_t>(offset - buffer_at_, buffer_.size()));

@@ -32,22 +32,34 @@ class SegmentReader {
   [[nodiscard]] std::uint64_t records_at() const { return records_at_; }
 
   void go_to(const Place& place);
+  void go_to(SeekPoint point);
   /// No byte further than this from the first record is read, since a writer may still change it.
   void set_limit(std::uint64_t bytes) { limit_ = records_at_ + bytes; }
 
   /// The entry that comes next.
   [[nodiscard]] Index position() const { return position_; }
+  [[nodiscard]] SeekPoint point() const { return {position_, offset_ - records_at_}; }
+  /// That entry's header, if it is sound.
+  std::optional<RecordHeader> peek();
   /// Nothing, and no move, unless a whole and right record of that entry comes next.
   std::optional<Record> try_next();
-  /// Moves on to an entry that is known to have been synced, and reads it. Throws Damaged.
+  /// Moves past the next record if its header is sound, and else to the next that has a sound one. Returns
+  /// false, with no move, if there is none.
+  bool skip_damage();
+  /// Moves on to an entry that is known to have been synced, past any damage, and reads it. Throws Damaged.
   Record read(Index index);
 
   /// Whether the rest of the file has a record that was written after the entry had been synced.
   bool shows_synced(Index index);
 
+  /// The disk could not read some block so far.
+  [[nodiscard]] bool met_bad_block() const { return met_bad_block_; }
   [[nodiscard]] Damaged damage_at(Index index) const;
+  [[nodiscard]] Damaged damaged_header(Index last) const;
 
  private:
+  /// The first sound header from here on of a later entry that is `wanted`.
+  std::optional<SeekPoint> search(Index after, const std::function<bool(const RecordHeader&)>& wanted);
   /// Shorter at the end of the file or the limit.
   ByteView view(std::uint64_t offset, std::uint64_t size, std::uint64_t read_at_least);
 
@@ -62,6 +74,7 @@ class SegmentReader {
   Index position_ = 0;
   BlockBuffer buffer_;
   std::uint64_t buffer_at_ = 0;
+  bool met_bad_block_ = false;
 };
 
 }  // namespace tw::storage

@@ -11,6 +11,14 @@ constexpr std::size_t min_slot_bytes = 256;
 
 }  // namespace
 
+void require_owner(std::uint64_t found, std::uint64_t expected, const std::string& log) {
+  if (found == 0 || expected == 0 || found == expected) return;
+  throw Error(
+      "{} holds the log of another shard, generation or federation. Put its own log back, or move this one "
+      "away for the other copies to refill",
+      log);
+}
+
 void StateFile::create(Disk& disk, std::uint64_t log_id) {
   const std::size_t slot_bytes = round_up(min_slot_bytes, disk.block_bytes());
   const Bytes sealed = seal(to_bytes(State{.log_id = log_id}));
@@ -20,19 +28,20 @@ void StateFile::create(Disk& disk, std::uint64_t log_id) {
   write_atomically(disk, name, content);
 }
 
-StateFile::StateFile(Disk& disk, Access access)
+StateFile::StateFile(Disk& disk, Access access, bool only_copy)
     : file_(disk.open(name, access, Caching::cached)),
-      slot_bytes_(round_up(min_slot_bytes, disk.block_bytes())) {
+      slot_bytes_(round_up(min_slot_bytes, disk.block_bytes())),
+      only_copy_(only_copy) {
   const std::string path = disk.describe(name);
   if (!file_) throw Damaged("{} is missing", path);
-  // A killed process may have left its last save unsynced, and the next must not tear the other slot too.
-  if (access == Access::write) file_->sync();
 
   Bytes content(slot_count * slot_bytes_, 0);
-  file_->read(0, content);
   const auto slot = [&](std::size_t which) {
-    return ByteView{content}.subspan(which * slot_bytes_, slot_bytes_);
+    return std::span{content}.subspan(which * slot_bytes_, slot_bytes_);
   };
+  for (const std::size_t which : {0, 1})
+    salvage(*file_, which * slot_bytes_, slot(which), disk.block_bytes());
+  mark_was_readable_ = salvage(*file_, mark_slot * slot_bytes_, slot(mark_slot), disk.block_bytes()).whole;
   const auto first = unseal<State>(slot(0), 0, path);
   const auto second = unseal<State>(slot(1), 0, path);
   if (!first && !second) throw Damaged("{} is damaged: neither copy of the ballot can be read", path);
@@ -42,6 +51,12 @@ StateFile::StateFile(Disk& disk, Access access)
   const auto mark = unseal<Tail>(slot(mark_slot), state_.log_id, path);
   const bool further = mark && mark->segment >= state_.open_from && mark->last > state_.tail.last;
   synced_ = further ? *mark : state_.tail;
+
+  // The last save may be in a cache only, even one that takes it for clean after a failed sync. The next must
+  // not tear the other slot too.
+  if (access != Access::write) return;
+  write_slot(durable_slot_, copy_of(slot(durable_slot_)));
+  file_->sync();
 }
 
 void StateFile::save(const State& state) {
@@ -49,21 +64,25 @@ void StateFile::save(const State& state) {
   state_ = state;
   state_.serial = serial;
   const Bytes sealed = seal(to_bytes(state_));
-  const std::size_t other = 1 - durable_slot_;
-  file_->write(other * slot_bytes_, sealed);
-  file_->sync();
-  write_hint(durable_slot_, sealed);
-  durable_slot_ = other;
+  for (const std::size_t slot : {1 - durable_slot_, durable_slot_}) {
+    write_slot(slot, sealed);
+    file_->sync();
+  }
 }
 
-void StateFile::mark(const Tail& tail) { write_hint(mark_slot, seal(to_bytes(tail), state_.log_id)); }
-
-void StateFile::write_hint(std::size_t slot, ByteView sealed) {
+void StateFile::mark(const Tail& tail) {
   try {
-    file_->write(slot * slot_bytes_, sealed);
+    write_slot(mark_slot, seal(to_bytes(tail), state_.log_id));
   } catch (const DiskFull&) {
-    return;  // Only on a file system that copies on write. An old hint is safe.
+    return;  // Only on a file system that copies on write. An old mark is safe.
   }
+  if (only_copy_) file_->sync();
+}
+
+// All of it, or the cache would first have to read a block that may be unreadable.
+void StateFile::write_slot(std::size_t slot, Bytes sealed) {
+  sealed.resize(slot_bytes_, 0);
+  file_->write(slot * slot_bytes_, sealed);
 }
 
 }  // namespace tw::storage

@@ -29,13 +29,20 @@ struct State {
   SegmentNumber open_from = 1;
   /// Counts the times that entries may have been taken back, for a reader in another process.
   std::uint64_t closings = 0;
+  /// Says whose log it is. Zero until it is first opened with one.
+  std::uint64_t owner = 0;
+
+  static constexpr std::size_t format_2_fields = 8;
 };
+
+/// Throws Error, naming `log`, unless either owner is zero or they are the same.
+void require_owner(std::uint64_t found, std::uint64_t expected, const std::string& log);
 
 /// A small file of fixed size, overwritten in place. It holds the State twice, so that neither a torn write
 /// nor damage to one copy brings back an old ballot, and the mark.
 ///
-/// The mark is the Tail after each sync. It is never synced for its own sake: any mark that reaches the disk
-/// is true, and it tells damage in the very last write from a torn tail.
+/// The mark is the Tail after each sync. Any mark that reaches the disk is true, and it tells damage in the
+/// very last write from a torn tail. Only an only copy syncs it: others can be told what they have lost.
 class StateFile {
  public:
   static constexpr const char* name = "state";
@@ -43,22 +50,25 @@ class StateFile {
   static void create(Disk& disk, std::uint64_t log_id);
 
   /// Reads the file. Throws Damaged.
-  StateFile(Disk& disk, Access access);
+  StateFile(Disk& disk, Access access, bool only_copy = false);
 
   /// As found, or as last saved.
   [[nodiscard]] const State& state() const { return state_; }
   /// As found: the furthest that the log is known to have been synced.
   [[nodiscard]] const Tail& synced() const { return synced_; }
+  [[nodiscard]] bool mark_was_readable() const { return mark_was_readable_; }
 
   /// Waits until it is durable.
   void save(const State& state);
   void mark(const Tail& tail);
 
  private:
-  void write_hint(std::size_t slot, ByteView sealed);
+  void write_slot(std::size_t slot, Bytes sealed);
 
   std::unique_ptr<File> file_;
   std::size_t slot_bytes_;
+  bool only_copy_;
+  bool mark_was_readable_ = true;
   State state_;
   Tail synced_;
   std::size_t durable_slot_ = 0;

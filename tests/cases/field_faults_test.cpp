@@ -182,8 +182,10 @@ TEST_P(FieldFault, APausedReceiverReadsFirstAndBlamesItself) {
 // ros_comm 1059
 TEST_P(FieldFault, OnlyTheInputThatNeverSentIsNamedAsNeverHeardFrom) {
   sim::Cluster& cluster = create(lidar_and_camera(R"(type = "Collector")"));
-  cluster.start(0);
-  cluster.start(1);
+  for (const NodeId node : {0U, 1U}) {
+    for (auto& [shard, volume] : cluster.host(node).volumes()) volume.origin = replication::Origin::vouched;
+    cluster.start(node);
+  }
   cluster.run_until(3s);
   EXPECT_THAT(seen(), IsEmpty());
   EXPECT_THAT(waits_of("fusion"), ElementsAre("fusion holds 0s, waiting for camera.out (never heard from)"));

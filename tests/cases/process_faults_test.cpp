@@ -17,7 +17,7 @@ class ProcessFault : public Processes {};
 TEST_F(ProcessFault, ANodeThatStartsLateIsNamedAsNeverHeardFromAndThenCounts) {
   copies_ = 3;
   prepare(four_sources, 4);
-  run_nodes({3, 0, 1});
+  for (const NodeId node : {3U, 0U, 1U}) vouch_for(node);
   await_status("collector holds 0s, waiting for source[2].out (never heard from)");
   EXPECT_THAT(seen(), IsEmpty());
   run_node(2);

@@ -94,12 +94,19 @@ class BooksTest : public ProcessTest {
                            "--no-realtime"});
   }
 
+  /// As an operator does to begin without a node.
+  void vouch_for(NodeId node) {
+    nodes_[node] =
+        &command({"node", "books.toml", fmt::format("--name=node{}", node), "--no-realtime", "--vouch"});
+  }
+
   void run_all() {
     for (NodeId node = 0; node < nodes_.size(); ++node) run_node(node);
     // Not full health, since a federate may be waiting for a client that the test has yet to start.
     await("every copy, with no alarm", [&] {
-      Program& status = command({"status", "--copies", "--json"});
-      return status.exit_code() == 0 &&
+      Program& status = command({"status", "--json"});
+      return status.exit_code() != 1 && !status.out().empty() &&
+             json::parse(status.out()).value("copies_current", false) &&
              std::ranges::none_of(json::parse(status.out()).at("troubles"), [](const json& trouble) {
                return trouble.at("kind") == "quarantine" || trouble.at("kind") == "clock" ||
                       trouble.at("kind") == "no_room";

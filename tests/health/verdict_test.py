@@ -174,7 +174,7 @@ class VerdictTest(Rig):
         self.assertEqual(starved["nodes"], ["node1"])
         self.assertIn(f"tagwarden why '{starved['federate']}'", starved["advice"])
         self.assertRegex(self.command("status").stdout, r"NOT HEALTHY(.|\n)*OVERDUE: guard.*\n  To do: ")
-        self.assertEqual(self.command("status", "--copies").returncode, 0)
+        self.assertEqual(self.command("status", "--copies").returncode, 2)  # They are only copies.
         self.assertTrue(self.status()["copies_current"])
 
     def test_all_the_drives_stall(self):
@@ -228,7 +228,7 @@ class VerdictTest(Rig):
 
     def test_a_stop_is_not_finished(self):
         self.launch(BRAKES + BILLING, "--nodes=2")
-        eventually("the leaders", lambda: self.command("status", "--copies").returncode == 0)
+        eventually("the leaders", lambda: self.status().get("copies_current"))
         self.start(TAGWARDEN, "stop", "--timeout=1h", "--cluster", self.data / "cluster.toml")
         self.assertIn("tagwarden stop", self.await_trouble("stopped", "has stood at the stop tag")["advice"])
         self.await_share_under(0.01)

@@ -92,8 +92,8 @@ TEST_F(Arithmetic, ARoundingModeThatOneCallSetsDoesNotReachTheNext) {
 
 TEST_F(Arithmetic, AHostWhoseLibraryGivesOtherResultsIsRefusedByName) {
   create(3, plotted_waves());
-  run_node(0);
-  run_node(1);
+  vouch_for(0);
+  vouch_for(1);
   next_wrapper_ = other_libm();
   run_node(2);
   await("a verdict", [&] {

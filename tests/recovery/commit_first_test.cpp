@@ -69,12 +69,25 @@ TEST(CommitFirst, NothingLeavesWhileTheDisksStall) {
   }
 }
 
+TEST(CommitFirst, WhatATimeoutDecidesWaitsForTheDisks) {
+  Disks relay{relay_with("\"Guard\"\nmaxwait = \"20ms\"")};
+  relay.set_syncs(400ms);
+  relay.set_lag("counter", 60ms);
+  relay.run_for(300ms);
+  EXPECT_GT(relay.timeouts("adder"), 20U);
+  EXPECT_EQ(Disks::last_sum(), 500ms);
+}
+
 TEST(CommitFirst, AFederateWithRandomOutputsIsNeverContradicted) {
   for (const bool stalled : {true, false}) {
     Disks relay{relay_with("\"Gambler\"")};
     if (stalled) relay.set_syncs(400ms);
     relay.run_for(150ms);
-    for (NodeId node = 0; node < 3; ++node) relay.lose_power(node);
+    for (NodeId node = 0; node < 3; ++node) {
+      const sim::Volumes written = relay.host(node).back_up();
+      relay.lose_power(node);
+      relay.host(node).put_back(written);  // No job that was under way gets any further.
+    }
     relay.set_syncs(300us);
     relay.start_all();
     relay.run_for(2s);

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "recovery/relay.hpp"
+#include "shard/envelope.hpp"
 #include "storage/log_reader.hpp"
+#include "storage/repairs.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -27,9 +29,14 @@ class Decay : public testing::Test {
   /// Spoils the entry's payload, or else the header of its segment.
   void spoil(std::size_t copy, Index index, bool header = false) {
     storage::SimDisk& disk = volume(copy).disk;
-    storage::LogReader reader{disk};
-    reader.seek(index);
-    const storage::Entry entry = reader.next().value();
+    storage::SimDisk twin = disk.clone();
+    storage::SimRunner runner;
+    const auto log = storage::open_log(twin, runner, {.opens_damaged = true});
+    log->repairs()->take_on();
+    log->read(index);
+    runner.run_all();
+    log->poll();
+    const storage::Entry entry = log->read(index).value();
     for (const std::string& name : disk.list()) {
       const Bytes bytes = read_whole(*disk.open(name, storage::Access::read, storage::Caching::cached));
       if (const auto found = std::ranges::search(bytes, *entry.payload))
@@ -76,6 +83,59 @@ TEST_F(Decay, InEveryCopyAtOnceIsMendedInPlace) {
   }
   EXPECT_EQ(relay->happenings.takeovers.size(), takeovers);
   relay->expect_exact(2s, 201);
+}
+
+TEST_F(Decay, InEveryCopysNewestSegmentIsMendedAtAStart) {
+  start(3);
+  for (NodeId node = 0; node < 3; ++node) {
+    relay->kill(node);
+    relay->host(node).log_options = {};
+  }
+  relay->start_all();
+  relay->run_until(1305ms);
+  const Index last = relay->host(0).log(shard)->synced();
+  for (NodeId node = 0; node < 3; ++node) relay->kill(node);
+  // Each entry is sound on one copy alone.
+  for (const std::size_t copy : {0, 1, 2}) spoil(copy, last - 5 - copy);
+  for (const std::size_t copy : {0, 1, 2}) spoil(copy, last - 5 - (copy + 1) % 3);
+  relay->start_all();
+  relay->run_for(2s);
+  for (const std::size_t copy : {0, 1, 2}) {
+    EXPECT_EQ(volume(copy).repairs, 0U);
+    EXPECT_EQ(read_back(copy), 1U);
+  }
+  expect_exact();
+}
+
+TEST_F(Decay, ThatKeepsALogFromOpeningEmptiesItOnlyOnceBothOthersCanRefillIt) {
+  start(3);
+  const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
+  for (NodeId node = 0; node < 3; ++node) relay->kill(node);
+  spoil(1, 20, true);
+  relay->start(copies[0].node);
+  relay->start(copies[1].node);
+  relay->run_for(5s);
+  EXPECT_EQ(volume(1).repairs, 0U);
+  EXPECT_THAT(damage_shown(1), HasSubstr("its header cannot be read"));
+  relay->start(copies[2].node);
+  relay->run_for(5s);
+  EXPECT_EQ(volume(1).repairs, 1U);
+  EXPECT_EQ(read_back(1), 1U);
+  ASSERT_EQ(std::exchange(relay->happenings.halts, {}).size(), 1U);
+  expect_exact();
+}
+
+TEST_F(Decay, IsAskedForOnlyOnceWhileAnAnswerMayBeOnItsWay) {
+  start(3);
+  ASSERT_TRUE(relay->stop_at({2s}));
+  spoil(1, 20);
+  std::size_t questions = 0;
+  relay->wiretap = [&](ByteView frame) {
+    questions += shard::Envelope::unpack(frame).kind == shard::Envelope::Kind::entries_wanted ? 1 : 0;
+  };
+  relay->isolate(relay->plan().shards[shard].copies[1].node);
+  relay->run_for(a_few_passes);
+  EXPECT_THAT(questions, testing::AllOf(testing::Gt(0U), testing::Le(1000U)));
 }
 
 TEST_F(Decay, ThatAReaderComesUponCostsItOnlyTime) {

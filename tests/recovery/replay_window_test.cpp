@@ -1,4 +1,4 @@
-// A leader that was refilled lacks the start of the replay window, and the other copies have it.
+// Every copy keeps the replay window. A leader that lacks its start borrows that from the others.
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@
 namespace tw::recovery {
 namespace {
 
-class RefilledLeader : public testing::Test {
+class Window : public testing::Test {
  protected:
   struct Heard {
     std::vector<std::uint64_t> counts;
@@ -17,19 +17,9 @@ class RefilledLeader : public testing::Test {
     std::string refusal;
   };
 
-  RefilledLeader() {
+  Window() {
     relay.run_until(1s);
     early = read({.start = protocol::Start::earliest}, 100ms);
-    relay.run_until(8s);
-    relay.kill(home);
-    relay.host(home).wipe();
-    relay.start(home);
-    relay.run_until(10s);
-  }
-
-  void SetUp() override {
-    ASSERT_EQ(relay.leader_of(shard), home);
-    ASSERT_GT(relay.host(home).log(shard)->first(), early.cursors.back().index);
   }
 
   Heard read(protocol::Subscribe request, Duration time) {
@@ -68,21 +58,88 @@ class RefilledLeader : public testing::Test {
   Heard early;
 };
 
-TEST_F(RefilledLeader, ServesACursorFromBeforeItsLog) {
+TEST_F(Window, OutlastsALongOutageOfEachNodeInTurn) {
+  for (NodeId node = 0; node < 3; ++node) {
+    relay.kill(node);
+    relay.run_for(3500ms);
+    relay.start(node);
+    relay.run_for(1500ms);
+  }
+  for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(relay.host(node).log(shard)->first(), 1U);
+  expect_all_from(1, read({.start = protocol::Start::earliest}, 1s));
+}
+
+TEST_F(Window, OutlastsANewDiskInEachNodeInTurn) {
+  relay.run_until(5s);
+  for (NodeId node = 0; node < 3; ++node) {
+    relay.kill(node);
+    relay.host(node).wipe();
+    relay.start(node);
+    relay.run_for(2s);
+  }
+  expect_all_from(1, read({.start = protocol::Start::earliest}, 1s));
+}
+
+TEST_F(Window, IsServedWithACopyAwayByARestartedLeaderThatHoldsAllOfIt) {
+  relay.run_until(25s);
+  relay.kill(home);
+  relay.start(home);
+  relay.run_for(2s);
+  relay.kill(follower(1));
+  const Heard heard = read({.start = protocol::Start::earliest}, 1s);
+  ASSERT_THAT(heard.counts, testing::Not(testing::IsEmpty()));
+  EXPECT_LE(heard.counts.front(), 701U);
+}
+
+/// It has trimmed its log, as it would past damage.
+class ShortLeader : public Window {
+ protected:
+  void SetUp() override {
+    relay.run_until(8s);
+    cut_short(home, 50);
+    relay.run_until(10s);
+    ASSERT_GT(relay.host(home).log(shard)->first(), early.cursors.back().index);
+  }
+
+  void cut_short(NodeId node, Index kept) {
+    storage::Log& log = *relay.host(node).log(shard);
+    log.trim_before(log.last() - kept);
+    relay.run_for(10ms);
+  }
+};
+
+TEST_F(ShortLeader, BorrowsFromTheCopyWithTheOldestMessage) {
+  cut_short(follower(1), 700);
+  ASSERT_GT(relay.host(follower(1)).log(shard)->first(), 1U);
+  expect_all_from(1, read({.start = protocol::Start::earliest}, 1s));
+}
+
+TEST_F(ShortLeader, WaitsForASilentCopyThatMayHaveMore) {
+  cut_short(follower(1), 700);
+  relay.isolate(follower(2));
+  for (const protocol::Subscribe& request :
+       {protocol::Subscribe{.start = protocol::Start::earliest}, {.cursor = early.cursors.at(49)}}) {
+    const Heard heard = read(request, 4500ms);
+    EXPECT_EQ(heard.refusal, "");
+    EXPECT_THAT(heard.counts, testing::IsEmpty());
+  }
+}
+
+TEST_F(ShortLeader, ServesACursorFromBeforeItsLog) {
   expect_all_from(51, read({.cursor = early.cursors.at(49)}, 1s));
 }
 
-TEST_F(RefilledLeader, StartsWithTheOldestMessageOfAnyCopy) {
+TEST_F(ShortLeader, StartsWithTheOldestMessageOfAnyCopy) {
   expect_all_from(1, read({.start = protocol::Start::earliest}, 1s));
   expect_all_from(1, read({.cursor = protocol::earliest_cursor}, 1s));
 }
 
-TEST_F(RefilledLeader, TurnsToTheThirdCopyWhenTheSecondIsSilent) {
+TEST_F(ShortLeader, TurnsToTheThirdCopyWhenTheSecondIsSilent) {
   relay.isolate(follower(1));
   expect_all_from(51, read({.cursor = early.cursors.at(49)}, 3s));
 }
 
-TEST_F(RefilledLeader, RefusesACursorThatHasLeftTheWindow) {
+TEST_F(ShortLeader, RefusesACursorThatHasLeftTheWindow) {
   relay.run_until(26s);
   const Heard heard = read({.cursor = early.cursors.at(49)}, 100ms);
   EXPECT_THAT(heard.refusal, testing::HasSubstr("older than the replay window"));

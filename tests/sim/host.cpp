@@ -161,13 +161,9 @@ void Host::open(ShardId shard) {
   Volume& volume = volumes_.at(shard);
   storage::LogOptions log = log_options;
   log.wake = [this, &thread] { wake(thread, timeline_.now()); };
-  try {
-    copy.log = storage::open_log(volume.disk, copy.jobs.runner, log);
-  } catch (const storage::Damaged&) {
-    if (spec.copies.size() == 1) throw;
-    set_aside(shard);
-    copy.log = storage::open_log(volume.disk, copy.jobs.runner, log);
-  }
+  log.only_copy = spec.copies.size() == 1;
+  log.opens_damaged = !log.only_copy;
+  copy.log = storage::open_log(volume.disk, copy.jobs.runner, log);
   if (probe != nullptr) copy.log = probed(std::move(copy.log), *probe, id_, shard);
 
   if (!copy.incidents) {

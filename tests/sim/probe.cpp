@@ -1,5 +1,7 @@
 #include "sim/probe.hpp"
 
+#include "storage/repairs.hpp"
+
 namespace tw::sim {
 namespace {
 
@@ -10,6 +12,7 @@ class ProbedLog final : public storage::Log {
 
   void poll() override {
     log_->poll();
+    if (repairs()->is_in_doubt()) return;
     for (reported_ = std::max(reported_, first() - 1); reported_ < log_->synced(); ++reported_)
       probe_.synced(node_, shard_, reported_ + 1, term_at(reported_ + 1));
   }

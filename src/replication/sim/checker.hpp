@@ -15,9 +15,15 @@ inline constexpr std::size_t thin_payload_bytes = sizeof(std::uint64_t);
 /// Remembers all that any copy has called committed, and throws Error when a copy goes against it.
 class Checker {
  public:
+  struct Life {
+    std::uint64_t number = 0;
+    Index committed = 0;
+  };
+
   explicit Checker(bool pinned) : pinned_(pinned) {}
 
   void on_start(CopyId copy) { lives_[copy] = {.number = ++starts_}; }
+  Life& life(CopyId copy) { return lives_[copy]; }
   void check(CopyId copy, const Consensus& consensus, const MemoryLog& log);
   [[nodiscard]] Index committed() const { return history_.size(); }
   [[nodiscard]] bool covered_by(const MemoryLog::Image& disk) const;
@@ -32,10 +38,6 @@ class Checker {
   struct Fact {
     Content content;
     Term committed_in = 0;
-  };
-  struct Life {
-    std::uint64_t number = 0;
-    Index committed = 0;
   };
 
   static Content content_of(const storage::Entry& entry);

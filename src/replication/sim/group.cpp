@@ -41,6 +41,11 @@ void Group::restart(CopyId copy, Origin origin, MemoryLog::Image disk) {
 
 void Group::restart(CopyId copy, Origin origin) { restart(copy, origin, members_[copy].log.disk()); }
 
+void Group::swap_process(CopyId copy, Process& other) {
+  std::swap(members_[copy], other.member);
+  std::swap(checker_.life(copy), other.life);
+}
+
 void Group::suspect(CopyId copy) {
   for (Member& member : members_) {
     if (!member.consensus || member.paused) continue;

@@ -54,6 +54,13 @@ class Group {
   /// Starts the copy again on that disk.
   void restart(CopyId copy, Origin origin, MemoryLog::Image disk);
   void restart(CopyId copy, Origin origin = Origin::restarted);
+  /// What a host that is frozen and out of reach holds.
+  struct Process {
+    Member member;
+    Checker::Life life;
+  };
+  /// Puts another process in that copy's place, and this one aside.
+  void swap_process(CopyId copy, Process& other);
   /// Tells the others that their connections to `copy` broke.
   void suspect(CopyId copy);
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <random>
 #include <set>
+#include <utility>
 
 namespace tw::storage {
 
@@ -13,6 +14,8 @@ struct SimDisk::Content {
   std::size_t synced_size = 0;
   std::vector<std::size_t> undo_offsets;
   Bytes undo_sectors;
+  std::map<std::size_t, Bytes> dropped;  // What the disk has of sectors whose sync failed, by their offsets.
+  std::set<std::size_t> unreadable;
 
   void grow_to(std::size_t size) {
     const std::size_t old_size = bytes.size();
@@ -21,11 +24,13 @@ struct SimDisk::Content {
 
   void write(std::size_t offset, ByteView data, std::size_t sector) {
     for (std::size_t at = offset - offset % sector; at < offset + data.size(); at += sector) {
+      if (at >= offset && at + sector <= offset + data.size()) unreadable.erase(at);
       undo_offsets.push_back(at);
       std::uint8_t* saved = grow(undo_sectors, sector);
       const std::size_t held = std::min(sector, bytes.size() - at);
       std::memcpy(saved, &bytes[at], held);
       std::memset(saved + held, 0, sector - held);
+      if (const auto on_disk = dropped.extract(at)) std::ranges::copy(on_disk.mapped(), saved);
     }
     std::ranges::copy(data, bytes.data() + offset);
   }
@@ -36,9 +41,18 @@ struct SimDisk::Content {
     undo_sectors.clear();
   }
 
+  void fail_sync(std::size_t sector) {
+    for (std::size_t i = 0; i < undo_offsets.size(); ++i)
+      dropped.try_emplace(undo_offsets[i], copy_of(ByteView{undo_sectors}.subspan(i * sector, sector)));
+    undo_offsets.clear();
+    undo_sectors.clear();
+  }
+
   /// Each sector ends up as any one of its versions.
   template <class Keeps>
   void lose_power(Keeps keeps, std::size_t sector) {
+    for (const auto& [at, old] : std::exchange(dropped, {}))
+      std::memcpy(&bytes[at], old.data(), std::min(sector, bytes.size() - at));
     std::set<std::size_t> kept;
     for (std::size_t i = undo_offsets.size(); i-- > 0;) {
       const std::size_t at = undo_offsets[i];
@@ -66,6 +80,9 @@ class SimDisk::Handle final : public File {
 
   std::size_t read(std::uint64_t offset, std::span<std::uint8_t> into) override {
     check_alignment(offset, into.size());
+    const auto bad = content_->unreadable.lower_bound(offset - offset % disk_.block_bytes_);
+    if (bad != content_->unreadable.end() && *bad < offset + into.size())
+      throw Damaged("cannot read the simulated disk: Input/output error");
     const ByteView rest = ByteView{content_->bytes}.subspan(std::min(offset, size()));
     const ByteView found = rest.first(std::min(rest.size(), into.size()));
     std::ranges::copy(found, into.data());
@@ -85,6 +102,7 @@ class SimDisk::Handle final : public File {
   }
 
   void sync() override {
+    if (disk_.fail_syncs_) content_->fail_sync(disk_.block_bytes_);
     disk_.count_sync();
     content_->sync();
   }
@@ -202,6 +220,10 @@ SimDisk SimDisk::clone() const {
 
 void SimDisk::corrupt(const std::string& name, std::uint64_t offset) {
   names_.at(name)->bytes.at(offset) ^= 0xFFU;
+}
+
+void SimDisk::make_unreadable(const std::string& name, std::uint64_t offset) {
+  names_.at(name)->unreadable.insert(offset - offset % block_bytes_);
 }
 
 std::uint64_t SimDisk::used_bytes() const {

@@ -44,9 +44,12 @@ class SimDisk final : public Disk {
   [[nodiscard]] bool stopped() const { return operations_left_ == 0; }
   /// Files cannot grow while they would take more than this in all.
   void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
+  /// As in Linux, what a failed sync was to write can still be read, but no later sync writes it.
   void fail_syncs(bool fail) { fail_syncs_ = fail; }
   /// Inverts one byte, as decay would.
   void corrupt(const std::string& name, std::uint64_t offset);
+  /// Reads of the block with that byte throw Damaged, until all of it is written again.
+  void make_unreadable(const std::string& name, std::uint64_t offset);
 
   [[nodiscard]] std::uint64_t used_bytes() const;
   [[nodiscard]] std::uint64_t syncs() const { return syncs_; }

@@ -1,0 +1,35 @@
+# A replaced host that came back still counted
+
+**Found by** a model testing the operator's tools from outside: `operator-replaced-host-returns` and `operator-replacement-at-new-address-unreachable`.
+
+A frozen host was replaced, and thawed. Four processes made two majorities of three: charges of 1, 1000, 10 and 100 were confirmed, and the ledger had 111. In the second find, a replacement at a new address took the lead, and no client could reach it.
+
+## Cause
+
+A copy was known only by its place in the plan. A new process voided its predecessor's acknowledgements once, and later ones were taken again. Nodes gave clients the addresses that they had read at their own start.
+
+## Fix
+
+**A process counts only once both other copies have durably shut out all its predecessors.** The ballot has a roster, with a start number for each copy. A start asks both peers for theirs, stores a higher number, claims it at both, and only then takes its target.
+Whatever a joined copy says bears its number. A lower one is answered with `Superseded`, and that node ends and marks its folder, so that the service manager cannot start a duel.
+
+- A start learns the third copy's number from each answer, and begins again if one rises. Otherwise a copy that is replaced later could claim at the wrong process.
+- A claim must echo a token from the peer's last answer. A dead process's late claim could otherwise shut out the live one.
+- Answers carry the roster as it is on disk, so a number that a crash takes back is never passed on.
+
+| Option | Verdict |
+|---|---|
+| A random id for each folder | Ids have no order, so a peer that is replaced later cannot choose. A backup has the same id. |
+| Count disks as well as starts, and refuse a disk that was replaced | It keeps an old host from taking its place back when it boots. But a backup from before any refill could never be restored, and an old disk must catch up. |
+| **Count starts** | The last to start wins, as an old disk. Two replaced hosts that boot together are two old disks at once, which was never survived. |
+
+A node states its address when it calls a peer. The peer gives that to clients, and drops their directory connections so that they ask again.
+
+## Cost
+
+A start needs a sync of its own and one on each peer, so a peer whose disk stands still holds it up. Format 3 adds the roster, and the copies' messages and the greeting changed.
+A node that shares no shard with the replacement still gives out the old address until it restarts.
+
+## Tests
+
+`Rivals.*`, `Trust.AReplacementElsewhere...`, and `tests/spin/roster.pml`, which finds two majorities if one claim is enough or rosters are not exchanged. The model leaves out logs, tokens and starts that overlap. Random seeds have no fourth process.

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/open_log.hpp"
+
+namespace tw::storage {
+
+/// Stands for a log that is too damaged to open, until its owner gives that up. It is empty, always in doubt,
+/// and leaves the disk alone.
+std::unique_ptr<Log> unopened_log(std::string damage, std::function<void()> wake);
+
+}  // namespace tw::storage
