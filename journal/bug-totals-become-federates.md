@@ -19,4 +19,8 @@ It also showed that a quoted cell with a line break was taken for a gap, which r
 
 **Tests.** `Sheets.TotalsAndNotesAreFoundInTheFormsThatSpreadsheetsGiveThem` and `Sheets.MembersThatOnlyResembleTotalsOrNotesAreKept`, both seen to fail first.
 
+**The first fix made two things worse**, which a model that tested it found (`fix1-totals-and-notes-pass-again`, `fix1-sound-tables-refused`).
+It looked only at the first row with "total" or "sum" anywhere in a cell, so a customer called Sumitomo hid the real total. And as row 3 beside the numbers 1, 2, 3, Sumitomo was itself refused.
+Labels are now whole words, and the last row is always looked at. A row with members below it needs an exact label and nothing but sums. Several bare names below a gap are a group, and no note.
+
 **Left.** This is a guess about intent, and cannot be complete. A full row with an unknown label looks like a member, and so does a note in a table of one column.

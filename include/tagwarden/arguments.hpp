@@ -102,11 +102,10 @@ class Writer {
       : frame_(frame), port_(port), action_(action) {}
 
   void set(const T& value = {}) const {
-    if (!action_) {
-      if ((frame_.written & abi::bit(port_)) != 0) frame_.refuse({.port = port_}, detail::written_twice);
-      frame_.written |= abi::bit(port_);
-    }
+    if (!action_ && (frame_.written & abi::bit(port_)) != 0)
+      frame_.refuse({.port = port_}, detail::written_twice);
     frame_.write({.action = action_, .port = port_}, value);
+    if (!action_) frame_.written |= abi::bit(port_);  // Only now, so that a refused value can be replaced.
   }
 
  private:
@@ -130,8 +129,8 @@ class WideWriter {
     if (slot >= size()) frame_.refuse(where, "is past the output's last slot");
     std::uint64_t& written_in = frame_.slots->written_in[port_][slot];
     if (written_in == frame_.slots->turn) frame_.refuse(where, detail::written_twice);
-    written_in = frame_.slots->turn;
     frame_.write(where, value);
+    written_in = frame_.slots->turn;
   }
 
  private:

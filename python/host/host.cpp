@@ -2,8 +2,10 @@
 
 #include <dlfcn.h>
 
+#include <cmath>
 #include <csignal>
 #include <filesystem>
+#include <map>
 
 #include "host/interpreter.hpp"
 
@@ -35,6 +37,11 @@ void start_python() {
   // Python 3.11 hashes None by its address, which would give a set that holds it another order in each
   // process.
   Py_TYPE(Py_None)->tp_hash = [](PyObject*) -> Py_hash_t { return 0x4e6f'6e65; };
+  // Likewise each NaN.
+  static const hashfunc hash_of_float = PyFloat_Type.tp_hash;
+  PyFloat_Type.tp_hash = [](PyObject* number) {
+    return std::isnan(PyFloat_AS_DOUBLE(number)) ? Py_hash_t{0} : hash_of_float(number);
+  };
 
   PyPreConfig early;
   PyPreConfig_InitPythonConfig(&early);
@@ -97,15 +104,14 @@ extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const ch
   tw::python::add_types(file, home, catalog);
 }
 
-/// The files that a loaded one imports from its folder, relative to that.
-extern "C" [[gnu::visibility("default")]] void tagwarden_python_companions(const char* file,
-                                                                           std::vector<std::string>& names) {
+/// What a loaded file was run from, by path from its folder. Its own content is under the empty path.
+extern "C" [[gnu::visibility("default")]] void tagwarden_python_files(
+    const char* file, std::map<std::string, std::string>& files) {
   namespace py = pybind11;
   const py::gil_scoped_acquire gil;
   try {
-    for (const py::handle name :
-         py::module_::import("tagwarden._hosting").attr("companions")(py::bytes{file}))
-      names.push_back(name.cast<std::string>());
+    const py::dict run = py::module_::import("tagwarden._hosting").attr("files_run")(py::bytes{file});
+    for (const auto& [name, content] : run) files[name.cast<std::string>()] = content.cast<std::string>();
   } catch (const py::error_already_set& error) {
     throw std::runtime_error(error.what());
   }

@@ -25,6 +25,9 @@ enum class Form : std::uint8_t {
   frozen,     // The same, for a type that cannot be changed.
 };
 
+/// Numbers that their enum lacks. A schema has no members, so a saved message may hold any.
+enum class Strays : std::uint8_t { kept, refused };
+
 struct Shape {
   Schema::Kind kind = Schema::Kind::record;
   std::uint32_t count = 0;
@@ -47,7 +50,7 @@ class Codec {
 
   /// A message may be given loosely: a dict for a record, or any sequence or buffer for a list.
   void encode(Bytes& out, py::handle value) const;
-  [[nodiscard]] py::object decode(ByteView bytes) const;
+  [[nodiscard]] py::object decode(ByteView bytes, Strays strays = Strays::kept) const;
 
   /// A state must come back from its bytes such that no handler can tell. So only exact types are taken, a
   /// float keeps all its bits, an int in its place stays an int, and what is shared stays shared.

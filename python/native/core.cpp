@@ -68,13 +68,14 @@ void bind_codec(py::module_& core) {
       return bytes_of(out);
     };
   };
-  const auto reading = [](auto method) {
-    return [method](const Codec& codec, const py::bytes& bytes) { return (codec.*method)(view_of(bytes)); };
+  const auto reading = [](auto method, auto... more) {
+    return
+        [=](const Codec& codec, const py::bytes& bytes) { return (codec.*method)(view_of(bytes), more...); };
   };
   py::class_<Codec, SharedCodec>(core, "Codec")
       .def(py::init<std::string, py::handle>())
       .def("encode", writing(&Codec::encode))
-      .def("decode", reading(&Codec::decode))
+      .def("decode", reading(&Codec::decode, Strays::kept))
       .def("save", writing(&Codec::save))
       .def("restore", reading(&Codec::restore));
 }

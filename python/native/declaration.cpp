@@ -90,7 +90,7 @@ py::object blank_instance(const Declaration& declared, const abi::Identity& iden
   py::object self = declared.type.attr("__new__")(declared.type);
   put(self, "name", text_of(identity.name));
   put(self, "index", py::int_(identity.index));
-  if (declared.params) put(self, "params", declared.params->decode(identity.params));
+  if (declared.params) put(self, "params", declared.params->decode(identity.params, Strays::refused));
   return self;
 }
 

@@ -11,7 +11,7 @@ class Decoder {
   static constexpr bool exact = For == Purpose::state;
 
  public:
-  explicit Decoder(ByteView bytes) : in_(bytes) {}
+  Decoder(ByteView bytes, Strays strays) : in_(bytes), strays_(strays) {}
 
   py::object run(const Shape& shape) {
     py::object value = read(shape);
@@ -61,7 +61,16 @@ class Decoder {
       default:
         py::object number;
         module::with_number(shape.kind, [&]<class T>(T) { number = read_number<T>(); });
-        return shape.form == Form::member ? shape.type(number) : number;
+        return shape.form == Form::member ? member_of(shape.type, number) : number;
+    }
+  }
+
+  [[nodiscard]] py::object member_of(const py::object& type, const py::object& number) const {
+    try {
+      return type(number);
+    } catch (const py::error_already_set& error) {
+      if (strays_ == Strays::refused || !error.matches(PyExc_ValueError)) throw;
+      return py::module_::import("tagwarden._shapes").attr("stray_member")(type, number);
     }
   }
 
@@ -121,13 +130,18 @@ class Decoder {
   }
 
   ByteView in_;
+  Strays strays_;
   std::vector<py::object> seen_;
 };
 
 }  // namespace
 
-py::object Codec::decode(ByteView bytes) const { return Decoder<Purpose::message>{bytes}.run(root_); }
+py::object Codec::decode(ByteView bytes, Strays strays) const {
+  return Decoder<Purpose::message>{bytes, strays}.run(root_);
+}
 
-py::object Codec::restore(ByteView bytes) const { return Decoder<Purpose::state>{bytes}.run(root_); }
+py::object Codec::restore(ByteView bytes) const {
+  return Decoder<Purpose::state>{bytes, Strays::kept}.run(root_);
+}
 
 }  // namespace tw::python

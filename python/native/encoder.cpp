@@ -25,9 +25,12 @@ struct Misfit {
 
 /// Takes over the result of a conversion, which is null if `from` is not `what`.
 py::object converted(PyObject* result, std::string_view what, py::handle from) {
-  if (result != nullptr || PyErr_ExceptionMatches(PyExc_TypeError) == 0) return owned(result);
-  PyErr_Clear();
-  expected(what, from);
+  if (result != nullptr) return owned(result);
+  const py::error_already_set error;
+  if (error.matches(PyExc_TypeError)) expected(what, from);
+  if (error.matches(PyExc_OverflowError) || error.matches(PyExc_UnicodeError))
+    throw Misfit{false, py::str(error.value())};
+  throw py::error_already_set{error};
 }
 
 bool is_exactly(py::handle value, const py::object& type) { return py::type::handle_of(value).is(type); }
@@ -144,7 +147,8 @@ class Encoder {
     const char* text = PyUnicode_AsUTF8AndSize(value.ptr(), &size);
     if (text == nullptr) {
       PyErr_Clear();
-      escaped = owned(PyUnicode_AsEncodedString(value.ptr(), "utf-8", unicode_errors(For)));
+      escaped =
+          converted(PyUnicode_AsEncodedString(value.ptr(), "utf-8", unicode_errors(For)), "a str", value);
       text = PyBytes_AS_STRING(escaped.ptr());
       size = PyBytes_GET_SIZE(escaped.ptr());
     }
@@ -217,17 +221,23 @@ class Encoder {
     }
   }
 
+  /// Another named tuple may have the same fields in another order.
+  static bool goes_by_position(const Shape& shape, py::handle value) {
+    return PyTuple_Check(value.ptr()) && (is_exactly(value, shape.type) || !py::hasattr(value, "_fields") ||
+                                          !py::hasattr(shape.type, "_fields"));
+  }
+
   void write_record(const Shape& shape, py::handle value) {
     if (shape.children.empty() && shape.form == Form::plain && value.is_none()) return;
     const bool by_key = !exact && PyDict_Check(value.ptr());
-    const bool by_position = shape.form == Form::tuple && PyTuple_Check(value.ptr());
+    const bool by_position = shape.form == Form::tuple && goes_by_position(shape, value);
     if (exact && !is_exactly(value, shape.type))
       expected(py::str(shape.type.attr("__name__")).cast<std::string>(), value);
     if (by_position && py::len(value) != shape.count)
       throw Misfit{false, fmt::format("expected {} items, got {}", shape.count, py::len(value))};
     if (by_key) {
       refuse_unknown_keys(shape, value);
-    } else if (exact && shape.form == Form::dataclass) {
+    } else if (exact && shape.form != Form::plain) {
       const py::object attributes = py::getattr(value, "__dict__", py::none());
       if (!attributes.is_none()) refuse_unknown_keys(shape, attributes);
     }

@@ -4,14 +4,31 @@
 namespace tw::python {
 namespace {
 
+/// Enters a copy of the context that the module's top level left, whatever thread this is.
+class InContext {
+ public:
+  explicit InContext(py::handle context) : copy_(owned(PyContext_Copy(context.ptr()))) {
+    PyContext_Enter(copy_.ptr());
+  }
+  ~InContext() { PyContext_Exit(copy_.ptr()); }
+  InContext(const InContext&) = delete;
+  InContext& operator=(const InContext&) = delete;
+
+ private:
+  py::object copy_;
+};
+
 class PythonFederate final : public abi::Instance {
  public:
   PythonFederate(const Declaration& declared, const abi::Identity& identity)
       : declared_(declared),
         index_(identity.index),
         seat_(std::make_shared<Seat>(Seat{declared, detail::slots_for(declared.info, identity)})),
+        context_(declared.type.attr("_context")),
         self_(blank_instance(declared, identity)) {
+    const InContext scope{context_};
     furnish(self_, seat_);
+    given_ = py::set{self_.attr("__dict__")};
     if (!declared.state) return;
     put(self_, "state", self_.attr("initial")());
     saved(self_.attr("state"));  // A state that does not fit its hints fails now, and not at a snapshot.
@@ -22,7 +39,7 @@ class PythonFederate final : public abi::Instance {
 
   ~PythonFederate() override {
     const Entry entry;
-    self_ = {};
+    self_ = context_ = given_ = {};
     seat_.reset();
   }
 
@@ -42,11 +59,15 @@ class PythonFederate final : public abi::Instance {
   }
 
   void save(Bytes& out) const override {
-    if (declared_.state) call_python([&] { declared_.state->save(out, self_.attr("state")); });
+    call_python([&] {
+      refuse_other_attributes();
+      if (declared_.state) declared_.state->save(out, self_.attr("state"));
+    });
   }
 
   void load(ByteView state, std::uint32_t version) override {
     call_python([&] {
+      const InContext scope{context_};
       if (version == declared_.info.state_version) {
         if (declared_.state) put(self_, "state", declared_.state->restore(state));
         return;
@@ -62,6 +83,7 @@ class PythonFederate final : public abi::Instance {
     const Declaration::Handler& handler = declared_.handlers[position];
     const auto leave = [](Seat* seat) { seat->frame = nullptr; };
     const std::unique_ptr<Seat, decltype(leave)> scope{seat_.get(), leave};
+    const InContext in_context{context_};
     seat_->frame = &frame;
     seat_->handler = &handler;
     if (!handler.argument) return call(handler.function, self_);
@@ -76,6 +98,15 @@ class PythonFederate final : public abi::Instance {
  private:
   [[nodiscard]] detail::Frame frame_for(const abi::Turn& turn, abi::Effects& effects) const {
     return {declared_.info, turn, effects, nullptr, this, seat_->slots.get(), index_};
+  }
+
+  /// Such as a cached_property makes, past __setattr__.
+  void refuse_other_attributes() const {
+    for (const py::handle attribute : self_.attr("__dict__")) {
+      const auto name = attribute.cast<std::string>();
+      if (name != "state" && !given_.contains(attribute))
+        throw ReactionError("self." + name + " would not be saved: keep what changes in `state: State`");
+    }
   }
 
   Bytes saved(py::handle state) const {
@@ -109,7 +140,9 @@ class PythonFederate final : public abi::Instance {
   const Declaration& declared_;
   std::uint32_t index_;
   std::shared_ptr<Seat> seat_;
+  py::object context_;
   py::object self_;
+  py::object given_;  // The names of the attributes that the runtime set.
 };
 
 }  // namespace

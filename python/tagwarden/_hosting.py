@@ -1,20 +1,18 @@
 """What a node calls: it turns a file's classes into types, and exceptions into text."""
 
+import contextvars
 import dataclasses
-import functools
-import importlib.util
 import inspect
 import os
-import sys
 import traceback
 import typing
 from pathlib import Path
-from types import ModuleType, TracebackType
+from types import TracebackType
 from typing import Any
 
 from ._core import Cause, Declaration, Role
 from ._shapes import codec_of, hints_of
-from ._versions import KeptVersion, companions_of
+from ._versions import Version
 from .errors import DeclarationError
 from .federate import Federate
 from .ports import Member, Timer, TypedMember
@@ -37,45 +35,49 @@ def describe(error: BaseException, trace: TracebackType | None) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
-def companions(file: bytes) -> list[bytes]:
-    """Of a file that has been loaded, relative to its folder."""
-    path = Path(os.fsdecode(file))
-    return [os.fsencode(each.relative_to(path.parent)) for each in companions_of(path)]
+present: dict[Path, tuple[Version, set[str]]] = {}
+"""What each file was last loaded as, and the names of its types' classes."""
+
+
+def files_run(file: bytes) -> dict[bytes, bytes]:
+    """What a loaded file was run from, by path from its folder. Its own is under the empty path."""
+    version, _ = present[Path(os.fsdecode(file))]
+    return {b"": version.source} | {os.fsencode(path): text for path, text in version.companions.items()}
+
+
+def kept_version(file: Path, home: Path) -> Version:
+    """At home with the present module that has its classes, if there is one."""
+    kept = Version.kept(file)
+    homes = [((0, 0), home), *((kept.likeness(classes), each.home) for each, classes in present.values())]
+    _, kept.home = max(homes, key=lambda each: each[0])
+    return kept
 
 
 def load(file: bytes, home: bytes, catalog: object) -> str | None:
     """Adds the file's public classes to the catalog, or says why not. Only a kept version has a `home`."""
     path = Path(os.fsdecode(file))
     try:
-        module = KeptVersion(path, Path(os.fsdecode(home))).run() if home else run_file(path)
+        version = kept_version(path, Path(os.fsdecode(home))) if home else Version.present(path)
+        module = version.run()
     except BaseException as error:
         trace = error.__traceback__
         while trace and os.fsencode(trace.tb_frame.f_code.co_filename) != file:
             trace = trace.tb_next
         return "\n" + describe(error, trace)
-    classes = dict.fromkeys(value for name, value in vars(module).items()
-                            if isinstance(value, type) and issubclass(value, (Federate, Sink))
-                            and value not in (Federate, Sink) and not name.startswith("_"))
-    for given in classes:
+    classes = {name: value for name, value in vars(module).items()
+               if isinstance(value, type) and issubclass(value, (Federate, Sink))
+               and value not in (Federate, Sink) and not name.startswith("_")}
+    if not home:
+        present[path] = version, set(classes)
+    for given in dict.fromkeys(classes.values()):
         try:
-            declare(given).add_to(catalog)
+            declare(given, version.context).add_to(catalog)
         except Exception as error:
             return f"in the type {given.__name__}, {error}"
     return None if classes else "it has no subclass of tagwarden.Federate or tagwarden.Sink"
 
 
-@functools.cache
-def run_file(file: Path) -> ModuleType:
-    """Under a name that no other module has. It can import what lies beside it."""
-    spec = importlib.util.spec_from_file_location(f"<{file}>".replace(".", "_"), file)
-    assert spec and spec.loader
-    module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
-    sys.path.append(str(file.parent))
-    spec.loader.exec_module(module)
-    return module
-
-
-def declare(given: Any) -> Declaration:
+def declare(given: Any, context: contextvars.Context) -> Declaration:
     is_sink = issubclass(given, Sink)
     attributes = {name: value for base in reversed(given.__mro__) for name, value in vars(base).items()}
     params, state = hint_of(given, "params"), None if is_sink else hint_of(given, "state")
@@ -87,6 +89,7 @@ def declare(given: Any) -> Declaration:
         if attributes["state"] is not vars(Federate)["state"]:
             raise DeclarationError("`state` takes only a type hint: make the first state in initial()")
         given._state_type = state
+        given._context = context
     declaration = Declaration(given, vars(given).get("type_name", given.__name__), is_sink,
                               params and codec_of(params), params and defaults_of(params),
                               state and codec_of(state), 1 if is_sink else given.state_version)
@@ -100,8 +103,8 @@ def declare(given: Any) -> Declaration:
         elif isinstance(member, TypedMember):
             declaration.add_port(member.role, name, codec_of(member.of), member.wide)
 
-    reactions = [(method, reaction) for method in attributes.values() if inspect.isfunction(method)
-                 for reaction in reactions_of(method)]
+    reactions = [(method, reaction) for name, method in attributes.items() if inspect.isfunction(method)
+                 for reaction in nearest_marks(given, name)]
     for method, reaction in in_order_of_inputs(reactions, members) if is_sink else reactions:
         if not members.keys() >= {*reaction.triggers, *reaction.writes}:
             raise DeclarationError(f"{method.__name__} names a port of another class")
@@ -112,11 +115,19 @@ def declare(given: Any) -> Declaration:
     return declaration
 
 
+def nearest_marks(given: type, name: str) -> tuple[Reaction, ...]:
+    """A method that overrides a reaction is that reaction, unless it has marks of its own."""
+    return next(filter(None, (reactions_of(vars(base).get(name)) for base in given.__mro__)), ())
+
+
 def hint_of(given: type, name: str) -> Any:
-    """A nested class called State or Params needs no hint."""
-    if any(name in inspect.get_annotations(base) for base in given.__mro__):
-        return hints_of(given, [name], given.__name__)[name]
-    return getattr(given, name.capitalize(), None)
+    """A nested class called State or Params needs no hint. The nearest class that has either decides."""
+    for base in given.__mro__:
+        if name in inspect.get_annotations(base):
+            return hints_of(given, [name], given.__name__)[name]
+        if name.capitalize() in vars(base):
+            return vars(base)[name.capitalize()]
+    return None
 
 
 def defaults_of(params: Any) -> object:

@@ -113,3 +113,11 @@ def hints_of(record: type, fields: list[str], place: str) -> dict[str, Any]:
         return {name: hints[name] for name in fields}
     except (NameError, KeyError) as error:
         raise DeclarationError(f"{place}: a field's type is unknown: {error}") from None
+
+
+@functools.cache
+def stray_member(kind: type[enum.Enum], number: int) -> enum.Enum:
+    """Stands for a number that a C++ enum or a client sent, and that this enum lacks."""
+    member: Any = int.__new__(kind, number) if issubclass(kind, int) else object.__new__(kind)
+    vars(member).update(_name_=str(number), _value_=number)
+    return typing.cast(enum.Enum, member)

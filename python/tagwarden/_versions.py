@@ -1,78 +1,127 @@
-"""What a file of federates is made of, and how an earlier version of it runs beside the present one."""
+"""What a file of federates is made of, and how each version of it runs from the bytes that were read."""
 
 import ast
 import builtins
+import contextvars
+import importlib.abc
 import importlib.machinery
 import importlib.util
+import itertools
+import os
 import sys
 import typing
 from collections.abc import Sequence
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 from typing import Any
 
+SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
 
-def imported_by(file: Path) -> typing.Iterator[str]:
-    """The top-level names in its import statements, wherever they stand."""
+Files = dict[Path, bytes]
+"""By their paths from the module's folder."""
+
+
+def nodes_of(source: bytes) -> typing.Iterator[ast.AST]:
     try:
-        tree = ast.parse(file.read_bytes())
+        yield from ast.walk(ast.parse(source))
     except (SyntaxError, ValueError):  # An extension, or a file that nothing can import.
         return
-    for node in ast.walk(tree):
+
+
+def imported_by(source: bytes) -> typing.Iterator[str]:
+    """The top-level names in its import statements, wherever they stand."""
+    for node in nodes_of(source):
         if isinstance(node, ast.Import):
             yield from (alias.name.partition(".")[0] for alias in node.names)
         elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
             yield node.module.partition(".")[0]
 
 
+def code_under(folder: Path) -> typing.Iterator[Path]:
+    for place, folders, files in os.walk(folder, followlinks=True):
+        if any(os.path.samefile(place, parent) for parent in Path(place).parents):
+            folders.clear()  # A link back up.
+            continue
+        yield from (file for name in files
+                    if (file := Path(place, name)).suffix in (".py", ".so") and file.is_file())
+
+
+def is_installed(name: str) -> bool:
+    return name in sys.stdlib_module_names or bool(getattr(importlib.util.find_spec(name), "origin", None))
+
+
 def files_of(name: str, folder: Path) -> list[Path]:
-    """Of the module or the whole package that the name stands for, if that lies in the folder."""
-    try:
-        spec = importlib.util.find_spec(name)
-    except ValueError:  # Such as __main__.
+    """Of the module or the whole package that Python would find for the name, if run in the folder."""
+    if name in ("tagwarden", "__main__", *sys.builtin_module_names):
         return []
-    if spec is None or name == "tagwarden":
-        return []
-    if spec.submodule_search_locations is None:
-        return [Path(spec.origin)] if spec.origin and Path(spec.origin).parent == folder else []
-    if str(folder / name) not in spec.submodule_search_locations:
-        return []
-    return [file for file in (folder / name).rglob("*") if file.suffix in (".py", ".so") and file.is_file()]
+    if not (folder / name / "__init__.py").is_file():
+        for suffix in SUFFIXES:
+            if (file := folder / f"{name}{suffix}").is_file():
+                return [file]
+        if not (folder / name).is_dir() or is_installed(name):
+            return []
+    return list(code_under(folder / name))
 
 
-def companions_of(file: Path) -> set[Path]:
-    """The files beside it that it imports, directly or not."""
+def read_companions(source: bytes, folder: Path) -> Files:
+    """The files in the folder that the source imports, directly or not."""
     names: set[str] = set()
-    found: set[Path] = set()
-    unread = [file]
+    found: Files = {}
+    unread = [source]
     while unread:
         for name in set(imported_by(unread.pop())) - names:
             names.add(name)
-            files = files_of(name, file.parent)
-            found.update(files)
-            unread += files
+            files = {file.relative_to(folder): file.read_bytes() for file in files_of(name, folder)}
+            found |= files
+            unread += files.values()
     return found
 
 
-class KeptVersion:
-    """Runs a kept file. Its import statements, and its companions', find the companions kept with it."""
+class Version:
+    """A file and its companions. Their import statements find each other, under a private package."""
 
-    def __init__(self, file: Path, home: Path) -> None:
-        """Data files are not kept, so `__file__` points into `home`, where the present version is."""
+    numbers = itertools.count(1)
+
+    def __init__(self, file: Path, folder: Path, source: bytes, companions: Files) -> None:
+        """The companions were read from `folder`."""
         self.file = file
-        self.home = home
-        self.folder = file.parent / "with"
-        self.package = f"<{self.folder}>".replace(".", "_")
-        self.names = {entry.name.partition(".")[0] for entry in self.folder.glob("*")}
+        self.folder = folder
+        self.home = folder  # Where `__file__` points. Data files are not kept, so it is the present one's.
+        self.source = source
+        self.companions = companions
+        self.package = f"<{file} {next(self.numbers)}>".replace(".", "_")
+        self.names = {path.parts[0].partition(".")[0] for path in companions}
+        self.folders = {folder for path in companions for folder in path.parents}
         self.builtins = {**vars(builtins), "__import__": self.run_import}
+        self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
+
+    @classmethod
+    def present(cls, file: Path) -> "Version":
+        source = file.read_bytes()
+        return cls(file, file.parent, source, read_companions(source, file.parent))
+
+    @classmethod
+    def kept(cls, file: Path) -> "Version":
+        folder = file.parent / "with"
+        return cls(file, folder, file.read_bytes(),
+                   {each.relative_to(folder): each.read_bytes() for each in code_under(folder)})
+
+    def likeness(self, classes: set[str]) -> tuple[int, int]:
+        """How many of those names its own file binds, and how many its companions do."""
+        def bound(sources: typing.Iterable[bytes]) -> int:
+            nodes = [node for source in sources for node in nodes_of(source)]
+            return len(classes & {getattr(node, "asname", None) or node.name
+                                  for node in nodes if isinstance(node, (ast.ClassDef, ast.alias))})
+        return bound([self.source]), bound(self.companions.values())
 
     def run(self) -> ModuleType:
         package = sys.modules[self.package] = ModuleType(self.package)
-        package.__path__ = [str(self.folder)]
+        package.__path__ = []
         sys.meta_path.insert(0, self)
-        name = f"<{self.file}>".replace(".", "_")
+        name = f"{self.package} itself"
         module = sys.modules[name] = ModuleType(name)
-        KeptLoader(name, self.file, self.home / self.file.name, self).exec_module(module)
+        loader = Loader(name, self.home / self.file.name, self.file, self.source, self)
+        self.context.run(loader.exec_module, module)
         return module
 
     def run_import(self, name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
@@ -85,19 +134,43 @@ class KeptVersion:
 
     def find_spec(self, name: str, path: Sequence[str] | None,
                   target: ModuleType | None = None) -> importlib.machinery.ModuleSpec | None:
-        if not name.startswith(f"{self.package}."):
+        root, *parts = name.split(".")
+        if root != self.package:
             return None
-        spec = importlib.machinery.PathFinder.find_spec(name, path)
-        if spec and spec.origin and spec.origin.endswith(".py"):
-            file = Path(spec.origin)
-            spec.loader = KeptLoader(name, file, self.home / file.relative_to(self.folder), self)
-        return spec
+        place = Path(*parts)
+        inside = [str(self.home / place)]
+        for file in [Path(f"{stem}{suffix}") for stem in (place / "__init__", place) for suffix in SUFFIXES]:
+            if file in self.companions:
+                return importlib.util.spec_from_file_location(
+                    name, self.home / file if file.suffix == ".py" else self.folder / file,
+                    loader=self.loader_of(name, file),
+                    submodule_search_locations=inside if file.parent == place else None)
+        if place not in self.folders:  # Or Python would go on to look in the folder as it is now.
+            raise ModuleNotFoundError(f"No module named {'.'.join(parts)!r}", name=name)
+        namespace = importlib.machinery.ModuleSpec(name, None)
+        namespace.submodule_search_locations = inside
+        return namespace
+
+    def loader_of(self, name: str, file: Path) -> importlib.abc.Loader:
+        if file.suffix == ".py":
+            return Loader(name, self.home / file, self.folder / file, self.companions[file], self)
+        if (self.folder / file).read_bytes() != self.companions[file]:
+            raise ImportError(f"{self.folder / file} has changed since the node started: restart it")
+        return importlib.machinery.ExtensionFileLoader(name, str(self.folder / file))
 
 
-class KeptLoader(importlib.machinery.SourceFileLoader):
-    def __init__(self, name: str, file: Path, seems_at: Path, version: KeptVersion) -> None:
-        super().__init__(name, str(file))
+class Loader(importlib.machinery.SourceFileLoader):
+    """It reads neither the file nor any bytecode."""
+
+    def __init__(self, name: str, seems_at: Path, read_from: Path, source: bytes, version: Version) -> None:
+        super().__init__(name, str(seems_at))
+        self.read_from = read_from
+        self.source = source
         self.given = {"__builtins__": version.builtins, "__file__": str(seems_at)}
+
+    def get_code(self, fullname: str) -> CodeType:
+        code: CodeType = compile(self.source, self.read_from, "exec", dont_inherit=True)
+        return code
 
     def exec_module(self, module: ModuleType) -> None:
         vars(module).update(self.given)

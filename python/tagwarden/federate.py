@@ -1,5 +1,6 @@
 """A federate: a deterministic state machine."""
 
+from contextvars import Context
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Generic, NamedTuple, TypeVar
 
@@ -58,6 +59,7 @@ class Federate:
     """In its bank."""
     _seat: _core.Seat
     _state_type: ClassVar[type]
+    _context: ClassVar[Context]
 
     if not TYPE_CHECKING:
         state = StateCopy()

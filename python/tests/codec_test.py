@@ -65,9 +65,22 @@ class MessageTest(unittest.TestCase):
             (tw.u64, -1, "from 0"), (int, 2**63, "from -9"), (tw.f32, 1e39, "no larger"), (bool, 1, "a bool"),
             (Box, {"itmes": []}, "'itmes' is not one of its fields"), (Box, {}, "items: it is missing"),
             (list[int], {1, 2}, "a sequence, got set"), (Point, (1,), "2 items"), (Gear, 1, "expected Gear"),
+            (Point, (10**400, 1), "Point.x: "), (list[str], ["\ud83d"], r"\[0\]: .*surrogate"),
         ]:
             with self.subTest(why), self.assertRaisesRegex((TypeError, ValueError), why):
                 codec_of(hint).encode(value)
+
+    def test_another_named_tuple_goes_by_name(self):
+        row = NamedTuple("Row", [("y", int), ("x", int)])(y=2, x=7)
+        self.assertEqual(codec_of(Point).encode(row), codec_of(Point).encode(Point(7, 2)))
+
+    def test_a_number_that_its_enum_lacks_can_be_looked_at_kept_and_sent_on(self):
+        codec, encoded = codec_of(Gear), struct.pack("<i", 7)
+        unknown = codec.decode(encoded)
+        self.assertEqual((type(unknown), unknown.value, unknown in list(Gear)), (Gear, 7, False))
+        self.assertEqual(codec.encode(unknown), encoded)
+        self.assertIs(codec.restore(codec.save(unknown)), unknown)
+        self.assertRaises(ValueError, Gear, 7)
 
     def test_wrong_bytes_are_refused(self):
         for encoded in b"", b"\xff\xff\xff\xff", b"\0\0\0\0\0":
@@ -100,6 +113,17 @@ class StateTest(unittest.TestCase):
                            (Yard(Box([True])), "an int, got bool"), (Yard(seen=(0, 0)), "expected Tag")]:
             with self.assertRaisesRegex((TypeError, ValueError), why):
                 self.codec.save(state)
+
+    def test_an_attribute_beside_the_fields_of_a_frozen_record_is_refused(self):
+        @dataclass(frozen=True)
+        class Rate:
+            cents: int
+
+            def __post_init__(self):
+                object.__setattr__(self, "surcharge", 10)
+
+        with self.assertRaisesRegex(ValueError, "'surcharge' is not one of its fields"):
+            codec_of(Rate).save(Rate(1))
 
 
 if __name__ == "__main__":

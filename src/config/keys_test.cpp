@@ -98,7 +98,7 @@ TEST_F(Keys, RangesAndBanksOfOneRowArePairedByKeyToo) {
   for (const char* to : {"d[AGV-1..AGV-9]", "d[AGV-1..]"})
     EXPECT_THAT(problems(file("s[AGV-1..AGV-9]", to)),
                 ElementsAre(HasSubstr("there is s[AGV-2] but no d[AGV-2]")));
-  EXPECT_THAT(problems(file("s[AGV-2..AGV-3]", "d[AGV-2..AGV-3]")),
+  EXPECT_THAT(problems(file("s[AGV-2..AGV-3]", "d[AGV-2 .. AGV-3]")),
               ElementsAre(HasSubstr("but no d[AGV-2]")));
   EXPECT_THAT(problems(file("s[AGV-3..AGV-4]", "d[AGV-3..AGV-4]")),
               ElementsAre(HasSubstr("but no s[AGV-3]")));

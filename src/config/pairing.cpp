@@ -1,6 +1,7 @@
 #include "config/pairing.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <numeric>
 
 #include "config/limits.hpp"
@@ -89,7 +90,9 @@ void check_ranges_agree(const End& one, const End& other) {
   const bool pairs_namesakes =
       std::ranges::mismatch(ours, theirs, std::ranges::not_equal_to{}).in1 - ours.begin() <
       std::min(std::ssize(ours), std::ssize(theirs));
-  if (one.subscript != other.subscript && !pairs_namesakes) return;
+  const bool alike =
+      boost::erase_all_copy(*one.subscript, " ") == boost::erase_all_copy(*other.subscript, " ");
+  if (!alike && !pairs_namesakes) return;
   std::ranges::sort(ours);
   std::ranges::sort(theirs);
   for (const std::string& key : ours) {

@@ -23,9 +23,14 @@ bool is_label(std::string_view cell) {
       boost::to_lower_copy(boost::trim_copy_if(std::string{cell}, boost::is_any_of(": "))));
 }
 
-bool hints_at_totals(std::string_view cell) {
-  return is_label(cell) || boost::icontains(cell, "total") || boost::istarts_with(cell, "sum");
+/// As in "Total fleet", and not in "Sumitomo".
+bool has_label(std::string_view cell) {
+  std::vector<std::string> words;
+  boost::split(words, cell, boost::is_any_of(" :(-_"));
+  return is_label(cell) || std::ranges::any_of(words, is_label);
 }
+
+bool is_prose(std::string_view cell) { return cell.find_first_of(" :") != std::string_view::npos; }
 
 struct Figure {
   double value = 0;
@@ -38,10 +43,11 @@ class Sheet {
 
   [[nodiscard]] std::optional<std::uint32_t> find_totals() const {
     const std::uint32_t last = table_.size() - 1;
-    std::uint32_t hinted = 0;
-    while (hinted < last && !any_cell(hinted, hints_at_totals)) ++hinted;
-    if (holds_totals(hinted)) return hinted;
-    if ((any_cell(last, is_label) && holds_totals(last)) || is_bare_sum(last)) return last;
+    if (holds_totals(last) || is_bare_sum(last)) return last;
+    // Members follow a subtotal, so it must be plainer: the first label, and nothing but sums beside it.
+    std::uint32_t row = 0;
+    while (row < last && !any_cell(row, is_label)) ++row;
+    if (row >= 2 && holds_totals(row) && has_only_sums(row)) return row;
     return std::nullopt;
   }
 
@@ -62,8 +68,11 @@ class Sheet {
     for (std::uint32_t row = table_.size() - 1; row >= first_gap; --row) {
       const auto is_empty = [&](std::size_t column) { return table_.cell(row, column).empty(); };
       const auto is_figure = [&](std::size_t column) { return figure(row, column).has_value(); };
-      if (std::ranges::none_of(filled, is_empty) || std::ranges::any_of(numeric, is_figure)) break;
-      if (follows_gap(row)) note = row;
+      const bool lacks_a_cell =
+          std::ranges::any_of(filled, is_empty) || std::ranges::any_of(numeric, is_empty);
+      if (!lacks_a_cell || std::ranges::any_of(numeric, is_figure)) break;
+      // Several names below a gap are a group that keeps its defaults.
+      if (follows_gap(row) && (row + 1 == table_.size() || any_cell(row, is_prose))) note = row;
     }
     return note;
   }
@@ -74,10 +83,20 @@ class Sheet {
   /// A customer may be called Total, so the label alone is not enough.
   [[nodiscard]] bool holds_totals(std::uint32_t row) const {
     const bool labelled = any_cell(row, is_label);
-    if (row < (labelled ? 1 : 2) || !any_cell(row, hints_at_totals)) return false;
+    if (!labelled && (row < 2 || !any_cell(row, has_label) || any_cell(row - 1, has_label))) return false;
     return std::ranges::any_of(columns_, [&](std::size_t column) {
-      return is_sum(row, column) || (labelled && is_lacking(row, column));
+      return (is_sum(row, column) && !counts_rows(row, column)) || (labelled && is_lacking(row, column));
     });
+  }
+
+  /// The third of 1, 2, 3 is the sum of the others.
+  [[nodiscard]] bool counts_rows(std::uint32_t row, std::size_t column) const {
+    return row == 2 && column == 0 && table_.cell(0, column) == "1" && table_.cell(1, column) == "2";
+  }
+
+  [[nodiscard]] bool has_only_sums(std::uint32_t row) const {
+    return std::ranges::all_of(
+        columns_, [&](std::size_t column) { return !figure(row, column) || is_sum(row, column); });
   }
 
   /// It has nothing but sums, and lacks the name that every other row has.

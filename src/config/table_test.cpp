@@ -79,13 +79,19 @@ TEST_F(Sheets, TotalsAndNotesAreFoundInTheFormsThatSpreadsheetsGiveThem) {
                 ElementsAre(AllOf(StartsWith("m.csv:5: "), HasSubstr("a note below"))))
         << ending;
   }
+  EXPECT_THAT(refusal("name,margin,mass\nSumitomo,500,1\nb,700,5\nTotal fleet,1200,1\n"),
+              ElementsAre(HasSubstr("the total of")));
+  EXPECT_THAT(refusal("name,margin,mass\na,500,\nb,,5\n\nChecked by Anna,,\n"),
+              ElementsAre(HasSubstr("a note below")));
   EXPECT_THAT(refusal("name,margin,mass\na,500,1\nTotal,500,1\n"), ElementsAre(HasSubstr("the total of")));
 }
 
 TEST_F(Sheets, MembersThatOnlyResembleTotalsOrNotesAreKept) {
   for (const char* rows :
-       {"a,1,1\nb,2,2\nc,3,3", "a,1,5\nb,2,5\nc,3,", "a,500,1\nb,600,5\nTotal,700,2",
-        "Total 1,5,1\nTotal 2,5,1\nTotal 3,10,2", "a,1,1\nb,5,2\n\nc,3,", "a,1,1\n\"b\nb\",5,2\nc,,"}) {
+       {"a,1,1\nb,2,2\nc,3,3", "a,1,1\n\nb,,\nc,,", "a,1,1\nb,2,5\nSumitomo,3,400",
+        "max,100,1\nsum,100,1\nmin,100,1", "max,100,1\nsum,,1\nmin,100,1", "a,1,5\nb,2,5\nc,3,",
+        "a,500,1\nb,600,5\nTotal,700,2", "Total 1,5,1\nTotal 2,5,1\nTotal 3,10,2", "a,1,1\nb,5,2\n\nc,3,",
+        "a,1,1\n\"b\nb\",5,2\nc,,"}) {
     EXPECT_NO_THROW(EXPECT_EQ(read(fmt::format("name,margin,mass\n{}\n", rows)).size(), 3)) << rows;
   }
 }

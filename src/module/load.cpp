@@ -66,15 +66,24 @@ abi::Catalog python_types(const fs::path& path, const fs::path& home = {}) {
   return catalog;
 }
 
-Files python_companions(const fs::path& path) {
-  const auto list =
-      python_entry<void(const char*, std::vector<std::string>&)>("tagwarden_python_companions", path);
-  std::vector<std::string> names;
-  ask(path, [&] { list(fs::absolute(path).c_str(), names); });
+Source python_source(const fs::path& path) {
+  using Contents = std::map<std::string, std::string>;
+  const auto list = python_entry<void(const char*, Contents&)>("tagwarden_python_files", path);
+  const fs::path file = fs::absolute(path);
+  Contents run;
+  ask(path, [&] { list(file.c_str(), run); });
+  const auto kept_as = [](const std::string& name) {
+    return name.empty() ? std::string{python_name} : std::string{companions} + name;
+  };
   Files files;
-  for (const std::string& name : names)
-    files[std::string{companions} + name] = fs::absolute(path).parent_path() / name;
-  return files;
+  for (const auto& [name, content] : run)
+    files[kept_as(name)] = name.empty() ? file : file.parent_path() / name;
+  Source source{std::move(files)};
+  for (const auto& [name, content] : run) {
+    if (source.read(kept_as(name)) != Bytes(content.begin(), content.end()))
+      throw Error("the module {} changed while it was being loaded: try again", path.string());
+  }
+  return source;
 }
 
 void* open_library(const fs::path& path) {
@@ -113,19 +122,19 @@ abi::Catalog load(const fs::path& path) {
   std::error_code missing;
   const auto written = fs::last_write_time(path, missing);
   abi::Catalog catalog;
-  Files files;
+  std::shared_ptr<const Source> source;
   void (*find_meanings)(const std::string&, PortMeanings&) = nullptr;
   if (is_python(path)) {
     catalog = python_types(path);
-    files = python_companions(path);
+    source = std::make_shared<const Source>(python_source(path));
   } else {
     void* const library = open_library(path);
     catalog = library_types(library, path);
     find_meanings = reinterpret_cast<decltype(find_meanings)>(dlsym(library, "tagwarden_meanings"));
-    files = libraries_of(path);
+    Files files = libraries_of(path);
+    files.emplace(library_name, fs::absolute(path));
+    source = std::make_shared<const Source>(std::move(files));
   }
-  files.emplace(is_python(path) ? python_name : library_name, fs::absolute(path));
-  const auto source = std::make_shared<const Source>(std::move(files));
   if (fs::last_write_time(path, missing) != written)
     throw Error("the module {} changed while it was being loaded: try again", path.string());
   for (std::shared_ptr<const abi::Type>& type : catalog.types) {

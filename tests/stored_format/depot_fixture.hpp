@@ -29,9 +29,13 @@ class DepotFixture : public BooksTest {
     return command(more);
   }
 
-  void start_nodes(const Arguments& more = {}) {
+  void launch_nodes(const Arguments& more) {
     nodes_.clear();
     for (NodeId node = 0; node < depot_nodes; ++node) nodes_.push_back(&start_node(node, more));
+  }
+
+  void start_nodes(const Arguments& more = {}) {
+    launch_nodes(more);
     await_health();
   }
 

@@ -36,7 +36,8 @@ class Unpacked : public DepotFixture {
   void expect_to_go_on() {
     start_nodes();
     Program& status = command({"status"});
-    status.exit_code();  // A takeover may come at any time, and a copy is then behind for a moment.
+    // A takeover may come at any time, and a copy is then behind for a moment.
+    EXPECT_THAT(status.exit_code(), testing::AnyOf(0, 2));
     EXPECT_THAT(status.out(), HasSubstr("drained"));
     {
       Client client = connect();
@@ -219,7 +220,9 @@ TEST_F(Unpacked, FoldersThatWereKilledUnderALeaseGoOnWithEveryTick) {
   // Timers make up every tick of an outage, so the clocks are set to make it a short one.
   const Duration origin{folder::FolderView{folder_ / "data/node0"}.identity().origin_ns};
   const Duration outage = std::chrono::seconds{3};
-  start_nodes({"--fault=at=0s,node=all,skew=" + to_text(origin + killed + outage - os::wall_time())});
+  launch_nodes({"--fault=at=0s,node=all,skew=" + to_text(origin + killed + outage - os::wall_time())});
+  // Budgets go by the true clock, by which all of this work is years late. So it is never healthy for long.
+  await("current copies", [&] { return command({"status", "--copies"}).exit_code() == 0; });
   {
     Client client = connect();
     expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, (killed + outage) / conveyor_period);

@@ -1,0 +1,17 @@
+# Python values and classes that were misread
+
+Found by models testing the clients and connectors from outside. Each test, in `codec_test.py` or `loading_test.py`, was seen to fail first.
+
+| Find | How it showed | Cause | Fix |
+|---|---|---|---|
+| `links-python-namedtuple-fields-swapped` | `Row(cents=1250, account=7)` was booked to account 1250. | Any tuple went by position. | Another named tuple goes by name. |
+| `links-python-subclass-params-ignored` | A heavy vehicle ran with its parent's margin. An overridden reaction never ran. | A hint in any base beat a nearer nested class, and marks were read only from the overriding method. | The nearest class decides both. |
+| `links-python-caught-misfit-quarantines` | A fallback after a caught `ValueError` was "written twice". | The output was marked before the value was encoded. C++ had the same. | It is marked afterwards. |
+| `clients-python-misfit-errors-lack-field` | `10**400` and half a surrogate pair raised errors with no field. | Only `TypeError` was translated. | Overflow and Unicode errors are too. |
+| `connectors-python-enum-stops-federate` | One saved message with an unknown number stopped its federate for good. | The decoder called the enum's class. | It makes a stand-in of that class, which equals no member. |
+
+For the enum, refusing at the port would need the members in the schema, which is stored and fingerprinted, and a C++ sender could still send any number. A plain `int` could not be kept in a state or sent on. So a Python enum now behaves as a C++ one does. Params are still refused.
+
+**Cost.** New code that drops a member no longer fails to load a state that holds it.
+
+**Not fixed.** `links-python-repeated-key-dropped`: a message with one key twice loses the earlier entry in a `dict`. The port cannot refuse it without a mark in the schema, and raising would stop the federate for good.

@@ -1,0 +1,158 @@
+"""A node runs the bytes that it hashed, in the same way in every program."""
+
+import os
+import py_compile
+import textwrap
+import unittest
+
+from local_cluster import cluster_of, first, tagwarden
+
+MODULE = """
+import tagwarden as tw
+{top}
+
+class {name}(tw.Federate):
+    ask = tw.Input(int)
+    answer = tw.Output(str)
+{members}
+
+    @tw.on(ask, writes=[answer])
+    def reply(self, number):
+        {before}
+        self.answer.set(str({answer}))
+"""
+
+
+def module(answer, name="Road", top="", before="pass", members=""):
+    return MODULE.format(answer=answer, name=name, top=textwrap.dedent(top), before=before,
+                         members=textwrap.indent(textwrap.dedent(members), "    "))
+
+
+class LoadingTest(unittest.TestCase):
+    def create(self, files, types=("Road",), modules=("road.py",)):
+        self.cluster = self.enterContext(cluster_of(
+            f"module = {list(modules)}\ningress.gate = {{}}\n"
+            + "".join(f'federate.{name}.type = "{name}"\n' for name in types)
+            + "".join(f'[[connect]]\nfrom = "gate"\nto = "{name}"\n' for name in types)))
+        self.write(files)
+
+    def write(self, files):
+        for name, text in files.items():
+            path = self.cluster.folder / name
+            path.parent.mkdir(exist_ok=True)
+            path.write_text(text)
+
+    def start(self):
+        self.client = self.enterContext(self.cluster.start())
+
+    def ask(self, name="Road", number=1):
+        with self.client.subscribe(name) as answers, self.client.publisher() as publisher:
+            publisher.port("gate").publish(number)
+            publisher.flush()
+            return first(answers, 1)[0].value
+
+    def expect_replay(self):
+        self.cluster.crash()
+        replay = tagwarden("replay", self.cluster.data)
+        self.assertEqual(replay.returncode, 0, replay.stdout)
+
+    def test_a_late_import_gets_the_file_that_the_node_was_started_with(self):
+        self.create({"road.py": module("tariff.CENTS + fees.night.CENTS", before="import tariff, fees.night"),
+                     "tariff.py": "CENTS = 20", "elsewhere/night.py": "CENTS = 5"})
+        (self.cluster.folder / "fees").symlink_to("elsewhere")
+        self.start()
+        self.write({"tariff.py": "CENTS = 1000", "fees/night.py": "CENTS = 1000"})
+        self.assertEqual(self.ask(), "25")
+        self.expect_replay()
+
+    def test_each_module_gets_the_files_beside_it(self):
+        answer, top = "tariff.CENTS + calendar.DAYS", "import calendar, tariff"
+        self.create({"a/road.py": module(answer, top=top), "b/rail.py": module(answer, "Rail", top),
+                     "a/tariff.py": "CENTS = 20", "a/calendar.py": "DAYS = 5",
+                     "b/tariff.py": "CENTS = 1000", "b/calendar.py": "DAYS = 7"},
+                    ["Road", "Rail"], ["a/road.py", "b/rail.py"])
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["25", "1007"])
+
+    def test_a_folder_of_scripts_hides_no_installed_package(self):
+        self.create({"road.py": module("json.dumps([1])", top="import json"), "json/tidy.py": ""})
+        self.start()
+        self.assertEqual(self.ask(), "[1]")
+
+    def test_bytecode_that_lies_beside_it_is_not_run(self):
+        self.create({"road.py": module(25)})
+        file = self.cluster.folder / "road.py"
+        py_compile.compile(file)
+        written = file.stat().st_mtime_ns
+        self.write({"road.py": module(40)})
+        os.utime(file, ns=(written, written))
+        self.start()
+        self.assertEqual(self.ask(), "40")
+
+    def test_earlier_code_reads_the_data_files_of_its_own_module(self):
+        top = "import pathlib\nCENTS = (pathlib.Path(__file__).parent / 'tariff.txt').read_text()"
+        self.create({"a/road.py": module("CENTS", top=top), "b/rail.py": module("CENTS", "Rail", top),
+                     "a/tariff.txt": "25", "b/tariff.txt": "1000"}, ["Road", "Rail"],
+                    ["a/road.py", "b/rail.py"])
+        self.start()
+        self.assertEqual(self.ask("Rail"), "1000")
+        self.cluster.crash()
+        self.write({"b/rail.py": module("CENTS + '!'", "Rail", top)})
+        self.start()
+        while (answer := self.ask("Rail")) != "1000!":
+            self.assertEqual(answer, "1000")
+
+    def test_what_the_top_level_sets_for_its_thread_holds_in_its_handlers_alone(self):
+        answer = "decimal.Decimal('0.125').quantize(decimal.Decimal('0.01'))"
+        half_up = "import decimal\ndecimal.getcontext().rounding = decimal.ROUND_HALF_UP"
+        self.create({"road.py": module(answer, top=half_up),
+                     "rail.py": module(answer, "Rail", "import decimal")},
+                    ["Road", "Rail"], ["road.py", "rail.py"])
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["0.13", "0.12"])
+        self.expect_replay()
+
+    def test_every_nan_hashes_alike(self):
+        before = "nans = [float('nan'), float('nan')]"
+        self.create({"road.py": module("(len(set(map(hash, nans))), hash(2.0))", before=before)})
+        self.start()
+        self.assertEqual(self.ask(), "(1, 2)")
+
+    def test_a_cached_property_of_a_federate_is_caught(self):
+        members = """
+            @functools.cached_property
+            def seen(self):
+                return []"""
+        self.create({"road.py": module("self.seen", top="import functools", members=members)})
+        self.start()
+        self.ask()
+        self.assertIn("self.seen would not be saved", self.cluster.quarantined(self.client)["Road"])
+
+    def test_a_value_that_was_refused_can_be_replaced(self):
+        before = "with contextlib.suppress(TypeError): self.answer.set(number)"
+        self.create({"road.py": module("'instead'", top="import contextlib", before=before)})
+        self.start()
+        self.assertEqual(self.ask(), "instead")
+
+    def test_a_subclass_has_its_own_params_and_keeps_a_reaction_that_it_overrides(self):
+        members = """
+            @dataclass(frozen=True)
+            class Params:
+                margin: int = 2000
+            params: Params"""
+        heavy = textwrap.dedent("""
+            class Heavy(Road):
+                @dataclass(frozen=True)
+                class Params(Road.Params):
+                    margin: int = 5000
+
+                def reply(self, number):
+                    self.answer.set(f"heavy {self.params.margin}")""")
+        self.create({"road.py": module(0, top="from dataclasses import dataclass", members=members) + heavy},
+                    ["Heavy"])
+        self.start()
+        self.assertEqual(self.ask("Heavy"), "heavy 5000")
+
+
+if __name__ == "__main__":
+    unittest.main()
