@@ -1,5 +1,7 @@
 # Stops
 
+Who ends a stop, and with what gap, has since changed: see [bug-shards-guess-at-stops.md](bug-shards-guess-at-stops.md).
+
 ## A stop that nobody finishes
 
 A stop is a record in each shard's log, and the command that wrote those keeps no state. Only a process that started after the stop's *tag* ended one. So with `stop` and all nodes killed before the tag,

@@ -86,6 +86,10 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard:
   order::State& state = replayer.state();
   order::save_tables(state, saved.tables);
   replayer.tables().save(saved.tables);
+  // Before format 3 no log said that a stop took place. But even an idle shard logs something every 10 s.
+  constexpr Duration longest_silence = std::chrono::seconds{12};
+  if (saved.tables.stops.number == 0 && state.stop > Tag{later_by(replayer.last_sealed(), longest_silence)})
+    saved.tables.stop.reset();
   for (std::uint32_t federate = 0; federate < spec.federates.size(); ++federate) {
     history::Snapshot& snapshot = saved.federates.emplace_back(order::take_snapshot(state, federate));
     if (state.broken.contains(federate)) {

@@ -76,7 +76,8 @@ Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop) {
   tables.subscribers = unused.subscribers;
   tables.sinks_done = first_index - 1;
   tables.stop = stop;
-  tables.stop_made = Time::min();  // The next start ends it, whatever its clock says.
+  tables.stop_made = Time::min();
+  for (history::Gap& gap : tables.gaps) gap.strays.clear();  // They are numbered as in the old shard.
 
   Sower sower{stop.time};
   sow_messages(spec, inheritance, sower);

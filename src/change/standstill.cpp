@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/text.hpp"
+#include "model/stop_plan.hpp"
 
 namespace tw::change {
 namespace {
@@ -35,6 +36,12 @@ void choose_copies(const Plan& plan, std::vector<SavedShard> copies, Standstill&
       still.stop = std::max(still.stop, *best.tables.stop);
     }
   }
+  // One with no number is a change's own, or from before format 3.
+  const history::Checkpoint& decided = still.shards[decider_among(plan.shards)].tables;
+  if (decided.stop && decided.stop != no_stop_yet && decided.stops.number > 0 &&
+      !decided.stops.has_taken_place())
+    still.obstacles.push_back(
+        fmt::format("the stop at {} was begun and never finished", to_text(*decided.stop)));
   for (const SavedShard& shard : still.shards) {
     if (shard.tables.stop.value_or(still.stop) == still.stop) continue;
     still.obstacles.push_back(fmt::format("shard {} stopped at {}, and another at {}", shard.id,

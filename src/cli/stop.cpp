@@ -29,9 +29,15 @@ void stop(const StopCommandOptions& options) {
   if (!options.at.empty()) request.at = config::parse_tag_text(options.at);
   const client::StopResult result = client::stop_federation(options.connect.addresses(), request);
   if (request.at && result.tag != *request.at) {
-    remark(fmt::format("a shard had passed {}, or another stop chose a later tag", to_text(*request.at)));
+    remark(fmt::format("a shard had passed {}, or another stop chose another tag", to_text(*request.at)));
   }
   for (const std::string& node : result.remaining) remark(fmt::format("{} may still be running", node));
+  if (!result.recorded) {
+    remark("the shard that decides stops was out of reach, so at the next start timers will catch up");
+    if (result.tag > Tag{})
+      remark(fmt::format("to leave their ticks out, start the nodes with --stopped-at {}",
+                         to_text(result.tag.time)));
+  }
   if (options.json) {
     fmt::print("{}\n", json_line(nlohmann::ordered_json{{"result", result.complete ? "stopped" : "suspended"},
                                                         {"tag", tag_json(result.tag)},
@@ -40,7 +46,7 @@ void stop(const StopCommandOptions& options) {
   } else {
     print(result);
   }
-  if (!result.complete) throw CLI::RuntimeError(exit_unavailable);
+  if (!result.complete || !result.remaining.empty()) throw CLI::RuntimeError(exit_unavailable);
 }
 
 }  // namespace
@@ -60,8 +66,8 @@ To take one node away and leave the rest running, use `drain`.
 
 Example: tagwarden stop --cluster cluster.toml --timeout 30s
 
-Exit codes: 0 stopped; 1 an error; 2 no node answers, or it is suspended because a shard is unreachable or a
-federate still waits.)");
+Exit codes: 0 stopped; 1 an error; 2 no node answers, or one may still be running, or it is suspended because
+a shard is unreachable or a federate still waits.)");
   set_client_callback(command, [options] { stop(*options); });
 }
 

@@ -7,6 +7,7 @@
 #include "client/canvass.hpp"
 #include "client/stop_tally.hpp"
 #include "client/turnstile.hpp"
+#include "model/stop_plan.hpp"
 
 namespace tw::client {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration exit_wait_per_node = 10ms;
 /// A node leaves a stuck worker or driver behind before this.
 constexpr Duration longest_exit = 20s;
 constexpr Duration holding_interval = 500ms;
+/// For the decider to log a suspended stop. It may be between leaders.
+constexpr Duration recording_wait = 1s;
 constexpr std::size_t most_requests = 64;
 
 /// Polling slows with the number of shards, so that it stays under 5,000 requests a second.
@@ -26,7 +29,7 @@ Duration poll_interval(std::size_t shards) { return 10ms + 200us * shards; }
 /// Carries a StopTally's requests to the shards' leaders. It lives on the hub's thread.
 class Coordinator {
  public:
-  Coordinator(Hub& hub, const StopOptions& options, std::promise<StopResult>& result)
+  Coordinator(Hub& hub, const StopOptions& options, std::promise<std::optional<StopResult>>& result)
       : hub_(hub),
         options_(options),
         result_(result),
@@ -55,6 +58,11 @@ class Coordinator {
     Instant greeted_at;
   };
 
+  struct Suspension {
+    std::vector<std::string> obstacles;
+    Instant recorded_by;
+  };
+
   void call(ShardId shard) {
     ++called_;
     shards_[shard].link = std::make_unique<LeaderLink>(
@@ -66,12 +74,18 @@ class Coordinator {
   /// No tag is proposed until every leader has had its chance to answer. Otherwise the first would reach the
   /// tag and stand still, with others timing them out, while the last were still being called.
   void begin_if_all_called() {
-    if (tally_ || finished_ || !calls_.idle()) return;
+    if (!tally_ && !finished_ && calls_.idle()) begin();
+  }
+
+  void begin() {
     if (options_.at_once) {
-      tally_.emplace(shards_.size(), StopTally::AtOnce{options_.at.value_or(Tag{})});
+      tally_.emplace(shards_.size(), decider_,
+                     StopTally::AtOnce{options_.at.value_or(Tag{}), options_.number});
     } else {
-      // The calls show how fast this process is, and a request is much less work than a call.
-      tally_.emplace(shards_.size(), options_.at, 50ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
+      // The calls show how fast this process is, and a request is much less work than a call. The
+      // decider must commit the tag before the others hear of it.
+      tally_.emplace(shards_.size(), decider_, options_.at,
+                     100ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
     }
     begun_at_ = moved_at_ = steady_now();
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -104,7 +118,7 @@ class Coordinator {
     if (status == nullptr || !tally_ || finished_) return;
     shards_[shard].refusal.clear();
     tally_->answered(shard, *status);
-    if (tally_->complete()) return finish({*tally_->tag(), true});
+    if (finish_if_decided()) return;
     // Waiting for a tag that was chosen to be ahead is no delay. One that keeps being put off is.
     const Duration ahead = tally_->tag()->time - std::max(status->now, Time{});
     if (ahead > 0s && (!tally_->raised() || ahead > 3s)) {
@@ -124,7 +138,7 @@ class Coordinator {
     target.queued = false;
     if (target.link->leader() == nullptr) return requests_.finish(shard);
     target.asked = true;
-    target.link->send(finished_ ? StopTally::attendance() : tally_->ask(shard));
+    target.link->send(tally_->ask(shard));
   }
 
   /// Until the nodes have heard that they are to exit, the shards must not take the stop for abandoned.
@@ -140,15 +154,16 @@ class Coordinator {
     // The time that this process was held up is not the shards' fault.
     const Duration held_up = now - std::exchange(polled_at_, now) - interval_ - patience_;
     if (held_up > 0s && moved_at_ < now) moved_at_ = std::min(now, moved_at_ + held_up);
-    if (!tally_) {
-      if (options_.give_up.stop_requested()) return finish({options_.at.value_or(Tag{}), false});
-    } else {
+    if (!tally_ && options_.give_up.stop_requested()) begin();
+    if (tally_) {
+      if (finish_if_decided()) return;
       if (std::exchange(headway_, tally_->headway()) != tally_->headway())
         moved_at_ = std::max(moved_at_, now);
-      if (tally_->complete() || now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
-          options_.give_up.stop_requested()) {
-        return finish({tally_->tag().value_or(Tag{}), tally_->complete()});
-      }
+      if (suspension_ || now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
+          options_.give_up.stop_requested())
+        suspend();
+      if (suspension_ && now >= suspension_->recorded_by)
+        return finish({tally_->tag().value_or(Tag{})}, false);
       for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
     }
     if (options_.progress && now >= next_progress_) {
@@ -179,12 +194,23 @@ class Coordinator {
     return lines;
   }
 
-  void finish(protocol::StopOutcome outcome) {
+  void suspend() {
+    if (!suspension_) suspension_ = {obstacles(), instant_in(recording_wait)};
+    tally_->suspend();
+  }
+
+  bool finish_if_decided() {
+    if (const std::optional<protocol::StopOutcome> outcome = tally_->outcome()) finish(*outcome);
+    if (tally_->is_moot() && !std::exchange(finished_, true)) result_.set_value(std::nullopt);
+    return finished_;
+  }
+
+  void finish(protocol::StopOutcome outcome, bool recorded = true) {
     if (std::exchange(finished_, true)) return;
     tally_ ? alarm_.set(holding_interval) : alarm_.cancel();
-    StopResult result{.complete = outcome.complete, .tag = outcome.tag};
+    StopResult result{.complete = outcome.complete, .tag = outcome.tag, .recorded = recorded};
     if (!outcome.complete) {
-      result.obstacles = obstacles();
+      result.obstacles = suspension_ ? suspension_->obstacles : obstacles();
       if (result.obstacles.empty())
         result.obstacles.emplace_back("the shards had not all confirmed the stop");
     }
@@ -193,8 +219,9 @@ class Coordinator {
 
   Hub& hub_;
   const StopOptions& options_;
-  std::promise<StopResult>& result_;
+  std::promise<std::optional<StopResult>>& result_;  // None if the stop was over already.
   std::vector<Shard> shards_;
+  ShardId decider_ = decider_among(hub_.topology().shards);
   Duration interval_;
   Duration patience_;
   ShardId called_ = 0;
@@ -203,6 +230,7 @@ class Coordinator {
   Instant created_at_ = steady_now();
   Instant greeted_at_ = created_at_;  // By the last leader.
   std::optional<StopTally> tally_;    // Once all have been called.
+  std::optional<Suspension> suspension_;
   std::uint64_t headway_ = 0;
   Instant begun_at_;
   Instant moved_at_;
@@ -212,8 +240,8 @@ class Coordinator {
   Alarm alarm_;
 };
 
-/// Returns the nodes that may still be running, each with whether it has heard.
-std::map<NodeId, bool> tell_nodes_to_exit(Hub& hub, const StopResult& result, Duration linger) {
+/// Returns the nodes that may still be running.
+std::vector<std::string> tell_nodes_to_exit(Hub& hub, const StopResult& result, Duration linger) {
   const protocol::Question exit = protocol::Exit{{result.tag, result.complete}};
   const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
   std::vector<Errand> errands;
@@ -221,41 +249,29 @@ std::map<NodeId, bool> tell_nodes_to_exit(Hub& hub, const StopResult& result, Du
   for (NodeId node = 0; node < nodes; ++node)
     errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
   canvass(hub, errands, exit_wait + exit_wait_per_node * nodes, linger);
-  std::map<NodeId, bool> remaining;
-  for (const Errand& errand : errands) {
-    if (!errand.closed) remaining[errand.node] = errand.answer.has_value();
-  }
-  return remaining;
-}
-
-/// Nodes that have not heard give the stop up in the end, if they are enough to lead a shard.
-void note_remaining(const Topology& topology, const std::map<NodeId, bool>& remaining, StopResult& result) {
-  for (const auto& [node, heard] : remaining) result.remaining.push_back(topology.nodes[node].name);
-  if (!result.complete) return;
-  const auto has_not_heard = [&](NodeId node) { return remaining.contains(node) && !remaining.at(node); };
-  for (ShardId shard = 0; shard < topology.shards.size(); ++shard) {
-    const std::vector<NodeId>& copies = topology.shards[shard].copies;
-    if (2 * std::ranges::count_if(copies, has_not_heard) <= std::ssize(copies)) continue;
-    result.complete = false;
-    result.obstacles.push_back(fmt::format(
-        "shard {} reached the stop, but may go on, since its nodes did not hear of the exit", shard));
-  }
+  return hub.run([&] {
+    std::vector<std::string> remaining;
+    for (const Errand& errand : errands) {
+      if (!errand.closed) remaining.push_back(hub.topology().nodes[errand.node].name);
+    }
+    return remaining;
+  });
 }
 
 StopResult coordinate(Hub& hub, const StopOptions& options) {
-  std::promise<StopResult> promise;
-  std::future<StopResult> future = promise.get_future();
+  std::promise<std::optional<StopResult>> promise;
+  std::future<std::optional<StopResult>> future = promise.get_future();
   const auto on_hub_thread = [&hub](Coordinator* ended) { hub.run([&] { delete ended; }); };
   const std::unique_ptr<Coordinator, decltype(on_hub_thread)> coordinator{
       hub.run([&] {
         return new Coordinator{hub, options, promise};
       }),
       on_hub_thread};
-  StopResult result = future.get();
-  if (!options.exit_nodes) return result;
-  const auto remaining = tell_nodes_to_exit(hub, result, options.await_exit ? longest_exit : Duration{});
-  if (options.await_exit) hub.run([&] { note_remaining(hub.topology(), remaining, result); });
-  return result;
+  std::optional<StopResult> result = future.get();
+  if (!result || !options.exit_nodes) return result.value_or(StopResult{});
+  auto remaining = tell_nodes_to_exit(hub, *result, options.await_exit ? longest_exit : Duration{});
+  if (options.await_exit) result->remaining = std::move(remaining);
+  return *result;
 }
 
 }  // namespace

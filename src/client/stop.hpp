@@ -16,6 +16,8 @@ struct StopOptions {
   std::optional<Tag> at;
   /// Each shard halts as soon as it hears, and the tag is the earliest from `at` on that none has passed.
   bool at_once = false;
+  /// With `at_once`, unless it is 0: the stop to see through. If that is over, nothing is done.
+  std::uint64_t number = 0;
   /// It gives up when no shard has come any nearer to the stop for this long.
   Duration timeout = std::chrono::seconds{10};
   /// Or when this much has passed in all. Neither counts the first calls, or the wait for the tag itself.
@@ -34,6 +36,8 @@ struct StopOptions {
 struct StopResult {
   bool complete = false;  // Otherwise the federation is suspended: nothing saved is lost, but work is left.
   Tag tag;
+  /// Otherwise the shard that decides stops was out of reach, and timers will catch up at the next start.
+  bool recorded = true;
   std::vector<std::string> obstacles;  // If suspended: the unreachable shards, and who waits for whom.
   std::vector<std::string> remaining;  // With `await_exit`: nodes that may still be running.
 };

@@ -7,28 +7,29 @@
 // drained then, and has run nothing since its first look, no message was on its way between the two, and
 // nothing is left to happen. A new leader spoils neither look, since among a thousand nodes there is always
 // one. The second look waits for a commit, since a deposed leader would miss what its successor was sent.
+//
+// The shard that decides stops is asked first, and the others only for a tag that it has committed. At the
+// end it logs that the stop took place, and until then none has.
 
 #include <limits>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "protocol/client_messages.hpp"
+#include "protocol/directory.hpp"
 
 namespace tw::client {
 
 class StopTally {
  public:
   /// `lead` is how far ahead of a shard's clock a tag is proposed. It doubles each time that was too little.
-  StopTally(std::size_t shards, std::optional<Tag> at, Duration lead);
+  StopTally(std::size_t shards, ShardId decider, std::optional<Tag> at, Duration lead);
   /// Each shard halts where it is, or at `earliest`, and the furthest of them sets the tag.
   struct AtOnce {
     Tag earliest;
+    std::uint64_t number = 0;  // Unless it is 0, only this stop is to be made.
   };
-  StopTally(std::size_t shards, AtOnce at_once) : shards_(shards), tag_(at_once.earliest), at_once_(true) {}
-
-  /// Tells a shard only that its stop has not been abandoned.
-  static protocol::Request attendance() { return protocol::GetStatus{.brief = true, .stopping = true}; }
+  StopTally(std::size_t shards, ShardId decider, AtOnce at_once);
 
   /// A leader was found and has given its status. It voids any request under way.
   void connected(ShardId shard, const protocol::ShardStatus& status);
@@ -36,9 +37,20 @@ class StopTally {
   protocol::Request ask(ShardId shard);
   void answered(ShardId shard, const protocol::ShardStatus& status);
 
-  /// It only ever rises, which is why several coordinators agree in the end.
+  /// Waits no longer for the shards to drain, but only for the decider to log that. Call it at each poll.
+  void suspend();
+
+  /// Once it has been proposed it only ever rises, which is why several coordinators agree in the end.
   [[nodiscard]] std::optional<Tag> tag() const { return tag_; }
-  [[nodiscard]] bool complete() const { return confirmed_ == shards_.size(); }
+  /// As the decider has committed it, on the word of this coordinator or another.
+  [[nodiscard]] std::optional<protocol::StopOutcome> outcome() const;
+  [[nodiscard]] bool complete() const { return decided_.has_taken_place && decided_.complete; }
+  /// The one stop that it was to make is over.
+  [[nodiscard]] bool is_moot() const {
+    return only_ != 0 && decided_.number != 0 && decided_.number != only_;
+  }
+  /// The tag is so far ahead that no shard is told of it yet.
+  [[nodiscard]] bool is_waiting() const { return waiting_; }
   /// Whether the first tag came too soon.
   [[nodiscard]] bool raised() const { return raised_; }
   /// Grows whenever a shard is nearer to the stop than it has ever been.
@@ -65,14 +77,24 @@ class StopTally {
     std::uint64_t confirmed_in = 0;
   };
 
+  [[nodiscard]] bool agrees(const protocol::ShardStatus& status) const;
+  void hear(const protocol::ShardStatus& status);
   void observe(Shard& shard, const protocol::ShardStatus& status);
   void note_headway(Record& record, const protocol::ShardStatus& status);
   void raise(Tag tag);
+  void forget_looks();
   void begin_round();
   [[nodiscard]] Tag ahead_of(const protocol::ShardStatus& status) const;
 
   std::vector<Shard> shards_;
+  ShardId decider_;
+  protocol::DecidedStop decided_;
+  std::uint64_t only_ = 0;
   std::optional<Tag> tag_;
+  bool is_given_ = false;
+  bool waiting_ = false;
+  bool has_proposed_ = false;
+  bool suspended_ = false;
   bool at_once_ = false;
   Duration lead_{};
   Duration longest_lead_{};

@@ -14,20 +14,45 @@ using protocol::ShardStatus;
 struct IdleShard {
   ShardStatus status{.serving = true};
 
+  static std::vector<IdleShard> led_by_the_first(std::size_t count) {
+    std::vector<IdleShard> shards(count);
+    shards[0].status.decided_stop.number = 1;
+    return shards;
+  }
+
   ShardStatus serve(const protocol::Request& request, Time now) {
     status.now = now;
     const Tag reach = std::max(status.furthest, std::min(Tag{now}, status.stop.value_or(Tag::never())));
     status.activity += reach == status.furthest ? 0 : 1;
     status.furthest = reach;
     const auto* stop = std::get_if<protocol::StopAt>(&request);
-    if (stop != nullptr && stop->tag >= status.furthest) status.stop = stop->tag;
+    protocol::DecidedStop& decided = status.decided_stop;
+    if (stop != nullptr && stop->tag >= status.furthest && stop->tag > status.stop &&
+        !decided.has_taken_place)
+      status.stop = stop->tag;
+    if (decided.number != 0) decided.tag = status.stop;
+    const auto* end = std::get_if<protocol::ConcludeStop>(&request);
+    if (end != nullptr && end->tag == status.stop && !decided.has_taken_place)
+      decided = {1, end->tag, true, end->complete};
     status.drained = status.stop == status.furthest;
     return status;
   }
 };
 
 ShardStatus drained_at(Tag tag, std::uint64_t activity) {
-  return {.serving = true, .now = tag.time + 1s, .stop = tag, .drained = true, .activity = activity};
+  return {.serving = true,
+          .now = tag.time + 1s,
+          .stop = tag,
+          .decided_stop = {1, tag},
+          .drained = true,
+          .activity = activity};
+}
+
+/// All that is left is for the decider to log it.
+bool has_found_all_drained(StopTally tally) {
+  const protocol::Request request = tally.ask(0);
+  const auto* end = std::get_if<protocol::ConcludeStop>(&request);
+  return end != nullptr && end->complete;
 }
 
 void poll(StopTally& tally, ShardId shard, const ShardStatus& answer) {
@@ -37,31 +62,31 @@ void poll(StopTally& tally, ShardId shard, const ShardStatus& answer) {
 
 TEST(StopTally, WorkBetweenTwoLooksVoidsThemBoth) {
   const Tag tag{5s};
-  StopTally tally(2, tag, 100ms);
+  StopTally tally(2, 0, tag, 100ms);
   tally.connected(0, drained_at(tag, 1));
   tally.connected(1, drained_at(tag, 1));
   poll(tally, 0, drained_at(tag, 1));
   poll(tally, 1, drained_at(tag, 2));
   poll(tally, 1, drained_at(tag, 2));
-  EXPECT_FALSE(tally.complete());
+  EXPECT_FALSE(has_found_all_drained(tally));
   poll(tally, 0, drained_at(tag, 1));
-  EXPECT_TRUE(tally.complete());
+  EXPECT_TRUE(has_found_all_drained(tally));
 }
 
 TEST(StopTally, ASecondLookMustBeginAfterEveryFirst) {
   const Tag tag{5s};
-  StopTally tally(2, tag, 100ms);
+  StopTally tally(2, 0, tag, 100ms);
   tally.connected(0, drained_at(tag, 1));
   tally.ask(0);
   tally.connected(1, drained_at(tag, 1));
   tally.answered(0, drained_at(tag, 1));
   poll(tally, 1, drained_at(tag, 1));
-  EXPECT_FALSE(tally.complete());
+  EXPECT_FALSE(has_found_all_drained(tally));
 }
 
 TEST(StopTally, ANewLeaderIsWaitedForButVoidsNoOtherLook) {
   const Tag tag{5s};
-  StopTally tally(2, tag, 100ms);
+  StopTally tally(2, 0, tag, 100ms);
   ShardStatus taking_over = drained_at(tag, 1);
   taking_over.drained = false;
   tally.connected(0, drained_at(tag, 1));
@@ -69,20 +94,20 @@ TEST(StopTally, ANewLeaderIsWaitedForButVoidsNoOtherLook) {
   tally.connected(1, drained_at(tag, 1));
   poll(tally, 1, drained_at(tag, 1));
   poll(tally, 0, taking_over);
-  EXPECT_FALSE(tally.complete());
+  EXPECT_FALSE(has_found_all_drained(tally));
   EXPECT_THAT(tally.obstacles(0), testing::SizeIs(1));
   tally.connected(1, taking_over);
   poll(tally, 0, drained_at(tag, 1));
-  EXPECT_TRUE(tally.complete());
+  EXPECT_TRUE(has_found_all_drained(tally));
 }
 
 TEST(StopTally, CompletesThoughSomeShardIsAlwaysBetweenLeaders) {
   const Tag tag{5s};
   constexpr ShardId shards = 2000;
   std::mt19937 random(1);
-  StopTally tally(shards, tag, 100ms);
-  for (ShardId shard = 0; shard < shards; ++shard) tally.connected(shard, {.now = 1s});
-  for (int sweep = 0; sweep < 10 && !tally.complete(); ++sweep) {
+  StopTally tally(shards, 0, tag, 100ms);
+  for (ShardId shard = 0; shard < shards; ++shard) tally.connected(shard, {.now = 4s, .decided_stop = {1}});
+  for (int sweep = 0; sweep < 10 && !has_found_all_drained(tally); ++sweep) {
     for (ShardId shard = 0; shard < shards; ++shard) {
       ShardStatus status = drained_at(tag, shard);
       status.drained = random() % 100 != 0;
@@ -90,12 +115,12 @@ TEST(StopTally, CompletesThoughSomeShardIsAlwaysBetweenLeaders) {
       poll(tally, shard, status);
     }
   }
-  EXPECT_TRUE(tally.complete());
+  EXPECT_TRUE(has_found_all_drained(tally));
 }
 
 TEST(StopTally, ASlowCoordinatorGetsAheadOfTheClock) {
-  std::vector<IdleShard> shards(1000);
-  StopTally tally(shards.size(), std::nullopt, 2s);
+  std::vector<IdleShard> shards = IdleShard::led_by_the_first(1000);
+  StopTally tally(shards.size(), 0, std::nullopt, 2s);
   Time now = 0s;
   for (ShardId shard = 0; shard < shards.size(); ++shard)
     tally.connected(shard, shards[shard].serve(protocol::GetStatus{}, now));
@@ -107,8 +132,8 @@ TEST(StopTally, ASlowCoordinatorGetsAheadOfTheClock) {
 
 TEST(StopTally, OnlyComingNearerToTheStopIsHeadway) {
   const Tag tag{5s};
-  StopTally tally(1, tag, 100ms);
-  tally.connected(0, {.now = 1s});
+  StopTally tally(1, 0, tag, 100ms);
+  tally.connected(0, {.now = 1s, .decided_stop = {1}});
   const auto moves = [&](const ShardStatus& status) {
     const std::uint64_t before = tally.headway();
     poll(tally, 0, status);
@@ -123,31 +148,65 @@ TEST(StopTally, OnlyComingNearerToTheStopIsHeadway) {
 }
 
 TEST(StopTally, ProposesALaterTagIfOneIsPassed) {
-  StopTally tally(1, Tag{1s}, 100ms);
-  IdleShard shard;
+  StopTally tally(1, 0, Tag{1s}, 100ms);
+  IdleShard shard = IdleShard::led_by_the_first(1)[0];
   tally.connected(0, shard.serve(protocol::GetStatus{}, 2s));
   tally.answered(0, shard.serve(tally.ask(0), 2s));
   EXPECT_EQ(tally.tag(), Tag{2100ms});
 }
 
-TEST(StopTally, RepeatsAProposalThatAnotherCoordinatorOverwrote) {
-  StopTally tally(1, Tag{5s}, 100ms);
-  tally.connected(0, {.now = 1s});
-  poll(tally, 0, {.now = 1s, .stop = Tag{4s}});
+TEST(StopTally, RepeatsAProposalThatDidNotStick) {
+  StopTally tally(1, 0, Tag{5s}, 100ms);
+  tally.connected(0, {.now = 3500ms, .decided_stop = {1}});
+  poll(tally, 0, {.now = 3500ms, .stop = Tag{4s}, .decided_stop = {1, Tag{4s}}});
   EXPECT_EQ(std::get<protocol::StopAt>(tally.ask(0)).tag, Tag{5s});
 }
 
-TEST(StopTally, JoinsAStopThatIsUnderWayButNotADistantOne) {
-  StopTally joins(1, std::nullopt, 100ms);
+TEST(StopTally, JoinsAStopThatIsUnderWay) {
+  StopTally joins(1, 0, std::nullopt, 100ms);
   joins.connected(0, drained_at(Tag{5s}, 1));
   EXPECT_EQ(joins.tag(), Tag{5s});
-  StopTally hurries(1, std::nullopt, 100ms);
-  hurries.connected(0, {.now = 1s, .stop = Tag{60s}});
-  EXPECT_EQ(hurries.tag(), Tag{1100ms});
+}
+
+TEST(StopTally, TellsNoShardOfADistantTagAndKeepsNoOtherStopAlive) {
+  StopTally tally(1, 0, Tag{60s}, 100ms);
+  tally.connected(0, drained_at(Tag{5s}, 1));
+  EXPECT_FALSE(std::get<protocol::GetStatus>(tally.ask(0)).stopping);
+  tally.answered(0, {.now = 59s, .stop_number = 2, .decided_stop = {2}});
+  const auto proposal = std::get<protocol::StopAt>(tally.ask(0));
+  EXPECT_EQ(proposal.tag, Tag{60s});
+  EXPECT_EQ(proposal.number, 2U);
+}
+
+TEST(StopTally, ProposesToOtherShardsOnlyWhatTheDeciderHasCommitted) {
+  StopTally tally(2, 0, Tag{2s}, 100ms);
+  tally.connected(1, {.now = 1s});
+  EXPECT_TRUE(std::holds_alternative<protocol::GetStatus>(tally.ask(1)));
+  tally.connected(0, {.now = 1s, .stop = Tag{2s}, .decided_stop = {1}});
+  EXPECT_TRUE(std::holds_alternative<protocol::GetStatus>(tally.ask(1)));
+  poll(tally, 0, {.now = 1s, .stop = Tag{2s}, .decided_stop = {1, Tag{2s}}});
+  EXPECT_EQ(std::get<protocol::StopAt>(tally.ask(1)).tag, Tag{2s});
+}
+
+TEST(StopTally, ASuspendedStopLiesAheadOfAShardThatStillRuns) {
+  StopTally tally(2, 0, Tag{2s}, 100ms);
+  tally.connected(0, drained_at(Tag{2s}, 1));
+  tally.connected(1, {.serving = true, .now = 3s});
+  tally.suspend();
+  const auto end = std::get<protocol::ConcludeStop>(tally.ask(0));
+  EXPECT_EQ(end.tag, Tag{3100ms});
+  EXPECT_FALSE(end.complete);
+}
+
+TEST(StopTally, MakesNoNewStopInPlaceOfTheOneThatItWasToSeeThrough) {
+  StopTally tally(1, 0, StopTally::AtOnce{Tag{2s}, 1});
+  tally.connected(0, {.now = 9s, .stop_number = 2, .decided_stop = {2}});
+  EXPECT_TRUE(tally.is_moot());
+  EXPECT_TRUE(std::holds_alternative<protocol::GetStatus>(tally.ask(0)));
 }
 
 TEST(StopTally, NamesWhoWaitsForWhom) {
-  StopTally tally(1, Tag{5s}, 100ms);
+  StopTally tally(1, 0, Tag{5s}, 100ms);
   tally.connected(0, {.stop = Tag{5s}, .waits = {{"ledger", Tag{2s}, "gate", false}}});
   EXPECT_THAT(tally.obstacles(0),
               testing::ElementsAre("ledger holds 2s, waiting for gate (never heard from)"));
@@ -156,9 +215,9 @@ TEST(StopTally, NamesWhoWaitsForWhom) {
 TEST(StopTally, TwoCoordinatorsAgreeOnThousandsOfShards) {
   for (unsigned seed = 0; seed < 10; ++seed) {
     std::mt19937 random(seed);
-    std::vector<IdleShard> shards(3000);
-    std::array tallies{StopTally(shards.size(), std::nullopt, 10ms),
-                       StopTally(shards.size(), Tag{30ms}, 35ms)};
+    std::vector<IdleShard> shards = IdleShard::led_by_the_first(3000);
+    std::array tallies{StopTally(shards.size(), 0, std::nullopt, 10ms),
+                       StopTally(shards.size(), 0, Tag{30ms}, 35ms)};
     std::array<std::vector<bool>, 2> connected;
     connected.fill(std::vector<bool>(shards.size()));
     for (Time now = 0s; !tallies[0].complete() || !tallies[1].complete(); now += 5us) {

@@ -23,6 +23,7 @@ class Crowd {
  public:
   /// One request in `upheaval` finds that its shard has just changed leaders.
   Crowd(std::uint32_t nodes, std::uint32_t upheaval) : shards_(nodes), upheaval_(upheaval) {
+    shards_[0].decided_stop.number = 1;
     accept();
     thread_ = std::thread{[this] { io_.run(); }};
   }
@@ -95,6 +96,9 @@ class Crowd {
     }
     const auto* stop = std::get_if<protocol::StopAt>(&request);
     if (stop != nullptr && stop->tag >= shard.furthest) shard.stop = stop->tag;
+    if (shard.decided_stop.number != 0) shard.decided_stop.tag = shard.stop;
+    if (const auto* end = std::get_if<protocol::ConcludeStop>(&request))
+      shard.decided_stop = {1, shard.stop, true, end->complete};
     shard.drained = shard.stop == shard.furthest;
     return shard;
   }

@@ -31,7 +31,7 @@ struct Lane {
   std::unique_ptr<LeaderLink> link;                                 // For the hub's thread alone.
   std::optional<Cursor> received;                                   // Where a new connection resumes.
   std::optional<Instant> lost_at = steady_now();
-  bool at_stop = false;  // The leader's last word was that it has sent everything up to the stop.
+  std::optional<Tag> at_stop;  // The leader's last word was that it has sent everything up to this stop.
   bool begun = false;
   bool ended = false;
   bool paused = false;
@@ -231,7 +231,8 @@ class ShardSubscription final : public Subscription {
                                      .messages = [this, &lane](ByteView frame) { on_messages(lane, frame); },
                                      .lost = [this, &lane] { on_lost(lane); }});
     }
-    if (options_.until_stop) hub_->listen_for_exit(this, [this](protocol::StopOutcome) { on_exit(); });
+    if (options_.until_stop)
+      hub_->listen_for_exit(this, [this](protocol::StopOutcome stop) { on_exit(stop.tag); });
   }
 
   void subscribe(Lane& lane) {
@@ -319,9 +320,10 @@ class ShardSubscription final : public Subscription {
   }
 
   /// What the leaders sent before they exit is still read, so a stream ends when its connection does.
-  void on_exit() {
+  void on_exit(Tag stop) {
     const std::scoped_lock lock(mutex_);
     if (exit_alarm_) return;
+    stop_ = stop;
     exit_alarm_.emplace(hub_->io(), [this] {
       const std::scoped_lock held(mutex_);
       for (Lane& lane : lanes_) end(lane);
@@ -335,8 +337,9 @@ class ShardSubscription final : public Subscription {
 
   void end(Lane& lane) {
     if (std::exchange(lane.ended, true)) return;
-    // A stop does not wait for a subscriber that is not reading.
-    if (++ended_lanes_ == lanes_.size() && !std::ranges::all_of(lanes_, &Lane::at_stop)) {
+    // A stop does not wait for a subscriber that is not reading, and an earlier one may have been called off.
+    const auto has_all = [this](const Lane& each) { return each.at_stop >= stop_; };
+    if (++ended_lanes_ == lanes_.size() && !std::ranges::all_of(lanes_, has_all)) {
       failure_ =
           "the nodes exited before this subscriber had everything up to the stop; resume it after the next "
           "start";
@@ -352,6 +355,7 @@ class ShardSubscription final : public Subscription {
   std::vector<std::pair<ShardId, std::uint32_t>> writers_;  // By source: its shard and federate.
   std::optional<history::ReleaseWriter> releases_;
   std::uint64_t fingerprint_ = 0;
+  Tag stop_;                         // At which the nodes exit.
   std::optional<Alarm> exit_alarm_;  // Set once the nodes are exiting.
 
   mutable std::mutex mutex_;

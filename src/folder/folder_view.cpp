@@ -59,6 +59,7 @@ NodePlan FolderView::load_node_plan() const {
     for (ShardSpec& shard : part.shards) shard.edges = whole.shards.at(shard.id).edges;
     part.legend = make_legend(whole);
   }
+  if (part.stops.copies.empty()) part.stops = plan_stops(load_plan());  // Before format 3.
   return part;
 }
 

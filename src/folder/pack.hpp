@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/legend.hpp"
+#include "model/stop_plan.hpp"
 
 namespace tw::folder {
 
@@ -19,8 +20,10 @@ struct NodePlan {
   std::vector<ShardSpec> shards;  // Those with a copy on this node, by id.
   Legend legend;
   bool plain_math = false;
+  StopPlan stops;  // With only those shards' feeders.
 
   static constexpr std::size_t format_1_fields = 6;
+  static constexpr std::size_t format_2_fields = 7;
 };
 
 /// All that a node's folder is made from.
@@ -49,6 +52,7 @@ class Packer {
   std::uint64_t fingerprint_;
   SharedBytes whole_;
   Legend legend_;
+  StopPlan stops_ = plan_stops(plan_);
   std::vector<std::vector<ShardId>> shards_of_;
 };
 

@@ -206,7 +206,13 @@ class Judge {
           "`tagwarden change`.",
           port->name);
     }
-    if (status.stop && later_by(status.stop->time, grace) < status.now) {
+    if (status.awaited_decider) {
+      add(copy, "",
+          {Kind::stopped,
+           fmt::format("STOPPED: the timers of shard {} wait to hear from shard {}, which decides stops",
+                       copy.shard, *status.awaited_decider),
+           "Start the nodes of that shard, or mend the network to them."});
+    } else if (status.stop && later_by(status.stop->time, grace) < status.now) {
       add(copy, "",
           {Kind::stopped,
            fmt::format("STOPPED: shard {} has stood at the stop tag {} for {}", copy.shard,

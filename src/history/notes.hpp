@@ -130,17 +130,42 @@ struct StopAt {
   static constexpr std::size_t format_1_fields = 1;
 
   Tag tag;
-  Time made = forever;     // A process that starts after this, or after the tag, ends the stop.
+  Time made = forever;     // When this was logged.
   bool requested = false;  // By a federate of this shard.
 };
 
-/// The shard went on after a stop. Timers have no ticks after `stopped` and before `resumed`.
+/// A timer that had ticked in a gap before its shard learnt of that.
+struct StrayTimer {
+  std::uint32_t timer = 0;  // Among all the shard's.
+  Time next{};              // The gap takes none of its earlier ticks.
+};
+
+/// The shard went on after a stop. Timers have no ticks after `stopped` and before `resumed`, which are equal
+/// if the stop was called off.
 struct Gap {
+  static constexpr std::size_t format_2_fields = 2;
+
   Time stopped{};
   Time resumed{};
+  std::vector<StrayTimer> strays;
 
   /// A single tick at this time is put off until `resumed`. A change gives it to a new federate's timer.
   [[nodiscard]] Time deferred() const { return stopped + Duration{1}; }
+};
+
+/// How far the federation's stops have got, as this shard knows. It replaces the record before it.
+struct Stops {
+  /// Of the stop that stands, or comes next. 0 in a change's seed, and before format 3.
+  std::uint64_t number = 0;
+  bool in_doubt = false;  // It may have missed one, and has yet to hear from the shard that decides them.
+  // Only in that shard:
+  std::uint32_t old_gaps = 0;   // So many are from before number 1.
+  std::uint64_t last_made = 0;  // The last stop that took place, and was not just proposed.
+  Tag last_tag;
+  bool complete = false;  // Otherwise that one was suspended.
+
+  /// The stop that stands.
+  [[nodiscard]] bool has_taken_place() const { return number > 0 && last_made == number; }
 };
 
 struct StopRequest {
@@ -320,8 +345,10 @@ struct Checkpoint {
   Remake remake;
   Time stop_made = forever;  // These two are as in StopAt.
   bool stop_requested = false;
+  Stops stops;
 
   static constexpr std::size_t format_1_fields = 13;
+  static constexpr std::size_t format_2_fields = 16;
 };
 
 /// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).
@@ -350,6 +377,6 @@ struct NewCode {
 using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
                           Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
-                          Stall, Overtaken, Lease, Holding, NewCode, Remake>;
+                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops>;
 
 }  // namespace tw::history

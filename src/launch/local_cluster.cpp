@@ -107,6 +107,8 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
 
   write_file(cluster_file(), config::cluster_file_text(plan_.cluster));
   fs::remove_all(releases());
+  // It is no longer true once any shard runs again.
+  if (fs::remove(suspension_file())) storage::open_disk(options_.data)->sync_names();
   if (!is_new_) return;
   const folder::Packer packer{plan_};
   for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
@@ -215,10 +217,7 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
   return arguments;
 }
 
-void LocalCluster::remember_suspension(std::optional<Time> tag) const {
-  if (tag) return write_file(suspension_file(), to_text(*tag));
-  if (fs::remove(suspension_file())) storage::open_disk(options_.data)->sync_names();
-}
+void LocalCluster::remember_suspension(Time ended) const { write_file(suspension_file(), to_text(ended)); }
 
 void LocalCluster::wipe(NodeId node) const {
   fs::remove_all(folder_of(node));

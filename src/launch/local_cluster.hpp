@@ -31,8 +31,9 @@ class LocalCluster {
 
   /// The arguments of the `tagwarden node` that runs this node.
   [[nodiscard]] std::vector<std::string> arguments(NodeId node) const;
-  /// Keeps the tag of a suspended stop, so that the next run gives the shards that missed it the same gap.
-  void remember_suspension(std::optional<Time> tag) const;
+  /// Keeps the time by which a suspended run's nodes had all ended. If the shard that decides stops missed
+  /// that one, the next run's gap begins there.
+  void remember_suspension(Time ended) const;
   /// Gives a dead node an empty disk. Any thread may call it.
   void wipe(NodeId node) const;
 

@@ -280,8 +280,9 @@ void Supervisor::stop(std::optional<Tag> tag) {
     try {
       result = client::stop_federation(cluster_.addresses(), options);
     } catch (const std::exception& error) {
-      result = {.tag = tag.value_or(Tag{now()}), .obstacles = {error.what()}};
+      result.obstacles = {error.what()};
     }
+    if (!result.complete && result.tag == Tag{}) result.tag = tag.value_or(Tag{now()});
     asio::post(io_, [this, result = std::move(result)] { on_stopped(result); });
   }};
 }

@@ -90,8 +90,8 @@ int up(const Options& options) {
   if (!outcome.got_ready && !outcome.failures.empty())
     throw Error("the cluster did not start: {}", outcome.failures.front());
   tell_how_it_ended(outcome.stop);
-  const bool suspended = outcome.stop && !outcome.stop->complete;
-  cluster.remember_suspension(suspended ? std::optional{outcome.stop->tag.time} : std::nullopt);
+  if (outcome.stop && !outcome.stop->complete)
+    cluster.remember_suspension(os::wall_time() - cluster.origin());
 
   const nlohmann::ordered_json report = watcher.finish(outcome.record);
   std::filesystem::remove_all(cluster.releases());

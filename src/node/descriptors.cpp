@@ -17,7 +17,8 @@ constexpr std::size_t for_page = 160;  // Its server keeps to 128 connections.
 
 }  // namespace
 
-net::CallerLimits room_for_callers(const Cluster& cluster, NodeId self, std::span<const ShardSpec> shards) {
+net::CallerLimits room_for_callers(const Cluster& cluster, NodeId self, std::span<const ShardSpec> shards,
+                                   const StopPlan& stops) {
   std::set<std::pair<std::uint32_t, WorkerAddress>> links;
   for (const ShardSpec& shard : shards) {
     const std::uint32_t worker = std::ranges::find(shard.copies, self, &WorkerAddress::node)->worker;
@@ -29,6 +30,11 @@ net::CallerLimits room_for_callers(const Cluster& cluster, NodeId self, std::spa
     link_to(shard.copies);
     for (const OutboundLinkSpec& link : shard.outbound) link_to(link.copies);
     for (const InboundLinkSpec& link : shard.inbound) link_to(link.copies);
+    link_to(stops.copies);
+    if (shard.id != stops.decider) continue;
+    for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+      for (std::uint32_t asker = 0; asker <= cluster.nodes[node].threads; ++asker) link_to({{node, asker}});
+    }
   }
   const NodeSpec& node = cluster.nodes[self];
   const std::size_t own = for_process + for_worker * (node.python_worker() + 1) + for_copy * shards.size() +

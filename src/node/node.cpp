@@ -50,7 +50,7 @@ class Node final : Overseer {
   void tell(const Bulletin& bulletin);
   void tell_counters();
   void tell_of_correction();
-  void coordinate_stop(Tag at);
+  void coordinate_stop(Tag at, std::uint64_t number = 0);
   void on_halted(ShardId shard, const std::string& reason);
   void retire();
   void restart(std::string_view reason);
@@ -64,7 +64,7 @@ class Node final : Overseer {
   void shard_serving(ShardId shard, bool serving) override;
   void shard_halted(ShardId shard, std::string reason) override;
   void superseded() override;
-  void see_stop_through(Tag earliest) override;
+  void see_stop_through(Tag earliest, std::uint64_t number) override;
   void memory_suspect(Duration delay) override;
 
   const Options& options_;
@@ -110,7 +110,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
           setup_.shards, setup_.catalog, setup_.station.node, options.realtime,
           [this] { return setup_.now(); }, containment_, *this),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
-                room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards)),
+                room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
       directory_(
           setup_.station, [this] { return setup_.load_plan(); }, controls_, monitor_,
           [this](const protocol::StopOutcome& outcome) {
@@ -160,7 +160,7 @@ std::optional<int> Node::run() {
 void Node::open_shards() {
   const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
                                   setup_.folder, *this,          containment_,          setup_.legend,
-                                  *setup_.codes, setup_.clock};
+                                  *setup_.codes, setup_.clock,   setup_.stops};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
@@ -274,13 +274,14 @@ void Node::tell_of_correction() {
                to_text(std::chrono::abs(correction)), correction > Duration{} ? "ahead of" : "behind");
 }
 
-void Node::coordinate_stop(Tag at) {
+void Node::coordinate_stop(Tag at, std::uint64_t number) {
   if (leaving_ || (coordinator_.valid() && coordinator_.wait_for(0s) == std::future_status::timeout)) return;
-  coordinator_ = std::async(std::launch::async, [this, at] {
+  coordinator_ = std::async(std::launch::async, [this, at, number] {
     try {
       const client::StopResult result = client::stop_federation(
           {client::Address{self_.host, self_.port}.text()}, {.at = at,
                                                              .at_once = true,
+                                                             .number = number,
                                                              .give_up = give_up_stop_.get_token(),
                                                              .identity = identity_of(options_)});
       for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
@@ -356,8 +357,8 @@ void Node::superseded() {
   });
 }
 
-void Node::see_stop_through(Tag earliest) {
-  loop_.post([this, earliest] { coordinate_stop(earliest); });
+void Node::see_stop_through(Tag earliest, std::uint64_t number) {
+  loop_.post([this, earliest, number] { coordinate_stop(earliest, number); });
 }
 
 void prepare_process(const Options& options) {

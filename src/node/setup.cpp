@@ -80,6 +80,7 @@ Setup::Setup(const Options& options)
   shards = std::move(part.shards);
   name = std::move(part.name);
   legend = std::move(part.legend);
+  stops = std::move(part.stops);
   if (options.federation.empty()) {
     require_fit(station.cluster, part.cluster);
     catalog = load_fitting_module(options.modules, shards);

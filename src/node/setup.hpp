@@ -35,6 +35,7 @@ struct Setup {
   std::vector<ShardSpec> shards;  // Those with a copy on this node.
   std::string name;               // The federation's.
   Legend legend;
+  StopPlan stops;
   std::vector<Fault> faults;
 };
 

@@ -22,7 +22,7 @@ class Overseer {
   virtual void shard_halted(ShardId shard, std::string reason) = 0;
   /// Another process runs as this node, and has shut this one out.
   virtual void superseded() = 0;
-  virtual void see_stop_through(Tag earliest) = 0;
+  virtual void see_stop_through(Tag earliest, std::uint64_t number) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;
 };
@@ -39,6 +39,7 @@ struct Surroundings {
   const Legend& legend;
   CodeStore& codes;
   skew::NodeClock& clock;
+  const StopPlan& stops;
 };
 
 }  // namespace tw::node

@@ -46,12 +46,11 @@ void Witness::serving(const ShardSpec& shard, bool serving) {
 
 void Witness::stop_requested(const ShardSpec& shard, std::uint32_t federate) {
   spdlog::info("{} asks the federation to stop", shard.federates[federate].name);
-  around_.overseer.see_stop_through({});
 }
 
-void Witness::stop_unattended(const ShardSpec& shard, Tag stop) {
-  spdlog::info("nobody else sees the stop of shard {} through, so this node does", shard.id);
-  around_.overseer.see_stop_through(stop);
+void Witness::stop_unattended(const ShardSpec& shard, Tag stop, std::uint64_t number) {
+  spdlog::info("this node sees the stop of shard {} through", shard.id);
+  around_.overseer.see_stop_through(stop, number);
 }
 
 void Witness::quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) {

@@ -31,7 +31,7 @@ class Witness final : public shard::Observer {
   }
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
-  void stop_unattended(const ShardSpec& shard, Tag stop) override;
+  void stop_unattended(const ShardSpec& shard, Tag stop, std::uint64_t number) override;
   void quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) override;
   void unbarred(const ShardSpec& shard, std::uint32_t federate) override;
   void warn(const ShardSpec& shard, const std::string& text) override;

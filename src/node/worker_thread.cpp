@@ -106,6 +106,7 @@ void WorkerThread::add(const StoredCopy& copy) {
   const Options& options = around_.options;
   shard::ReplicaOptions replica{.origin = copy.opened.origin,
                                 .seed = random_number(),
+                                .stop_plan = around_.stops,
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};
   replica.incidents = copy.incidents.get();

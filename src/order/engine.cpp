@@ -58,7 +58,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
   horizon_ = std::min(now, std::max(wakes_.next(), furthest_.time));
   agenda_.set();
   waits_.take_over();
-  if (!state.stop) skip_missed_ticks(forever);
+  skip_missed_ticks(forever);
 }
 
 bool Engine::run(Time heard) {
@@ -144,12 +144,20 @@ bool Engine::visit(std::uint32_t federate) {
 
 bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
-  const bool held = member.quarantined || event > paused_after_ || is_past_stop(event);
+  const bool held = member.quarantined || event > paused_after_ || is_past_stop(event) ||
+                    awaits_held_timer(federate, event);
   const Time start = held ? forever : later_by(event.time, member.lag);
   const bool due = start <= horizon_;
   wakes_.set(federate, due ? forever : start);
   if (!due) waits_.cancel(federate);
   return due;
+}
+
+bool Engine::awaits_held_timer(std::uint32_t federate, Tag event) const {
+  if (held_timers_.empty()) [[likely]]
+    return false;
+  const auto is_first = [event](const Timer& timer) { return Tag{timer.next} <= event; };
+  return held_timers_[federate] && std::ranges::any_of(state_.members[federate].timers, is_first);
 }
 
 void Engine::step(std::uint32_t federate, Tag tag) {
@@ -216,7 +224,9 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
   if (member.maxwait < old_maxwait) member.haste.lower(tag, old_maxwait, recorder_.logged_time());
   if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
   if (member.ended != had_ended) note(history::EndOfStream{federate});
-  if (effects.request_stop) request_stop(federate);
+  if (!effects.request_stop) return;
+  note(history::StopRequest{federate});
+  request_stop(furthest_);
 }
 
 void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
@@ -283,11 +293,9 @@ bool Engine::stop_at(Tag tag) {
   return true;
 }
 
-void Engine::request_stop(std::uint32_t federate) {
-  note(history::StopRequest{federate});
-  if (state_.stop_requested) return;
-  // A stop that is due may have been agreed already.
-  set_stop(state_.stop && state_.stop->time <= now() ? *state_.stop : furthest_, true);
+void Engine::request_stop(Tag tag) {
+  // A stop that stands may have been agreed already, and is never far ahead.
+  if (!state_.stop_requested) set_stop(state_.stop.value_or(tag), true);
 }
 
 void Engine::set_stop(Tag tag, bool requested) {
@@ -305,13 +313,39 @@ bool Engine::pause_after(Tag tag) {
   return true;
 }
 
-void Engine::resume(Time time) {
-  const history::Gap gap{state_.stop->time, std::max(time, state_.stop->time)};
+void Engine::resume(const history::Gap& gap) {
+  const bool stood_still = state_.stop && state_.stop->time < now();
   note(gap);
-  if (gap.stopped < now()) waits_.end_stop();
   state_.add_gap(gap);
   skip_missed_ticks(forever);
   agenda_.set();
+  if (stood_still) take_up_backlog(furthest_.time);
+}
+
+void Engine::hold_timers(std::vector<bool> held) {
+  const bool stood_still = holds_a_tick();
+  const bool held_all = std::ranges::count(held_timers_, true) == std::ssize(state_.members);
+  if (held_timers_.empty()) horizon_at_hold_ = horizon_;
+  held_timers_ = std::move(held);
+  agenda_.set();
+  if (stood_still) take_up_backlog(held_all ? horizon_at_hold_ : furthest_.time);
+}
+
+bool Engine::holds_a_tick() const {
+  for (std::uint32_t federate = 0; federate < held_timers_.size(); ++federate) {
+    if (awaits_held_timer(federate, Tag{now()})) return true;
+  }
+  return false;
+}
+
+void Engine::take_up_backlog(Time earliest) {
+  const Time latest = std::exchange(horizon_, Time::min());
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    const Member& member = state_.members[federate];
+    if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
+  }
+  horizon_ = std::min(latest, std::max(wakes_.next(), earliest));
+  waits_.end_stop();
 }
 
 void Engine::bind(const history::Lease& lease) {
@@ -321,17 +355,18 @@ void Engine::bind(const history::Lease& lease) {
 
 void Engine::excuse(history::OverrunCause cause, Duration outage) {
   waits_.excuse(cause, outage);
-  if (!state_.stop) skip_missed_ticks(outage);
+  skip_missed_ticks(outage);
 }
 
 void Engine::skip_missed_ticks(Duration outage) {
+  const Time until = std::min(now(), state_.stop.value_or(Tag::never()).time);
   for (const auto& [federate, position] : skipping_timers_) {
     Timer& timer = state_.members[federate].timers[position];
     const bool missed =
-        timer.period > 0ns && outage > timer.period && later_by(timer.next, timer.period) <= now();
+        timer.period > 0ns && outage > timer.period && later_by(timer.next, timer.period) <= until;
     if (!missed) continue;
-    note(history::Skip{federate, position, now()});
-    state_.advance_timer(timer, now());
+    note(history::Skip{federate, position, until});
+    state_.advance_timer(timer, until);
     waits_.cancel(federate);
     agenda_[federate] = true;
   }

@@ -66,8 +66,14 @@ class Engine {
 
   /// Runs no further than `tag`. Returns false if a federate has passed it.
   bool stop_at(Tag tag);
-  /// Goes on after a stop. Timers tick again from `time`.
-  void resume(Time time);
+  /// The shard halts at its stop, or else at `tag`, until a stop has been made for that.
+  void request_stop(Tag tag);
+  /// Ends any stop, and leaves out the ticks in the gap.
+  void resume(const history::Gap& gap);
+  /// The federates that are marked go no further than their next tick. Empty: none is.
+  void hold_timers(std::vector<bool> held);
+  /// Whether such a tick is due.
+  [[nodiscard]] bool holds_a_tick() const;
   [[nodiscard]] Tag furthest() const { return furthest_; }
   /// The earliest tag that any federate has yet to run.
   [[nodiscard]] Tag oldest_event() const;
@@ -131,8 +137,9 @@ class Engine {
   void judge_hold(std::uint32_t federate, Tag tag);
   void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
-  /// The shard halts where it is, until the stop has been agreed with the others.
-  void request_stop(std::uint32_t federate);
+  [[nodiscard]] bool awaits_held_timer(std::uint32_t federate, Tag event) const;
+  /// What was kept from running until now is let through in order from `earliest`, as after a takeover.
+  void take_up_backlog(Time earliest);
   void set_stop(Tag tag, bool requested);
   void skip_missed_ticks(Duration outage);
   [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
@@ -154,6 +161,8 @@ class Engine {
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Time last_tick_ = forever;
   Tag paused_after_ = Tag::never();
+  std::vector<bool> held_timers_;
+  Time horizon_at_hold_{};
   int draining_sweeps_ = 0;
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;

@@ -164,6 +164,11 @@ void State::advance_timer(Timer& timer, Time until) const {
   if (gaps.empty() || timer.next >= gaps.back().resumed) return;
   for (const history::Gap& gap : gaps) {
     if (timer.period == Duration{} && timer.next == gap.deferred()) timer.next = gap.resumed;
+    // A replay may know of a gap before it has come to the ticks that strayed into it.
+    const auto has_yet_to_stray = [&](const history::StrayTimer& stray) {
+      return &timers_.at(stray.timer) == &timer && timer.next < stray.next;
+    };
+    if (std::ranges::any_of(gap.strays, has_yet_to_stray)) return;
     if (timer.next > gap.stopped) pass(gap.resumed);
   }
 }

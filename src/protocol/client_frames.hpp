@@ -92,7 +92,7 @@ inline MessageView take_message(ByteView& in) {
 struct MessagesView {
   ByteView messages;  // For `take_message`.
   Cursor after;
-  bool at_stop = false;
+  std::optional<Tag> at_stop;
 };
 
 /// Reads a Reply of `messages_kind`, and shows each message to `check`. Throws DecodeError.
@@ -105,7 +105,7 @@ MessagesView view_messages(ByteView frame, Check check) {
   for (; count > 0; --count) check(take_message(frame));
   view.messages = view.messages.first(view.messages.size() - frame.size());
   decode(frame, view.after);
-  view.at_stop = from_bytes<bool>(frame);
+  view.at_stop = from_bytes<std::optional<Tag>>(frame);
   return view;
 }
 
@@ -123,7 +123,7 @@ class MessagesWriter {
   }
 
   /// Returns the frame, and starts a new one.
-  Bytes finish(Cursor after, bool at_stop) {
+  Bytes finish(Cursor after, std::optional<Tag> at_stop) {
     begin();
     std::memcpy(&bytes_[1], &count_, sizeof count_);
     encode(bytes_, after);

@@ -74,16 +74,25 @@ struct Acknowledge {
 /// Any copy answers with a ShardStatus.
 struct GetStatus {
   bool brief = false;  // Leaves out what costs a pass over the federates.
-  /// The asker is seeing a stop through. A leader that does not hear so for a few seconds gives the stop up.
+  /// The asker is seeing a stop through. A decider that does not hear so for a few seconds calls it off.
   bool stopping = false;
 };
 
 /// Asks the shard to run no further than `tag`. The answer is a ShardStatus, once that is committed; its
 /// `stop` is another tag, or none, if the shard has already passed this one. Asking again is harmless, and a
-/// later tag replaces an earlier one.
+/// stop only ever moves to a later tag. Ask the decider first, and others only for what it has committed.
 struct StopAt {
   Tag tag;
-  bool or_later = false;  // If the shard has passed it, it stops where it is.
+  bool or_later = false;     // If the shard has passed it, it stops where it is.
+  std::uint64_t number = 1;  // As in history::Stops. A shard that is at another ignores the request.
+};
+
+/// Has the decider log that the stop took place, before any node is told to exit. The answer is as for
+/// StopAt. While it is being repeated, a node that starts does not end the stop.
+struct ConcludeStop {
+  Tag tag;
+  bool complete = false;
+  std::uint64_t number = 1;
 };
 
 /// The answer is a ShardStatus, after a commit that began later than this request. So unlike that of
@@ -101,7 +110,7 @@ struct GetProgress {
 };
 
 using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
-                             Release, GetProgress, Explain, ConfirmStatus>;
+                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -143,7 +152,8 @@ struct Message {
 struct Messages {
   std::vector<Message> messages;
   Cursor after;
-  bool at_stop = false;  // The shard has reached its stop, and has nothing more to send as things stand.
+  std::optional<Tag>
+      at_stop;  // The shard has reached this stop, and has nothing more to send as things stand.
 };
 
 struct Acknowledged {
@@ -196,6 +206,15 @@ struct CodeStatus {
   std::optional<std::uint32_t> moving;  // A federate that a replay would still need earlier code for.
 };
 
+/// What the shard that decides stops has committed.
+struct DecidedStop {
+  std::uint64_t number = 0;  // 0 from any other shard.
+  std::optional<Tag> tag;
+  bool has_taken_place = false;
+  bool complete = false;  // If it has.
+  friend bool operator==(const DecidedStop&, const DecidedStop&) = default;
+};
+
 struct ShardStatus {
   std::string role;  // recovering, follower, candidate, leader or halted
   std::string detail;
@@ -217,6 +236,9 @@ struct ShardStatus {
   Time now{};
   Tag furthest;  // The last tag that any federate has started.
   std::optional<Tag> stop;
+  std::uint64_t stop_number = 1;
+  DecidedStop decided_stop;
+  std::optional<ShardId> awaited_decider;  // Its timers stand still until that shard answers.
   /// Its clock is past the stop tag, it has no event up to it, and all that it sent is committed,
   /// acknowledged and given to its sinks. A stop is complete when every shard says so twice with the same
   /// `activity`.

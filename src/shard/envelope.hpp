@@ -19,6 +19,8 @@ struct Envelope {
     entries_wanted,
     entries_given,
     code,
+    stop_question,
+    stop_answer,
     beacon
   };
 

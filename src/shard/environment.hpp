@@ -69,8 +69,8 @@ class Observer {
   virtual void serving(const ShardSpec& /*shard*/, bool /*serving*/) {}
   /// A federate's request to stop the federation was committed.
   virtual void stop_requested(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
-  /// Nobody is seeing a stop through that a federate asked for, or that was planned.
-  virtual void stop_unattended(const ShardSpec& /*shard*/, Tag /*stop*/) {}
+  /// The node is to see the stop of that number through, since nobody else may.
+  virtual void stop_unattended(const ShardSpec& /*shard*/, Tag /*stop*/, std::uint64_t /*number*/) {}
   virtual void quarantined(const ShardSpec& /*shard*/, const history::Quarantine& /*quarantine*/) {}
   /// A release has lifted what Worker::bar laid on a federate.
   virtual void unbarred(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}

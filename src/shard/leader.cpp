@@ -58,7 +58,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       ticks_(parts_, links_),
       sinks_(parts_, seat.clock),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
-      stops_(parts_, seat.options, seat.started, seat.is_first_leader),
+      stops_(parts_, seat.options, seat.stop_line, seat.started, replayed_->last_sealed()),
       lost_(seat.clock.lost()),
       last_active_(epoch_) {
   gate_.after_commit([this] {
@@ -73,6 +73,7 @@ Time Leader::read_clock() {
   engine_.set_time(now);
   if (seat_.clock.lost() != lost_) [[unlikely]] {
     engine_.excuse(history::OverrunCause::frozen, seat_.clock.lost() - lost_);
+    stops_.thaw(seat_.clock.lost() - lost_);
     lost_ = seat_.clock.lost();
   }
   if (now >= stops_.planned_for()) [[unlikely]]
@@ -166,6 +167,7 @@ void Leader::seal() {
   if (!seat_.consensus.accepts_proposals()) return;
   if (!wants_replay_) hold_watch_.look(may_log());
   if (now < pacer_.next_seal_at(has_work_)) return;
+  stops_.await_commit();
   if (!wants_replay_) lease_bound_.update();
   if (const std::size_t tardy = engine_.claim_tardy_bytes()) {
     gate_.after_commit([this, tardy] {
@@ -221,6 +223,21 @@ void Leader::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteVie
   admission_.on_link_frame(from, envelope, message);
 }
 
+void Leader::on_stop_question(WorkerAddress from, const StopQuestion& question) {
+  if (wants_replay_) return;
+  read_clock();
+  const bool stood = parts_.state.stop.has_value();
+  stops_.on_question(from, question);
+  has_work_ = has_work_ || (stood && !parts_.state.stop);
+}
+
+void Leader::on_stop_answer(const StopAnswer& answer) {
+  if (wants_replay_) return;
+  read_clock();
+  stops_.on_answer(answer);
+  has_work_ = true;
+}
+
 std::optional<std::string> Leader::no_room(const protocol::Publish& request) const {
   // A backlog that waits for this very client would never drain without it.
   if (seat_.trimmer.at_quota() &&
@@ -246,6 +263,10 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
                  [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
                  [&](const protocol::StopAt& stop) {
                    stops_.propose(stop);
+                   gate_.after_commit(std::move(answer));
+                 },
+                 [&](const protocol::ConcludeStop& stop) {
+                   stops_.conclude(stop);
                    gate_.after_commit(std::move(answer));
                  },
                  [&](const protocol::ConfirmStatus&) {
@@ -312,7 +333,7 @@ std::vector<protocol::Backlog> Leader::backlogs() const {
 void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.now = seat_.clock.local();
   status.furthest = engine_.furthest();
-  status.stop = parts_.state.stop;
+  stops_.describe(status);
   status.uncommitted_bytes = gate_.uncommitted_bytes();
   status.hold = hold();
   status.bound = parts_.tables.lease.bound;

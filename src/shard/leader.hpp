@@ -35,7 +35,7 @@ struct Seat {
   Network& network;
   Observer& observer;
   Counters& counters;
-  bool is_first_leader = false;  // No other leader has committed anything since the copy was opened.
+  StopLine& stop_line;
 };
 
 /// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all
@@ -78,6 +78,8 @@ class Leader {
   /// Call four times a second too.
   void review_stop() { has_work_ = stops_.review() || has_work_; }
   void attend_stop() { stops_.attend(); }
+  void on_stop_question(WorkerAddress from, const StopQuestion& question);
+  void on_stop_answer(const StopAnswer& answer);
 
   /// Starts no more work, so that the process can leave.
   void wind_down() { winding_down_ = true; }

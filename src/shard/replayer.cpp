@@ -57,6 +57,8 @@ bool Replayer::can_use(const storage::Entry& entry) const {
 void Replayer::feed(const storage::Entry& entry) {
   released_.clear();
   last_term_ = entry.term;
+  ByteView batch = *entry.payload;
+  last_sealed_ = history::take_header(batch).sealed;
   const Overloaded visit{
       [&](const history::Release& release) {
         replay_(release);
@@ -84,6 +86,7 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
+      [&](const history::Stops& stops) { tables_.stops = stops; },
       [&](const history::NewCode& move) {
         if (state_.made_by.at(move.federate) != unknown_code) tables_.moved_at[move.federate] = entry.index;
         replay_(move);

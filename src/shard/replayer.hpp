@@ -26,6 +26,7 @@ class Replayer {
   [[nodiscard]] Index round() const { return round_; }
   /// Of the last entry that it was fed.
   [[nodiscard]] std::optional<Term> last_term() const { return last_term_; }
+  [[nodiscard]] Time last_sealed() const { return last_sealed_; }
   /// False for an entry that was thinned after this replay began, and so may lack records that it needs.
   [[nodiscard]] bool can_use(const storage::Entry& entry) const;
   /// `entry.index` is `next()`. Throws Error or DecodeError if it does not fit the shard.
@@ -49,6 +50,7 @@ class Replayer {
   bool knows_gaps_ = true;
   Index next_;
   std::optional<Term> last_term_;
+  Time last_sealed_ = Time::min();
   std::vector<std::uint32_t> released_;
   std::vector<Index> wake_from_;  // A dormant federate wakes at its first snapshot from this entry on.
 };

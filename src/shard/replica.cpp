@@ -23,7 +23,7 @@ std::string describe_lack(CodeId code) {
 
 Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
                  const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock,
-                 Pressure& pressure, Network& network, Observer& observer)
+                 Pressure& pressure, Network& network, StopLine& stop_line, Observer& observer)
     : spec_(spec),
       self_(self),
       options_(options),
@@ -31,6 +31,7 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       clock_(clock),
       pressure_(pressure),
       network_(network),
+      stop_line_(stop_line),
       observer_(observer),
       consensus_(make_consensus()),
       roll_(spec, self, options.codes, network),
@@ -75,6 +76,11 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     if (leader_) leader_->on_link_frame(from, envelope, message);
     return;
   }
+  if (envelope.kind == Envelope::Kind::stop_question) {
+    const auto question = from_bytes<StopQuestion>(message);
+    if (leader_) leader_->on_stop_question(from, question);
+    return;
+  }
   const replication::CopyId copy = copy_at(from);
   if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
   if (envelope.kind == Envelope::Kind::borrow || envelope.kind == Envelope::Kind::lent)
@@ -99,12 +105,8 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     return;
   }
   const Duration now = monotonic();
-  const Index last = log_.last();
   consensus_->receive(copy, message, now);
-  if (consensus_->leader() == copy) {
-    standby_.on_leader_heard(now);
-    if (!first_leader_) first_leader_ = {consensus_->term(), last};
-  }
+  if (consensus_->leader() == copy) standby_.on_leader_heard(now);
   step_down_if_deposed();
 }
 
@@ -252,14 +254,9 @@ bool Replica::take_over() {
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
   clock_check_.keep_up_with(rebuilt->replayer->state());
-  if (!first_leader_) first_leader_ = {consensus_->term(), log_.last()};
-  // A leader may have refilled this copy with earlier entries, and died before it committed one of its own.
-  const Index committed = std::max(consensus_->committed(), log_.first() - 1);
-  const bool is_first =
-      committed <= first_leader_->last_before || log_.term_at(committed) < first_leader_->term;
   const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,     housekeeper_.trimmer(),
                   *consensus_, roll_,      clock_,   pressure_,        network_, observer_,
-                  counters_,   is_first};
+                  counters_,   stop_line_};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);

@@ -19,10 +19,13 @@ class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
           const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock, Pressure& pressure,
-          Network& network, Observer& observer);
+          Network& network, StopLine& stop_line, Observer& observer);
 
   /// Throws DecodeError.
   void on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
+  void on_stop_answer(const StopAnswer& answer) {
+    if (leader_) leader_->on_stop_answer(answer);
+  }
   void on_peer_connected(WorkerAddress peer);
   void on_peer_lost(WorkerAddress peer);
   void on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit);
@@ -85,6 +88,7 @@ class Replica {
   HostClock& clock_;
   Pressure& pressure_;
   Network& network_;
+  StopLine& stop_line_;
   Observer& observer_;
   Counters counters_;
   Bytes frame_;
@@ -103,11 +107,6 @@ class Replica {
   bool retiring_ = false;
   bool drained_ = false;
   std::optional<CodeId> lack_told_;
-  struct FirstLeader {
-    Term term;
-    Index last_before;  // With what this copy pulled from others as it recovered.
-  };
-  std::optional<FirstLeader> first_leader_;
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;
   bool stalled_ = false;

@@ -192,7 +192,8 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
 }
 
 void Subscriptions::speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after) {
-  const bool at_stop = stopped_after && feed.place.cursor.index > *stopped_after;
+  const std::optional<Tag> at_stop =
+      stopped_after && feed.place.cursor.index > *stopped_after ? parts_.state.stop : std::nullopt;
   const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
   if (!news && feed.unsent.empty() && now < feed.speak_at) return;
   parts_.network.send(client, feed.unsent.finish(resume_at(feed), at_stop));

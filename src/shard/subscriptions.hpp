@@ -35,7 +35,7 @@ class Subscriptions {
     std::uint32_t durable = none;
     std::optional<Lenders> lenders;
     Duration speak_at = Duration::min();
-    bool told_of_stop = false;
+    std::optional<Tag> told_of_stop;
     bool answered = true;  // It has been told where it starts.
     protocol::MessagesWriter unsent;
     bool sharing = false;     // It takes the entry that the shared pass is on,

@@ -28,6 +28,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.sinks_done = sinks_done;
   checkpoint.lease = lease;
   checkpoint.remake = remake;
+  checkpoint.stops = stops;
 }
 
 void Tables::restore(const history::Checkpoint& checkpoint) {
@@ -47,6 +48,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   sinks_done = checkpoint.sinks_done;
   lease = checkpoint.lease;
   remake = checkpoint.remake;
+  stops = checkpoint.stops;
 }
 
 void Tables::apply(const history::Session& session) {

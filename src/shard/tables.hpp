@@ -27,6 +27,7 @@ struct Tables {
   Index sinks_done = 0;
   history::Lease lease;
   history::Remake remake;
+  history::Stops stops;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
   /// The entries in which federates left earlier code, until a committed round has saved them since.
   std::map<std::uint32_t, Index> moved_at;

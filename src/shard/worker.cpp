@@ -12,6 +12,7 @@ Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Cl
       shelf_(shelf),
       clock_(clock, node_clock, self),
       network_(network, clock_),
+      stop_line_(network),
       observer_(observer) {}
 
 Worker::~Worker() = default;
@@ -20,8 +21,9 @@ void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions&
   order::check_types(spec, catalog_);
   clock_.wound_watch().declare(spec.max_skew);
   clock_.node().declare(spec.max_skew, !clock_witnesses(spec, self_.node).empty());
+  stop_line_.open(options.stop_plan, options.resume_at, options.seed);
   replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_,
-                                                 pressure_, network_, observer_);
+                                                 pressure_, network_, stop_line_, observer_);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -31,12 +33,19 @@ void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
   // Its sender does no work until it has heard of our clock, and we may have nothing else to tell it.
   if (envelope.kind == Envelope::Kind::beacon) network_.send(from, {}, nullptr);
   if (far_off_ || envelope.kind == Envelope::Kind::beacon) return;
+  if (envelope.kind == Envelope::Kind::stop_answer) {
+    const auto answer = from_bytes<StopAnswer>(frame);
+    if (!stop_line_.hear(from, answer)) return;
+    for (auto& [shard, replica] : replicas_) replica->on_stop_answer(answer);
+    return;
+  }
   const auto found = replicas_.find(envelope.to);
   if (found == replicas_.end()) throw DecodeError("the frame is for a shard that has no copy here");
   found->second->on_peer_frame(from, envelope, frame);
 }
 
 void Worker::on_peer_connected(WorkerAddress peer) {
+  stop_line_.on_connected(peer);
   for (auto& [shard, replica] : replicas_) replica->on_peer_connected(peer);
 }
 
@@ -101,6 +110,7 @@ Duration Worker::poll() {
   }
   Duration sleep = std::chrono::seconds{1};
   for (auto& [shard, replica] : replicas_) sleep = std::min(sleep, replica->poll(heard_));
+  sleep = std::min(sleep, stop_line_.poll(clock_.source().monotonic()));
   if (const Duration start = clock_.source().monotonic(); spare_time_.available(sleep > Duration{}, start)) {
     if (use_spare_time()) sleep = {};
     const Duration end = clock_.source().monotonic();

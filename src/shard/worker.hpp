@@ -15,6 +15,7 @@
 #include "shard/host_clock.hpp"
 #include "shard/pressure.hpp"
 #include "shard/spare_time.hpp"
+#include "shard/stop_line.hpp"
 #include "storage/log.hpp"
 
 namespace tw::shard {
@@ -25,11 +26,12 @@ class Replica;
 struct ReplicaOptions {
   replication::Origin origin = replication::Origin::created;
   std::uint64_t seed = 0;  // Different at every start.
+  StopPlan stop_plan;
   /// Run no further than this tag, as if a stop had been agreed beforehand.
   std::optional<Tag> stop_at;
-  /// After a stop, timers tick again from here. By default, from the moment the shard resumes.
+  /// After a stop, timers tick again from here. By default, from when the decider learns of the start.
   std::optional<Time> resume_at;
-  /// With `resume_at`: the stop that the others made. A shard that was out of reach then takes the same gap.
+  /// The operator's word for a stop that the decider missed. No shard ran past it.
   std::optional<Time> stopped_at;
   /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
   Duration snapshot_interval = std::chrono::seconds{1};
@@ -108,6 +110,7 @@ class Worker {
   bool rested_ = false;  // The last poll let the thread sleep.
   bool far_off_ = false;
   BeaconNetwork network_;
+  StopLine stop_line_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
   Observer& observer_;
   std::map<ShardId, std::unique_ptr<Replica>> replicas_;
 };

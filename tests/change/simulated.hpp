@@ -12,8 +12,9 @@ namespace tw::changes {
 
 using namespace std::chrono_literals;
 
-/// Kills its nodes, and reads their disks.
+/// Concludes any stop, kills its nodes, and reads their disks.
 inline std::vector<change::SavedShard> read_copies(sim::Cluster& cluster, const abi::Catalog& code) {
+  cluster.conclude_stop();
   std::vector<change::SavedShard> copies;
   for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node) {
     sim::Host& host = cluster.host(node);

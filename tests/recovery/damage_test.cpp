@@ -216,6 +216,11 @@ TEST_F(Decay, ThatCannotBeMendedNeverEmptiesTwoCopies) {
   start(3, with_a_backlog);
   ASSERT_TRUE(relay->stop_at({2s}));
   for (const std::size_t copy : {0, 1}) spoil(copy, 20, true);
+  // Both must have found it before either hears from the other, or they are rightly refilled in turn.
+  const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
+  for (const std::size_t copy : {0, 1}) relay->fabric.cut(copies[copy].node, copies[1 - copy].node);
+  relay->run_for(a_few_passes);
+  relay->heal();
   relay->run_for(a_few_passes);
   for (const std::size_t copy : {0, 1}) {
     EXPECT_EQ(volume(copy).repairs, 0U);

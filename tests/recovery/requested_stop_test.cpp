@@ -58,7 +58,7 @@ TEST_F(RequestedStop, TheAskerRunsNoLaterTag) {
 
 /// What a node does when a leader asks it to.
 std::optional<Tag> see_through(Relay& relay) {
-  client::StopTally tally{relay.plan().shards.size(), client::StopTally::AtOnce{}};
+  client::StopTally tally{relay.plan().shards.size(), relay.decider(), client::StopTally::AtOnce{}};
   for (const Time limit = relay.now() + 5s; !tally.complete(); relay.run_for(1ms)) {
     if (relay.now() > limit) return std::nullopt;
     for (const ShardSpec& shard : relay.plan().shards)
@@ -106,7 +106,7 @@ TEST(EarlierStop, IsEndedByANewDiskThatIsFilledFromATrimmedLogAndThenLeads) {
     SCOPED_TRACE(replaced);
     Relay relay{3, "retention.replay_window = \"200ms\"\n"};
     relay.run_until(19900ms);
-    ASSERT_TRUE(relay.stop_at({20s}));
+    ASSERT_TRUE(relay.stop_at({20s}) && relay.conclude_stop());
     for (NodeId node = 0; node < 3; ++node) relay.kill(node);
     relay.host(replaced).wipe();
     relay.run_until(21800ms);
@@ -123,7 +123,7 @@ TEST(EarlierStop, IsEndedByANewDiskWhoseFirstLeaderDiesBeforeItHasEndedIt) {
       SCOPED_TRACE(fmt::format("node {} for {} ns", first, lasts.count()));
       Relay relay{3, "retention.replay_window = \"200ms\"\n"};
       relay.run_until(3900ms);
-      ASSERT_TRUE(relay.stop_at({4s}));
+      ASSERT_TRUE(relay.stop_at({4s}) && relay.conclude_stop());
       const ShardId shard = relay.find("counter").shard;
       const std::vector<WorkerAddress>& copies = relay.plan().shards[shard].copies;
       for (NodeId node = 0; node < 3; ++node) relay.kill(node);

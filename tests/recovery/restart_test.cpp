@@ -97,6 +97,7 @@ TEST(Failover, ALossyNetworkCostsOnlyTime) {
 TEST(Stop, TimersHaveNoTicksUntilTheNextStartAndStateGoesOn) {
   Relay relay{3};
   relay.expect_exact(500ms, 51);
+  ASSERT_TRUE(relay.conclude_stop());
   for (NodeId node = 0; node < 3; ++node) relay.kill(node);
   relay.run_until(10s);
   relay.options.resume_at = 10500ms;
@@ -142,7 +143,7 @@ TEST(Stop, AnIdleShardIsNotDrainedUntilTheStopIsCommitted) {
 
 TEST(Stop, ACopyThatIsRefilledAfterDamageDoesNotEndIt) {
   Relay relay{3};
-  ASSERT_TRUE(relay.stop_at({1s}));
+  ASSERT_TRUE(relay.stop_at({1s}) && relay.conclude_stop());
   const NodeId home = relay.home_of("counter");
   const ShardId shard = relay.find("counter").shard;
   sim::Volume& volume = relay.host(home).volumes().at(shard);
@@ -161,7 +162,7 @@ TEST(Stop, ANodeThatStartedWithItsClockAheadDoesNotEndIt) {
   relay.host(home).clock_offset = 1s;
   relay.start(home);
   relay.host(home).clock_offset = 0s;
-  ASSERT_TRUE(relay.stop_at({400ms}));
+  ASSERT_TRUE(relay.stop_at({400ms}) && relay.conclude_stop());
   relay.run_for(2s);
   ASSERT_EQ(relay.leader_of(relay.find("adder").shard), home);
   EXPECT_EQ(relay.status_of("adder").stop, Tag{400ms});

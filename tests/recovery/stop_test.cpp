@@ -27,7 +27,7 @@ TEST(Stop, ALeaderThatHasBeenDeposedUnawaresConfirmsNothing) {
   relay.set_lag("adder", 3s);
   relay.run_until(100ms);
   const std::vector<ShardSpec>& shards = relay.plan().shards;
-  client::StopTally tally{shards.size(), Tag{}, 100ms};
+  client::StopTally tally{shards.size(), relay.decider(), Tag{}, 100ms};
   std::vector<bool> connected(shards.size());
   const auto look = [&](ShardId shard, NodeId node) {
     const auto reply =

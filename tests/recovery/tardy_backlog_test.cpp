@@ -152,6 +152,8 @@ TEST_F(TardyBacklog, OutlastsAQuarantineAndAFailover) {
   Fusion::throws = true;
   cluster_->run_until(7s);
   Fusion::throws = false;
+  // If work were free, one turn could do the whole backlog and leave no middle for the failover.
+  for (NodeId node = 0; node < 3; ++node) cluster_->host(node).work_per_reading = 50us;
   ASSERT_TRUE(cluster_->ask(shard_, protocol::Release{cluster_->find("reader").federate}));
   while (Tally::seen.empty() && cluster_->now() < 12s) cluster_->run_for(100us);
   ASSERT_LT(Tally::seen.size(), scans);

@@ -46,7 +46,7 @@ class Cluster::Witness final : public shard::Observer {
     cluster_.happenings.stop_requests.push_back(
         {cluster_.now(), node_, shard.id, shard.federates[federate].name});
   }
-  void stop_unattended(const ShardSpec& shard, Tag /*stop*/) override {
+  void stop_unattended(const ShardSpec& shard, Tag /*stop*/, std::uint64_t /*number*/) override {
     cluster_.happenings.unattended_stops.push_back({cluster_.now(), node_, shard.id});
   }
   void warn(const ShardSpec& shard, const std::string& text) override {
@@ -90,6 +90,7 @@ Placement Cluster::find(std::string_view federate) const {
 }
 
 void Cluster::start(NodeId node) {
+  is_first_stop_ = is_first_stop_ && now() <= Time{};
   host(node).start(options);
   tell_peers(node, &shard::Worker::on_peer_connected);
 }
@@ -255,15 +256,43 @@ void Cluster::tell_of_attendance() {
   });
 }
 
+std::optional<protocol::ShardStatus> Cluster::status_after(ShardId shard, const protocol::Request& request) {
+  const std::optional<protocol::Reply> reply = ask(shard, request);
+  const auto* status = reply ? std::get_if<protocol::ShardStatus>(&*reply) : nullptr;
+  return status == nullptr ? std::nullopt : std::optional{*status};
+}
+
+std::vector<protocol::ShardStatus> Cluster::propose_stop(Tag tag) {
+  protocol::StopAt stop{tag};
+  if (!is_first_stop_) {
+    const auto decided = status_after(decider(), protocol::GetStatus{.brief = true});
+    if (!decided) return {};
+    stop.number = decided->stop_number;
+  }
+  std::vector<protocol::ShardStatus> answers;
+  for (const ShardSpec& shard : plan_.shards) {
+    const auto status = status_after(shard.id, stop);
+    if (status && status->stop_number == stop.number) answers.push_back(*status);
+    if (status && status->stop_number > 1) is_first_stop_ = false;
+  }
+  return answers;
+}
+
+bool Cluster::conclude_stop() {
+  const auto before = status_after(decider(), protocol::GetStatus{});
+  if (!before || !before->stop) return false;
+  const auto after =
+      status_after(decider(), protocol::ConcludeStop{*before->stop, false, before->stop_number});
+  return after && after->decided_stop.has_taken_place;
+}
+
 bool Cluster::stop_at(Tag tag, Duration patience) {
   attend_stops();
   std::vector<std::uint64_t> previous;
   for (const Time limit = std::max(now(), tag.time) + patience; now() < limit; run_for(20ms)) {
     std::vector<std::uint64_t> activity;
-    for (const ShardSpec& shard : plan_.shards) {
-      const std::optional<protocol::Reply> reply = ask(shard.id, protocol::StopAt{tag});
-      const auto* status = reply ? std::get_if<protocol::ShardStatus>(&*reply) : nullptr;
-      if (status != nullptr && status->stop == tag && status->drained) activity.push_back(status->activity);
+    for (const protocol::ShardStatus& status : propose_stop(tag)) {
+      if (status.stop == tag && status.drained) activity.push_back(status.activity);
     }
     if (activity.size() == plan_.shards.size() && activity == previous) return true;
     previous = activity;

@@ -91,8 +91,14 @@ class Cluster : private Surroundings {
   std::optional<protocol::Reply> ask(ShardId shard, NodeId node, const protocol::Request& request,
                                      Duration patience);
   /// Stops every shard at `tag`, and runs until all have drained. Returns false if they do not within
-  /// `patience`. Either way it goes on attending the stop.
+  /// `patience`. Either way it goes on attending the stop, which a later call can move.
   bool stop_at(Tag tag, Duration patience = std::chrono::seconds{5});
+  /// Has the decider log that the stop took place, as a coordinator does before the nodes exit. Without this,
+  /// the next start calls the stop off.
+  bool conclude_stop();
+  /// Asks each shard, and returns the answers.
+  std::vector<protocol::ShardStatus> propose_stop(Tag tag);
+  [[nodiscard]] ShardId decider() const { return decider_among(plan_.shards); }
   /// From now on, a coordinator keeps every shard from giving up its stop.
   void attend_stops();
 
@@ -134,6 +140,7 @@ class Cluster : private Surroundings {
   void tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress));
   void forget_process(NodeId node);
   void tell_of_attendance();
+  std::optional<protocol::ShardStatus> status_after(ShardId shard, const protocol::Request& request);
 
   Plan plan_;
   abi::Catalog catalog_;
@@ -143,6 +150,7 @@ class Cluster : private Surroundings {
   std::map<shard::ClientId, Connection> connections_;
   shard::ClientId last_client_ = 0;
   bool attending_ = false;
+  bool is_first_stop_ = true;  // As far as is known, so the decider need not be asked for its number.
 };
 
 }  // namespace tw::sim

@@ -143,6 +143,7 @@ void Host::start(const shard::ReplicaOptions& options) {
   kept_code.emplace(module.id, module.catalog);
   process_ = std::make_unique<Process>(Code{module, kept_code, stands_in_for});
   options_ = options;
+  options_.stop_plan = plan_stops(plan_);
   if (module.id != unknown_code) options_.codes = &process_->code;
   try {
     for (const auto& [shard, volume] : volumes_) open(shard);

@@ -355,21 +355,40 @@ void Faults::long_absence() {
 
 void Faults::stop_and_restart() {
   first_fault_ = std::min(first_fault_, world_.now());
-  const Time limit = world_.now() + 300ms;
-  const bool disturbed = world_.dice.one_in(2);
-  const Stop made = stop(world_, [&] {
-    if (disturbed && world_.dice.one_in(5)) inject();
+  random_federation::Dice& dice = world_.dice;
+  const Time limit = world_.now() + dice.pick({0ms, 50ms, 300ms, 300ms, 300ms, 300ms});
+  const bool disturbed = dice.one_in(2);
+  const auto meanwhile = [&] {
+    if (disturbed && dice.one_in(5)) inject();
     world_.cluster.run_for(10ms);
     return world_.now() < limit;
-  });
-  world_.count(made.complete ? "stops: complete" : "stops: suspended");
-  for (NodeId node = 0; node < world_.nodes(); ++node) world_.dice.one_in(2) ? kill(node) : lose_power(node);
+  };
+  const Stop made = stop(world_, meanwhile, {.has_rival = dice.one_in(3), .suspends = !dice.one_in(5)});
+  world_.count(made.complete ? "stops: complete" : made.recorded ? "stops: suspended" : "stops: unrecorded");
+  const bool some_survive = dice.one_in(3);
+  world_.count("stops: with nodes that miss the exit", some_survive ? 1 : 0);
+  for (NodeId node = 0; node < world_.nodes(); ++node) {
+    if (!some_survive || dice.one_in(2)) dice.one_in(2) ? kill(node) : lose_power(node);
+  }
+  if (!some_survive) exits_.push_back(world_.now());
   // Longer than any clock is wrong by.
   world_.cluster.run_until(std::max(world_.now(), made.tag.value_or(Tag{}).time) + 250ms);
-  const bool agreed = made.tag && world_.dice.one_in(2);
   shard::ReplicaOptions& options = world_.cluster.options;
-  options.stopped_at = agreed ? std::optional{made.tag->time} : std::nullopt;
-  options.resume_at = agreed ? std::optional{world_.now() + 50ms} : std::nullopt;
+  options.stopped_at = !some_survive && dice.one_in(2) ? std::optional{world_.now()} : std::nullopt;
+  world_.cluster.run_for(dice.pick({0ms, 0ms, 200ms, 1500ms}));
+  options.resume_at = dice.one_in(2) ? std::optional{world_.now() + 50ms} : std::nullopt;
+  for (std::uint32_t early = dice.pick({0U, 0U, 1U, 3U}); early > 0; --early) {
+    mend(any_node());
+    world_.cluster.run_for(dice.pick({20ms, 200ms, 700ms}));
+  }
+  mend_all();
+}
+
+void Faults::exit_and_start() {
+  world_.say("a node sees the stop through, and all are started again");
+  world_.count("stops: whose exit was left to a node");
+  for (NodeId node = 0; node < world_.nodes(); ++node) kill(node);
+  exits_.push_back(world_.now());
   mend_all();
 }
 

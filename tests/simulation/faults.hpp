@@ -32,12 +32,16 @@ class Faults {
   void long_absence();
   /// Stops the federation, or tries to while faults go on, and starts it again later.
   void stop_and_restart();
+  /// For a stop that has taken place, and whose coordinator has gone.
+  void exit_and_start();
   /// Fails the run if a copy has halted with no fault to explain it.
   void check_halts();
 
   [[nodiscard]] const std::vector<Alibis>& alibis() const { return alibis_; }
   [[nodiscard]] bool was_full(NodeId node, ShardId shard) const { return filled_.contains({node, shard}); }
   [[nodiscard]] const DiskFaults& disks() const { return disks_; }
+  /// When the last node ended after a stop.
+  [[nodiscard]] const std::vector<Time>& exits() const { return exits_; }
   [[nodiscard]] Time first_fault() const { return first_fault_; }
 
  private:
@@ -77,6 +81,7 @@ class Faults {
   std::set<std::pair<NodeId, ShardId>> filled_;
   std::size_t halts_checked_ = 0;
   Time first_fault_ = forever;
+  std::vector<Time> exits_;
 };
 
 }  // namespace tw::simulation

@@ -38,6 +38,30 @@ void bring_code(World& world, const ShardSpec& shard) {
   }
 }
 
+class Coordinator {
+ public:
+  explicit Coordinator(World& world)
+      : tally(world.shards().size(), world.cluster.decider(), std::nullopt, 30ms),
+        world_(world),
+        connected_(world.shards().size()) {}
+
+  void poll() {
+    for (ShardId shard = 0; shard < connected_.size() && !tally.outcome(); ++shard) {
+      const auto status =
+          ask_leader(world_, shard, connected_[shard] ? tally.ask(shard) : protocol::GetStatus{});
+      if (status && connected_[shard]) tally.answered(shard, *status);
+      if (status && !connected_[shard]) tally.connected(shard, *status);
+      connected_[shard] = status.has_value();
+    }
+  }
+
+  client::StopTally tally;
+
+ private:
+  World& world_;
+  std::vector<bool> connected_;
+};
+
 }  // namespace
 
 std::optional<protocol::ShardStatus> status_of(World& world, ShardId shard, NodeId node) {
@@ -49,7 +73,8 @@ bool tend(World& world) {
   for (const ShardSpec& shard : world.shards()) {
     const auto status = ask_leader(world, shard.id, protocol::GetStatus{});
     if (!status && world.code_changed) bring_code(world, shard);
-    healthy &= status && status->current_copies == shard.copies.size() && !status->stop;
+    healthy &=
+        status && status->current_copies == shard.copies.size() && !status->stop && !status->awaited_decider;
     if (!status || status->quarantined.empty()) continue;
     healthy = false;
     world.say("release {}", shard.federates[status->quarantined[0].federate].name);
@@ -58,26 +83,34 @@ bool tend(World& world) {
   return healthy;
 }
 
-Stop stop(World& world, const std::function<bool()>& meanwhile) {
-  client::StopTally tally{world.shards().size(), std::nullopt, 30ms};
-  std::vector<bool> connected(world.shards().size());
+Stop stop(World& world, const std::function<bool()>& meanwhile, Coordination how) {
+  std::deque<Coordinator> coordinators;
+  coordinators.emplace_back(world);
+  const client::StopTally& tally = coordinators.front().tally;
   do {
-    for (ShardId shard = 0; shard < connected.size() && !tally.complete(); ++shard) {
-      const auto status =
-          ask_leader(world, shard, connected[shard] ? tally.ask(shard) : protocol::GetStatus{});
-      if (status && connected[shard]) tally.answered(shard, *status);
-      if (status && !connected[shard]) tally.connected(shard, *status);
-      connected[shard] = status.has_value();
-    }
-  } while (!tally.complete() && meanwhile());
+    if (how.has_rival && coordinators.size() == 1 && world.dice.one_in(2)) coordinators.emplace_back(world);
+    for (Coordinator& coordinator : coordinators) coordinator.poll();
+  } while (!tally.outcome() && meanwhile());
+  for (int tries = how.suspends ? 3 : 0; tries > 0 && !tally.outcome(); --tries) {
+    coordinators.front().tally.suspend();
+    coordinators.front().poll();
+  }
   world.say("the stop at {} is {}", to_text(tally.tag().value_or(Tag::never())),
-            tally.complete() ? "complete" : "given up");
-  return {tally.tag(), tally.complete()};
+            tally.complete()  ? "complete"
+            : tally.outcome() ? "suspended"
+                              : "given up");
+  return {tally.tag(), tally.complete(), tally.outcome().has_value()};
 }
 
 void abandon_stop(World& world) {
-  const protocol::StopAt stop{{world.now() + world.dice.pick({0ms, 30ms, 400ms, 5000ms})},
-                              world.dice.one_in(2)};
+  const ShardId decider = world.cluster.decider();
+  const auto before = ask_leader(world, decider, protocol::GetStatus{});
+  if (!before) return;
+  protocol::StopAt stop{
+      {world.now() + world.dice.pick({0ms, 30ms, 400ms, 5000ms})}, world.dice.one_in(2), before->stop_number};
+  const auto after = ask_leader(world, decider, stop);
+  if (!after || !after->decided_stop.tag || after->decided_stop.number != stop.number) return;
+  stop.tag = *after->decided_stop.tag;
   const bool all_hear = world.dice.one_in(2);
   for (const ShardSpec& shard : world.shards()) {
     if (all_hear || world.dice.one_in(2)) ask_leader(world, shard.id, stop);

@@ -17,10 +17,16 @@ bool tend(World& world);
 struct Stop {
   std::optional<Tag> tag;
   bool complete = false;
+  bool recorded = false;
+};
+
+struct Coordination {
+  bool has_rival = false;  // A second coordinator joins in.
+  bool suspends = false;   // Otherwise it dies once `meanwhile` has had enough.
 };
 
 /// Runs the shipped stop logic, with `meanwhile` between its polls, for as long as that returns true.
-Stop stop(World& world, const std::function<bool()>& meanwhile);
+Stop stop(World& world, const std::function<bool()>& meanwhile, Coordination how = {});
 
 /// Begins a stop that some shards hear of, and dies.
 void abandon_stop(World& world);

@@ -7,6 +7,7 @@
 #include "simulation/incident_check.hpp"
 #include "simulation/operator.hpp"
 #include "simulation/room_check.hpp"
+#include "simulation/stop_check.hpp"
 #include "simulation/stop_patience.hpp"
 #include "simulation/wiretap.hpp"
 
@@ -41,6 +42,8 @@ class Run {
  private:
   void pass(Duration duration) {
     world_.cluster.run_for(duration);
+    if (!std::exchange(world_.cluster.happenings.unattended_stops, {}).empty() && !stopping_)
+      faults_.exit_and_start();
     const std::vector<sim::Happenings::Entry>& takeovers = world_.cluster.happenings.takeovers;
     for (; told_ < takeovers.size(); ++told_) {
       const sim::Happenings::Entry& takeover = takeovers[told_];
@@ -116,6 +119,7 @@ class Run {
         !await("not every client was served", [&] { return tend(world_), clients_satisfied(); }))
       return false;
 
+    stopping_ = true;
     world_.cluster.attend_stops();
     StopPatience stop_patience{world_};
     const Stop made = stop(world_, [&] {
@@ -133,6 +137,7 @@ class Run {
     const std::vector<History> histories = chronicle_.histories();
     if (detail_.history) print_histories(world_, histories);
     check_histories(world_, histories, stopped);
+    check_stops(world_, faults_, histories, stopped);
     wiretap_.check(histories);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     if (stopped) check_room(world_, faults_);
@@ -155,6 +160,7 @@ class Run {
   Wiretap wiretap_{world_};
   Faults faults_{world_};
   std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);
+  bool stopping_ = false;
   std::size_t told_ = 0;
   std::size_t most_shelved_ = 0;
 };

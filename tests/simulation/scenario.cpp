@@ -35,6 +35,17 @@ void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
   federation.retention.replay_window = dice.pick<Duration>({0ms, 0ms, 50ms, 300ms, 4s});
 }
 
+/// Their timers, and those upstream of them, wait for the shard that decides stops.
+void mark_complete_where_possible(Federation federation, const Cluster& cluster, Plan& plan) {
+  for (FederateId id = 0; id < federation.federates.size(); id += 2) {
+    bool& complete = federation.federates[id].complete;
+    complete = true;
+    complete = plan::make_plan(federation, cluster).plan.has_value();
+    const Placement place = plan.placements[id];
+    plan.shards[place.shard].federates[place.federate].complete = complete;
+  }
+}
+
 }  // namespace
 
 Scenario make_scenario(std::uint64_t seed) {
@@ -53,6 +64,7 @@ Scenario make_scenario(std::uint64_t seed) {
     federation.apart.clear();  // Pins can contradict them.
     planned = plan::make_plan(federation, cluster);
   }
+  mark_complete_where_possible(federation, cluster, planned.plan.value());
   return {.federation = std::move(federation),
           .catalog = std::move(catalog),
           .plan = std::move(planned.plan).value(),

@@ -1,0 +1,58 @@
+# Each shard guessed whether a stop took place, and when it ended
+
+Found by models that tested ordering and the operator's tools from outside. Closes `order-resume-half-picture`, `order-crash-in-stop-drops-ticks`, `operator-k15-pause-billed-after-frozen-node`,
+`operator-k16-dead-only-copy-bills-pause`, `order-request-stop-lost-in-crash` and `operator-change-after-kill-future-stop`.
+
+## How it showed
+
+- After a clean stop, five nodes were started a second apart. About 20 bills of a `complete` federate had 1, 2 or 4 of its 5 meters.
+- A node crashed during a stop and came back. It left out its ticks, the stop moved past them, and 1,100 bills lacked a meter.
+- A node that was frozen at the end of a stop, or dead throughout, later billed the whole pause.
+- A committed `request_stop()` vanished in a crash.
+- `change` took a `stop --at 1h` that was only waiting for one that had happened, and time leapt an hour.
+
+## Cause
+
+The tag of a stop was agreed, and nothing else was. No log said that the stop had *happened*. Each shard inferred that from when its process had started, and ended the gap by its own clock.
+That inference had been patched twice ([stops.md](stops.md)).
+
+## Fix
+
+One shard, the decider (`model/stop_plan.hpp`), keeps the record: a `Stops` note with the stop's number and whether it took place.
+
+1. A coordinator proposes to the decider, and to the others only what that has committed. Under one number the tag only rises. A shard ignores a proposal with another number, and asks the decider.
+2. Complete or suspended, the decider logs that the stop took place. Only then are nodes told to exit. If nobody tells them, the decider's node does.
+3. Each worker tells the decider once that its process has started (`StopLine`). That ends a stop that took place, with one gap. No clock is compared.
+4. A stop that has not taken place is called off, with an empty gap: after 3 s without a coordinator, or at once if the decider's own process is new.
+5. No other shard ends a stop. It asks, and the answer follows a fresh commit. Answers to questions that left before the shard last learnt anything are dropped.
+6. A leader that may have missed a whole stop logs that it is in doubt, so that its successor is too, and holds its timers until the answer.
+
+| Option | Verdict |
+|---|---|
+| The first shard to resume sets the tag | Two can be first. |
+| Give each stop a random id, and log a gap for one that is long past | The gap still differs by shard. |
+| Compare the process's uptime with the age of the stop | A clock that is set back makes every start seem earlier than the stop, and the nodes would exit for ever. |
+| Every new leader holds its timers until it has asked | A failover of 100 ms would wait for a second election. Only a start, or a second without an entry, raises the doubt. |
+| All timers wait without limit | Brakes would hang on another shard. Those that feed no `complete` federate wait for half a second, or until 1.5 s after the start. The first try was 3 s, which kept a lone node idle for longer than it had been promised. |
+| Timers that feed a `complete` federate run only under a lease from the decider | It would close the last hole below, but each outage of the decider would stop billing's sources. Not built. |
+| Begin a late shard's gap at its furthest tag | A held feeder would run the pause because a neighbour had. But a replay loads all gaps first, and must still make the ticks that strayed. So the `Gap` lists those timers. |
+| `up` never passes `--stopped-at` | With one copy and the decider's node dead, it would bill the pause, which it did not before. See [bug-stale-suspension.md](bug-stale-suspension.md). |
+
+A wrong first thought was that a node which starts must wait out the coordinator's 3 s before it may end a stop. That would delay every start. A coordinator holds a start off only while it is telling the nodes to exit, for 1.5 s after its last word.
+
+A node's own coordinator is given the stop's number. Without that, one that was started for a stop that a start had just ended would have made a new one.
+
+## Tests
+
+`tests/recovery/decided_stop_test.cpp` has a case for each find. The simulator now has survivors, staggered starts, a second coordinator and coordinators that die, and `stop_check.cpp` holds every shard's gaps to the decider's.
+
+## Cost
+
+- Format 3 and protocol 3: the `Stops` note, `Gap::strays`, the node's `StopPlan`, two frames between workers and one request.
+- A stop takes two more commits of one shard, and its default tag is 50 ms further ahead.
+- Every worker calls the decider's nodes at its start.
+- After a start, a timer that feeds a `complete` federate waits for the decider. With one copy, that is one particular node.
+
+## What is left
+
+A shard that keeps *running* while it is cut off from both the coordinator and the decider ticks through the pause, and warns when it learns of it. Nothing can tell it from a dead one, short of the lease above.

@@ -1,0 +1,31 @@
+#pragma once
+
+// One shard's log decides whether each stop took place, and where its gap ends. The others only copy that.
+
+#include <algorithm>
+#include <tuple>
+#include <vector>
+
+#include "model/plan.hpp"
+
+namespace tw {
+
+struct StopPlan {
+  ShardId decider = 0;
+  std::vector<WorkerAddress> copies;  // The decider's.
+  /// In order: the federates with timers that are `complete`, or upstream of one that is.
+  std::vector<FederateId> feeders;
+};
+
+/// The first of the shards that are likeliest to have a leader, and soon. Logs depend on this choice.
+template <class Shard>
+ShardId decider_among(const std::vector<Shard>& shards) {
+  const auto merit = [](const Shard& shard) {
+    return std::tuple{shard.copies.size(), !shard.pinned, shard.realtime};
+  };
+  return static_cast<ShardId>(std::ranges::max_element(shards, {}, merit) - shards.begin());
+}
+
+StopPlan plan_stops(const Plan& plan);
+
+}  // namespace tw

@@ -1,0 +1,57 @@
+// What exit codes say about a stop, on real processes.
+
+#include "client/canvass.hpp"
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+constexpr std::string_view one_shard = R"(
+[ingress.gate]
+[federate.ledger]
+type = "Ledger"
+[[connect]]
+from = "gate"
+to = "ledger"
+together = true
+)";
+
+class Stops : public BooksTest {
+ protected:
+  template <class Message>
+  Bytes ask_first_node(client::Connection::Purpose purpose, const Message& message) {
+    client::Hub hub{addresses_, {.timeout = long_enough}};
+    std::vector errands{client::make_errand(0, std::move(purpose), message)};
+    client::canvass(hub, errands, long_enough);
+    return errands[0].answer.value();
+  }
+
+  /// Of the only shard, after a coordinator has asked it to halt.
+  protocol::ShardStatus halt() {
+    const protocol::Request request = protocol::StopAt{.tag = {1ms}, .or_later = true};
+    return std::get<protocol::ShardStatus>(
+        from_bytes<protocol::Reply>(ask_first_node(protocol::ShardPurpose{0}, request)));
+  }
+};
+
+TEST_F(Stops, TailDoesNotTakeAnEarlierStopForTheOneAtWhichTheNodesExit) {
+  launch(1, one_shard);
+  Program& tail = command({"tail", "ledger"});
+  tail.await_text("reading from");
+  await("the shard to drain", [&] { return halt().drained; });
+  ask_first_node(protocol::DirectoryPurpose{}, protocol::Question{protocol::Exit{{Tag{1h}, true}}});
+  EXPECT_EQ(tail.exit_code(), 1);
+  EXPECT_THAT(tail.err(), HasSubstr("before this subscriber had everything"));
+}
+
+TEST_F(Stops, ANodeThatMayStillBeRunningMeansExitCodeTwo) {
+  launch(3, one_shard);
+  nodes_[2]->signal(SIGSTOP);
+  const json result = output_of({"stop", "--json", "--timeout=90s"}, 2).at(0);
+  EXPECT_EQ(result["result"], "stopped");
+  EXPECT_THAT(result["remaining"], testing::Contains("node2"));
+  kill_node(2);
+}
+
+}  // namespace
+}  // namespace tw::test
