@@ -32,4 +32,4 @@ A node that shares no shard with the replacement still gives out the old address
 
 ## Tests
 
-`Rivals.*`, `Trust.AReplacementElsewhere...`, and `tests/spin/roster.pml`, which finds two majorities if one claim is enough or rosters are not exchanged. The model leaves out logs, tokens and starts that overlap. Random seeds have no fourth process.
+`Rivals.*`, `Trust.AReplacementElsewhere...`, and `tests/spin/roster.pml`, which finds two majorities if one claim is enough or rosters are not exchanged. The model leaves out logs, tokens and starts that overlap. `RandomRivals` lets two hosts take turns as one copy, among restarts and cuts, with the shipped code. The whole-system simulator has no fourth process.

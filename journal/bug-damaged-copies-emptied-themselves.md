@@ -16,6 +16,7 @@ Only the mender gives a log up, and only when both peers say that they can refil
 - A log with peers opens with holes in its newest segment. That segment has no summary, so a lost header loses its term. Terms never fall, so it is known if both neighbours agree. If not, the log is *in doubt*: it only lends and borrows, and takes those entries only from a copy that holds the next sound position.
 - A log that cannot be opened at all is stood in for by an empty one that is always in doubt, and leaves the disk alone.
 - An unreadable block reads as zeros, which no checksum passes. Mending writes whole blocks with direct I/O.
+- A leader that cannot mend an entry that a new copy needs could not give its log up either, until that copy was filled. It now hands over. A pinned shard cannot.
 - One question is open at a time. Answers stop at 1 MiB or one entry, and a silent lender gets twice as long each time, up to 100 ms and what the damage would take at 1 MB/s. A fixed limit of 3 s made a small mend wait that long after a partition.
 
 | Option | Verdict |

@@ -91,5 +91,52 @@ TEST_F(Rivals, TheLateClaimOfADeadProcessShutsNobodyOut) {
   EXPECT_EQ(group[0].status().current_copies, 3U);
 }
 
+/// Two hosts take turns as copy 2, while any process restarts and any copy is cut off.
+void walk_with_two_hosts(std::uint64_t seed) {
+  sim::Group group{{.seed = seed}};
+  group.weather = {.most_delay = 2ms, .loss = 0.02, .straying = 0.01};
+  const auto is_healthy = [&] {
+    return group.leader() && group[*group.leader()].status().current_copies == 3;
+  };
+  group.start_all(Origin::created);
+  ASSERT_TRUE(group.run_until(is_healthy));
+  std::mt19937_64 random{seed};
+  sim::Group::Process other;
+  const MemoryLog::Image backup = group.member(2).log.disk();
+  group.swap_process(2, other);
+  group.restart(2, seed % 2 == 0 ? Origin::empty : Origin::restarted,
+                seed % 2 == 0 ? MemoryLog::Image{} : backup);
+  for (int move = 0; move < 40; ++move) {
+    const auto copy = static_cast<CopyId>(random() % 3);
+    switch (random() % 6) {
+      case 0:
+        group.restart(copy, group.member(copy).log.ballot().term == 0 ? Origin::empty : Origin::restarted);
+        break;
+      case 1:
+        group.isolate(copy);
+        break;
+      case 2:
+      case 3:
+        group.heal();
+        break;
+      default:
+        group.swap_process(2, other);
+    }
+    group.run(std::array<Duration, 4>{1ms, 5ms, 20ms, 150ms}.at(random() % 4));
+  }
+  group.heal();
+  group.run(1s);
+  if (group[2].status().superseded) group.restart(2);
+  EXPECT_TRUE(group.run_until(is_healthy));
+}
+
+// The group's checker fails any in which something committed is lost.
+TEST(RandomRivals, NeverMakeTwoMajorities) {
+  for (std::uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    EXPECT_NO_THROW(walk_with_two_hosts(seed));
+  }
+}
+
 }  // namespace
 }  // namespace tw::replication

@@ -51,7 +51,7 @@ Duration Mender::poll(Duration now, Index needed_from) {
   if (!repairs_.has_damage()) {
     if (std::exchange(warned_, false)) observer_.warn(spec_, "its log has no known damage any more");
     searches_.clear();
-    asking_ = false;
+    asking_ = stuck_ = false;
     return forever;
   }
   if (now < ask_at_) return ask_at_;
@@ -116,6 +116,7 @@ void Mender::do_without(const storage::Damage& damage, const Search& search, Ind
           ? damage.awaited
           : std::ranges::all_of(search.refusals, [](const auto& each) { return each.second.can_refill; });
   if (gives_up && !std::exchange(gave_up_, true)) repairs_.give_up(damage.text);
+  stuck_ |= damage.awaited;
 }
 
 void Mender::on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, bool has_log,

@@ -23,6 +23,8 @@ class Mender {
 
   /// The copy must do nothing with its log but lend and borrow.
   [[nodiscard]] bool is_in_doubt() const { return repairs_.is_in_doubt(); }
+  /// It has asked all round, and still cannot read an entry that somebody waits for.
+  [[nodiscard]] bool is_stuck() const { return stuck_; }
   /// Empty if none is known.
   [[nodiscard]] std::string describe_damage() const;
 
@@ -63,6 +65,7 @@ class Mender {
   Index turn_ = 0;                    // The damage from this entry on comes next.
   bool asking_ = false;
   Duration ask_at_{};
+  bool stuck_ = false;
   bool warned_ = false;
   bool gave_up_ = false;
 };

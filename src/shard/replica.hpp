@@ -74,8 +74,8 @@ class Replica {
   bool take_over();
   [[nodiscard]] bool can_hand_over() const;
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
-  /// A copy that lacks code leaves the lead to one that has it.
-  void review_reluctance() { consensus_->set_reluctant(drained_ || lacking_code()); }
+  /// A copy that lacks code, or entries that others wait for, leaves the lead to one that has them.
+  void review_reluctance() { consensus_->set_reluctant(drained_ || lacking_code() || mender_.is_stuck()); }
   void keep_code(Duration now);
   bool has_kept_incidents();
   void halt(const std::string& reason);

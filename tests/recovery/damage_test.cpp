@@ -194,6 +194,19 @@ TEST_F(Decay, ThatCannotBeMendedHasItsCopyRefilled) {
   EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
 }
 
+TEST_F(Decay, ThatKeepsALeaderFromRefillingACopyMakesItHandOver) {
+  start(3, with_a_backlog);
+  const NodeId replaced = relay->plan().shards[shard].copies[1].node;
+  relay->kill(replaced);
+  relay->host(replaced).wipe();
+  storage::SimDisk& disk = volume(0).disk;
+  disk.remove(disk.list().at(3));
+  relay->start(replaced);
+  relay->run_for(10s);
+  EXPECT_EQ(relay->status_of("counter").current_copies, 3U);
+  for (const std::size_t copy : {0, 1}) EXPECT_EQ(read_back(copy), 1U);
+}
+
 TEST_F(Decay, InTheOnlyLogThatHasAnEntryDoesNotKeepTheOthersFromRecovering) {
   start(3);
   const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
