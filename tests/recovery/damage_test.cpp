@@ -6,6 +6,7 @@
 #include "shard/envelope.hpp"
 #include "storage/log_reader.hpp"
 #include "storage/repairs.hpp"
+#include "storage/segment.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -26,8 +27,9 @@ class Decay : public testing::Test {
     return relay->host(relay->plan().shards[shard].copies[copy].node).volumes().at(shard);
   }
 
-  /// Spoils the entry's payload, or else the header of its segment.
-  void spoil(std::size_t copy, Index index, bool header = false) {
+  enum class Part : std::uint8_t { payload, record_header, segment_header };
+
+  void spoil(std::size_t copy, Index index, Part part = Part::payload) {
     storage::SimDisk& disk = volume(copy).disk;
     storage::SimDisk twin = disk.clone();
     storage::SimRunner runner;
@@ -39,8 +41,12 @@ class Decay : public testing::Test {
     const storage::Entry entry = log->read(index).value();
     for (const std::string& name : disk.list()) {
       const Bytes bytes = read_whole(*disk.open(name, storage::Access::read, storage::Caching::cached));
-      if (const auto found = std::ranges::search(bytes, *entry.payload))
-        return disk.corrupt(name, header ? 0 : static_cast<std::uint64_t>(found.begin() - bytes.begin()));
+      const auto found = std::ranges::search(bytes, *entry.payload);
+      if (!found) continue;
+      const auto at = static_cast<std::uint64_t>(found.begin() - bytes.begin());
+      return disk.corrupt(name, part == Part::payload         ? at
+                                : part == Part::record_header ? at - sizeof(storage::RecordHeader)
+                                                              : 0);
     }
     FAIL() << "no file holds entry " << index;
   }
@@ -107,11 +113,46 @@ TEST_F(Decay, InEveryCopysNewestSegmentIsMendedAtAStart) {
   expect_exact();
 }
 
+TEST_F(Decay, ThatTakesTermsWithItIsMendedToo) {
+  start(3);
+  for (NodeId node = 0; node < 3; ++node) {
+    relay->kill(node);
+    relay->host(node).log_options = {};
+  }
+  relay->start_all();
+  relay->run_for(100ms);
+  const storage::Log& log = *relay->host(0).log(shard);
+  const Index first = log.last();
+  // Leaders that leave in good order cut no log, so all their terms are in one segment.
+  for (const bool drained : {true, false}) {
+    relay->host(relay->home_of("counter")).post_to_all([=](shard::Worker& worker) {
+      worker.set_drained(drained);
+    });
+    relay->run_for(700ms);
+  }
+  const Index last = log.synced() - 2;
+  ASSERT_EQ(log.term_at(last), log.term_at(first) + 2);
+  for (NodeId node = 0; node < 3; ++node) relay->kill(node);
+  for (const std::size_t copy : {0, 1, 2}) {
+    for (Index index = first; index <= last; ++index) {
+      if (index % 3 != copy) spoil(copy, index, Part::record_header);
+    }
+  }
+  relay->start_all();
+  for (NodeId node = 0; node < 3; ++node) EXPECT_TRUE(relay->host(node).log(shard)->repairs()->is_in_doubt());
+  relay->run_for(20s);
+  for (const std::size_t copy : {0, 1, 2}) {
+    EXPECT_EQ(volume(copy).repairs, 0U);
+    EXPECT_EQ(read_back(copy), 1U);
+  }
+  expect_exact();
+}
+
 TEST_F(Decay, ThatKeepsALogFromOpeningEmptiesItOnlyOnceBothOthersCanRefillIt) {
   start(3);
   const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
   for (NodeId node = 0; node < 3; ++node) relay->kill(node);
-  spoil(1, 20, true);
+  spoil(1, 20, Part::segment_header);
   relay->start(copies[0].node);
   relay->start(copies[1].node);
   relay->run_for(5s);
@@ -187,7 +228,7 @@ retention.replay_window = "1h")";
 TEST_F(Decay, ThatCannotBeMendedHasItsCopyRefilled) {
   start(3, with_a_backlog);
   ASSERT_TRUE(relay->stop_at({2s}));
-  spoil(1, 20, true);
+  spoil(1, 20, Part::segment_header);
   relay->run_for(a_few_passes);
   EXPECT_EQ(volume(1).repairs, 1U);
   EXPECT_EQ(read_back(1), 1U);
@@ -228,7 +269,7 @@ TEST_F(Decay, InTheOnlyLogThatHasAnEntryDoesNotKeepTheOthersFromRecovering) {
 TEST_F(Decay, ThatCannotBeMendedNeverEmptiesTwoCopies) {
   start(3, with_a_backlog);
   ASSERT_TRUE(relay->stop_at({2s}));
-  for (const std::size_t copy : {0, 1}) spoil(copy, 20, true);
+  for (const std::size_t copy : {0, 1}) spoil(copy, 20, Part::segment_header);
   // Both must have found it before either hears from the other, or they are rightly refilled in turn.
   const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
   for (const std::size_t copy : {0, 1}) relay->fabric.cut(copies[copy].node, copies[1 - copy].node);
