@@ -17,6 +17,12 @@ struct Unavailable : ClientError {
   using ClientError::ClientError;
 };
 
+/// That cannot be saved before the rest of what the session had saved has been sent again. The publisher can
+/// go on.
+struct ReplayIncomplete : ClientError {
+  using ClientError::ClientError;
+};
+
 /// A message was refused for good, and is not saved.
 struct MessageRefused : ClientError {
   MessageRefused(std::uint64_t refused, const std::string& reason) : ClientError(reason), number(refused) {}

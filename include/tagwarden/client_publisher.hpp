@@ -36,8 +36,8 @@ struct PublisherOptions {
   std::string session;
   /// The program sends the session's messages again from the first, in the same order, and those that are
   /// already saved are passed over. They count as saved only once all of a port's have come again and proved
-  /// equal, so wait for none before that. If they differ, the publisher fails. Without this, every message is
-  /// a new one.
+  /// equal, and no new one is sent before every port's have, so wait for none before that. If they differ,
+  /// the publisher fails. Without this, every message is a new one.
   bool replays = false;
   /// The most that waits to be saved, for each shard.
   std::size_t window_bytes = std::size_t{4} << 20U;
@@ -111,7 +111,8 @@ class Publisher {
 
   /// Every number up to this one is saved, or was skipped because there is an `on_refused`.
   [[nodiscard]] virtual std::uint64_t saved() const = 0;
-  /// Throws ClientError, and does not wait, if that needs more of a replay than has been sent.
+  /// Throws ReplayIncomplete if that needs more of a replay than has been sent. Of several refusals, it
+  /// throws the first.
   virtual void wait_saved(std::uint64_t number) = 0;
   /// Waits until all that was sent is saved.
   virtual void flush() = 0;
@@ -128,9 +129,8 @@ class Publisher {
   /// Flushes, then has the federation forget the session, so that its name starts afresh.
   virtual void close_session() = 0;
 
-  /// With `replays`: all that was passed over has been found equal to what is saved. A port is compared in
-  /// full only once it has had as many messages as before, so after the last flush false means a shorter
-  /// sequence.
+  /// With `replays`: all that the session had saved has come again and been found equal. So after the last
+  /// flush, false means a shorter sequence, or one that could not be compared.
   [[nodiscard]] virtual bool replay_confirmed() const = 0;
 
   /// Whether earlier publishers of this session saved anything on the port, if only progress.
@@ -139,6 +139,10 @@ class Publisher {
   /// For each port, the latest time that a tag or progress may have just now: the node's clock plus the
   /// port's `max_ahead`.
   virtual std::vector<Time> latest(std::span<const RawPort> ports) = 0;
+
+  /// Waits for room once, and then takes all the messages, even past the window. If it throws, it has taken
+  /// none, or the publisher has failed. Returns the last one's number.
+  virtual std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) = 0;
 };
 
 }  // namespace tw

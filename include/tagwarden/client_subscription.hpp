@@ -78,6 +78,10 @@ class Subscription {
   virtual void acknowledge() = 0;
   /// Waits until the last acknowledgement is saved.
   virtual void flush() = 0;
+
+  /// Waits as `next` does, and shows up to `most` of the messages that have come. The place stays before
+  /// them.
+  virtual std::vector<Received> peek(std::size_t most, Duration wait) = 0;
 };
 
 }  // namespace tw

@@ -71,13 +71,16 @@ class PythonPublisher {
   std::uint64_t publish_many(const PythonPort& port, const py::tuple& values,
                              const std::optional<std::vector<Tag>>& tags) {
     if (tags && tags->size() != values.size()) throw py::value_error("there must be one tag for each value");
-    std::uint64_t last = 0;
-    together([&] {
-      for (std::size_t i = 0; i < values.size(); ++i)
-        last =
-            publish(port, values[i], tags ? std::optional{(*tags)[i]} : std::nullopt, {}, true).value_or(0);
-    });
-    return last;
+    std::vector<Bytes> payloads(values.size());
+    for (std::size_t i = 0; i < values.size(); ++i) port.codec->encode(payloads[i], values[i]);
+    return last_number_ = waiting([raw = port.raw, payloads = std::move(payloads),
+                                   tags](Publisher& publisher) {
+             std::vector<Outgoing> messages;
+             messages.reserve(payloads.size());
+             for (const Bytes& payload : payloads)
+               messages.push_back({payload, tags ? std::optional{(*tags)[messages.size()]} : std::nullopt});
+             return publisher.send_all(raw, messages);
+           });
   }
 
   void together(const std::function<void()>& sends) const {
@@ -89,6 +92,7 @@ class PythonPublisher {
     home_.require("client");
     return refusals_->open([](Refusals& all) { return std::exchange(all, {}); });
   }
+  [[nodiscard]] bool usable() const { return home_.is_this_one() && publisher_.is_open(); }
   void close() { publisher_.close(); }
 
  private:
@@ -121,6 +125,7 @@ void bind_publisher(py::module_& core) {
       .def("saved", &PythonPublisher::saved)
       .def("replay_confirmed", &PythonPublisher::replay_confirmed)
       .def("take_refusals", &PythonPublisher::take_refusals)
+      .def("usable", &PythonPublisher::usable)
       .def("close", &PythonPublisher::close)
       .def("advance",
            [](Self self, const PythonPort& port, Tag tag) {

@@ -22,31 +22,33 @@ class PythonSubscription {
 
   /// None if `wait` passes first, or the subscription has ended.
   py::object next(Duration wait) {
-    // This may throw, but takes no message if it does.
-    if (const auto ready = subscription_.get()->next(Duration{})) return message_of(*ready);
-    const client::Instant deadline = client::instant_in(wait);
-    while (!ended() && client::steady_now() < deadline) {
-      check_signals();
-      const auto subscription = subscription_.get();
-      const Duration slice = std::min<Duration>(between_signal_checks, deadline - client::steady_now());
-      if (const auto came = unlocked([&] { return subscription->next(slice); })) return message_of(*came);
-    }
-    return py::none();
+    const py::list one = take(1, wait);
+    return one.empty() ? py::none() : py::object{one[0]};
   }
 
-  /// Waits for the first, and adds those that are there already.
+  /// Waits for the first, and adds those that are there already. The place moves last, after all that a
+  /// signal's handler could interrupt.
   py::list take(std::size_t most, Duration wait) {
-    py::list messages;
-    try {
-      while (messages.size() < most) {
-        const py::object message = next(messages.empty() ? wait : Duration{});
-        if (message.is_none()) break;
-        messages.append(message);
-      }
-    } catch (const ClientError&) {
-      // The cursor is past those in hand. The cause will come up again.
-      if (messages.empty()) throw;
+    const auto subscription = subscription_.get();
+    std::vector<Received> came = subscription->peek(most, Duration{});
+    const client::Instant deadline = client::instant_in(wait);
+    while (came.empty() && most > 0 && !ended() && client::steady_now() < deadline) {
+      check_signals();
+      const Duration slice = std::min<Duration>(between_signal_checks, deadline - client::steady_now());
+      came = unlocked([&] { return subscription->peek(most, slice); });
     }
+    check_signals();
+    py::list messages;
+    for (const Received& received : came) {
+      try {
+        messages.append(message_of(received));
+      } catch (...) {
+        if (!decodes(received)) drop(received, messages.size() + 1);
+        throw;
+      }
+    }
+    check_signals();
+    for (std::size_t left = came.size(); left > 0; --left) subscription->next(Duration{});
     return messages;
   }
 
@@ -67,19 +69,29 @@ class PythonSubscription {
                       "the program has not seen");
   }
 
+  /// If a second try works, it was a signal's handler that ended the first.
+  bool decodes(const Received& received) {
+    try {
+      message_of(received);
+      return true;
+    } catch (const std::exception&) {
+      return false;
+    }
+  }
+
+  void drop(const Received& undecodable, std::size_t count) {
+    dropped_ = undecodable.id();
+    for (; count > 0; --count) subscription_.get()->next(Duration{});
+  }
+
   py::object message_of(const Received& received) {
     auto* const type = reinterpret_cast<PyTypeObject*>(message_type_.ptr());
-    try {
-      py::object value = codecs_[received.source->index]->decode(received.payload);
-      py::object message = owned(type->tp_alloc(type, 3));
-      PyTuple_SET_ITEM(message.ptr(), 0, value.release().ptr());
-      PyTuple_SET_ITEM(message.ptr(), 1, py::cast(received.tag).release().ptr());
-      PyTuple_SET_ITEM(message.ptr(), 2, names_[received.source->index].inc_ref().ptr());
-      return message;
-    } catch (...) {
-      dropped_ = received.id();
-      throw;
-    }
+    py::object value = codecs_[received.source->index]->decode(received.payload);
+    py::object message = owned(type->tp_alloc(type, 3));
+    PyTuple_SET_ITEM(message.ptr(), 0, value.release().ptr());
+    PyTuple_SET_ITEM(message.ptr(), 1, py::cast(received.tag).release().ptr());
+    PyTuple_SET_ITEM(message.ptr(), 2, names_[received.source->index].inc_ref().ptr());
+    return message;
   }
 
   Closable<Subscription> subscription_;

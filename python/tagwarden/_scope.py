@@ -10,8 +10,8 @@ class Scoped:
     def close(self) -> None:
         raise NotImplementedError
 
-    def _finish(self) -> None:
-        """Comes first, if the block ends without an exception."""
+    def _finish(self, error: BaseException | None) -> None:
+        """Comes first. `error` is what ends the block, if anything."""
 
     def __enter__(self: Own) -> Own:
         return self
@@ -19,7 +19,6 @@ class Scoped:
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
         try:
-            if kind is None:
-                self._finish()
+            self._finish(error)
         finally:
             self.close()

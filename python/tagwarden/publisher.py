@@ -30,7 +30,7 @@ class Port(Generic[T]):
         return self._publisher.publish(self._port, value, tag, progress, False)
 
     def publish_many(self, values: Iterable[T], tags: Iterable[Tag] | None = None) -> int:
-        """Sends them in as few packets as may be. If one raises, those before it are sent."""
+        """Sends them in as few packets as may be. If it raises, it has taken none of them."""
         return self._publisher.publish_many(self._port, tuple(values), None if tags is None else list(tags))
 
     def advance(self, tag: Tag) -> int:
@@ -46,7 +46,10 @@ class Port(Generic[T]):
 
 
 class Publisher(Scoped):
-    """Numbers messages from 1, and resends them until they are saved. A `with` block ends with a flush."""
+    """Numbers messages from 1, and resends them until they are saved.
+
+    A `with` block ends with a flush, however it is left, unless by Ctrl-C.
+    """
 
     def __init__(self, core: _core.Publisher) -> None:
         self._core = core
@@ -85,7 +88,7 @@ class Publisher(Scoped):
 
     @property
     def replay_confirmed(self) -> bool:
-        """With `replays`: all that was passed over has been found equal to what is saved."""
+        """With `replays`: all that the session had saved has come again and been found equal."""
         return self._core.replay_confirmed()
 
     def wait_saved(self, number: int) -> None:
@@ -111,5 +114,6 @@ class Publisher(Scoped):
         """Drops what is not yet saved."""
         self._core.close()
 
-    def _finish(self) -> None:
-        self.flush()
+    def _finish(self, error: BaseException | None) -> None:
+        if error is None or (self._core.usable() and not isinstance(error, KeyboardInterrupt)):
+            self.flush()

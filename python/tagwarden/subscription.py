@@ -65,5 +65,6 @@ class Subscription(Scoped, Generic[T]):
     def close(self) -> None:
         self._core.close()
 
-    def _finish(self) -> None:
-        self.flush()
+    def _finish(self, error: BaseException | None) -> None:
+        if error is None:
+            self.flush()

@@ -1,18 +1,46 @@
 #include <set>
 
 #include "change/crossing.hpp"
-#include "model/member_name.hpp"
+#include "model/session_homes.hpp"
 #include "shard/tables.hpp"
 
 namespace tw::change {
 namespace {
 
+using SessionsByShard = std::vector<std::map<std::string, history::Session>>;
+
+/// Of the sessions that stand, as their homes tell. One with another birth is left over from a closing.
+std::map<std::string_view, std::uint64_t> births_of(const Crossing& crossing) {
+  const std::vector<ShardId> homes = session_homes(crossing.before.plan());
+  std::map<std::string_view, std::uint64_t> births;
+  for (const SavedShard& shard : crossing.still.shards) {
+    for (const history::Session& session : shard.tables.sessions) {
+      if (home_of_session(session.name, homes) == shard.id) births[session.name] = session.birth;
+    }
+  }
+  return births;
+}
+
+void list_at_homes(SessionsByShard& by_shard, const Plan& plan) {
+  const std::vector<ShardId> homes = session_homes(plan);
+  for (ShardId shard = 0; shard < by_shard.size(); ++shard) {
+    for (const auto& [name, session] : by_shard[shard]) {
+      const ShardId home = home_of_session(name, homes).value_or(shard);
+      if (home == shard) continue;
+      by_shard[home][name].name = name;
+      by_shard[home][name].shards.push_back(shard);
+    }
+  }
+}
+
 /// A session's count follows its ports. A nameless one has none, and ends here with its publisher.
 void carry_sessions(const Crossing& crossing) {
-  std::vector<std::map<std::string, history::Session>> by_shard(crossing.heirs.size());
+  SessionsByShard by_shard(crossing.heirs.size());
+  std::map<std::string_view, std::uint64_t> births = births_of(crossing);
   std::set<std::string_view> kept;
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
+      if (session.birth != 0 && session.birth != births[session.name]) continue;
       for (history::PortCount port : session.ports) {
         const FederateSpec& old = crossing.before.plan().shards[shard.id].federates.at(port.federate);
         const FederateId is = crossing.successor(old.id);
@@ -30,6 +58,7 @@ void carry_sessions(const Crossing& crossing) {
       }
     }
   }
+  list_at_homes(by_shard, crossing.after.plan());
   for (std::size_t shard = 0; shard < by_shard.size(); ++shard) {
     for (auto& [name, session] : by_shard[shard]) {
       std::ranges::sort(session.ports, {}, &history::PortCount::federate);

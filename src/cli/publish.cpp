@@ -1,10 +1,10 @@
-#include <fstream>
-#include <iostream>
+#include <future>
 #include <mutex>
 #include <unordered_map>
 
 #include "base/error.hpp"
 #include "cli/connect.hpp"
+#include "cli/output.hpp"
 #include "cli/publish_input.hpp"
 #include "module/json.hpp"
 #include "tagwarden/client.hpp"
@@ -66,12 +66,14 @@ class Publication {
                                       .replays = true,
                                       .on_saved = [this](Receipt receipt) { receipts_.print(receipt); }})) {}
 
-  void run(std::istream& in) {
+  void run(WatchfulInput& input) {
     if (!options_.port.empty() && port_named(options_.port).client_tags) {
       throw Error(R"({0} needs tags: leave it off the command line and write lines such as )"
                   R"({{"port": "{0}", "tag": "1.5s", "value": ...}})",
                   options_.port);
     }
+    input.check = [this] { check_on_what_is_sent(); };
+    std::istream in{&input};
     JsonLines lines(in);
     const std::optional<std::string> bad_line = send_all(lines);
     try {
@@ -82,6 +84,12 @@ class Publication {
       if (bad_line && *bad_line != error.what()) remark(fmt::format("line {}: {}", lines.line(), *bad_line));
       throw;
     }
+    if (!bad_line && !publisher_->replay_confirmed()) {
+      throw Error(
+          "session \"{}\" has saved more lines than this input has. New input needs a session of another "
+          "name",
+          options_.session);
+    }
     if (receipts_.passed_over() > 0) {
       remark(fmt::format("session \"{}\" had already saved {} of the lines, so they were not sent again",
                          options_.session, receipts_.passed_over()));
@@ -91,6 +99,19 @@ class Publication {
   }
 
  private:
+  /// The writer may be waiting for a receipt, so a refusal or an outage cannot wait for its next line.
+  void check_on_what_is_sent() {
+    if (flushed_.valid() && flushed_.wait_for(Duration{}) != std::future_status::ready) return;
+    if (flushed_.valid()) flushed_.get();
+    if (sent_ == 0) return;
+    flushed_ = std::async(std::launch::async, [this, number = sent_] {
+      try {
+        publisher_->wait_saved(number);
+      } catch (const ReplayIncomplete&) {  // NOLINT(bugprone-empty-catch): the rest may yet come.
+      }
+    });
+  }
+
   /// Stops at the first line that cannot be sent, and says why. Those before it are still to be saved.
   std::optional<std::string> send_all(JsonLines& lines) {
     try {
@@ -120,7 +141,7 @@ class Publication {
       message.payload = payload;
     }
     receipts_.expect(line);
-    publisher_->send(port, message);
+    sent_ = publisher_->send(port, message);
   }
 
   const RawPort& port_named(const std::string& name) {
@@ -136,16 +157,14 @@ class Publication {
   Client client_;
   std::unique_ptr<Publisher> publisher_;
   std::unordered_map<std::string, RawPort> ports_;
+  std::uint64_t sent_ = 0;
+  std::future<void> flushed_;
 };
 
 void publish(const PublishOptions& options) {
-  std::ios::sync_with_stdio(false);
-  std::ifstream file;
-  if (!options.input.empty()) {
-    file.open(options.input, std::ios::binary);
-    if (!file) throw Error("cannot read {}: {}", options.input, std::strerror(errno));
-  }
-  Publication(options).run(options.input.empty() ? std::cin : file);
+  WatchfulInput input{options.input};
+  begin_on_a_new_line();
+  Publication(options).run(input);
 }
 
 }  // namespace

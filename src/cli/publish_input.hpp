@@ -2,15 +2,33 @@
 
 // The input of `tagwarden publish`. Everything here throws Error.
 
+#include <functional>
 #include <istream>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "config/json_input.hpp"
+#include "storage/descriptor.hpp"
 
 namespace tw::cli {
+
+/// A file, or the standard input. It calls `check`, which may throw, before each read and often while it
+/// waits.
+class WatchfulInput final : public std::streambuf {
+ public:
+  /// An empty name means the standard input.
+  explicit WatchfulInput(const std::string& name);
+  std::function<void()> check = [] {};
+
+ private:
+  int_type underflow() override;
+
+  storage::Descriptor file_;
+  std::vector<char> buffer_;
+};
 
 /// One JSON value on each line. It passes over byte-order marks, carriage returns and blank lines.
 class JsonLines {

@@ -42,6 +42,7 @@ void tail(TailOptions options) {
       std::signal(caught, SIG_DFL);
     });
   }
+  begin_on_a_new_line();
   remark(fmt::format("reading from cursor {}", subscriber->cursor()));
 
   std::uint64_t unflushed = 0;

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
+#include "protocol/client_messages.hpp"
 #include "tagwarden/client_error.hpp"
 
 namespace tw::client {
@@ -36,6 +38,8 @@ std::vector<history::Cursor> parse_cursor(std::string_view text, std::uint64_t f
         "change to the federation. A durable subscriber keeps its place through a change, and needs no "
         "cursor");
   }
+  if (std::ranges::count(places, protocol::earliest_cursor) > 0)
+    throw ClientError("the cursor does not say where one of its shards was, so messages could be missed");
   return places;
 }
 

@@ -15,6 +15,9 @@ constexpr Duration stuck = 2s;
 constexpr std::size_t failures_shown = 3;
 
 void check(const protocol::Overview& overview) {
+  if (std::ranges::any_of(overview.session_homes,
+                          [&](ShardId home) { return home >= overview.shards.size(); }))
+    throw DecodeError("sessions have their home on no known shard");
   for (const protocol::ShardEntry& shard : overview.shards) {
     const auto unknown = [&](NodeId node) { return node >= overview.nodes.size(); };
     if (shard.copies.empty() || std::ranges::any_of(shard.copies, unknown)) {

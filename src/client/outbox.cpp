@@ -40,11 +40,11 @@ void Outbox::add(std::uint64_t number, protocol::ItemView item) {
 }
 
 void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier) {
-  if (earlier.passed.items == 0) ++ports_in_doubt_;
   earlier.passed.add(protocol::count_of(item));
+  const bool is_last = earlier.passed.items == earlier.saved.items;
+  if (is_last) --short_ports_;
   const std::optional<history::ItemsDigest>& saved = earlier.saved.digest;
   if (!saved && skips_) return;
-  const bool is_last = earlier.passed.items == earlier.saved.items;
   const history::ItemsDigest passed = earlier.passed.digest.value();
   // Saved tags rose. For unsorted items, nothing else tells their order.
   const bool falls = item.tag && *item.tag < earlier.progress;
@@ -85,7 +85,6 @@ void Outbox::refuse_moved() {
   differing_port_ = moved.federate;
   differing_number_ = moved.number;
   moved_and_held_.clear();
-  truncate(ever_sent_ + 1);
 }
 
 void Outbox::add_again() {
@@ -108,6 +107,12 @@ std::optional<Outbox::Doubt> Outbox::oldest_doubt() const {
   return Doubt{number, federate, earlier_.at(federate).passed.items};
 }
 
+Outbox::Doubt Outbox::short_port() const {
+  const auto& [federate, port] = *std::ranges::find_if(
+      earlier_, [](const auto& each) { return each.second.passed.items < each.second.saved.items; });
+  return {.federate = federate, .passed = port.passed.items};
+}
+
 bool Outbox::can_compare(std::uint32_t federate) const {
   return earlier_.at(federate).saved.digest.has_value();
 }
@@ -125,7 +130,9 @@ void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& 
     for (const history::PortCount& port : ports) {
       earlier_[port.federate] = {port};
       all_earlier_.add(port);
+      if (replays_ && port.items > 0) ++short_ports_;
     }
+    ports_in_doubt_ = short_ports_;
     if (replays_) add_again();
   }
   if (saved < saved_) {

@@ -61,7 +61,11 @@ class Outbox {
   /// A port whose replay differs from what is saved, or cannot be compared. The outbox then takes nothing
   /// more.
   [[nodiscard]] std::optional<std::uint32_t> differing_port() const { return differing_port_; }
-  /// Each port that was passed over at all has been compared in full, and none differs.
+  /// Some port has not yet had as many items again as it has saved.
+  [[nodiscard]] bool awaits_replay() const { return short_ports_ > 0; }
+  /// The first such port. It must have one.
+  [[nodiscard]] Doubt short_port() const;
+  /// Each port that has saved anything has been compared in full, and none differs.
   [[nodiscard]] bool replay_confirmed() const { return ports_in_doubt_ == 0; }
 
   // A port's replay has *moved* if its items are the saved ones, but under other numbers. Either the ports
@@ -69,7 +73,7 @@ class Outbox {
 
   /// The sum of all that `saved_earlier` gives.
   [[nodiscard]] const history::PortCount& all_saved_earlier() const { return all_earlier_; }
-  [[nodiscard]] bool has_moved() const { return moved_.has_value(); }
+  [[nodiscard]] bool holds_moved() const { return !moved_and_held_.empty(); }
   /// It has been given an item that is no replay.
   [[nodiscard]] bool has_news() const { return has_news_; }
   /// Gives the receipts that moved ports hold back. Returns whether there were any.
@@ -102,6 +106,7 @@ class Outbox {
   std::map<std::uint32_t, Earlier> earlier_;
   history::PortCount all_earlier_;
   std::size_t ports_in_doubt_ = 0;
+  std::size_t short_ports_ = 0;
   std::optional<Doubt> moved_;                 // The first port that did.
   std::vector<std::uint32_t> moved_and_held_;  // Ports.
   bool has_news_ = false;

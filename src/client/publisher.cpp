@@ -10,7 +10,9 @@
 #include "base/overloaded.hpp"
 #include "base/random.hpp"
 #include "base/text.hpp"
+#include "client/epoch.hpp"
 #include "client/outbox.hpp"
+#include "model/session_homes.hpp"
 
 namespace tw::client {
 namespace {
@@ -19,6 +21,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration after_temporary_refusal = 100ms;
 constexpr Duration farewell = 1s;
+/// New messages wait outside the window for the rest of a replay, which may never come.
+constexpr std::size_t most_held_bytes = std::size_t{256} << 20U;
 constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
 
 std::string unique_session_name() { return fmt::format("~{:016x}{:016x}", random_number(), random_number()); }
@@ -50,8 +54,7 @@ struct Range {
 
 /// The session on one shard.
 struct Lane {
-  explicit Lane(const PublisherOptions& options)
-      : outbox(options.replays && !options.session.empty(), options.on_refused != nullptr) {}
+  Lane(bool replays, bool skips) : outbox(replays, skips) {}
 
   /// The lowest number that the user has not yet been told is saved, but for those in doubt.
   [[nodiscard]] std::uint64_t unsaved() const {
@@ -70,8 +73,11 @@ struct Lane {
 
   Outbox outbox;
   std::unique_ptr<LeaderLink> link;  // For the hub's thread alone.
+  bool listed = false;     // The session's home knows of this shard, or need not. Only then is it opened.
+  bool inherited = false;  // Earlier publishers may have saved on it.
   bool open = false;
   bool pump_posted = false;
+  bool close_asked = false;
   bool closed = false;
   bool broken = false;  // The session itself is lost, not just one item.
   std::exception_ptr failure;
@@ -90,7 +96,10 @@ class SessionPublisher final : public Publisher {
   SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions options)
       : hub_(std::move(hub)),
         options_(std::move(options)),
-        session_(options_.session.empty() ? unique_session_name() : options_.session) {}
+        session_(options_.session.empty() ? unique_session_name() : options_.session),
+        replays_(options_.replays && !options_.session.empty()),
+        home_shard_(options_.session.empty() ? std::nullopt
+                                             : home_of_session(session_, hub_->topology().session_homes)) {}
 
   ~SessionPublisher() override {
     if (options_.session.empty()) {
@@ -121,6 +130,7 @@ class SessionPublisher final : public Publisher {
     const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(found.schemas));
     return hub_->run([&] {
       const std::scoped_lock lock(mutex_);
+      go_home();
       std::vector<RawPort> ports;
       for (protocol::PortEntry& entry : found.ports) {
         const auto [known, added] = handles_.try_emplace(entry.name, routes_.size());
@@ -130,6 +140,7 @@ class SessionPublisher final : public Publisher {
                          .client_tags = entry.ingress == protocol::Ingress::client_tags,
                          .schema = {schemas, &(*schemas)[entry.schema]}});
       }
+      list_lanes();
       return ports;
     });
   }
@@ -137,44 +148,55 @@ class SessionPublisher final : public Publisher {
   std::uint64_t send(const RawPort& port, const Outgoing& message) override {
     check(port, message);
     std::unique_lock lock = enter();
-    Lane* const lane = route_of(port).lane;
-    wait(lock, [&] { return full(*lane) && !failure_ ? lane : nullptr; });
-    return *add(port, message);
+    wait_for_room(lock, *route_of(port).lane);
+    return add(port, message);
+  }
+
+  std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override {
+    for (const Outgoing& message : messages) check(port, message);
+    std::unique_lock lock = enter();
+    wait_for_room(lock, *route_of(port).lane);
+    for (const Outgoing& message : messages) add(port, message);
+    return numbered_;
   }
 
   std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) override {
     check(port, message);
     const std::unique_lock lock = enter();
+    if (!failure_ && full(*route_of(port).lane)) return std::nullopt;
     return add(port, message);
   }
 
   [[nodiscard]] std::uint64_t saved() const override {
     const std::unique_lock lock = enter();
-    std::uint64_t through = numbered_;
-    for (const auto& [shard, lane] : lanes_)
-      through = std::min({through, lane.unsaved() - 1, lane.in_doubt() - 1});
-    return through;
+    return std::min(numbered_, first_unsaved() - 1);
   }
 
   void wait_saved(std::uint64_t number) override {
     std::unique_lock lock = enter();
     number = std::min(number, numbered_);
+    const auto is_owed = [&](const Lane& lane) {
+      // What is held back for the rest of a replay waits for the user, and not for a shard.
+      const bool held = holds_news() && find_lane(is_unheard) == nullptr && lane.outbox.ever_opened() &&
+                        !lane.failure && lane.reporting == no_number && !lane.outbox.owes_receipts();
+      return (lane.unsaved() <= number && !held) ||
+             (is_unheard(lane) && first_unsaved() <= number && replays_);
+    };
     do {
-      wait_for_lanes(lock, [&](const Lane& lane) { return lane.unsaved() <= number; });
-    } while (accept_moved());
-    const Lane* const doubted = find_lane([&](const Lane& lane) { return lane.in_doubt() <= number; });
-    if (doubted == nullptr) return;
+      wait_for_lanes(lock, is_owed);
+    } while (first_unsaved() <= number && accept_moved());
+    if (first_unsaved() > number) return;
     if (failure_) std::rethrow_exception(failure_);
-    const Outbox::Doubt doubt = doubted->outbox.oldest_doubt().value();
-    throw ClientError(
-        fmt::format("session \"{}\" has saved {} messages and declarations of progress for {}, and only {} "
-                    "have come again. They can be compared only all together: send the rest before waiting "
-                    "for them. New input needs a session of another name",
-                    session_, doubted->outbox.saved_earlier(doubt.federate).items,
-                    name_of(*doubted, doubt.federate), doubt.passed));
+    throw ReplayIncomplete(
+        fmt::format("session \"{}\" {}. They can be compared only all together: send the rest before "
+                    "waiting. New input needs a session of another name",
+                    session_, shortfall()));
   }
 
-  void flush() override { wait_saved(no_number); }
+  void flush() override {
+    if (replays_) hear_all_lanes();
+    wait_saved(no_number);
+  }
 
   std::uint64_t saved_earlier(const RawPort& port) override {
     const history::PortCount count = count_earlier(port);
@@ -193,8 +215,10 @@ class SessionPublisher final : public Publisher {
 
   [[nodiscard]] bool replay_confirmed() const override {
     const std::unique_lock lock = enter();
-    return std::ranges::all_of(lanes_,
-                               [](const auto& lane) { return lane.second.outbox.replay_confirmed(); });
+    if (replays_ && home_shard_ && home_ == nullptr) return false;
+    return !replays_ || std::ranges::all_of(lanes_, [](const auto& lane) {
+      return !is_unheard(lane.second) && lane.second.outbox.replay_confirmed();
+    });
   }
 
   std::vector<Tag> progress(std::span<const RawPort> ports) override {
@@ -219,8 +243,11 @@ class SessionPublisher final : public Publisher {
   }
 
   void close_session() override {
+    hear_all_lanes();
     flush();
     std::unique_lock lock = enter();
+    // A lane that was never opened could keep what an earlier format saved there.
+    if (!closing_) wait_for_lanes(lock, [](const Lane& lane) { return !lane.outbox.ever_opened(); });
     begin_closing();
     wait_for_lanes(lock, [](const Lane& lane) { return !lane.closed; });
   }
@@ -231,6 +258,20 @@ class SessionPublisher final : public Publisher {
     std::uint32_t federate = 0;
     std::string name;
   };
+
+  /// Waits until it is known what earlier publishers have saved.
+  void hear_all_lanes() {
+    std::unique_lock lock = enter();
+    if (home_shard_ && home_ == nullptr) {
+      lock.unlock();
+      hub_->run([&] {
+        const std::scoped_lock held(mutex_);
+        go_home();
+      });
+      lock.lock();
+    }
+    wait_for_lanes(lock, [&](const Lane& lane) { return is_unheard(lane) && !failure_; });
+  }
 
   history::PortCount count_earlier(const RawPort& port) {
     std::unique_lock lock = enter();
@@ -273,15 +314,41 @@ class SessionPublisher final : public Publisher {
     return routes_[port.handle];
   }
 
-  [[nodiscard]] bool full(const Lane& lane) const { return lane.outbox.bytes() > options_.window_bytes; }
+  static bool is_unheard(const Lane& lane) { return lane.inherited && !lane.outbox.ever_opened(); }
 
-  std::optional<std::uint64_t> add(const RawPort& port, const Outgoing& message) {
+  [[nodiscard]] std::uint64_t first_unsaved() const {
+    std::uint64_t first = no_number;
+    for (const auto& [shard, lane] : lanes_) first = std::min({first, lane.unsaved(), lane.in_doubt()});
+    return first;
+  }
+
+  /// Until a replay has proved whole and equal, what seems new may be a saved message for another port.
+  [[nodiscard]] bool holds_news() const {
+    return replays_ && std::ranges::any_of(lanes_, [](const auto& each) {
+             const Outbox& outbox = each.second.outbox;
+             return is_unheard(each.second) || outbox.awaits_replay() || outbox.holds_moved() ||
+                    outbox.differing_port();
+           });
+  }
+
+  [[nodiscard]] bool awaits_replay() const {
+    return std::ranges::any_of(lanes_, [](const auto& each) { return each.second.outbox.awaits_replay(); });
+  }
+
+  [[nodiscard]] bool full(const Lane& lane) const {
+    return lane.outbox.bytes() > options_.window_bytes && !awaits_replay();
+  }
+
+  void wait_for_room(std::unique_lock<std::mutex>& lock, Lane& lane) {
+    wait(lock, [&] { return full(lane) && !failure_ ? &lane : nullptr; });
+  }
+
+  std::uint64_t add(const RawPort& port, const Outgoing& message) {
     if (failure_) std::rethrow_exception(failure_);
     const Route& route = route_of(port);
-    if (full(*route.lane)) return std::nullopt;
     route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress});
     check_replay(*route.lane);
-    if (any_moved_) check_turns();
+    if (replaying_) check_turns();
     if (gathering_ == 0) {
       post_pump(*route.lane);
     } else if (!std::exchange(route.lane->gathered, true)) {
@@ -290,59 +357,73 @@ class SessionPublisher final : public Publisher {
     return numbered_;
   }
 
-  [[nodiscard]] const std::string& name_of(const Lane& lane, std::uint32_t federate) const {
+  [[nodiscard]] std::string name_of(const Lane& lane, std::uint32_t federate) const {
     const auto is_it = [&](const Route& each) { return each.lane == &lane && each.federate == federate; };
-    return std::ranges::find_if(routes_, is_it)->name;
+    const auto route = std::ranges::find_if(routes_, is_it);
+    return route == routes_.end() ? "another port" : route->name;
+  }
+
+  std::string shortfall() {
+    const Lane* const lane = find_lane([](const Lane& each) { return each.outbox.awaits_replay(); });
+    const Outbox::Doubt port = lane->outbox.short_port();
+    return fmt::format(
+        "has saved {} messages and declarations of progress for {}, and only {} have come again",
+        lane->outbox.saved_earlier(port.federate).items, name_of(*lane, port.federate), port.passed);
+  }
+
+  void break_replay(const std::string& cause) {
+    replaying_ = false;
+    break_session(lanes_.begin()->second, cause + ". New input needs a session of another name");
   }
 
   void check_replay(Lane& lane) {
-    any_moved_ = any_moved_ || lane.outbox.has_moved();
     const std::optional<std::uint32_t> federate = lane.outbox.differing_port();
     if (!federate || lane.broken) return;
     const bool compared = lane.outbox.can_compare(*federate);
-    break_session(
-        lane,
-        fmt::format("the messages for {} {} the {} that it has saved{}, so they do not count as saved. "
-                    "New input needs a session of another name",
+    break_replay(
+        fmt::format("the messages for {} {} the {} that it has saved{}, so they do not count as saved",
                     name_of(lane, *federate), compared ? "differ from" : "cannot be compared with",
                     lane.outbox.saved_earlier(*federate).items,
                     compared ? "" : " (their publisher did not set `replays`, or skipped a refused one)"));
   }
 
   /// If the saved items had the numbers from 1 on without a gap, none can have been left out between them. So
-  /// a replay that has moved is in another order.
+  /// a replay that has moved is in another order, and nothing new can come among it.
   void check_turns() {
     history::PortCount all;
     for (const auto& [shard, lane] : lanes_) {
       if (lane.outbox.all_saved_earlier().items > 0) all.add(lane.outbox.all_saved_earlier());
     }
-    if (!all.digest || all.digest->numbers != protocol::numbers_through(all.items)) {
-      const bool all_known =
-          find_lane([](const Lane& lane) { return !lane.outbox.ever_opened(); }) == nullptr;
-      if (all_known && find_lane([](const Lane& lane) { return lane.outbox.has_news(); }) != nullptr)
+    const bool gapless = all.digest && all.digest->numbers == protocol::numbers_through(all.items);
+    const bool has_news = find_lane([](const Lane& lane) { return lane.outbox.has_news(); }) != nullptr;
+    if (Lane* const moved = find_lane([](const Lane& lane) { return lane.outbox.holds_moved(); })) {
+      if (gapless) {
+        moved->outbox.refuse_moved();
+        return break_replay(
+            fmt::format("the messages for {} come in another order than the saved ones, among "
+                        "those for other ports, so they do not count as saved",
+                        name_of(*moved, moved->outbox.differing_port().value())));
+      }
+      if (has_news && find_lane([](const Lane& lane) { return !lane.outbox.ever_opened(); }) == nullptr)
         accept_moved();
-      return;
     }
-    for (auto& [shard, lane] : lanes_) {
-      if (!lane.outbox.has_moved()) continue;
-      lane.outbox.refuse_moved();
-      break_session(lane,
-                    fmt::format("the messages for {} come in another order than the saved ones, among "
-                                "those for other ports, so they do not count as saved. New input needs a "
-                                "session of another name",
-                                name_of(lane, lane.outbox.differing_port().value())));
-    }
+    const auto holds_too_much = [&](const Lane& lane) {
+      return lane.outbox.bytes() > std::max(most_held_bytes, 2 * options_.window_bytes);
+    };
+    if (has_news && awaits_replay() && (gapless || find_lane(holds_too_much) != nullptr))
+      return break_replay(
+          fmt::format("it {} before others, so the input differs or is in another order", shortfall()));
+    if (holds_news()) return;
+    replaying_ = false;
+    for (auto& [shard, lane] : lanes_) post_pump(lane);
   }
 
   bool accept_moved() {
     bool any = false;
-    for (auto& [shard, lane] : lanes_) {
-      if (!lane.outbox.accept_moved()) continue;
-      post_pump(lane);
-      any = true;
-    }
-    any_moved_ = false;
-    return any;
+    for (auto& [shard, lane] : lanes_) any = (!lane.broken && lane.outbox.accept_moved()) || any;
+    if (!any) return false;
+    for (auto& [shard, lane] : lanes_) post_pump(lane);
+    return true;
   }
 
   void post_pump(Lane& lane) {
@@ -361,9 +442,8 @@ class SessionPublisher final : public Publisher {
     if (std::exchange(closing_, true)) return;
     if (!failure_) failure_ = std::make_exception_ptr(ClientError("the session is closed"));
     post([this] {
-      for (auto& [shard, lane] : lanes_) {
-        if (lane.open) lane.link->send(protocol::CloseSession{});
-      }
+      const std::scoped_lock lock(mutex_);
+      for (auto& [shard, lane] : lanes_) ask_to_close(lane);
     });
   }
 
@@ -386,8 +466,13 @@ class SessionPublisher final : public Publisher {
   template <class Predicate>
   void wait_for_lanes(std::unique_lock<std::mutex>& lock, Predicate unfinished) {
     wait(lock, [&] {
-      Lane* const alive = find_lane([&](const Lane& lane) { return unfinished(lane) && !lane.dead(); });
-      return alive != nullptr ? alive : find_lane(unfinished);
+      Lane* first = nullptr;
+      for (auto& [shard, lane] : lanes_) {
+        if (!unfinished(lane)) continue;
+        if (!lane.dead()) return &lane;
+        if (first == nullptr || lane.unsaved() < first->unsaved()) first = &lane;
+      }
+      return first;
     });
   }
 
@@ -403,27 +488,85 @@ class SessionPublisher final : public Publisher {
                               [&] { return lane->progress != before || blocker() != lane; })) {
         continue;
       }
-      const std::string refusal = lane->temporary_refusal;
+      const Lane* const cause = obstacle_to(*lane);
+      const std::string refusal = cause->temporary_refusal;
       lock.unlock();
-      throw Unavailable(refusal.empty() ? hub_->run([&] { return lane->link->trouble(); }) : refusal);
+      throw Unavailable(refusal.empty() ? hub_->run([&] { return cause->link->trouble(); }) : refusal);
     }
+  }
+
+  const Lane* obstacle_to(const Lane& lane) {
+    if (!lane.listed) return home_;
+    const Lane* const unheard = replays_ && lane.outbox.ever_opened() ? find_lane(is_unheard) : nullptr;
+    return unheard != nullptr ? unheard : &lane;
   }
 
   // These run on the hub's thread.
 
+  void go_home() {
+    if (!home_shard_ || home_ != nullptr) return;
+    home_ = &lane_of(*home_shard_);
+    home_->listed = home_->inherited = true;
+  }
+
   Lane& lane_of(ShardId shard) {
-    const auto [position, added] = lanes_.try_emplace(shard, options_);
+    const auto [position, added] = lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr);
     Lane& lane = position->second;
     if (!added) return lane;
-    lane.link = hub_->link_to(
-        shard, {.connected =
-                    [this, &lane](const protocol::ShardStatus&) {
-                      if (!lane.broken && !lane.closed)
-                        lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened()});
-                    },
-                .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
-                .lost = [&lane] { lane.open = lane.asked = false; }});
+    lane.listed = !home_shard_;
+    lane.link =
+        hub_->link_to(shard, {.connected =
+                                  [this, &lane](const protocol::ShardStatus&) {
+                                    const std::scoped_lock lock(mutex_);
+                                    greet(lane);
+                                  },
+                              .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
+                              .lost = [&lane] { lane.open = lane.asked = lane.close_asked = false; }});
     return lane;
+  }
+
+  void greet(Lane& lane) {
+    if (lane.broken || lane.closed || !lane.listed) return;
+    if (&lane == home_ && epoch_.value() == 0) {
+      epoch_.asked(boot_time());
+      return lane.link->send(protocol::GetEpoch{session_});
+    }
+    lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened(), epoch_.value(),
+                                          &lane == home_ ? 0 : birth_});
+  }
+
+  /// Has the home list the lanes that it lacks.
+  void list_lanes() {
+    protocol::ListShards wanted;
+    for (auto& [shard, lane] : lanes_) {
+      if (lane.listed || lane.broken) continue;
+      if (home_->broken || home_->closed) {
+        lane.broken = true;
+        fail(lane, home_->broken ? home_->failure : failure_);
+      } else {
+        wanted.shards.push_back(shard);
+      }
+    }
+    if (!wanted.shards.empty() && home_->open) home_->link->send(wanted);
+  }
+
+  void on_listed(const std::vector<ShardId>& shards, bool inherited) {
+    for (const ShardId shard : shards) {
+      if (shard >= hub_->topology().shards.size())
+        throw DecodeError("a session lists a shard that there is not");
+      Lane& lane = lane_of(shard);
+      lane.inherited = lane.inherited || inherited;
+      if (std::exchange(lane.listed, true)) continue;
+      ++lane.progress;
+      greet(lane);
+    }
+  }
+
+  /// The home goes first. From then on the name is closed, whatever becomes of this publisher.
+  void ask_to_close(Lane& lane) {
+    const bool its_turn = home_ == nullptr || &lane == home_ || home_->closed;
+    if (its_turn && lane.open && !std::exchange(lane.close_asked, true))
+      lane.link->send(protocol::CloseSession{});
   }
 
   void on_reply(Lane& lane, const protocol::Reply& reply) {
@@ -432,6 +575,11 @@ class SessionPublisher final : public Publisher {
     } else {
       const std::scoped_lock lock(mutex_);
       std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened); },
+                            [&](const protocol::Epoch& told) {
+                              epoch_.hear(told, boot_time());
+                              greet(lane);
+                            },
+                            [&](const protocol::ShardsListed& listed) { on_listed(listed.shards, false); },
                             [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
                             [&](const protocol::PortProgress& told) { on_progress(lane, told); },
                             [&](const protocol::SessionClosed&) { on_closed(lane); }, [](const auto&) {}},
@@ -452,19 +600,29 @@ class SessionPublisher final : public Publisher {
   void on_closed(Lane& lane) {
     lane.closed = true;
     if (!closing_)
-      break_session(lane, "the shard no longer has it: it was closed, or a disk was rolled back");
+      return break_session(lane, "the shard no longer has it: it was closed, or a disk was rolled back");
+    for (auto& [shard, other] : lanes_) ask_to_close(other);
   }
 
   void on_opened(Lane& lane, const protocol::SessionOpened& opened) {
-    if (closing_) return lane.link->send(protocol::CloseSession{});
+    lane.open = true;
+    if (closing_) return ask_to_close(lane);
+    const bool first = !lane.outbox.ever_opened();
+    if (&lane == home_) {
+      birth_ = opened.birth;
+      on_listed(opened.shards, first);
+      list_lanes();
+    }
     try {
       lane.outbox.opened(opened.saved, opened.ports);
-      lane.open = true;
-      check_replay(lane);
-      check_turns();
     } catch (const ClientError& error) {
-      break_session(lane, error.what());
+      return break_session(lane, error.what());
     }
+    if (!first || !replays_ || lane.broken) return;
+    replaying_ = true;
+    for (auto& [shard, other] : lanes_) ++other.progress;
+    check_replay(lane);
+    if (replaying_) check_turns();
   }
 
   // Hanging up also discards the refusals of the frames that were under way behind this one.
@@ -493,12 +651,22 @@ class SessionPublisher final : public Publisher {
   void break_session(Lane& lane, const std::string& cause) {
     lane.broken = true;
     fail(lane, std::make_exception_ptr(ClientError(fmt::format("session \"{}\": {}", session_, cause))));
+    // The others may be waiting to be listed, or to hear what this one has saved.
+    for (auto& [shard, other] : lanes_) {
+      if (other.broken || !((&lane == home_ && (closing_ || !other.listed)) || holds_news())) continue;
+      other.broken = true;
+      fail(other, lane.failure);
+    }
+    changed_.notify_all();
   }
 
   void fail(Lane& lane, const std::exception_ptr& failure) {
     lane.failure = failure;
     ++lane.progress;
-    if (!failure_) failure_ = failure;
+    const auto is_earlier = [&](const Lane& other) {
+      return other.failure == failure_ && other.refused > lane.refused;
+    };
+    if (!failure_ || (lane.refused != no_number && find_lane(is_earlier) != nullptr)) failure_ = failure;
   }
 
   /// Sends what can be sent, and tells the user what is saved.
@@ -509,8 +677,9 @@ class SessionPublisher final : public Publisher {
     const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
     lane.outbox.settle(receipts_);
     const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
-    Connection* const connection = lane.open && !closing_ ? lane.link->leader() : nullptr;
-    while (connection != nullptr && lane.outbox.take_frame(connection->outgoing())) {
+    Connection* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
+    const bool held = replaying_ && holds_news();
+    while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {
     }
     if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
       connection->send(protocol::Request{*lane.question});
@@ -533,6 +702,8 @@ class SessionPublisher final : public Publisher {
   std::shared_ptr<Hub> hub_;
   const PublisherOptions options_;
   const std::string session_;
+  const bool replays_;
+  const std::optional<ShardId> home_shard_;
   const std::uint64_t holder_ = random_number();
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::vector<Receipt> receipts_;
@@ -542,6 +713,9 @@ class SessionPublisher final : public Publisher {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::map<ShardId, Lane> lanes_;
+  Lane* home_ = nullptr;  // From the first use on.
+  EpochChoice epoch_{boot_time()};
+  std::uint64_t birth_ = 0;
   std::vector<Route> routes_;  // By handle.
   std::map<std::string, std::uint32_t> handles_;
   std::uint64_t numbered_ = 0;
@@ -549,7 +723,7 @@ class SessionPublisher final : public Publisher {
   std::vector<Lane*> gathered_;
   std::exception_ptr failure_;
   bool closing_ = false;
-  bool any_moved_ = false;  // Some lane's replay has, and is not yet accepted.
+  bool replaying_ = false;  // `holds_news` may be true.
 };
 
 }  // namespace

@@ -78,28 +78,29 @@ class ShardSubscription final : public Subscription {
 
   void wait_until_begun() {
     std::unique_lock lock = enter();
-    for (Lane& lane : lanes_) wait(lock, lane, [&] { return lane.begun; });
+    // A cursor must not stand for "the oldest", which will be another message by the time that it is used.
+    for (Lane& lane : lanes_)
+      wait(lock, lane, [&] { return lane.begun && lane.received != protocol::earliest_cursor; });
   }
 
   [[nodiscard]] const std::vector<Source>& sources() const override { return sources_; }
 
   std::optional<Received> next(Duration wait) override {
-    std::optional<Instant> deadline;
     std::unique_lock lock = enter();
-    while (true) {
-      while (!arrivals_.empty()) {
-        Arrival& arrival = arrivals_.front();
-        if (arrival.read < arrival.messages.size()) return take_message(arrival);
-        drop_arrival();
-      }
-      if (!deadline) deadline = instant_in(std::max(wait, Duration{}));
-      if (failure_) throw ClientError(*failure_);
-      if (ended_lanes_ == lanes_.size()) return std::nullopt;
-      const Instant now = steady_now();
-      if (now >= next_check_) check_leaders(lock, now);
-      if (now >= deadline) return std::nullopt;
-      changed_.wait_until(lock, std::min(*deadline, next_check_));
+    if (!await_message(lock, wait)) return std::nullopt;
+    return take_message(arrivals_.front());
+  }
+
+  std::vector<Received> peek(std::size_t most, Duration wait) override {
+    std::vector<Received> messages;
+    std::unique_lock lock = enter();
+    if (!await_message(lock, wait)) return messages;
+    for (auto arrival = arrivals_.begin(); arrival != arrivals_.end() && messages.size() < most; ++arrival) {
+      ByteView rest = ByteView{arrival->messages}.subspan(arrival->read);
+      while (!rest.empty() && messages.size() < most)
+        messages.push_back(received(*arrival, protocol::take_message(rest)));
     }
+    return messages;
   }
 
   [[nodiscard]] bool ended() const override {
@@ -163,10 +164,31 @@ class ShardSubscription final : public Subscription {
 
   // These run on the user's thread, with the lock held.
 
+  /// Returns whether the first arrival has a message.
+  bool await_message(std::unique_lock<std::mutex>& lock, Duration wait) {
+    std::optional<Instant> deadline;
+    while (true) {
+      for (; !arrivals_.empty(); drop_arrival()) {
+        if (arrivals_.front().read < arrivals_.front().messages.size()) return true;
+      }
+      if (!deadline) deadline = instant_in(std::max(wait, Duration{}));
+      if (failure_) throw ClientError(*failure_);
+      if (ended_lanes_ == lanes_.size()) return false;
+      const Instant now = steady_now();
+      if (now >= next_check_) check_leaders(lock, now);
+      if (now >= deadline) return false;
+      changed_.wait_until(lock, std::min(*deadline, next_check_));
+    }
+  }
+
+  [[nodiscard]] Received received(const Arrival& arrival, const protocol::MessageView& view) const {
+    return {lanes_[arrival.lane].sources.at(view.channel), view.tag, copy_of(view.payload)};
+  }
+
   Received take_message(Arrival& arrival) {
     ByteView rest = ByteView{arrival.messages}.subspan(arrival.read);
     const protocol::MessageView view = protocol::take_message(rest);
-    Received message{lanes_[arrival.lane].sources.at(view.channel), view.tag, copy_of(view.payload)};
+    Received message = received(arrival, view);
     arrival.read = arrival.messages.size() - rest.size();
     taken_[arrival.lane] = view.after;
     if (releases_) record_release(message);
@@ -277,11 +299,13 @@ class ShardSubscription final : public Subscription {
   }
 
   void on_messages(Lane& lane, ByteView frame) {
+    std::optional<Cursor> before_first;
     std::optional<Cursor> last;
     const protocol::MessagesView batch =
         protocol::view_messages(frame, [&](const protocol::MessageView& message) {
           if (!lane.sources.contains(message.channel))
             throw DecodeError("a message came on a channel that was not asked for");
+          if (!last) before_first = {message.after.index, message.after.taken - 1};
           last = message.after;
         });
     Bytes messages = copy_of(batch.messages);
@@ -289,6 +313,8 @@ class ShardSubscription final : public Subscription {
     if (lane.ended) return;
     lane.at_stop = batch.at_stop;
     if (!last && batch.after <= lane.received) return;
+    if (lane.received == protocol::earliest_cursor)
+      taken_[index_of(lane)] = before_first.value_or(batch.after);
     lane.received = std::max(batch.after, last.value_or(batch.after));
     arrivals_.push_back({index_of(lane), std::move(messages), *lane.received});
     lane.queued_bytes += arrivals_.back().bytes();

@@ -12,6 +12,7 @@
 #include "config/select.hpp"
 #include "config/suggest.hpp"
 #include "model/member_name.hpp"
+#include "model/session_homes.hpp"
 #include "plan/lookup.hpp"
 
 namespace tw::directory {
@@ -160,7 +161,7 @@ protocol::Answer Directory::answer(const protocol::Question& question) {
 }
 
 protocol::Overview Directory::overview() const {
-  protocol::Overview overview{.name = plan_.name};
+  protocol::Overview overview{.name = plan_.name, .session_homes = session_homes(plan_)};
   for (const NodeSpec& node : plan_.cluster.nodes)
     overview.nodes.push_back({node.name, node.host, node.port});
   for (const ShardSpec& shard : plan_.shards) {

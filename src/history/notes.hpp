@@ -248,6 +248,8 @@ struct PortCount {
 
 /// A client's messages are saved through this number.
 struct Session {
+  static constexpr std::size_t format_2_fields = 5;
+
   std::string name;
   std::uint64_t saved = 0;
   std::uint64_t holder = 0;  // The publisher that opened it last.
@@ -255,6 +257,11 @@ struct Session {
   /// What it has saved on each port since its last record; in a checkpoint, in all. A change may take the
   /// ports to different shards. A session without a name of the user's has none.
   std::vector<PortCount> ports;
+  // These two are zero if it has no home, or no publisher has opened it since format 2 or a change.
+  std::uint64_t epoch = 0;  // The holder's. A newer publisher has a greater one.
+  std::uint64_t birth = 0;  // The first epoch since the name was last closed.
+  /// At its home: the other shards that it may have saved on. A record adds to them.
+  std::vector<ShardId> shards;
 };
 
 /// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.

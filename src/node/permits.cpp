@@ -23,7 +23,8 @@ protocol::Permit without_named_ports(const trust::Holder& holder) {
           .ports = {.all = names_all(holder.grants.publish)},
           .channels = {.all = names_all(holder.grants.subscribe)},
           .sessions = holder.grants.sessions,
-          .durables = holder.grants.durables};
+          .durables = holder.grants.durables,
+          .publishes = !holder.grants.publish.empty()};
 }
 
 }  // namespace

@@ -22,6 +22,20 @@ struct OpenSession {
   std::string name;
   std::uint64_t holder = 0;  // Random for each publisher.
   bool resuming = false;     // It has held the session before. It is refused if another has held it since.
+  // These two are zero for a session that has no home. See history::Session.
+  std::uint64_t epoch = 0;
+  std::uint64_t birth = 0;  // Zero at the home itself, which gives it.
+};
+
+/// For a session's home, before a publisher first opens it. The answer is an Epoch. Asking changes nothing,
+/// so a question that comes late evicts nobody.
+struct GetEpoch {
+  std::string name;
+};
+
+/// For a session's home, within the open session: its holder means to use those shards.
+struct ListShards {
+  std::vector<ShardId> shards;
 };
 
 /// Such a name is made up by a publisher, and nobody opens the session once that is gone.
@@ -109,8 +123,9 @@ struct GetProgress {
   std::vector<std::uint32_t> federates;
 };
 
-using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
-                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop>;
+using Request =
+    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
+                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -120,6 +135,17 @@ struct NotLeader {
 struct SessionOpened {
   std::uint64_t saved = 0;
   std::vector<history::PortCount> ports;  // How those are divided. Empty for a nameless session.
+  std::uint64_t birth = 0;
+  std::vector<ShardId> shards;  // From its home.
+};
+
+struct Epoch {
+  std::uint64_t holders = 0;  // Zero if the session has none.
+  Time now{};
+};
+
+struct ShardsListed {
+  std::vector<ShardId> shards;
 };
 
 struct Saved {
@@ -275,6 +301,6 @@ struct PortProgress {
 };
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
-                           Acknowledged, ShardStatus, PortProgress, Explanation>;
+                           Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed>;
 
 }  // namespace tw::protocol

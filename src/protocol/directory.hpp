@@ -97,6 +97,7 @@ struct Overview {
   std::string name;
   std::vector<NodeEntry> nodes;    // By NodeId.
   std::vector<ShardEntry> shards;  // By ShardId.
+  std::vector<ShardId> session_homes;
 };
 
 /// Who may write an output from outside, and who then chooses the tags.

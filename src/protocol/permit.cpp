@@ -37,16 +37,22 @@ void Permit::Numbers::add(std::uint32_t number) {
 }
 
 const Permit& Permit::unlimited() {
-  static const Permit permit{"anyone", true, {true}, {true}, {"*"}, {"*"}};
+  static const Permit permit{"anyone", true, {true}, {true}, {"*"}, {"*"}, true};
   return permit;
 }
 
 Objection Permit::objection_to(const Request& request, const ShardSpec& shard) const {
-  const auto open = [&](const OpenSession& session) -> Objection {
-    if (!ports.any()) return fmt::format("{} may not publish to any port of shard {}", holder, shard.id);
-    if (is_made_up(session.name) || matches(sessions, session.name)) return std::nullopt;
+  const auto use_name = [&](const std::string& name) -> Objection {
+    if (is_made_up(name) || matches(sessions, name)) return std::nullopt;
     return fmt::format("{} may not use that session's name", holder);
   };
+  const auto open = [&](const OpenSession& session) -> Objection {
+    // A named session is also opened at its home, and wherever its earlier publishers have been.
+    if (!ports.any() && (!publishes || is_made_up(session.name)))
+      return fmt::format("{} may not publish to any port of shard {}", holder, shard.id);
+    return use_name(session.name);
+  };
+  const auto ask = [&](const GetEpoch& asked) { return use_name(asked.name); };
   const auto subscribe = [&](const Subscribe& wanted) -> Objection {
     if (!wanted.durable.empty()) {
       if (matches(durables, wanted.durable)) return std::nullopt;
@@ -63,11 +69,12 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
   };
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
-    using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, CloseSession, Acknowledge, GetStatus>;
+    using ForAnyone =
+        boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge, GetStatus>;
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };
-  return std::visit(Overloaded{open, subscribe, other}, request);
+  return std::visit(Overloaded{open, ask, subscribe, other}, request);
 }
 
 ShardStatus Permit::censor(ShardStatus status) const {

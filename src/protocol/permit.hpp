@@ -29,6 +29,7 @@ struct Permit {
   Numbers channels;
   std::vector<std::string> sessions;  // Names, with the shell's wildcards.
   std::vector<std::string> durables;
+  bool publishes = false;  // On some shard.
 
   /// For the callers of a node that has no certificates.
   static const Permit& unlimited();

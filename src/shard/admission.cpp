@@ -114,6 +114,8 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
                    ingress_.publish(client, publish, permit, no_room_(publish));
                  },
                  [&](const protocol::GetProgress& asked) { ingress_.tell_progress(client, asked, permit); },
+                 [&](const protocol::GetEpoch& asked) { ingress_.tell_epoch(client, asked); },
+                 [&](const protocol::ListShards& wanted) { ingress_.list_shards(client, wanted); },
                  [&](const protocol::CloseSession&) { ingress_.close(client); }, [](const auto&) {}},
       request);
 }

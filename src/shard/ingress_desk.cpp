@@ -1,5 +1,8 @@
 #include "shard/ingress_desk.hpp"
 
+#include <algorithm>
+#include <set>
+
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "module/conform.hpp"
@@ -12,6 +15,20 @@ constexpr Time latest_time = forever / 2;
 
 std::string taken_over(const std::string& session) {
   return fmt::format("another client has opened session \"{}\"", session);
+}
+
+/// A record that changes nothing, as yet.
+history::Session same_as(const history::Session& known) {
+  return {.name = known.name,
+          .saved = known.saved,
+          .holder = known.holder,
+          .epoch = known.epoch,
+          .birth = known.birth};
+}
+
+bool is_superseded(const protocol::OpenSession& request, const history::Session& known) {
+  if (known.holder == request.holder) return false;
+  return request.resuming || (known.epoch != 0 && request.epoch <= known.epoch);
 }
 
 }  // namespace
@@ -58,6 +75,13 @@ bool IngressDesk::forget_an_abandoned_session() {
   return true;
 }
 
+void IngressDesk::tell_epoch(ClientId client, const protocol::GetEpoch& request) {
+  const auto known = parts_.tables.sessions.find(request.name);
+  reply(
+      parts_.network, client,
+      protocol::Epoch{known == parts_.tables.sessions.end() ? 0 : known->second.epoch, parts_.engine.now()});
+}
+
 void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   const auto refuse = [&](std::string reason) {
     parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(reason)});
@@ -66,23 +90,53 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
     return refuse(fmt::format("a session's name has 1 to {} bytes", max_name_bytes));
   }
   const auto& sessions = parts_.tables.sessions;
-  const auto known = sessions.find(request.name);
-  if (request.resuming && known != sessions.end() && known->second.holder != request.holder)
+  auto known = sessions.find(request.name);
+  if (known != sessions.end() && is_superseded(request, known->second))
     return refuse(taken_over(request.name));
+  // The name has been closed at its home since, and this is what the closer did not get to.
+  if (known != sessions.end() && request.birth != 0 && known->second.birth != 0 &&
+      known->second.birth != request.birth) {
+    record({.name = request.name, .closed = true});
+    known = sessions.end();
+  }
   // Starting again from 1 could save its messages twice.
   if (request.resuming && known == sessions.end())
     return parts_.reply_after_commit(client, protocol::SessionClosed{});
   const std::uint64_t saved = known == sessions.end() ? 0 : known->second.saved;
+  std::uint64_t birth = known == sessions.end() ? 0 : known->second.birth;
+  if (birth == 0) birth = request.birth != 0 ? request.birth : request.epoch;
   if (known == sessions.end() && sessions.size() >= max_sessions && !forget_an_abandoned_session()) {
     return refuse(
         fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
   }
   forget(client);
-  connections_[client] = {request.name};
+  connections_[client] = {request.name, request.holder};
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
-  record({request.name, saved, request.holder});
-  parts_.reply_after_commit(client, protocol::SessionOpened{saved, sessions.at(request.name).ports});
+  record({.name = request.name,
+          .saved = saved,
+          .holder = request.holder,
+          .epoch = request.epoch,
+          .birth = birth});
+  const history::Session& session = sessions.at(request.name);
+  parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards});
+}
+
+void IngressDesk::list_shards(ClientId client, const protocol::ListShards& request) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  const history::Session& known = parts_.tables.sessions.at(connection->session);
+  std::set<ShardId> all{known.shards.begin(), known.shards.end()};
+  history::Session more = same_as(known);
+  for (const ShardId shard : request.shards) {
+    if (all.insert(shard).second) more.shards.push_back(shard);
+    if (all.size() <= max_shards_listed) continue;
+    return parts_.reply_after_commit(
+        client,
+        protocol::Refused{.reason = fmt::format("a session may use {} shards at most", max_shards_listed)});
+  }
+  record(more);
+  parts_.reply_after_commit(client, protocol::ShardsListed{request.shards});
 }
 
 IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
@@ -98,7 +152,13 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
     return &connection;
   }
   connection.refused = true;
-  parts_.reply_after_commit(client, protocol::Refused{.reason = taken_over(connection.session)});
+  // A connection that this same publisher has given up may deliver its opening late.
+  const auto known = parts_.tables.sessions.find(connection.session);
+  const bool own = known != parts_.tables.sessions.end() && known->second.holder == connection.holder;
+  parts_.reply_after_commit(client,
+                            protocol::Refused{.temporary = own,
+                                              .reason = own ? "an earlier connection has opened the session"
+                                                            : taken_over(connection.session)});
   return nullptr;
 }
 
@@ -178,8 +238,12 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       ports.back().add(protocol::count_of(item));
     }
   }
-  if (saved.through != before.saved)
-    record({before.name, saved.through, before.holder, false, std::move(ports)});
+  if (saved.through != before.saved) {
+    history::Session more = same_as(before);
+    more.saved = saved.through;
+    more.ports = std::move(ports);
+    record(more);
+  }
   if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
   if (!refusal) return;
   connection->refused = true;
@@ -201,8 +265,7 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     answer.latest.push_back(latest_on(federate));
   }
   // Only a commit shows that this leader has not been deposed.
-  const history::Session& session = parts_.tables.sessions.at(connection->session);
-  record({session.name, session.saved, session.holder});
+  record(same_as(parts_.tables.sessions.at(connection->session)));
   parts_.reply_after_commit(client, std::move(answer));
 }
 

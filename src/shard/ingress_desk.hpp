@@ -14,10 +14,13 @@ class IngressDesk {
  public:
   static constexpr std::size_t max_sessions = 65'536;
   static constexpr std::size_t max_name_bytes = 200;
+  static constexpr std::size_t max_shards_listed = 4096;
 
   explicit IngressDesk(const LeaderParts& parts);
 
+  void tell_epoch(ClientId client, const protocol::GetEpoch& request);
   void open(ClientId client, const protocol::OpenSession& request);
+  void list_shards(ClientId client, const protocol::ListShards& request);
   /// `no_room` says why the shard can save nothing more just now, if that is so.
   void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                const std::optional<std::string>& no_room);
@@ -38,6 +41,7 @@ class IngressDesk {
 
   struct Connection {
     std::string session;
+    std::uint64_t holder = 0;
     bool refused = false;
   };
 

@@ -60,6 +60,9 @@ void Tables::apply(const history::Session& session) {
   known.name = session.name;
   known.saved = session.saved;
   known.holder = session.holder;
+  known.epoch = session.epoch;
+  known.birth = session.birth;
+  known.shards.insert(known.shards.end(), session.shards.begin(), session.shards.end());
   auto port = known.ports.begin();
   for (const history::PortCount& more : session.ports) {
     const std::uint32_t federate = more.federate;

@@ -60,7 +60,7 @@ TEST_F(Library, EachPortOfASessionHasItsOwnCountAndComparison) {
   EXPECT_FALSE(second->replay_confirmed());
   charge(*second, 3, 5);
   EXPECT_EQ(second->saved(), 5);
-  EXPECT_TRUE(second->replay_confirmed());
+  EXPECT_FALSE(second->replay_confirmed());  // The meter's has yet to come.
   second->publish(meter, {1}, Tag{2ms});
   expect_throw<ClientError>([&] { second->flush(); }, "for meter differ");
 }

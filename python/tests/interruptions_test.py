@@ -1,0 +1,65 @@
+import os
+import signal
+import threading
+import unittest
+
+import tagwarden as tw
+from client_test import FEDERATION, Balance, pause
+from federates import Charge
+from local_cluster import PATIENCE, cluster_of
+
+
+class InterruptionsTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(cluster_of(FEDERATION))
+        self.client = self.enterContext(self.cluster.start())
+
+    def saved(self, session):
+        with self.client.publisher(session) as publisher:
+            return publisher.port("gate").saved_earlier()
+
+    def test_leaving_a_block_by_an_exception_saves_what_was_published(self):
+        for error in SystemExit, ValueError:
+            with self.assertRaises(error), self.client.publisher(error.__name__) as publisher:
+                publisher.port("gate", Charge).publish_many(map(Charge, range(1000)))
+                raise error
+            self.assertEqual(self.saved(error.__name__), 1000)
+
+    def test_a_batch_that_meets_an_outage_is_taken_whole_or_not_at_all(self):
+        [node] = self.cluster.nodes().values()
+        client = self.enterContext(self.cluster.connect(timeout=10))
+        with client.publisher("day", window_bytes=100) as publisher:
+            gate = publisher.port("gate", Charge)
+            pause(node)
+            try:
+                gate.publish_many(map(Charge, range(100)))
+                with self.assertRaises(tw.Unavailable):
+                    gate.publish_many(map(Charge, range(100)))
+            finally:
+                os.kill(node, signal.SIGCONT)
+        self.assertEqual(self.saved("day"), 100)
+
+    def test_ctrl_c_takes_no_message(self):
+        def interrupt_and_publish(amount):
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            gate.publish(Charge(amount))
+
+        before = signal.signal(signal.SIGINT, signal.default_int_handler)
+        self.addCleanup(signal.signal, signal.SIGINT, before)
+        with self.client.publisher() as publisher:
+            gate = publisher.port("gate", Charge)
+            for amount in range(1, 6):
+                with self.client.subscribe(durable="books", of=Balance) as books:
+                    timer = threading.Timer(0.21, interrupt_and_publish, [amount])
+                    with self.assertRaises(KeyboardInterrupt):
+                        timer.start()
+                        books.next(PATIENCE)
+                    timer.join()
+                    books.acknowledge()
+                with self.client.subscribe(durable="books", of=Balance) as books:
+                    self.assertEqual(books.next(PATIENCE).value.amount, amount)
+                    books.acknowledge()
+
+
+if __name__ == "__main__":
+    unittest.main()
