@@ -14,6 +14,7 @@ namespace {
 // Copies end within a few entries of each other, unless one was down.
 constexpr std::size_t latest_marks = 16;
 constexpr Index mark_every = 1024;
+constexpr Term seed_term = 1;  // Every leader after a change has a later one.
 
 void compare_ends(const ShardSpec& sender, ShardId to, audit::Bundle sent, audit::Bundle received,
                   bool stop_completed, audit::Findings& findings) {
@@ -34,29 +35,39 @@ void compare_ends(const ShardSpec& sender, ShardId to, audit::Bundle sent, audit
 
 }  // namespace
 
-DigestReader::DigestReader(const ShardSpec& shard)
+DigestReader::DigestReader(const ShardSpec& shard, bool changed)
     : wiring_(shard),
+      changed_(changed),
       digests_{std::vector<audit::Bundle>(shard.outbound.size()),
                std::vector<audit::Bundle>(shard.inbound.size())} {}
 
-void DigestReader::feed(const storage::Entry& entry) {
+void DigestReader::mark(const storage::Entry& entry) {
   const Mark before = latest_.empty() ? Mark{} : latest_.back();
-  digests_.whole = digests_.whole && !entry.thin && entry.index == before.index + 1;
-  if (!digests_.whole) return;
   latest_.push_back(
       {entry.index, entry.term, audit::fingerprint(audit::fingerprint(*entry.payload), {}, before.digest)});
   if (latest_.size() > latest_marks) {
     if (latest_.front().index % mark_every == 0) digests_.marks.push_back(latest_.front());
     latest_.pop_front();
   }
+}
+
+void DigestReader::feed(const storage::Entry& entry) {
+  ByteView records = *entry.payload;
+  const Time sealed = history::take_header(records).sealed;
+  const bool follows = entry.index == std::exchange(last_, entry.index) + 1;
+  if (changed_ && entry.term == seed_term) {
+    digests_.seeded_at = sealed;
+    return;
+  }
+  digests_.whole = digests_.whole && follows && !entry.thin;
+  if (entry.thin) return;
+  if (digests_.whole) mark(entry);
 
   const auto add = [&](std::vector<audit::Bundle>& links, const auto& message) {
     for (const audit::LinkSlot& slot : wiring_.route(message.channel).links)
       links[slot.link].add(
           {1, audit::fingerprint(audit::fingerprint(message.payload), message.tag, slot.position)});
   };
-  ByteView records = *entry.payload;
-  history::take_header(records);
   const auto is_own = [&](Channel channel) { return wiring_.route(channel).writer != none; };
   history::scan_records(records, Overloaded{[&](const history::Emit& emit) {
                                               if (is_own(emit.channel)) add(digests_.sent, emit);
@@ -91,10 +102,10 @@ void compare_links(const Plan& plan, std::span<const Digests* const> shards, boo
       sent[{shard.id, shard.outbound[link].to}] = shards[shard.id]->sent.at(link);
   }
   for (const ShardSpec& shard : plan.shards) {
-    for (std::size_t link = 0; usable(shard.id) && link < shard.inbound.size(); ++link) {
+    for (std::size_t link = 0; shards[shard.id] != nullptr && link < shard.inbound.size(); ++link) {
       const ShardId from = shard.inbound[link].from;
       const audit::Bundle received = shards[shard.id]->received.at(link);
-      if (usable(from)) {
+      if (usable(from) && usable(shard.id)) {
         compare_ends(plan.shards[from], shard.id, sent.at({from, shard.id}), received, stop_completed,
                      findings);
       } else {
@@ -102,6 +113,13 @@ void compare_links(const Plan& plan, std::span<const Digests* const> shards, boo
       }
     }
   }
+}
+
+void require_whole_log(const ShardSpec& shard, const Digests& digests, audit::Findings& findings) {
+  if (digests.whole || (shard.inbound.empty() && shard.outbound.empty() && shard.copies.size() == 1)) return;
+  findings.violations.add({audit::Promise::delivery, shard.id, 0,
+                           "its log has been trimmed, so its links and copies could not be compared. Run "
+                           "`tagwarden verify` on all the folders, or keep a longer replay window"});
 }
 
 }  // namespace tw::gather

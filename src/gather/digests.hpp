@@ -24,19 +24,25 @@ struct Mark {
 struct Digests {
   std::vector<audit::Bundle> sent;  // In the order of the shard's links.
   std::vector<audit::Bundle> received;
-  std::vector<Mark> marks;  // Ascending: one now and then, and the last few.
-  bool whole = true;        // No entry was trimmed. Otherwise the rest is of no use.
+  std::vector<Mark> marks;       // Ascending: one now and then, and the last few.
+  bool whole = true;             // No entry was trimmed. Otherwise only `received` is of use, to be counted.
+  Time seeded_at = Time::min();  // The stop that a change started this log from.
 };
 
 class DigestReader {
  public:
-  explicit DigestReader(const ShardSpec& shard);
+  /// `changed`: the log began with the seed of a change. All links start afresh after that.
+  explicit DigestReader(const ShardSpec& shard, bool changed = false);
 
   void feed(const storage::Entry& entry);
   [[nodiscard]] Digests take();
 
  private:
+  void mark(const storage::Entry& entry);
+
   audit::Wiring wiring_;
+  bool changed_;
+  Index last_ = 0;
   Digests digests_;
   std::deque<Mark> latest_;
 };
@@ -49,5 +55,8 @@ void compare_copies(ShardId shard, const Digests& one, const Digests& other, con
 /// Without a completed stop messages may be on their way, and then that link's are counted as unchecked.
 void compare_links(const Plan& plan, std::span<const Digests* const> shards, bool stop_completed,
                    audit::Findings& findings);
+
+/// Counts it as a violation that a shard's links or copies could not be compared because its log is trimmed.
+void require_whole_log(const ShardSpec& shard, const Digests& digests, audit::Findings& findings);
 
 }  // namespace tw::gather

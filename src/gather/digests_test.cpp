@@ -56,6 +56,18 @@ TEST_F(DigestsTest, ATrimmedSenderLeavesItsLinksUnchecked) {
   EXPECT_EQ(links(true, 1).shards[1].messages_unchecked, 4);
 }
 
+TEST_F(DigestsTest, ATrimmedReceiverIsUncheckedTooAndIsNotPassed) {
+  const Digests sender = digest(0);
+  const Digests receiver = digest(1, 1);
+  audit::Findings findings{.shards = std::vector<audit::Coverage>(2)};
+  compare_links(plan_, std::array{&sender, &receiver}, true, findings);
+  EXPECT_EQ(findings.shards[1].messages_unchecked, 3);
+  require_whole_log(plan_.shards[0], sender, findings);
+  EXPECT_EQ(findings.violations.count, 0);
+  require_whole_log(plan_.shards[1], receiver, findings);
+  EXPECT_EQ(findings.violations.count, 1);
+}
+
 TEST_F(DigestsTest, ACopyMayBeShorterButNotDifferent) {
   const Digests whole = digest(0);
   audit::Findings findings;

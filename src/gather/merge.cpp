@@ -35,8 +35,16 @@ report::RunRecord record_run(const Plan& plan, const std::vector<Summary>& summa
   }
   if (last.time == Time::min()) throw Error("none of these nodes ran with --measure");
   const Time end = std::min(last.stopped, last.time);
-  report::RunRecord run{.started = options.from,
-                        .stopped = std::max(options.from, std::min(end, options.until.value_or(end))),
+  Time from = options.from;
+  for (const Summary& summary : summaries) {
+    for (const CopySummary& copy : summary.copies) {
+      // What came before a change is in another generation's logs.
+      from = std::max(from, copy.digests.seeded_at + Duration{1});
+      if (copy.tally.went_on_after(last.stopped)) last.stop_completed = false;
+    }
+  }
+  report::RunRecord run{.started = from,
+                        .stopped = std::max(from, std::min(end, options.until.value_or(end))),
                         .stop_completed = last.stop_completed,
                         .faults = options.faults};
   std::vector<report::LogEnd> ends;
@@ -81,12 +89,20 @@ std::vector<CopySummary*> choose_copies(const Plan& plan, std::vector<Summary>& 
   return chosen;
 }
 
+/// A node keeps its samples through a change, which may give their numbers to other federates or to none.
+bool is_of_run(const Plan& plan, const report::RunRecord& run, const history::ReleaseSample& sample) {
+  return report::Span{run.started, run.stopped}.contains(sample.tag) && sample.shard < plan.shards.size() &&
+         sample.federate < plan.shards[sample.shard].federates.size() &&
+         plan.shards[sample.shard].federates[sample.federate].budget != none;
+}
+
 /// Shows which machines a budget's misses come from.
-std::uint64_t count_late(const Plan& plan, const ReleaseColumns& releases, report::Span span) {
+std::uint64_t count_late(const Plan& plan, const ReleaseColumns& releases, const report::RunRecord& run) {
   std::uint64_t late = 0;
   releases.visit([&](const history::ReleaseSample& sample) {
+    if (!is_of_run(plan, run, sample)) return;
     const Budget& budget = plan.budgets.at(plan.shards.at(sample.shard).federates.at(sample.federate).budget);
-    late += span.contains(sample.tag) && sample.released - sample.tag > budget.within ? 1 : 0;
+    late += sample.released - sample.tag > budget.within ? 1 : 0;
   });
   return late;
 }
@@ -96,7 +112,7 @@ Json machines(const Plan& plan, const std::vector<Summary>& summaries, const rep
   for (const Summary& summary : summaries) {
     Json& figures = each[plan.cluster.nodes.at(summary.node).name];
     figures = to_json(usage_within(summary.readings, {run.started, run.stopped}));
-    figures["late_releases"] = count_late(plan, summary.releases, {run.started, run.stopped});
+    figures["late_releases"] = count_late(plan, summary.releases, run);
   }
   Json json{{"missing", Json::array()}};
   for (const NodeSpec& node : plan.cluster.nodes) {
@@ -131,14 +147,18 @@ Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions&
     findings.shards[copy->shard] = copy->coverage;
     findings.violations.add(copy->violations);
     findings.pending += copy->pending;
+    require_whole_log(plan.shards[copy->shard], copy->digests, findings);
   }
   compare_links(plan, digests, run.stop_completed, findings);
 
   const ScratchDirectory scratch;
   run.releases = scratch.path();
   history::ReleaseWriter releases{run.releases};
-  for (const Summary& summary : summaries)
-    summary.releases.visit([&](const history::ReleaseSample& sample) { releases.record(sample); });
+  for (const Summary& summary : summaries) {
+    summary.releases.visit([&](const history::ReleaseSample& sample) {
+      if (is_of_run(plan, run, sample)) releases.record(sample);
+    });
+  }
 
   Json json = report::build(plan, audit::Graph{plan}, tallies, run, std::move(findings));
   json["stop_completed"] = run.stop_completed;

@@ -32,8 +32,9 @@ Summary sum_up(const std::filesystem::path& node_folder) {
   const report::Paths paths{plan, graph};
   audit::Verifier verifier{plan};
   std::map<ShardId, CopyReader> readers;
+  const bool changed = folder.identity().generation > 0;
   for (const ShardId id : folder.shard_ids())
-    readers.emplace(id, CopyReader{{graph, plan.shards[id], &paths}, DigestReader{plan.shards[id]}});
+    readers.emplace(id, CopyReader{{graph, plan.shards[id], &paths}, DigestReader{plan.shards[id], changed}});
   summary.damage = history.finish([&](ShardId shard, const storage::Entry& entry) {
     verifier.feed(shard, entry);
     CopyReader& reader = readers.at(shard);
@@ -43,8 +44,9 @@ Summary sum_up(const std::filesystem::path& node_folder) {
     reader.last = entry.index;
   });
 
-  const bool stop_completed = !summary.readings.empty() && summary.readings.back().stop_completed;
+  const Reading last = summary.readings.empty() ? Reading{} : summary.readings.back();
   for (auto& [id, reader] : readers) {
+    const bool stop_completed = last.stop_completed && !reader.tally.tally().went_on_after(last.stopped);
     audit::Findings findings = verifier.finish_alone(id, stop_completed);
     summary.copies.push_back({id, reader.last_term, reader.last, reader.tally.take(), findings.shards[id],
                               std::move(findings.violations), findings.pending, reader.digests.take()});

@@ -78,6 +78,23 @@ Lags::Lags(const Plan& plan, Owed& owed, const std::filesystem::path& releases, 
   history::read_releases(releases / "clients", [&](const ReleaseSample& release) { count(true, release); });
   history::read_releases(releases, [&](const ReleaseSample& release) { count(false, release); });
   for (auto& [id, more] : unlogged) add_unlogged(work_[id], std::move(more));
+  for (FederateId id = 0; id < work_.size(); ++id) {
+    // A client sees only messages.
+    if (work_[id].timed_by_client && work_[id].ticks != nullptr) leave_out(work_[id], owed.silent_steps(id));
+  }
+}
+
+void Lags::leave_out(OwedWork& work, const std::vector<Time>& silent) {
+  std::vector<Time> ticks;
+  std::vector<LagCode> lags;
+  for (std::size_t place = 0; place < work.lags.size(); ++place) {
+    const Time tick = (*work.ticks)[place];
+    if (work.lags[place] == never_released && std::ranges::binary_search(silent, tick)) continue;
+    ticks.push_back(tick);
+    lags.push_back(work.lags[place]);
+  }
+  work.ticks = &*ticks_.insert(std::move(ticks)).first;
+  work.lags = std::move(lags);
 }
 
 void Lags::add_unlogged(OwedWork& work, Releases releases) {

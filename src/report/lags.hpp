@@ -47,6 +47,7 @@ class Lags {
   using Releases = std::vector<std::pair<Time, LagCode>>;
 
   void add_unlogged(OwedWork& work, Releases releases);
+  void leave_out(OwedWork& work, const std::vector<Time>& silent);
 
   std::set<std::vector<Time>> ticks_;  // The members of a bank mostly share theirs.
   std::vector<OwedWork> work_;

@@ -54,6 +54,7 @@ Owed::Times Owed::ticks(const Lead& lead) const {
     const std::int64_t more = timer.period > Duration{} ? forever / timer.period : 0;
     Trail{{{timer.offset, timer.period, more}}}.list(lead.delay, span, times);
   }
+  std::erase_if(times, [&](Time tick) { return tally_of(lead.federate).is_paused_at(tick - lead.delay); });
   return times;
 }
 
@@ -98,6 +99,21 @@ std::vector<Time> Owed::by(FederateId member) {
     fill_silences(owed, beats, period);
   }
   return owed;
+}
+
+std::vector<Time> Owed::silent_steps(FederateId member) {
+  if (graph_.federate(member).outputs.empty()) return {};
+  const std::vector<Lead> leads = leads_to(graph_, {&member, 1});
+  Times owed_anyway;
+  for (const Lead& lead : leads) std::ranges::copy(undone(lead), std::back_inserter(owed_anyway));
+  for (const OutputSpec& output : graph_.federate(member).outputs) {
+    for (Channel channel = output.first_channel; channel < output.first_channel + output.width; ++channel)
+      list(tally_of(member).footprints.messages, channel, {}, measured_, owed_anyway);
+  }
+  put_in_order(owed_anyway);
+  Times silent;
+  std::ranges::set_difference(steps(leads.front()), owed_anyway, std::back_inserter(silent));
+  return silent;
 }
 
 }  // namespace tw::report

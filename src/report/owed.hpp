@@ -19,6 +19,8 @@ class Owed {
 
   /// In ascending order.
   std::vector<Time> by(FederateId member);
+  /// Those of them at which it ran with all its messages, and wrote nothing.
+  std::vector<Time> silent_steps(FederateId member);
   /// Of the paths that `by` has followed.
   [[nodiscard]] Duration longest_delay() const { return longest_delay_; }
 

@@ -62,6 +62,10 @@ Paths::Paths(const Plan& plan, const audit::Graph& graph) : federates(graph.size
   std::vector<FederateId> members;
   for (const Budget& budget : plan.budgets)
     members.insert(members.end(), budget.federates.begin(), budget.federates.end());
+  for (const FederateId id : members) {
+    for (const OutputSpec& output : graph.federate(id).outputs)
+      std::fill_n(channels[graph.shard(id).id].begin() + output.first_channel, output.width, true);
+  }
   for (const Lead& lead : leads_to(graph, members)) {
     federates[lead.federate] = true;
     for (const audit::Source& source : graph.sources(lead.federate)) {

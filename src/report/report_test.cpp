@@ -62,6 +62,22 @@ TEST_F(Report, CountsLateAndMissingDecisionsAsMisses) {
   EXPECT_THAT(summary(report()), HasSubstr("4 owed, 50.000% on time, 50.000% informed"));
 }
 
+TEST_F(Report, OwesNoTickBetweenAStopAndTheNextStart) {
+  run.stopped = 100ms;
+  for (Log& log : logs) log.add({Gap{30ms, 90ms}, Seal{}});
+  EXPECT_EQ(avoid()["owed"], 4 + 2);
+}
+
+TEST_F(Report, OwesAClientNothingForAStepThatWroteNothing) {
+  plan.budgets[0].federates = {1};
+  plan.shards[1].federates[fusion].budget = 0;
+  logs[1].add({Step{fusion, {15ms}}, Seal{}});
+  for (const Time tag : {0ms, 10ms, 20ms})
+    ReleaseWriter{run.releases / "clients"}.record({1, fusion, tag, tag + 1ms});
+  EXPECT_EQ(avoid()["owed"], 4);
+  EXPECT_EQ(avoid()["missing"], 1) << "the client never got what was written at 30 ms";
+}
+
 /// The fusion ticks every 10 ms, but writes only when a scan comes, and scans come at odd times.
 class JitteredReport : public Report {
  protected:

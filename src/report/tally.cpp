@@ -83,6 +83,10 @@ void TallyReader::feed(const storage::Entry& entry) {
             if (snapshot.ended)
               tally_.ended.try_emplace(wiring_.federate(snapshot.federate).id, snapshot.floor.time);
           },
+          [&](const history::Gap& gap) { tally_.pauses[gap.stopped] = gap.resumed; },
+          [&](const history::Checkpoint& checkpoint) {
+            for (const history::Gap& gap : checkpoint.gaps) tally_.pauses[gap.stopped] = gap.resumed;
+          },
           [&](const history::Resume& resume) {
             holds_.set_shift({});
             tally_.takeovers.push_back(

@@ -90,6 +90,13 @@ struct Tally {
   Time last_sealed{};
   Footprints footprints;
   LongHolds long_holds;
+  std::map<Time, Time> pauses;  // From each stop to the next start. No timer ticks strictly between them.
+
+  [[nodiscard]] bool went_on_after(Time stop) const { return pauses.lower_bound(stop) != pauses.end(); }
+  [[nodiscard]] bool is_paused_at(Time time) const {
+    const auto next = pauses.lower_bound(time);
+    return next != pauses.begin() && time < std::prev(next)->second;
+  }
 };
 
 class TallyReader {
