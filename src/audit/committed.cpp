@@ -136,8 +136,9 @@ std::vector<std::string> CommittedReader::damage() const {
 
 Violations CommittedReader::finish() {
   // Whatever is committed is on one of any majority of the copies.
-  const auto opened = std::ranges::count_if(
-      holders_, [](const Holder& holder) { return !holder.copy->damage() || holder.extent.last > 0; });
+  const auto opened = std::ranges::count_if(holders_, [](const Holder& holder) {
+    return holder.extent.last > 0 || (!holder.copy->damage() && !holder.copy->is_missing());
+  });
   const bool made_up = !cut_short_ && std::ranges::none_of(holders_, [](const Holder& holder) {
     return holder.copy->is_refused();
   }) && std::cmp_greater_equal(opened, majority_);

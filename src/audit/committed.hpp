@@ -36,6 +36,8 @@ class Copy {
   [[nodiscard]] virtual std::optional<std::string> damage() const = 0;
   /// It could not be read for another reason than decay, such as a later format.
   [[nodiscard]] virtual bool is_refused() const { return false; }
+  /// There is no log where one should be, so it says nothing of what was committed.
+  [[nodiscard]] virtual bool is_missing() const { return false; }
 };
 
 class CommittedReader {

@@ -42,6 +42,7 @@ std::string to_text(const Findings& findings) {
                           findings.with_gaps.contains(id) ? describe_gap(findings.shards[id])
                                                           : shortfall(findings.shards[id]));
   }
+  for (const std::string& caveat : findings.caveats) text += caveat + '\n';
   const bool whole = text.empty();
   for (ShardId id = 0; id < findings.shards.size(); ++id) {
     if (const std::uint64_t count = findings.shards[id].overrunning; count > 0)
@@ -61,6 +62,7 @@ nlohmann::ordered_json to_json(const Findings& findings) {
                               {"shards", nlohmann::ordered_json::array()}};
   for (const Violation& violation : findings.violations.first)
     json["first_violations"].push_back(to_text(violation));
+  if (!findings.caveats.empty()) json["caveats"] = findings.caveats;
   for (const Coverage& shard : findings.shards) {
     nlohmann::ordered_json covered{{"whole", shard.whole()},
                                    {"first_entry", shard.first},

@@ -63,6 +63,7 @@ struct Findings {
   std::vector<Coverage> shards;
   std::uint64_t pending = 0;    // Saved and not yet processed when the history ends.
   std::set<ShardId> with_gaps;  // A link to each of these then still lacked some of its earlier messages.
+  std::vector<std::string> caveats;  // Why the folders may not hold all that was committed.
 
   [[nodiscard]] std::uint64_t messages_checked() const {
     std::uint64_t total = 0;

@@ -53,7 +53,10 @@ std::uint64_t LinkCheck::finish(Findings& findings) {
   read_through_ = findings.shards[from_].last;
   if (read_through_ == 0) readable_from_ = read_through_ = std::numeric_limits<Index>::max();
   match();
-  if (!received_.empty()) {
+  if (may_go_on_) {
+    for (const Arrivals& arrivals : received_) unmatched_ += arrivals.bundle.count;
+    if (!received_.empty()) sent_.clear();  // They are among those.
+  } else if (!received_.empty()) {
     violations_.add({Promise::content, to_, received_.front().entry,
                      fmt::format("it accepted entry {} of shard {}, whose history ends at {}",
                                  received_.back().through, from_, read_through_)});

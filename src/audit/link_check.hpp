@@ -28,6 +28,8 @@ class LinkCheck {
 
   /// The sender's entries before this one cannot be read.
   void sender_starts_at(Index entry);
+  /// The sender may have entries past the last that was read.
+  void sender_may_go_on() { may_go_on_ = true; }
   void sent(Index entry, const Bundle& bundle);
 
   struct Arrivals {
@@ -51,6 +53,7 @@ class LinkCheck {
   std::mutex mutex_;
   Index readable_from_ = 1;
   Index read_through_ = 0;
+  bool may_go_on_ = false;
   std::deque<std::pair<Index, Bundle>> sent_;
   std::deque<Arrivals> received_;
   Violations violations_;

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "audit/copies_at_hand.hpp"
 #include "folder/data_folder.hpp"
 
 namespace tw::audit {
@@ -33,6 +34,7 @@ class StoredCopy final : public Copy {
   [[nodiscard]] std::string name() const override { return name_; }
   [[nodiscard]] std::optional<std::string> damage() const override { return damage_; }
   [[nodiscard]] bool is_refused() const override { return refused_; }
+  [[nodiscard]] bool is_missing() const override { return !reader_ && lacks_log(path_); }
 
   Extent look(bool at_rest) override {
     at_rest_ = at_rest;

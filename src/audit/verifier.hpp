@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "audit/findings.hpp"
+#include "audit/link_check.hpp"
 #include "model/plan.hpp"
 #include "storage/log.hpp"
 
 namespace tw::audit {
 
-class LinkCheck;
 class ShardCheck;
 
 /// Checks a federation's committed history against the five promises. It does no I/O and shares no logic with
@@ -24,6 +24,11 @@ class Verifier {
   /// A shard's entries come in ascending order; any that are missing or thin count as trimmed. Different
   /// shards may be fed from different threads.
   void feed(ShardId shard, const storage::Entry& entry);
+
+  /// The shard may have committed more than it is fed, so what others got from later entries goes unchecked.
+  void may_go_on(ShardId shard) {
+    for (const OutboundLinkSpec& out : plan_.shards[shard].outbound) link(shard, out.to)->sender_may_go_on();
+  }
 
   /// `stop_completed`: the run ended in a stop that every shard finished, so nothing through its tag may
   /// wait.

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "audit/copies_at_hand.hpp"
 #include "audit/describe.hpp"
 #include "audit/digest.hpp"
 #include "audit/stored_history.hpp"
@@ -42,6 +43,10 @@ void print_text(const audit::Findings& findings, const std::vector<audit::Output
 void verify(const Options& options) {
   audit::StoredHistory history{options.folders, true};
   audit::Verifier verifier{history.plan()};
+  audit::CopiesAtHand copies = audit::take_stock(history.plan(), options.folders);
+  if (!options.stopped) {
+    for (const ShardId shard : copies.open_ended) verifier.may_go_on(shard);
+  }
   std::optional<audit::Digester> digester;
   if (options.digest_through) digester.emplace(history.plan(), parse_duration(*options.digest_through));
 
@@ -51,6 +56,8 @@ void verify(const Options& options) {
   });
   audit::Findings findings = verifier.finish(options.stopped);
   findings.violations.add(of_copies);
+  findings.violations.add(copies.lost);
+  findings.caveats = std::move(copies.caveats);
   if (findings.violations.count == 0 &&
       std::ranges::all_of(findings.shards, [](const audit::Coverage& shard) { return shard.last == 0; }))
     throw Error("these folders hold no history to check");

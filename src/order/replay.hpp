@@ -36,6 +36,8 @@ class Replay {
   void operator()(const history::Quarantine& note) { state_.quarantine(note); }
   void operator()(const history::Release& release) { state_.release(release.federate); }
 
+  /// Of the last step.
+  [[nodiscard]] const abi::Effects& effects() const { return stepper_.effects(); }
   [[nodiscard]] std::uint64_t steps_rerun() const { return steps_rerun_; }
   [[nodiscard]] std::uint64_t messages_compared() const { return messages_compared_; }
 

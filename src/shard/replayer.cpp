@@ -40,6 +40,7 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& sh
     : state_(spec, catalog, shelf, {}, codes),
       tables_(spec),
       replay_(state_),
+      check_(std::make_unique<order::EffectCheck>(state_)),
       knows_gaps_(first == 1),
       next_(first) {
   for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
@@ -92,9 +93,21 @@ void Replayer::feed(const storage::Entry& entry) {
         replay_(move);
       },
       [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
-      [&](const Replayed auto& record) { replay_(record); }};
+      [&](const history::StopRequest& request) {
+        if (check_) (*check_)(request);
+      },
+      [&]<Replayed Record>(const Record& record) {
+        if constexpr (std::is_invocable_v<order::EffectCheck&, const Record&>) {
+          if (check_) (*check_)(record);
+        }
+        replay_(record);
+        if constexpr (std::is_same_v<Record, history::Step>) {
+          if (check_) check_->stepped(replay_.effects());
+        }
+      }};
   history::scan_batch(*entry.payload, visit);
   replay_.end_batch();
+  if (check_) check_->end_batch();
   ++next_;
 }
 

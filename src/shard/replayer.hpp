@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "order/effect_check.hpp"
 #include "order/replay.hpp"
 #include "shard/round.hpp"
 #include "shard/tables.hpp"
@@ -44,6 +45,7 @@ class Replayer {
   order::State state_;
   Tables tables_;
   order::Replay replay_;
+  std::unique_ptr<order::EffectCheck> check_;  // Only for checking.
   Channel first_import_ = state_.spec.own_channels();
   Index round_ = 0;
   Index checkpoint_ = 0;

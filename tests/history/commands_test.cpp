@@ -183,6 +183,57 @@ TEST_F(Stored, ReplayNamesTheFirstTagAtWhichChangedCodeDiffers) {
   EXPECT_THAT(out_, HasSubstr("4 of 8 federates differ"));
 }
 
+TEST_F(Stored, ReplayComparesTardyHandlersAndRequestsToStop) {
+  ::setenv("MIXER_ALTERED", "books", 1);
+  run(3, 500ms, late_source);
+  ASSERT_EQ(command("replay", "--module " MODULE), 0) << out_;
+  for (const auto& [how, found] :
+       {std::pair{"overbooks", "at 100ms: it replays differently: its tardy handler sch"},
+        {"drops", "at 100ms: it replays differently: its tardy handler sch"},
+        {"throws", "at 100ms: it replays differently: its tardy handler failed"},
+        {"stops", "it would request a stop"}}) {
+    ::setenv("MIXER_ALTERED", how, 1);
+    EXPECT_EQ(command("replay", "--module " MODULE), 1) << how;
+    ::unsetenv("MIXER_ALTERED");
+    EXPECT_THAT(out_, HasSubstr(found));
+  }
+}
+
+TEST_F(Stored, LogsThatAreGoneFailTheCheck) {
+  run(3, 500ms);
+  for (const std::size_t copy : {0, 1}) {
+    std::filesystem::remove_all(log_of(mixer_.shard, copy));
+    EXPECT_EQ(command("verify", "--stopped"), 1);
+    EXPECT_THAT(out_, HasSubstr("is gone"));
+  }
+  EXPECT_THAT(out_, HasSubstr("saved entries may be lost"));
+}
+
+TEST_F(Stored, AReplacementThatHasNotRunIsNamedAndPasses) {
+  run(3, 500ms);
+  const folder::Identity identity = folder::FolderView{folder_of(1)}.identity();
+  std::filesystem::remove_all(folder_of(1));
+  folder::DataFolder::create_replacement(folder_of(1), folder::Packer{plan_}.kit_for(1), identity);
+  EXPECT_EQ(command("verify", "--stopped"), 0) << out_;
+  EXPECT_THAT(out_, HasSubstr("there is no log of it on " + plan_.cluster.nodes[1].name));
+}
+
+TEST_F(Stored, ASenderThatMayHaveGoneOnIsNotBlamedForWhatItsReceiverHas) {
+  run(3, 500ms);
+  logs_[source_.shard].resize(20);
+  store(source_.shard);
+  EXPECT_EQ(command("verify"), 1);
+  EXPECT_THAT(out_, HasSubstr("whose history ends at 20"));
+  {
+    const folder::DataFolder running{folder_of(0)};
+    EXPECT_EQ(command("verify"), 0) << out_;
+    EXPECT_THAT(out_, HasSubstr("nodes are running"));
+  }
+  for (const NodeId node : {1, 2}) std::filesystem::remove_all(folder_of(node));
+  EXPECT_EQ(command("verify"), 0) << out_;
+  EXPECT_THAT(out_, HasSubstr("only 1 of its 3 copies"));
+}
+
 TEST_F(Stored, ATrimmedHistoryIsCheckedFromItsSnapshots) {
   run(3, 12s, late_source);
   for (ShardId shard = 0; shard < logs_.size(); ++shard) {
