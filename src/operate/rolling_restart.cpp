@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
 #include <thread>
 
 #include "base/error.hpp"
@@ -13,8 +12,8 @@ namespace {
 
 /// Looks at the whole federation until it has been in order for `calm`. Returns whether it was; if not, the
 /// result says why.
-bool is_unharmed(client::Operator& federation, const RestartOptions& options, Duration calm, bool restarted,
-                 RestartResult& result) {
+bool is_unharmed(client::Operator& federation, const RestartOptions& options, Duration calm,
+                 const Turns& turns, RestartResult& result) {
   using Clock = std::chrono::steady_clock;
   const auto began = Clock::now();
   bool told = !options.progress;
@@ -22,7 +21,7 @@ bool is_unharmed(client::Operator& federation, const RestartOptions& options, Du
     const auto now = Clock::now();
     const client::Survey survey = federation.survey();
     Objections objections = options.find_harm(survey);
-    review_rollout(survey, restarted, objections);
+    review_rollout(survey, turns, objections);
     if (objections.lasting.empty() && objections.passing.empty()) {
       if (now - troubled_at >= calm) return true;
       continue;
@@ -42,9 +41,9 @@ bool is_unharmed(client::Operator& federation, const RestartOptions& options, Du
 /// One node's turn. It fills in the result's obstacles if it cannot finish.
 class Turn {
  public:
-  Turn(client::Operator& federation, Neighbourhood& around, const RestartOptions& options,
+  Turn(client::Operator& federation, Neighbourhood& around, const RestartOptions& options, const Turns& turns,
        RestartResult& result)
-      : federation_(federation), around_(around), options_(options), result_(result) {}
+      : federation_(federation), around_(around), options_(options), turns_(turns), result_(result) {}
 
   void take() {
     if (blocked(around_.await_safety(options_.limit))) return;
@@ -78,7 +77,7 @@ class Turn {
   // A sink or a driver runs new code as soon as its node leads, and a shard's federates once its last node is
   // back, so each node's trial is also that of the one before.
   bool is_harmed() {
-    return !result_.restarted.empty() && !is_unharmed(federation_, options_, {}, false, result_);
+    return !result_.restarted.empty() && !is_unharmed(federation_, options_, {}, turns_, result_);
   }
 
   void undrain() {
@@ -108,6 +107,7 @@ class Turn {
   client::Operator& federation_;
   Neighbourhood& around_;
   const RestartOptions& options_;
+  const Turns& turns_;
   RestartResult& result_;
 };
 
@@ -125,13 +125,14 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
   }
   const Progress say = options.progress ? options.progress : [](const std::string&) {};
   RestartResult result;
+  Turns turns{.to_come = {names.begin(), names.end()}};
   for (const std::string& name : names) {
     const std::string label = fmt::format("[{}/{}] {}", result.restarted.size() + 1, names.size(), name);
     say(label + ": draining and restarting");
     const auto began = std::chrono::steady_clock::now();
     Neighbourhood around{federation, name, say};
     try {
-      Turn{federation, around, options, result}.take();
+      Turn{federation, around, options, turns, result}.take();
     } catch (const Unavailable& error) {
       result.obstacles.emplace_back(error.what());
     }
@@ -142,9 +143,9 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     result.restarted.push_back({name, std::chrono::steady_clock::now() - began});
     say(fmt::format("{}: back after {}", label, rough(result.restarted.back().took)));
     const bool is_last = result.restarted.size() == names.size();
-    const bool all =
-        is_last && std::set(names.begin(), names.end()).size() == federation.outline().nodes.size();
-    if (!is_unharmed(federation, options, is_last ? options.trial : Duration{}, all, result)) {
+    turns.to_come.erase(name);
+    turns.taken.insert(name);
+    if (!is_unharmed(federation, options, is_last ? options.trial : Duration{}, turns, result)) {
       result.stopped_at = name;
       break;
     }

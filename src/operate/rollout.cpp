@@ -6,11 +6,17 @@
 
 namespace tw::operate {
 
-void review_rollout(const client::Survey& survey, bool restarted, Objections& objections) {
+void review_rollout(const client::Survey& survey, const Turns& turns, Objections& objections) {
+  const bool restarted = turns.to_come.empty() && turns.taken.size() == survey.nodes.size();
   for (ShardId id = 0; id < survey.shards.size(); ++id) {
     const client::ShardState& shard = survey.shards[id];
     const client::CopyState* leader = shard.leader();
-    if (leader == nullptr) continue;
+    const auto has_copy_on = [&](const std::set<std::string>& names) {
+      return std::ranges::any_of(shard.copies, [&](const client::CopyState& copy) {
+        return names.contains(survey.nodes[copy.node].entry.name);
+      });
+    };
+    if (leader == nullptr || !has_copy_on(turns.taken) || has_copy_on(turns.to_come)) continue;
     const protocol::CodeStatus& code = leader->status->code;
     const auto other = std::ranges::find_if(shard.copies, [&](const client::CopyState& copy) {
       return copy.status && !copy.status->code.own.empty() && copy.status->code.own != code.own;

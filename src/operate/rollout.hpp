@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/survey.hpp"
 
 namespace tw::operate {
@@ -10,8 +12,16 @@ struct Objections {
   std::vector<std::string> passing;  // Waiting may cure them.
 };
 
-/// Adds the shards that have yet to move to the code that their copies were started with. Once all nodes are
-/// `restarted`, copies that differ in it are an objection too.
-void review_rollout(const client::Survey& survey, bool restarted, Objections& objections);
+/// How far a rolling restart has got, in names of nodes.
+struct Turns {
+  std::set<std::string> taken;
+  std::set<std::string> to_come;
+};
+
+/// Adds the shards that have yet to move to the code that their copies were started with. A shard is judged
+/// only once the restart has reached it and has no more of its copies to come, since until then it shows what
+/// an earlier restart left. When every node has had its turn, copies that differ in code are an objection
+/// too.
+void review_rollout(const client::Survey& survey, const Turns& turns, Objections& objections);
 
 }  // namespace tw::operate

@@ -1,5 +1,6 @@
 // New code on real nodes: after a crash of them all, and in rolling restarts.
 
+#include <boost/algorithm/string/replace.hpp>
 #include <regex>
 
 #include "clients/fixture.hpp"
@@ -246,6 +247,19 @@ TEST_F(NewCode, CodeThatCannotLoadAStateIsRefusedWithoutHarm) {
   finish();
   EXPECT_THAT(versions(), ElementsAre(1));
   EXPECT_THAT(quarantines(), IsEmpty());
+}
+
+TEST_F(NewCode, ARollbackGoesOnToTheNodeThatRefusedTheCode) {
+  put(1);
+  launch(3, boost::replace_first_copy(std::string{chain}, R"(.type = "Adder")",
+                                      R"( = { type = "Adder", pin = 2 })"));
+  await_sums(30);
+  put(4);
+  EXPECT_THAT(restart(2, {"--trial=200ms", "--allow-outage"}).out(), HasSubstr("adder keeps the code"));
+  put(1);
+  restart(0, {"--trial=200ms", "--allow-outage"});
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1));
 }
 
 TEST_F(NewCode, NodesThatHaveLostTheEarlierCodeSaySoAndGoOnOnceItIsCopiedIn) {
