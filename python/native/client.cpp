@@ -52,7 +52,10 @@ Addresses release(const Addresses& addresses, const Path& identity, Duration tim
   return interruptibly([=] {
     client::Operator federation{addresses, {.timeout = timeout, .identity = identity}};
     std::vector<std::string> names;
-    for (const auto& released : federation.release(pattern)) names.push_back(released.name);
+    for (const auto& [name, again] : federation.release(pattern)) {
+      if (again) throw ClientError(name + " is in quarantine again: " + again->reason);
+      names.push_back(name);
+    }
     return names;
   });
 }

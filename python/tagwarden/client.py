@@ -114,7 +114,10 @@ class Client(Scoped):
         return StopResult(*_core.stop(*self._where, wait_of(timeout), at))
 
     def release(self, federates: str, timeout: float = 10) -> list[str]:
-        """Lets those of the federates that are in quarantine go on, and returns their names."""
+        """Lets those of the federates that are in quarantine go on, and returns their names.
+
+        Raises ClientError if one fails again at once.
+        """
         return _core.release(*self._where, wait_of(timeout), federates)
 
     def close(self) -> None:

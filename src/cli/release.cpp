@@ -44,7 +44,9 @@ void add_release(CLI::App& app) {
   command.footer(
       "It goes on with the inputs that were kept for it, so deploy the fixed code first.\n\n"
       "Example: tagwarden release 'guard[7]' --cluster cluster.toml\n\n"
-      "Exit codes: 0 released; 1 not in quarantine, or in it again; 2 its shard is unavailable.");
+      "Exit codes: 0 released; 1 not in quarantine, or in it again; 2 its shard is unavailable, or it was "
+      "not seen to "
+      "go on.");
   set_client_callback(command, [options] { release(*options); });
 }
 

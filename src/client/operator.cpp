@@ -3,12 +3,18 @@
 #include <fmt/core.h>
 
 #include <numeric>
+#include <thread>
 
 #include "base/overloaded.hpp"
 #include "client/canvass.hpp"
 
 namespace tw::client {
 namespace {
+
+/// On top of the timeout, for the takeover that a release causes.
+constexpr Duration release_patience = std::chrono::seconds{30};
+/// A sink or a tardy handler fails on what is already behind it, so its progress does not show that it works.
+constexpr auto release_trial = std::chrono::milliseconds{250};
 
 /// If the errand has no answer of that kind, its failure says why.
 template <class Frame, class Expected>
@@ -113,34 +119,118 @@ std::string Operator::federate_name(ShardId shard, std::uint32_t federate) {
   return names_[{shard, federate}];
 }
 
+/// One federate on its way out of quarantine.
+struct Operator::Parole {
+  enum class Stage : std::uint8_t { held, released, past_failure, judged };
+
+  protocol::FederateEntry entry;
+  Tag failed_at;
+  Term term = 0;  // A leader that has been deposed may still tell of the old quarantine.
+  Stage stage = Stage::held;
+  std::optional<history::Quarantine> again;
+
+  /// Returns whether that takes it a stage further.
+  bool judge(const protocol::ShardStatus& status) {
+    if (stage == Stage::judged || !status.serving || status.term < term) return false;
+    term = status.term;
+    const Stage before = stage;
+    again = quarantine_of(status, entry.federate);
+    if (stage == Stage::held) {
+      if (!again) stage = Stage::released;
+    } else if (again || stage == Stage::past_failure) {
+      stage = Stage::judged;
+    }
+    return stage != before;
+  }
+};
+
+std::size_t Operator::request_releases(const Survey& state, std::vector<Parole>& paroles) {
+  std::vector<Errand> errands;
+  std::map<ShardId, std::size_t> errand_of;
+  for (const Parole& parole : paroles) {
+    const ShardId shard = parole.entry.shard;
+    const CopyState* leader = state.shards.at(shard).leader();
+    if (parole.stage != Parole::Stage::held || leader == nullptr) continue;
+    const auto [place, is_new] = errand_of.try_emplace(shard, errands.size());
+    if (is_new) errands.push_back({.node = leader->node, .purpose = protocol::ShardPurpose{shard}});
+    framing::append_frame(errands[place->second].frames,
+                          protocol::Request{protocol::Release{parole.entry.federate}});
+  }
+  canvass(*hub_, errands, hub_->options().timeout);
+
+  std::size_t moved = 0;
+  for (const auto& [shard, place] : errand_of) {
+    const auto status = answer_to<protocol::Reply, protocol::ShardStatus>(errands[place]);
+    for (Parole& parole : paroles) {
+      if (status && parole.entry.shard == shard && parole.stage == Parole::Stage::held)
+        moved += parole.judge(*status) ? 1 : 0;
+    }
+  }
+  return moved;
+}
+
+std::size_t Operator::look_for_progress(const Survey& state, std::vector<Parole>& paroles) {
+  std::vector<Errand> errands;
+  std::vector<Parole*> asked;
+  for (Parole& parole : paroles) {
+    const CopyState* leader = state.shards.at(parole.entry.shard).leader();
+    if (parole.stage != Parole::Stage::released || leader == nullptr) continue;
+    asked.push_back(&parole);
+    errands.push_back(make_errand(leader->node, protocol::ShardPurpose{parole.entry.shard},
+                                  protocol::Request{protocol::Explain{parole.entry.federate}}));
+  }
+  canvass(*hub_, errands, hub_->options().timeout);
+
+  std::size_t moved = 0;
+  for (std::size_t i = 0; i < errands.size(); ++i) {
+    const auto told = answer_to<protocol::Reply, protocol::Explanation>(errands[i]);
+    if (!told || (told->federate.event <= asked[i]->failed_at && told->federate.event != Tag::never()))
+      continue;
+    asked[i]->stage = Parole::Stage::past_failure;
+    ++moved;
+  }
+  return moved;
+}
+
 std::vector<Operator::Released> Operator::release(const std::string& pattern) {
   const std::vector<protocol::FederateEntry> named = hub_->find_federates(pattern).federates;
-  const Survey state = survey();
-  std::vector<const protocol::FederateEntry*> chosen;
-  std::vector<Errand> errands;
+  Survey state = survey();
+  std::vector<Parole> paroles;
   for (const protocol::FederateEntry& entry : named) {
     const CopyState* leader = state.shards.at(entry.shard).leader();
     if (leader == nullptr) {
       throw Unavailable(
           fmt::format("{} is in shard {}, which has no leader within reach", entry.name, entry.shard));
     }
-    if (!quarantine_of(*leader->status, entry.federate)) continue;
-    chosen.push_back(&entry);
-    errands.push_back(make_errand(leader->node, protocol::ShardPurpose{entry.shard},
-                                  protocol::Request{protocol::Release{entry.federate}}));
+    if (const auto note = quarantine_of(*leader->status, entry.federate))
+      paroles.push_back({entry, note->tag});
   }
-  canvass(*hub_, errands, hub_->options().timeout);
+
+  const auto is_open = [](const Parole& parole) { return parole.stage != Parole::Stage::judged; };
+  for (Instant moved_at = steady_now(); std::ranges::any_of(paroles, is_open);) {
+    if (steady_now() - moved_at > later_by(hub_->options().timeout, release_patience)) {
+      const Parole& parole = *std::ranges::find_if(paroles, is_open);
+      throw Unavailable(
+          parole.stage == Parole::Stage::held
+              ? fmt::format("the release of {} was not confirmed", parole.entry.name)
+              : fmt::format("{0} is released, but was not seen to get past the tag at which it failed. "
+                            "Ask `tagwarden why '{0}'`",
+                            parole.entry.name));
+    }
+    std::size_t moved = look_for_progress(state, paroles);
+    moved += request_releases(state, paroles);
+    std::this_thread::sleep_for(release_trial);
+    state = survey();
+    for (Parole& parole : paroles) {
+      if (const CopyState* leader = state.shards.at(parole.entry.shard).leader())
+        moved += parole.judge(*leader->status) ? 1 : 0;
+    }
+    if (moved > 0) moved_at = steady_now();
+  }
 
   std::vector<Released> released;
-  for (std::size_t i = 0; i < errands.size(); ++i) {
-    const std::optional<protocol::ShardStatus> status =
-        answer_to<protocol::Reply, protocol::ShardStatus>(errands[i]);
-    if (!status) {
-      throw Unavailable(
-          fmt::format("the release of {} was not confirmed: {}", chosen[i]->name, errands[i].failure));
-    }
-    released.push_back({chosen[i]->name, quarantine_of(*status, chosen[i]->federate)});
-  }
+  released.reserve(paroles.size());
+  for (Parole& parole : paroles) released.push_back({parole.entry.name, std::move(parole.again)});
   return released;
 }
 

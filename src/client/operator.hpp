@@ -43,10 +43,16 @@ class Operator {
     std::optional<history::Quarantine> again;  // It failed as soon as it ran.
   };
 
-  /// Releases those of the federates that are in quarantine.
+  /// Releases those of the federates that are in quarantine, and waits until each has got past the tag at
+  /// which it failed, or has failed again.
   std::vector<Released> release(const std::string& pattern);
 
  private:
+  struct Parole;
+  /// These two ask the leaders in `state`, and return how many federates they took a stage further.
+  std::size_t request_releases(const Survey& state, std::vector<Parole>& paroles);
+  std::size_t look_for_progress(const Survey& state, std::vector<Parole>& paroles);
+
   std::unique_ptr<Hub> hub_;
   std::map<std::pair<ShardId, std::uint32_t>, std::string> names_;
 };

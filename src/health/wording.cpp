@@ -33,6 +33,11 @@ std::pair<std::string, std::string> explain(const protocol::Overdue& overdue) {
     case Obstacle::failing_sink:
       return {"failing on the same message again and again",
               "The log of its node has the error. Mend what the sink writes to; its messages are kept."};
+    case Obstacle::no_command:
+      return {
+          "with no command in its command_period, so its device has only its fail-safe",
+          "Its senders go on and write nothing. Look at their code, and at the clients or drivers that feed "
+          "them; a driver's errors are in the log of its node."};
     case Obstacle::quota:
       return {"held at its shard's quota", fmt::format("{} names the reader that is behind.", why)};
     default:

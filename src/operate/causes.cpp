@@ -17,6 +17,11 @@ constexpr const char* lighten =
     "Look for a slow reaction or a starved host. Between a stop and a start, give the node more threads or "
     "less work.";
 
+/// Work waits this long only when the disks or the network are at fault.
+bool is_stuck_at_commits(const protocol::ShardStatus& shard) {
+  return shard.unreleased_for > std::chrono::seconds{1};
+}
+
 std::string describe_copies(const client::Survey& survey, const client::ShardState& shard) {
   std::vector<std::string> parts;
   for (const client::CopyState& copy : shard.copies) {
@@ -50,9 +55,9 @@ Cause at_quota(const Sighting& seen) {
 
 Cause cannot_commit(const Sighting& seen) {
   return {"commits",
-          fmt::format("shard {} has {} that it cannot commit{}{}", seen.shard_id,
-                      rough_size(seen.shard.uncommitted_bytes), seen.shard.detail.empty() ? "" : ": ",
-                      seen.shard.detail),
+          fmt::format("shard {} has {} that it cannot commit, the oldest for {}{}{}", seen.shard_id,
+                      rough_size(seen.shard.uncommitted_bytes), rough(seen.shard.unreleased_for),
+                      seen.shard.detail.empty() ? "" : ": ", seen.shard.detail),
           "Look at the disks of its copies, which `tagwarden status` lists, and the network between them.",
           seen.node};
 }
@@ -153,6 +158,15 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
                              federate.name),
                  seen.node};
   }
+  if (federate.failing_since != forever) {
+    return Cause{
+        "failing_sink",
+        fmt::format("{} fails on its message for {} again and again", federate.name,
+                    to_text(federate.failing_since)),
+        fmt::format("The log of {} has the error. Mend what the sink writes to; its messages are kept.",
+                    seen.node),
+        seen.node};
+  }
   if (federate.ended) return std::nullopt;
   const bool waits_before_stop = federate.holds_event && federate.event <= shard.stop;
   const bool starves_before_stop = !federate.awaited.empty() && federate.awaited.front().heard <= shard.stop;
@@ -164,6 +178,7 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
         "stop", fmt::format("shard {} has stopped at {}", seen.shard_id, to_text(*shard.stop)),
         "A stop is under way. If nobody sees it through, the shard goes on by itself within seconds."};
   }
+  if (is_stuck_at_commits(shard)) return cannot_commit(seen);
   const bool port = federate.feed != protocol::Feed::federate;
   if (port ? federate.floor.time >= horizon : !federate.holds_event && federate.awaited.empty())
     return std::nullopt;
@@ -211,7 +226,8 @@ std::optional<Cause> why_undelivered(const Sighting& sender, const Sighting& rea
                  sender.node};
   }
   if (!sender.federate.paid) return std::nullopt;
-  if (sender.shard.hold == Hold::uncommitted || sender.shard.disk_full) return cannot_commit(sender);
+  if (sender.shard.hold == Hold::uncommitted || sender.shard.disk_full || is_stuck_at_commits(sender.shard))
+    return cannot_commit(sender);
   if (reader.shard.stored_bytes >= reader.shard.quota_bytes) return at_quota(reader);
   const auto backlog = std::ranges::find_if(sender.shard.backlogs, [&](const protocol::Backlog& item) {
     return item.subscriber.empty() && item.receiver == reader.shard_id;
@@ -252,6 +268,15 @@ Cause why_tardy(const Sighting& reader, const protocol::Awaited& input, const st
   }
   return {"too_close_to_tell", late + ", too narrowly to blame the sender, the network or a clock",
           "Shorten the path, " + or_wait};
+}
+
+Cause why_uncommanded(const Sighting& seen) {
+  return {
+      "no_command",
+      fmt::format("{} has been owed a command for {}, and its senders go on without writing one",
+                  seen.federate.name, rough(seen.shard.now - seen.federate.command_due)),
+      "Look at their code, and at the clients or drivers that feed them; a driver's errors are in the log "
+      "of its node."};
 }
 
 Cause why_overran(const Sighting& seen) {

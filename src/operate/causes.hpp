@@ -38,6 +38,9 @@ std::optional<Cause> why_undelivered(const Sighting& sender, const Sighting& rea
 /// From the verdict on the input's last tardy message.
 Cause why_tardy(const Sighting& reader, const protocol::Awaited& input, const std::string& sender_node);
 
+/// A sink is past its `command_period`, and waits for no input.
+Cause why_uncommanded(const Sighting& seen);
+
 Cause why_overran(const Sighting& seen);
 
 }  // namespace tw::operate

@@ -107,6 +107,11 @@ class Inquiry {
       if (auto cause = follow_waits(seen, options_.longer_than)) return cause;
       return in_a_loop(seen);
     }
+    if (federate.command_due < seen.shard.now - std::max(options_.longer_than, WhyOptions{}.longer_than)) {
+      state = "starved";
+      add(seen, {}, "gets no command");
+      return why_uncommanded(seen);
+    }
     if (is_recent(seen, federate.overran_at)) {
       state = "overrunning";
       add(seen, {}, fmt::format("had an overrun {} ago", rough(seen.shard.now - federate.overran_at)));
@@ -187,6 +192,16 @@ class Inquiry {
   std::set<std::string> visited_;
 };
 
+/// The budget that `status` says this federate keeps missing.
+std::optional<protocol::BudgetStanding> missed_budget(Informant& informant,
+                                                      const protocol::FederateEntry& federate) {
+  const client::CopyState* leader = informant.look_at(federate.shard).shards.at(federate.shard).leader();
+  if (leader == nullptr) return std::nullopt;
+  const std::vector<protocol::BudgetStanding>& budgets = leader->status->standing.budgets;
+  const auto found = std::ranges::find(budgets, federate.name, &protocol::BudgetStanding::keeps_missing);
+  return found == budgets.end() ? std::nullopt : std::optional{*found};
+}
+
 class LiveInformant final : public Informant {
  public:
   explicit LiveInformant(client::Operator& federation)
@@ -215,7 +230,24 @@ class LiveInformant final : public Informant {
 }  // namespace
 
 Diagnosis why(Informant& informant, const protocol::FederateEntry& federate, const WhyOptions& options) {
-  return Inquiry{informant, options}.run(federate);
+  Diagnosis diagnosis = Inquiry{informant, options}.run(federate);
+  const auto budget = diagnosis.state == "running" ? missed_budget(informant, federate) : std::nullopt;
+  if (!budget) return diagnosis;
+
+  // Waits that are too short to count otherwise are then what matters.
+  WhyOptions closer = options;
+  closer.longer_than = std::min(options.longer_than, budget->within);
+  for (int looks = 0; looks < looks_at_late_sender; ++looks) {
+    Diagnosis closer_look = Inquiry{informant, closer}.run(federate);
+    if (closer_look.cause && closer_look.cause->kind != "unknown") return closer_look;
+  }
+  diagnosis.state = "late";
+  diagnosis.cause = {
+      "budget_missed",
+      fmt::format("{} keeps missing the {} of budget {}, and no single wait explains it", federate.name,
+                  rough(budget->within), budget->name),
+      "Look at the commit times and the load of the nodes on its path, or give it a longer budget."};
+  return diagnosis;
 }
 
 Diagnosis why(client::Operator& federation, const std::string& name, const WhyOptions& options) {

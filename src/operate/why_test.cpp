@@ -62,6 +62,33 @@ TEST(Why, NamesTheReaderBehindAQuota) {
               HasSubstr("quota of 1.0 KiB, because the durable subscriber books is far behind"));
 }
 
+TEST(Why, ASinkThatFailsOrGetsNoCommandIsNotRunning) {
+  Scene scene{1};
+  scene.told[0].federate.command_due = now - 10ms;
+  EXPECT_EQ(scene.ask().state, "running");
+  scene.told[0].federate.command_due = 90s;
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "no_command");
+  scene.told[0].federate.failing_since = 90s;
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "failing_sink");
+}
+
+TEST(Why, BlamesAShardThatCannotCommitWhetherItsFederateOrAReaderIsAskedAbout) {
+  Scene scene{2};
+  scene.told[0].shard.unreleased_for = 5s;
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "commits");
+  std::swap(scene.told[0].shard, scene.told[1].shard);
+  scene.wait(0, 1);
+  scene.told[1].federate.paid = true;
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "commits");
+}
+
+TEST(Why, DoesNotPassTheFederateThatKeepsMissingItsBudget) {
+  Scene scene{1};
+  scene.survey.shards[0].copies[0].status->standing.budgets = {
+      {.name = "brake", .within = 20ms, .keeps_missing = "f0"}};
+  EXPECT_THAT(to_text(scene.ask()), AllOf(HasSubstr("f0 is late"), HasSubstr("budget brake")));
+}
+
 TEST(Why, AStopExplainsOnlyWhatLiesBeyondIt) {
   Scene scene{2};
   scene.wait(0, 1);

@@ -63,6 +63,9 @@ struct FederateStatus {
   std::vector<Awaited> timed_out;  // The few that timed out last.
   Time overran_at = Time::min();
   history::Overrun overrun;  // Its last, if it has had one.
+  // Of a sink.
+  Time failing_since = forever;  // The tag of the message that it keeps failing on.
+  Time command_due = forever;    // If it has a `command_period`.
 };
 
 }  // namespace tw::protocol

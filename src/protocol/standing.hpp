@@ -22,6 +22,7 @@ enum class Obstacle : std::uint8_t {
   commit,
   stop,
   quarantine,
+  no_command,  // A sink with a `command_period`, whose senders go on and write nothing.
 };
 
 /// A federate that is behind with its work, or may be.

@@ -254,7 +254,13 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
                         std::function<void()> answer) {
   // This engine still holds a released federate back, so it must judge nothing more. The client is told to
   // ask again when the next leader takes over.
-  if (wants_replay_) return;
+  if (wants_replay_) {
+    // One replay serves all the releases that come before it. The answer to the first lists those left.
+    const auto* release = std::get_if<protocol::Release>(&request);
+    if (release != nullptr && parts_.state.quarantined.erase(release->federate) > 0)
+      engine_.note(history::Release{release->federate});
+    return;
+  }
   read_clock();
   std::visit(
       Overloaded{[&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
@@ -348,6 +354,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.timeouts = engine_.mishaps().timeouts;
   status.tardy = engine_.mishaps().tardy;
   status.overruns = engine_.mishaps().overruns;
+  if (status.serving) status.unreleased_for = status.now - std::min(status.now, gate_.waiting_since());
   if (brief) return;
   status.drained = sealed_through_stop() && snapshotter_.covers_everything() &&
                    parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
@@ -358,7 +365,12 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
 
 std::optional<protocol::FederateStatus> Leader::explain(const protocol::Explain& asked) {
   read_clock();
-  return shard::explain(parts_, links_, asked);
+  std::optional<protocol::FederateStatus> status = shard::explain(parts_, links_, asked);
+  if (status && !asked.debt) {
+    status->failing_since = sinks_.stuck_at(asked.federate).value_or(forever);
+    status->command_due = command_due(parts_.state, asked.federate);
+  }
+  return status;
 }
 
 }  // namespace tw::shard

@@ -33,6 +33,12 @@ class Review {
       owing = holding(member, event);
     } else if (parts_.spec.federates[federate].budget != none) {
       owing = starving(member);
+      if (const Time due = command_due(parts_.state, federate);
+          due < horizon_ && !(owing && owing->certain)) {
+        if (!owing) owing = {.obstacle = Obstacle::no_command};
+        owing->since = due;
+        owing->certain = true;
+      }
       if (!owing && status_.unreleased_for > noticeable)
         owing = {.obstacle = Obstacle::commit, .since = status_.now - status_.unreleased_for};
     }
@@ -106,10 +112,17 @@ void look_ahead(const LeaderParts& parts, protocol::ShardStatus& status) {
 
 }  // namespace
 
+Time command_due(const order::State& state, std::uint32_t federate) {
+  const Duration period = state.spec.federates[federate].command_period;
+  const order::Member& sink = state.members[federate];
+  const auto has_ended = [](const order::Input& input) { return input.known == Tag::never(); };
+  if (period == Duration{} || std::ranges::all_of(sink.inputs, has_ended)) return forever;
+  return later_by(std::max(sink.floor.time, state.gaps.empty() ? Time{} : state.gaps.back().resumed), period);
+}
+
 void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol::ShardStatus& status) {
   if (!status.serving) return;
   look_ahead(parts, status);
-  status.unreleased_for = status.now - std::min(status.now, parts.gate.waiting_since());
   const Review review{parts, status};
   std::vector<Owing> behind;
   for (std::uint32_t federate = 0; federate < parts.state.members.size(); ++federate) {

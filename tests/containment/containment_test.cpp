@@ -176,8 +176,9 @@ TEST_F(OneShard, ACrashCostsOnlyTheCopyThatRanIt) {
   await_beats(run);
   EXPECT_EQ(occurrences(run.err(), "adder was stopped at misbehaving.so+0x"), 1U);
 
-  await("the release", [&] {
-    return start({"release", "adder", "--cluster=data/cluster.toml"}).exit_code() == 0;
+  await("the release to fail", [&] {
+    Program& release = start({"release", "adder", "--cluster=data/cluster.toml"});
+    return release.exit_code() == 1 && occurrences(release.err(), "adder is in quarantine again") == 1;
   });
   await("a second crash", [&] { return occurrences(run.err(), "adder was stopped") >= 2; });
   await_beats(run);

@@ -113,6 +113,32 @@ TEST_F(Why, FindsASenderThatRunsBehindItsTags) {
   EXPECT_THAT(answer["cause"]["text"].get<std::string>(), HasSubstr("counter runs 600ms behind"));
 }
 
+TEST_F(Why, LooksCloserAtAFederateThatMissesItsBudget) {
+  module_ = COUNTING_MODULE;
+  launch_with_fault(chain() + "[budget.print]\nfederates = \"printer\"\nwithin = \"20ms\"\n",
+                    "at=0s,federates=counter,delay=100ms");
+  EXPECT_THAT(await_cause("printer", "late_sender")["cause"].dump(), HasSubstr("counter"));
+}
+
+TEST_F(Why, ASinkThatGetsNoCommandIsATroubleUnderEveryLeader) {
+  create(3, R"(
+    ingress.gate = {}
+    federate.valve = { type = "Valve", pin = 0, deadline = "1s", command_period = "20ms" }
+    connect = [{ from = "gate", to = "valve" }]
+    budget.shut = { federates = "valve", within = "1s" }
+  )");
+  for (NodeId node = 0; node < 3; ++node) run_node(node);
+  for (int leaders = 0; leaders < 2; ++leaders) {
+    await("the trouble", [&] {
+      Program& status = command({"status"});
+      return status.exit_code() == 2 && status.out().find("with no command") != std::string::npos;
+    });
+    EXPECT_EQ(await_cause("valve", "no_command")["state"], "starved");
+    kill_node(0);
+    run_node(0);
+  }
+}
+
 TEST_F(Why, NamesASilentClientUntilItEndsItsStream) {
   launch(1, metered_clerk);
   const json answer = await_cause("clerk", "silent_client");
