@@ -8,4 +8,4 @@
 
 **Left.** The maxwait of a federate with reply inputs is not compared, since earlier formats log a first phase's change elsewhere.
 
-**Test.** `Stored.ReplayComparesTardyHandlersAndRequestsToStop`. It has no case for the maxwait or the end of a stream.
+**Test.** `Stored.ReplayComparesTardyHandlersAndRequestsToStop`. It has no case for the maxwait or the end of a stream. The simulator replays every run with this check, and so showed that a first version never saw the records of maxwait changes.

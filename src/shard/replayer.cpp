@@ -11,6 +11,8 @@ namespace {
 
 template <class Record>
 concept Replayed = std::is_invocable_v<order::Replay&, const Record&>;
+template <class Record>
+concept Checked = std::is_invocable_v<order::EffectCheck&, const Record&>;
 
 }  // namespace
 
@@ -93,22 +95,20 @@ void Replayer::feed(const storage::Entry& entry) {
         replay_(move);
       },
       [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
-      [&](const history::StopRequest& request) {
-        if (check_) (*check_)(request);
-      },
-      [&]<Replayed Record>(const Record& record) {
-        if constexpr (std::is_invocable_v<order::EffectCheck&, const Record&>) {
-          if (check_) (*check_)(record);
-        }
-        replay_(record);
-        if constexpr (std::is_same_v<Record, history::Step>) {
-          if (check_) check_->stepped(replay_.effects());
-        }
-      }};
-  history::scan_batch(*entry.payload, visit);
-  replay_.end_batch();
-  if (check_) check_->end_batch();
-  ++next_;
+      [&]<class Record>(const Record& record) requires Replayed<Record> ||
+          Checked<Record>{if constexpr (Checked<Record>){if (check_)(*check_)(record);
+}
+if constexpr (Replayed<Record>) replay_(record);
+if constexpr (std::is_same_v<Record, history::Step>) {
+  if (check_) check_->stepped(replay_.effects());
+}
+}  // namespace tw::shard
+}
+;
+history::scan_batch(*entry.payload, visit);
+replay_.end_batch();
+if (check_) check_->end_batch();
+++next_;
 }
 
 }  // namespace tw::shard
