@@ -150,6 +150,8 @@ class Vigil {
     return true;
   }
 
+  std::function<void(Duration)> nap = [](Duration time) { std::this_thread::sleep_for(time); };
+
  private:
   /// A call that has waited this long for its turn gets more threads.
   static constexpr Duration longest_turn = std::chrono::milliseconds{5};
@@ -178,10 +180,10 @@ class Vigil {
   void wake_at(Duration time) { set_alarm(wakes_at_ = time); }
 
   /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
-  static void await_stop(std::unique_lock<std::mutex>& lock, const Device& device) {
+  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device) const {
     const Duration give_up = device.stopping_since + longest_stop;
     lock.unlock();
-    while (device.stopping && boot_time() < give_up) std::this_thread::sleep_for(between_looks);
+    while (device.stopping && boot_time() < give_up) nap(between_looks);
   }
 
   void owe(std::size_t position) {
@@ -310,6 +312,10 @@ class Watchdog {
     const std::unique_ptr<detail::Vigil, decltype(end)> guard(stops ? vigil_.get() : nullptr, end);
     act(stops.has_value());
   }
+
+  /// How a command sleeps while it waits for a fail-safe, if its thread has a lock to let go of. Call it
+  /// first.
+  void nap_with(std::function<void(Duration)> nap) { vigil().nap = std::move(nap); }
 
   /// Has that device's fail-safe called soon, lapse or not.
   void fire(std::size_t device = 0) { vigil().fire(device); }

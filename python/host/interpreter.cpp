@@ -40,6 +40,13 @@ void Interpreter::serve_interruptions() {
   }
 }
 
+const void* Interpreter::enrol() {
+  PyGILState_Ensure();
+  return PyEval_SaveThread();
+}
+
+const void* Interpreter::holder() const { return _PyThreadState_UncheckedGet(); }
+
 const char* Interpreter::abandon(const char* why) {
   PyThreadState* const thread = PyGILState_GetThisThreadState();
   if (thread == nullptr) return why;

@@ -5,17 +5,20 @@
 #include <array>
 #include <boost/interprocess/sync/interprocess_semaphore.hpp>
 
+#include "base/python_hooks.hpp"
 #include "tagwarden/abi.hpp"
 
 namespace tw::python {
 
 /// Is made with the GIL, once, and never destroyed.
-class Interpreter final : public abi::Interpreter {
+class Interpreter final : public abi::Interpreter, public InterpreterLock {
  public:
   Interpreter();
 
   void interrupt(pthread_t thread, const std::atomic<std::uint64_t>& current, std::uint64_t call) override;
   const char* abandon(const char* why) override;
+  const void* enrol() override;
+  [[nodiscard]] const void* holder() const override;
 
  private:
   [[noreturn]] void serve_interruptions();
@@ -24,7 +27,7 @@ class Interpreter final : public abi::Interpreter {
   pybind11::object raise_in_;
   pybind11::object overdue_;
 
-  // The latest request. Only one thread that is watched runs Python, so just the call ever changes.
+  // The latest request. If two threads are overdue at once, one may get none, and is then abandoned.
   std::atomic<pthread_t> thread_{};
   std::atomic<const std::atomic<std::uint64_t>*> current_ = nullptr;
   std::atomic<std::uint64_t> call_ = 0;

@@ -2,13 +2,14 @@
 
 #include <chrono>
 
+#include "base/python_hooks.hpp"
 #include "native/calls.hpp"
 #include "native/declaration.hpp"
 
 namespace tw::python {
 namespace {
 
-class PythonSink final : public abi::Instance {
+class PythonSink final : public abi::Instance, public LateJudge {
  public:
   PythonSink(const Declaration& declared, const abi::Identity& identity)
       : declared_(declared),
@@ -34,11 +35,14 @@ class PythonSink final : public abi::Instance {
       const py::object value = handler.argument->decode(got.payload);
       // The GIL may have been long in coming.
       const Duration lag = got.lag + (std::chrono::steady_clock::now() - given);
+      stale_ = got.stale || lag > got.deadline;
       call(handler.function, self_,
-           delivery_type_(value, name_, declared_.info.inputs[got.port].name, got.slot, got.tag, lag,
-                          got.stale || lag > got.deadline, got.tardy));
+           delivery_type_(value, name_, declared_.info.inputs[got.port].name, got.slot, got.tag, lag, stale_,
+                          got.tardy));
     });
   }
+
+  [[nodiscard]] bool last_was_stale() const override { return stale_; }
 
   void fail_safe() override {
     call_python([&] { self_.attr("fail_safe")(); });
@@ -49,6 +53,7 @@ class PythonSink final : public abi::Instance {
   std::string name_;
   py::object self_;
   py::object delivery_type_;
+  bool stale_ = false;
 };
 
 }  // namespace

@@ -20,6 +20,7 @@ class Supervisor {
     schedules.reserve(devices_.size());
     for (const auto& [period, deadline, file, bytes] : devices_) schedules.push_back({period, deadline});
     watchdog_ = std::make_unique<Watchdog>(schedules, [this](std::size_t device) { fire(device); });
+    watchdog_->nap_with([](Duration time) { unlocked([&] { std::this_thread::sleep_for(time); }); });
   }
 
   Supervisor(const Supervisor&) = delete;

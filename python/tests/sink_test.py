@@ -26,6 +26,13 @@ class Spinner(Crasher):
         while True:
             pass
 
+class Hog(Crasher):
+    def fail_safe(self):
+        hog = threading.Thread(target=lambda: ctypes.PyDLL(None).sleep(4))
+        hog.start()
+        hog.join()
+        print("stopped after the hog", flush=True)
+
 class Judge(tw.Sink):
     command = tw.Input(int)
 
@@ -38,19 +45,23 @@ class Judge(tw.Sink):
     def keep_the_gil(self):
         time.sleep(0.2)
         ctypes.PyDLL(None).system(f"echo holding; while [ -e {HERE}/hold ]; do sleep 0.1; done".encode())
+
+class Brake(Judge):
+    def fail_safe(self):
+        print("engaged", flush=True)
 """
 
 FEDERATION = """
 module = "drive.py"
 ingress.gate = {}
 connect = [{ from = "gate", to = "drive" }]
-federate.drive = { pin = 0, deadline = "500ms", %s }
+federate.drive = { pin = 0, deadline = "%s", %s }
 """
 
 
 class SinkTest(unittest.TestCase):
-    def start(self, settings):
-        self.cluster = self.enterContext(cluster_of(FEDERATION % settings))
+    def start(self, settings, deadline="500ms"):
+        self.cluster = self.enterContext(cluster_of(FEDERATION % (deadline, settings)))
         (self.cluster.folder / "drive.py").write_text(MODULE)
         self.client = self.enterContext(self.cluster.start())
 
@@ -66,19 +77,33 @@ class SinkTest(unittest.TestCase):
     def test_a_fail_safe_has_a_time_limit(self):
         self.start('type = "Spinner", command_period = "1s", time_limit = "1s"')
         self.await_log("the fail-safe of drive failed")
-        self.assertIn("time_limit", self.cluster.log.read_text())
+        self.assertIn("time_limit", self.cluster.quarantined(self.client, 1)["drive"])
 
-    def test_the_wait_for_the_gil_counts_as_lag(self):
-        self.start('type = "Judge", time_limit = "90s"')
+    def test_a_fail_safe_is_not_blamed_for_its_wait_for_the_gil(self):
+        self.start('type = "Hog", command_period = "1s", time_limit = "1s"')
+        self.await_log("stopped after the hog")
+        self.assertNotIn("failed", self.cluster.log.read_text())
+
+    def test_a_command_that_turns_stale_in_that_wait_stops_the_device(self):
+        self.start('type = "Brake", command_period = "1h", time_limit = "90s"', deadline="6s")
+        self.delay_second_command(12)
+        self.await_log("engaged")
+
+    def delay_second_command(self, seconds):
         with self.client.publisher() as publisher:
             gate = publisher.port("gate")
             (self.cluster.folder / "hold").touch()
             gate.publish(1)
             self.await_log("holding")
             gate.publish(2)
-            time.sleep(3)
+            time.sleep(seconds)
             freed = self.client.now()
             (self.cluster.folder / "hold").unlink()
+        return freed
+
+    def test_the_wait_for_the_gil_counts_as_lag(self):
+        self.start('type = "Judge", time_limit = "90s"')
+        freed = self.delay_second_command(3)
         line = wait_for("the delivery",
                         lambda: re.search(r"judged 2 (\d+) (\d+) (\d) end", self.cluster.log.read_text()))
         tag, lag, stale = map(int, line.groups())

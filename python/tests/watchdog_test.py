@@ -6,7 +6,7 @@ import threading
 import unittest
 
 import tagwarden as tw
-from local_cluster import PATIENCE
+from local_cluster import PATIENCE, wait_for
 
 HOUR = 3600 * tw.second
 
@@ -52,6 +52,20 @@ class WatchdogTest(unittest.TestCase):
             self.assertEqual(len(os.read(device, backlog)), backlog)
             self.assertTrue(select.select([device], [], [], PATIENCE)[0])
             self.assertEqual(os.read(device, 4), b"STOP")
+
+    def test_other_threads_run_while_a_command_waits_for_a_fail_safe(self):
+        def is_fresh_once_on_lapse_has_cleared_the_line():
+            device, wire = os.pipe()
+            os.set_blocking(wire, False)
+            os.write(wire, bytes(1 << 20))
+            verdicts = []
+            with tw.Watchdog(tw.Device(period=1, deadline=HOUR, write=(wire, b"STOP"),
+                                       on_lapse=lambda: os.read(device, 4096))) as dog:
+                dog.supervise(tw.Tag(1), HOUR, verdicts.append)  # It lapses at once.
+                dog.supervise(tw.Tag(2), 0, verdicts.append)
+            return verdicts == [True, True]
+
+        wait_for("a fresh command", is_fresh_once_on_lapse_has_cleared_the_line)
 
     def test_no_lapse_is_lost_among_many(self):
         calls = []

@@ -34,13 +34,15 @@ bool is_asleep(const storage::Descriptor& stat) {
 
 }  // namespace
 
-Containment::Guard::Guard(Containment& owner) : owner_(owner), trap_(owner.legacy_) {
+Containment::Guard::Guard(Containment& owner, bool beside_python) : owner_(owner), trap_(owner.legacy_) {
   clockid_t cpu_clock{};
   ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
+  const void* const in_python = beside_python && owner.gil_ != nullptr ? owner.gil_->enrol() : nullptr;
   const std::lock_guard lock{owner.mutex_};
   watch_ = owner.watches_.insert(
       owner.watches_.end(),
-      {trap_, cpu_clock, storage::Descriptor{::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)}});
+      {trap_, cpu_clock, storage::Descriptor{::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)},
+       in_python});
 }
 
 Containment::Guard::~Guard() {
@@ -50,7 +52,7 @@ Containment::Guard::~Guard() {
 
 Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi::Interpreter* interpreter,
                          bool realtime)
-    : legacy_(legacy) {
+    : legacy_(legacy), gil_(dynamic_cast<InterpreterLock*>(interpreter)) {
   for (const ShardSpec& shard : shards) {
     for (const FederateSpec& federate : shard.federates) {
       time_limits_[federate.id] = federate.time_limit;
@@ -77,6 +79,12 @@ void Containment::keep_watch(const std::stop_token& stop) {
   }
 }
 
+bool Containment::is_kept_from_python(const Watch& watch) const {
+  if (watch.in_python == nullptr || !in_python_.contains(order::Calls::federate_of(watch.call))) return false;
+  const void* const holder = gil_->holder();
+  return holder != nullptr && holder != watch.in_python;
+}
+
 bool Containment::look_at(Watch& watch) {
   const std::uint64_t call = watch.trap.current_call();
   if (call == 0) {
@@ -92,7 +100,7 @@ bool Containment::look_at(Watch& watch) {
   const Duration running = std::min(used, tick);
   watch.running += running;
   const bool asleep = is_asleep(watch.stat);
-  if (asleep) watch.blocked += tick - running;
+  if (asleep && !is_kept_from_python(watch)) watch.blocked += tick - running;
 
   // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.
   if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) return false;

@@ -12,6 +12,7 @@
 #include <span>
 #include <thread>
 
+#include "base/python_hooks.hpp"
 #include "containment/legacy.hpp"
 #include "containment/trap.hpp"
 #include "model/shard_spec.hpp"
@@ -27,7 +28,9 @@ class Containment {
   /// While this lasts, the thread that made it is guarded.
   class Guard {
    public:
-    explicit Guard(Containment& owner);
+    /// With `beside_python`, time for which another thread has the GIL is not held against its calls into
+    /// Python.
+    explicit Guard(Containment& owner, bool beside_python = false);
     ~Guard();
     Guard(const Guard&) = delete;
     Guard& operator=(const Guard&) = delete;
@@ -53,6 +56,7 @@ class Containment {
     Trap& trap;
     clockid_t cpu_clock{};
     storage::Descriptor stat;
+    const void* in_python = nullptr;  // If it is beside Python.
     std::uint64_t call = 0;
     Duration cpu_time{};  // At the last look.
     Duration running{};
@@ -63,11 +67,13 @@ class Containment {
   void keep_watch(const std::stop_token& stop);
   /// Returns false if only a restart can free the thread.
   bool look_at(Watch& watch);
+  [[nodiscard]] bool is_kept_from_python(const Watch& watch) const;
   [[nodiscard]] Duration time_limit(std::uint64_t call) const {
     return time_limits_.at(order::Calls::federate_of(call));
   }
 
   Legacy& legacy_;
+  InterpreterLock* gil_;
   std::map<FederateId, Duration> time_limits_;
   std::set<FederateId> in_python_;
   std::atomic<bool> heard_ = false;

@@ -74,6 +74,7 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
                   crashes, to_text(pause));
     if (!os::rest(pause, stop_.get_token())) return;
   }
+  legacy_.set_driver_crashes(port.id, 0);  // A restart for another reason owes it no pause.
   const auto began = std::chrono::steady_clock::now();
   while (true) {
     const auto failure = order::attempt(port.id, [&] { run_once(shard, federate, type); });

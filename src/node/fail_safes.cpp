@@ -1,10 +1,10 @@
 #include "node/fail_safes.hpp"
 
+#include <boost/asio/post.hpp>
 #include <future>
 
 #include "node/logging.hpp"
 #include "node/side_trap.hpp"
-#include "order/user_code.hpp"
 #include "os/priority.hpp"
 #include "os/rest.hpp"
 
@@ -14,6 +14,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration between_openings = 1s;
+/// Sinks are opened in turn, but one that takes this long holds up no other. It seldom comes alone.
+constexpr Duration first_turn = 250ms;
+constexpr Duration later_turn = 10ms;
 /// For a restart that cannot be an orderly one.
 constexpr Duration hurried_stop = 1s;
 /// Each costs a restart of the node. After the first, the device may still need its fail-safe.
@@ -32,9 +35,7 @@ class FailSafes::LentSink final : public abi::Instance {
   LentSink(FailSafes& owner, Watched& device) : owner_(owner), device_(device) {}
 
   void deliver(const abi::Delivery& delivery) override {
-    if (!device_.open) throw std::runtime_error("it could not be opened");
-    if (device_.abandoned || device_.delivery_abandoned)
-      throw std::runtime_error("a call into it was abandoned");
+    require_sound();
     const Duration as_of = boot_time();
     abi::Delivery judged = delivery;
     judged.lag = std::max(delivery.lag, owner_.now_() - delivery.tag.time);
@@ -43,6 +44,7 @@ class FailSafes::LentSink final : public abi::Instance {
     device_.bank.watchdog->supervise(
         delivery.tag, Age{inherited ? forever : judged.lag, as_of},
         [&](bool fresh) {
+          require_sound();  // It may have waited for a fail-safe that crashed.
           judged.stale = !fresh;
           obey(judged);
         },
@@ -51,6 +53,12 @@ class FailSafes::LentSink final : public abi::Instance {
   }
 
  private:
+  void require_sound() const {
+    if (!device_.open) throw std::runtime_error("it is not open");
+    if (device_.abandoned || device_.delivery_abandoned)
+      throw std::runtime_error("a call into it was abandoned");
+  }
+
   /// A jump must land here first, or the watchdog would not hear that the command has ended.
   void obey(const abi::Delivery& delivery) {
     std::exception_ptr thrown;
@@ -62,6 +70,9 @@ class FailSafes::LentSink final : public abi::Instance {
       }
     });
     if (failure) device_.delivery_abandoned = true;
+    // It has fed the watchdog, but the command that was owed has not come in time after all.
+    if (!delivery.stale && device_.judge != nullptr && device_.judge->last_was_stale())
+      device_.bank.watchdog->fire(device_.position);
     if (thrown) std::rethrow_exception(thrown);
   }
 
@@ -107,15 +118,13 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
   for (std::shared_ptr<const abi::Type>& type : catalog_.types) {
     if (type->info().has_fail_safe) type = std::make_shared<LendingType>(*this, type);
   }
-  watch(banks_[0], realtime);
-  watch(banks_[1], false);
+  watch(banks_[0], realtime, false);
+  watch(banks_[1], false, true);
   containment_.legacy().set_last_duty(this);
 
   std::promise<void> tried;
   const std::future<void> all_tried = tried.get_future();
-  opener_ = std::jthread{[this, tried = std::move(tried)](const std::stop_token& stop) mutable {
-    ::pthread_setname_np(::pthread_self(), "opener");
-    const containment::Containment::Guard guard{containment_};
+  usher_ = std::jthread{[this, tried = std::move(tried)](const std::stop_token& stop) mutable {
     open_all(stop);
     tried.set_value();
     while (os::rest(between_openings, stop)) open_all(stop);
@@ -125,7 +134,9 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
 
 FailSafes::~FailSafes() {
   stop_devices(forever);
-  opener_ = {};
+  usher_ = {};
+  more_.reset();
+  openers_.clear();
   containment_.legacy().set_last_duty(nullptr);
   for (Bank& bank : banks_) bank.watchdog.reset();
   for (Watched& device : watched_) {
@@ -133,14 +144,14 @@ FailSafes::~FailSafes() {
   }
 }
 
-void FailSafes::watch(Bank& bank, bool realtime) {
+void FailSafes::watch(Bank& bank, bool realtime, bool python) {
   if (bank.devices.empty()) return;
   std::vector<CommandSchedule> schedules;
   schedules.reserve(bank.devices.size());
   for (const Watched* device : bank.devices)
     schedules.push_back({device->spec().command_period, device->spec().deadline});
-  const auto on_start = [this, realtime] {
-    thread_local const containment::Containment::Guard guard{containment_};
+  const auto on_start = [this, realtime, python] {
+    thread_local const containment::Containment::Guard guard{containment_, python};
     if (realtime) os::set_priority(os::Priority::sync);  // Or a spinning worker could keep it from running.
     ::pthread_setname_np(::pthread_self(), "fail-safe");
   };
@@ -150,17 +161,56 @@ void FailSafes::watch(Bank& bank, bool realtime) {
 
 /// Suspects come last, since one may hang again.
 void FailSafes::open_all(const std::stop_token& stop) {
+  Duration turn = first_turn;
   for (std::uint32_t convictions = 0; convictions < most_convictions; ++convictions) {
     for (Watched& device : watched_) {
       if (stop.stop_requested()) return;
-      if (device.open || device.abandoned) continue;
+      if (device.opening || device.open || device.abandoned) continue;
       const std::uint32_t found = containment_.legacy().convictions(device.spec().id);
-      if (found == convictions) open(device);
+      if (found == convictions && !have_opened(device, turn)) turn = later_turn;
       if (found < most_convictions || !device.why_closed.empty()) continue;
       device.why_closed = "it has crashed or hung twice";
       spdlog::error("{} has no fail-safe until it is released: {}", device.spec().name, device.why_closed);
     }
   }
+}
+
+bool FailSafes::have_opened(Watched& device, Duration turn) {
+  device.opening = true;
+  if (++busy_openers_ > openers_.size()) {
+    openers_.emplace_back([this, python = banks_[1].watchdog.has_value()] {
+      ::pthread_setname_np(::pthread_self(), "opener");
+      const containment::Containment::Guard guard{containment_, python};
+      openings_.run();
+    });
+  }
+  const auto ended = std::make_shared<std::promise<void>>();
+  const std::future<void> end = ended->get_future();
+  boost::asio::post(openings_, [this, &device, ended] {
+    open(device);
+    device.opening = false;
+    --busy_openers_;
+    ended->set_value();
+  });
+  return end.wait_for(turn) == std::future_status::ready;
+}
+
+bool FailSafes::stop_opening(Duration patience) {
+  usher_ = {};
+  const Duration give_up = boot_time() + patience;
+  while (busy_openers_ > 0 && boot_time() < give_up) std::this_thread::sleep_for(1ms);
+  return busy_openers_ == 0;
+}
+
+std::optional<std::string> FailSafes::heed(Watched& device, const order::Failure& failure) {
+  const bool interrupted = order::overdue.erase(device.spec().id) > 0;
+  if (!failure.abandoned && !interrupted) return std::nullopt;
+  device.abandoned = true;
+  if (failure.abandoned) return heed_side_trap(overseer_);
+  // Python has left the call in good order, but it is the next process that quarantines the sink.
+  containment_.legacy().convict({device.spec().id, containment::Offence::spun});
+  overseer_.memory_suspect(1s);
+  return "its time_limit";
 }
 
 void FailSafes::open(Watched& device) {
@@ -169,11 +219,11 @@ void FailSafes::open(Watched& device) {
       spec.id, [&] { device.sink = order::instantiate(device.shard, device.federate, device.type); });
   if (!failure) {
     if (!device.why_closed.empty()) spdlog::info("{} is open, and has its fail-safe", spec.name);
+    device.judge = dynamic_cast<const LateJudge*>(device.sink.get());
     device.open = true;
     if (device.has_lapsed) device.bank.watchdog->fire(device.position);
-  } else if (failure->abandoned) {
-    device.abandoned = true;
-    spdlog::error("opening {} was stopped at {}: {}", spec.name, heed_side_trap(overseer_), failure->reason);
+  } else if (const std::optional<std::string> place = heed(device, *failure)) {
+    spdlog::error("opening {} was stopped at {}: {}", spec.name, *place, failure->reason);
   } else if (std::exchange(device.why_closed, failure->reason) != failure->reason) {
     spdlog::error("{} cannot be opened, so it has no fail-safe. It is tried again each second: {}", spec.name,
                   failure->reason);
@@ -185,9 +235,9 @@ void FailSafes::fire(Watched& device) {
   if (!device.open || device.abandoned) return;
   const auto failure = order::attempt(device.spec().id, [&] { device.sink->fail_safe(); });
   if (!failure) return;
-  device.abandoned = failure->abandoned;
-  const std::string place = failure->abandoned ? " at " + heed_side_trap(overseer_) : "";
-  spdlog::error("the fail-safe of {} failed{}: {}", device.spec().name, place, failure->reason);
+  const std::optional<std::string> place = heed(device, *failure);
+  spdlog::error("the fail-safe of {} failed{}: {}", device.spec().name, place ? " at " + *place : "",
+                failure->reason);
 }
 
 bool FailSafes::stop_devices(Duration patience) {

@@ -5,6 +5,8 @@
 // it exits, and lends them to the shard through the catalog.
 
 #include <array>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
 #include <deque>
 #include <map>
 #include <optional>
@@ -13,6 +15,7 @@
 
 #include "model/shard_spec.hpp"
 #include "node/surroundings.hpp"
+#include "order/user_code.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
 namespace tw::node {
@@ -20,7 +23,7 @@ namespace tw::node {
 /// Watches the sinks that are pinned to this node and have a command period. One's failure is its own.
 class FailSafes : containment::LastDuty {
  public:
-  /// Returns once each has been opened or has failed to. Those are tried again in the background.
+  /// Returns once each has been opened, has failed to, or is slow about it. That goes on in the background.
   FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime,
             std::function<Time()> now, containment::Containment& containment, Overseer& overseer);
   /// Stops the devices, if nobody has.
@@ -34,6 +37,8 @@ class FailSafes : containment::LastDuty {
   /// Fires every fail-safe, unless it has before, and no command is fresh from now on. Returns whether all
   /// have ended within `patience`.
   bool stop_devices(Duration patience);
+  /// Returns whether no `open` is under way within `patience`. Destroying this would wait for it.
+  bool stop_opening(Duration patience);
 
  private:
   class LentSink;
@@ -47,7 +52,9 @@ class FailSafes : containment::LastDuty {
     Bank& bank;
     std::size_t position = 0;  // In its bank.
     std::unique_ptr<abi::Instance> sink;
+    const LateJudge* judge = nullptr;  // The sink, if it is one.
     std::string why_closed;
+    std::atomic<bool> opening = false;
     std::atomic<bool> open = false;
     std::atomic<bool> has_lapsed = false;
     std::atomic<bool> delivery_abandoned = false;
@@ -61,9 +68,13 @@ class FailSafes : containment::LastDuty {
     std::optional<Watchdog> watchdog;
   };
 
-  void watch(Bank& bank, bool realtime);
+  void watch(Bank& bank, bool realtime, bool python);
   void open_all(const std::stop_token& stop);
+  /// Returns whether the call has ended within `turn`.
+  bool have_opened(Watched& device, Duration turn);
   void open(Watched& device);
+  /// Returns where a call was stopped that crashed or ran too long, and has the node restart.
+  std::optional<std::string> heed(Watched& device, const order::Failure& failure);
   void fire(Watched& device);
   void discharge() override;
 
@@ -75,7 +86,11 @@ class FailSafes : containment::LastDuty {
   std::deque<Watched> watched_;
   std::map<std::string, Watched*, std::less<>> by_name_;
   std::array<Bank, 2> banks_;  // In C++ and in Python, so that the former never wait for the GIL.
-  std::jthread opener_;
+  boost::asio::io_context openings_;
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> more_{openings_.get_executor()};
+  std::atomic<std::size_t> busy_openers_ = 0;
+  std::vector<std::jthread> openers_;
+  std::jthread usher_;  // Gives the openers their work.
 };
 
 }  // namespace tw::node

@@ -56,7 +56,7 @@ class Node final : Overseer {
   void restart(std::string_view reason);
   void stay_down();
   void quit();
-  [[noreturn]] void exit_without(const std::string& what);
+  [[noreturn]] void exit_without(const std::string& what, int code = 1);
   void after(Duration wait, std::function<void()> action);
 
   void worker_ready() override;
@@ -153,6 +153,8 @@ std::optional<int> Node::run() {
   // Our own coordinator may still be telling the other nodes to exit.
   if (coordinator_.valid() && coordinator_.wait_for(1s) == std::future_status::timeout)
     give_up_stop_.request_stop();
+  if (!fail_safes_.stop_opening(time_to_retire / 2))
+    exit_without("a sink that is stuck in its open", finish_printing() && !failed_ ? 0 : 1);
   if (restarting_) return std::nullopt;
   return failed_ ? 1 : 0;
 }
@@ -304,12 +306,12 @@ void Node::quit() {
   after(time_to_quit, [this] { exit_without("a worker that is stuck, perhaps in a federate"); });
 }
 
-void Node::exit_without(const std::string& what) {
+void Node::exit_without(const std::string& what, int code) {
   fail_safes_.stop_devices(time_to_retire);
   spdlog::error("it exits without {}", what);
   logging_.finish();
   if (restarting_) containment_.legacy().restart();
-  std::_Exit(1);
+  std::_Exit(code);
 }
 
 void Node::after(Duration wait, std::function<void()> action) {
