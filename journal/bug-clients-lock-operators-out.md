@@ -21,10 +21,12 @@ Closes `guards-idle-clients-lock-operators-out` and `guards-lookup-locks-everyon
 | Pattern, 5,000 times, on 20,000 federates | Before | Cause | Now |
 |---|---|---|---|
 | `meter [M7]` | 10.8 s | The quick path knew only the exact spelling. The slow one sorts the bank. | It uses the one parser of patterns. |
-| `meter[M7.. by 20000]` | 0.13 s | A range walked every key. | It jumps to the next multiple. |
+| `meter[M7.. by 20000]` | 0.13 s | A range walked every key. | A question may step over 10 million keys. |
 | `splitter.parts[7]` | 0.17 s | All 100,000 slots were listed, and then replaced by the one. | Only what is asked for is listed. |
 
-The plain spelling takes 1.5 ms. Work now follows the results, so the limit on those bounds it. A meter for work would have refused proper questions too, and a thread for operators would have left other clients waiting.
+The plain spelling takes 1.5 ms. Other work now follows the results, so the limit on those bounds it.
+The first fix had a range jump to its next multiple. A model that tested it used nine-digit serial numbers as keys, so that each jump moved by one key and cost a search: 36 s again (`fix2-sparse-keys-lookup-locks-out`). So that work is counted instead.
+A thread for operators would have left other clients waiting.
 
 **Test.** `DirectoryWork.ANameCostsNoPassOverItsBankHoweverItIsSpelt` compares processor time with the plain spelling's. All three rows failed first.
 

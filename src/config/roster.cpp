@@ -85,7 +85,8 @@ std::uint32_t Roster::at(std::string_view key) const {
   throw Error("there is no {}[{}]: its members go by their keys{}", bank_, key, suggest(key, keys_));
 }
 
-void Roster::add_range(std::vector<std::uint32_t>& members, const std::string& range) const {
+void Roster::add_range(std::vector<std::uint32_t>& members, const std::string& range,
+                       std::size_t* may_step_over) const {
   const std::size_t dots = range.find("..");
   const std::string head = boost::trim_copy(range.substr(0, dots));
   std::string tail = range.substr(dots + 2);
@@ -107,28 +108,26 @@ void Roster::add_range(std::vector<std::uint32_t>& members, const std::string& r
         bank_, range);
   }
   const std::size_t before = members.size();
-  for (auto next = std::ranges::lower_bound(numbered_, first); next != numbered_.end() && *next < last;) {
-    const std::uint64_t past = (next->number - first.number) % step;
-    if (past == 0) {
-      members.push_back((next++)->member);
-      continue;
+  for (auto next = std::ranges::lower_bound(numbered_, first); next != numbered_.end() && *next < last;
+       ++next) {
+    if ((next->number - first.number) % step == 0) {
+      members.push_back(next->member);
+    } else if (may_step_over != nullptr && (*may_step_over)-- == 0) {
+      throw Error("the ranges step over too many keys: name the members of {}, or ask for fewer at once",
+                  bank_);
     }
-    // Clients send these, so a long step must not cost a pass over the bank.
-    Numbered wanted{.stem = first.stem};
-    if (__builtin_add_overflow(next->number, step - past, &wanted.number)) break;
-    next = std::lower_bound(next, numbered_.end(), wanted);
   }
   if (members.size() == before)
     throw Error("{}[{}] names no member: they go by their keys{}", bank_, range, suggest(head, keys_));
 }
 
-std::vector<std::uint32_t> Roster::select(std::string_view list) const {
+std::vector<std::uint32_t> Roster::select(std::string_view list, std::size_t* may_step_over) const {
   std::vector<std::uint32_t> members;
   for (const std::string& item : items_of(list)) {
     if (item.find("..") == std::string::npos) {
       members.push_back(at(item));
     } else {
-      add_range(members, item);
+      add_range(members, item, may_step_over);
     }
     if (members.size() > limits::mentions)
       throw Error("the pattern for {} names more than the limit of {} federates", bank_, limits::mentions);

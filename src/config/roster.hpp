@@ -22,8 +22,9 @@ class Roster {
   /// Throws Error, with a suggestion.
   [[nodiscard]] std::uint32_t at(std::string_view key) const;
   /// The members that the text between a pattern's brackets names: keys, and ranges such as AGV-1..AGV-20,
-  /// which may have gaps. Throws Error.
-  [[nodiscard]] std::vector<std::uint32_t> select(std::string_view list) const;
+  /// which may have gaps. Throws Error, also once their steps have used up `may_step_over` keys.
+  [[nodiscard]] std::vector<std::uint32_t> select(std::string_view list,
+                                                  std::size_t* may_step_over = nullptr) const;
 
  private:
   /// "AGV-007" is the stem "AGV-" and the number 7.
@@ -35,7 +36,8 @@ class Roster {
   };
 
   static bool split(const std::string& key, Numbered& parts);
-  void add_range(std::vector<std::uint32_t>& members, const std::string& range) const;
+  void add_range(std::vector<std::uint32_t>& members, const std::string& range,
+                 std::size_t* may_step_over) const;
 
   std::string bank_;
   std::vector<std::string> keys_;

@@ -21,6 +21,7 @@ namespace {
 constexpr std::size_t max_pattern_bytes = 4096;
 /// Ports and federates that one question may touch. It bounds the node's work and the answer's size.
 constexpr std::size_t max_matches = 1'000'000;
+constexpr std::size_t max_stepped_over = 10'000'000;
 
 /// "lidar[0..9]" is the name "lidar" with the ranges "0..9".
 struct Indexed {
@@ -145,6 +146,7 @@ Directory::~Directory() = default;
 
 protocol::Answer Directory::answer(const protocol::Question& question) {
   using protocol::Answer;
+  may_step_over_ = max_stepped_over;
   try {
     return std::visit(
         Overloaded{
@@ -184,7 +186,7 @@ std::vector<FederateId> Directory::select(std::string_view pattern) {
   if (!ranges) return bank->second;
   const auto roster = names_->rosters.find(name);
   std::vector<FederateId> members = roster != names_->rosters.end()
-                                        ? roster->second.select(*ranges)
+                                        ? roster->second.select(*ranges, &may_step_over_)
                                         : config::select_members(*ranges, name, bank->second.size());
   for (FederateId& member : members) member = bank->second[member];
   return members;

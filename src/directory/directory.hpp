@@ -30,7 +30,8 @@ class Directory {
   std::vector<FederateId> select(std::string_view pattern);
 
   const Plan& plan_;
-  std::unique_ptr<Names> names_;  // Built at the first question, since most nodes are never asked one.
+  std::size_t may_step_over_ = 0;  // Keys that the ranges of this question may still pass by.
+  std::unique_ptr<Names> names_;   // Built at the first question, since most nodes are never asked one.
 };
 
 }  // namespace tw::directory

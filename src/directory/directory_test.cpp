@@ -77,8 +77,14 @@ TEST(DirectoryWork, ANameCostsNoPassOverItsBankHoweverItIsSpelt) {
   };
   cost_of("meter[M7]");
   const std::clock_t plain = cost_of("meter[M7..M7]");
-  for (const char* pattern : {"meter [M7]", "meter[M7.. by 20000]", "splitter.parts[7]"})
+  for (const char* pattern : {"meter [M7]", "splitter.parts[7]"})
     EXPECT_LT(cost_of(pattern), 8 * plain) << pattern;
+
+  const auto stepped = [&](std::size_t times) {
+    return directory.answer(protocol::FindPorts{{times, "meter[M7.. by 20000]"}});
+  };
+  EXPECT_TRUE(std::holds_alternative<protocol::Ports>(stepped(500)));
+  EXPECT_THAT(std::get<protocol::Unknown>(stepped(5000)).reason, HasSubstr("step over too many keys"));
 }
 
 TEST_F(DirectoryTest, FindsOutputsAndSlotsInTheOrderAsked) {
