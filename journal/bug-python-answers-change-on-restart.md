@@ -4,13 +4,13 @@ Found by a model testing the connectors from outside. Each test was seen to fail
 
 | Find | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
-| `connectors-python-decimal-context` | The node billed 0.12, and `replay` 0.13. | `decimal` keeps its rounding for each thread. The top level ran on one, and handlers on another. | The top level runs in a context of its own, and each call of a federate in a copy of that. | `test_what_the_top_level_sets_...` |
+| `connectors-python-decimal-context` | The node billed 0.12, and `replay` 0.13. | `decimal` keeps its rounding for each thread. The top level ran on one, and handlers on another. | The top level runs in a context of its own, and each federate in a copy of that. A copy for each call, tried first, lost what `initial()` had set (`fix5-python-rounding-set-in-initial-lost`). | `test_what_the_top_level_sets_...` |
 | `connectors-python-nan-in-set` | Ten equal scans gave three outputs. | A NaN hashes by its address. | Every NaN hashes as 0. | `test_every_nan_hashes_alike` |
 | `connectors-python-attribute-not-caught` | 110 was billed, and 100 after a restart. | A frozen dataclass's `__dict__` was not checked, and `cached_property` goes past `__setattr__`. | A snapshot checks every record's `__dict__`, and the federate's own. | `test_a_cached_property_...`, `test_an_attribute_beside_...` |
 
 Refusing `cached_property` when the class is declared would be earlier. But kept code that has one could then not be loaded at all.
 
-**Cost.** A context is copied for each call. A federate that has such an attribute is now quarantined at its next snapshot, even if the attribute was only a cache. Steps that an earlier release made with the wrong rounding now replay differently.
+**Cost.** A context is entered for each call. A federate that has such an attribute is now quarantined at its next snapshot, even if the attribute was only a cache. Steps that an earlier release made with the wrong rounding now replay differently.
 
 ## Not fixed: `connectors-python-shared-frozen`
 

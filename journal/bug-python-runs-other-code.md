@@ -23,6 +23,15 @@ An extension cannot be loaded from memory. If one has changed by the time that i
 
 Leaving it there would have kept `importlib.import_module("tariff")` working. But that reads the live file, and lets one module import another's companion unhashed, which is the bug again. So it is gone.
 
-**Tests.** `python/tests/loading_test.py`. Each of the four for these finds was seen to fail first.
+## Private names broke ordinary programs
 
-**Cost.** `import_module` no longer finds a file beside the module; `PYTHONPATH` does. Two modules in one folder each get their own copy of a companion's globals. A file beside the module now hides an installed package of its name, as in plain Python.
+The first fix put every companion under a private package, as kept code had always been. A model that tested it showed the price (`fix5-python-companion-lost-by-name`, `fix5-python-class-name-holds-path`, `fix5-python-builtins-are-a-copy`).
+`find_spec("tariff")` said no, so a module billed its default in silence. `pickle` and `importlib.resources` failed. A class's name held its folder, so another host made other bytes. And `gettext.install()` wrote to builtins that the module had only a copy of.
+The guess that "kept code works this way, so present code can" was wrong: kept code had the same faults, and runs too seldom for anyone to have met them.
+
+Now a present module's companion has its plain name whenever that is free, and is still served from the bytes that were hashed. Modules of one folder share it. The private package is named by its content, and one `__import__` serves all versions.
+Swapping `sys.modules` at each call would give kept code plain names too. But kept code is loaded, and fail-safes run, on other threads. So earlier code that puts a companion's `__name__` in a message still replays differently, as in b8dfaeb.
+
+**Tests.** `python/tests/loading_test.py`. Each test for these finds was seen to fail first.
+
+**Cost.** `import_module` finds a file beside the module only if an `import` statement names it too. A file beside the module now hides an installed package of its name, as in plain Python.

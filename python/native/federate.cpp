@@ -4,18 +4,18 @@
 namespace tw::python {
 namespace {
 
-/// Enters a copy of the context that the module's top level left, whatever thread this is.
+/// Each federate has a copy of the context that its module's top level left, whatever thread it runs on.
 class InContext {
  public:
-  explicit InContext(py::handle context) : copy_(owned(PyContext_Copy(context.ptr()))) {
-    PyContext_Enter(copy_.ptr());
+  explicit InContext(py::handle context) : context_(context) {
+    if (PyContext_Enter(context_.ptr()) != 0) throw py::error_already_set();
   }
-  ~InContext() { PyContext_Exit(copy_.ptr()); }
+  ~InContext() { PyContext_Exit(context_.ptr()); }
   InContext(const InContext&) = delete;
   InContext& operator=(const InContext&) = delete;
 
  private:
-  py::object copy_;
+  py::handle context_;
 };
 
 class PythonFederate final : public abi::Instance {
@@ -24,7 +24,7 @@ class PythonFederate final : public abi::Instance {
       : declared_(declared),
         index_(identity.index),
         seat_(std::make_shared<Seat>(Seat{declared, detail::slots_for(declared.info, identity)})),
-        context_(declared.type.attr("_context")),
+        context_(declared.type.attr("_context").attr("copy")()),
         self_(blank_instance(declared, identity)) {
     const InContext scope{context_};
     furnish(self_, seat_);

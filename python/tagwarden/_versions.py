@@ -3,10 +3,10 @@
 import ast
 import builtins
 import contextvars
+import hashlib
 import importlib.abc
 import importlib.machinery
 import importlib.util
-import itertools
 import os
 import sys
 import typing
@@ -16,6 +16,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
+VERSION = "__tagwarden_version__"  # The global by which a module's imports are known for its own.
 
 Files = dict[Path, bytes]
 """By their paths from the module's folder."""
@@ -47,7 +48,8 @@ def code_under(folder: Path) -> typing.Iterator[Path]:
 
 
 def is_installed(name: str) -> bool:
-    return name in sys.stdlib_module_names or bool(getattr(importlib.util.find_spec(name), "origin", None))
+    spec = None if name in owners else importlib.util.find_spec(name)
+    return name in sys.stdlib_module_names or bool(spec and spec.origin)
 
 
 def files_of(name: str, folder: Path) -> list[Path]:
@@ -77,10 +79,27 @@ def read_companions(source: bytes, folder: Path) -> Files:
     return found
 
 
-class Version:
-    """A file and its companions. Their import statements find each other, under a private package."""
+plain_import = builtins.__import__
+owners: dict[str, "Version"] = {}
+"""Whose companion each plain name stands for."""
 
-    numbers = itertools.count(1)
+
+def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
+               level: int = 0) -> ModuleType:
+    """Takes the place of `__import__`, so that each version's import statements find its own companions."""
+    version = globals.get(VERSION) if isinstance(globals, dict) else None
+    top = name.partition(".")[0]
+    if level or version is None or top not in version.private | (owners.keys() - version.names):
+        return plain_import(name, globals, locals, fromlist, level)
+    if top not in version.names:
+        raise ModuleNotFoundError(f"{top!r} is part of the code of {owners[top].file}: put a copy beside "
+                                  f"{version.file.name}", name=name)
+    module = plain_import(f"{version.package}.{name}", globals, locals, fromlist)
+    return module if fromlist else sys.modules[f"{version.package}.{top}"]
+
+
+class Version:
+    """A file and its companions. One whose plain name is not free is imported under a private package."""
 
     def __init__(self, file: Path, folder: Path, source: bytes, companions: Files) -> None:
         """The companions were read from `folder`."""
@@ -89,16 +108,27 @@ class Version:
         self.home = folder  # Where `__file__` points. Data files are not kept, so it is the present one's.
         self.source = source
         self.companions = companions
-        self.package = f"<{file} {next(self.numbers)}>".replace(".", "_")
+        # Alike on every host, since a class's name can reach a message.
+        digest = hashlib.sha256(repr([source, sorted(companions.items())]).encode())
+        self.package = f"<{digest.hexdigest()[:16]}>"
         self.names = {path.parts[0].partition(".")[0] for path in companions}
         self.folders = {folder for path in companions for folder in path.parents}
-        self.builtins = {**vars(builtins), "__import__": self.run_import}
+        self.private = set(self.names)
         self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
 
     @classmethod
     def present(cls, file: Path) -> "Version":
         source = file.read_bytes()
-        return cls(file, file.parent, source, read_companions(source, file.parent))
+        version = cls(file, file.parent, source, read_companions(source, file.parent))
+        for name in version.names - sys.stdlib_module_names:
+            if name in owners or name not in sys.modules:
+                if version.agrees_with(owners.setdefault(name, version)):
+                    version.private.remove(name)
+        return version
+
+    def agrees_with(self, other: "Version") -> bool:
+        return self.folder == other.folder and all(other.companions.get(path, text) == text
+                                                   for path, text in self.companions.items())
 
     @classmethod
     def kept(cls, file: Path) -> "Version":
@@ -118,24 +148,19 @@ class Version:
         package = sys.modules[self.package] = ModuleType(self.package)
         package.__path__ = []
         sys.meta_path.insert(0, self)
+        setattr(builtins, "__import__", run_import)
         name = f"{self.package} itself"
         module = sys.modules[name] = ModuleType(name)
         loader = Loader(name, self.home / self.file.name, self.file, self.source, self)
         self.context.run(loader.exec_module, module)
         return module
 
-    def run_import(self, name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
-                   level: int = 0) -> ModuleType:
-        top = name.partition(".")[0]
-        if level or top not in self.names:
-            return __import__(name, globals, locals, fromlist, level)
-        module = __import__(f"{self.package}.{name}", globals, locals, fromlist)
-        return module if fromlist else sys.modules[f"{self.package}.{top}"]
-
     def find_spec(self, name: str, path: Sequence[str] | None,
                   target: ModuleType | None = None) -> importlib.machinery.ModuleSpec | None:
-        root, *parts = name.split(".")
-        if root != self.package:
+        parts = name.split(".")
+        if parts[0] == self.package:
+            del parts[0]
+        elif owners.get(parts[0]) is not self:
             return None
         place = Path(*parts)
         inside = [str(self.home / place)]
@@ -145,6 +170,8 @@ class Version:
                     name, self.home / file if file.suffix == ".py" else self.folder / file,
                     loader=self.loader_of(name, file),
                     submodule_search_locations=inside if file.parent == place else None)
+        if place.parent not in self.folders:  # A module that makes up submodules, as six does.
+            return None
         if place not in self.folders:  # Or Python would go on to look in the folder as it is now.
             raise ModuleNotFoundError(f"No module named {'.'.join(parts)!r}", name=name)
         namespace = importlib.machinery.ModuleSpec(name, None)
@@ -166,7 +193,7 @@ class Loader(importlib.machinery.SourceFileLoader):
         super().__init__(name, str(seems_at))
         self.read_from = read_from
         self.source = source
-        self.given = {"__builtins__": version.builtins, "__file__": str(seems_at)}
+        self.given = {VERSION: version, "__file__": str(seems_at)}
 
     def get_code(self, fullname: str) -> CodeType:
         code: CodeType = compile(self.source, self.read_from, "exec", dont_inherit=True)

@@ -74,6 +74,31 @@ class LoadingTest(unittest.TestCase):
         self.start()
         self.assertEqual([self.ask("Road"), self.ask("Rail")], ["25", "1007"])
 
+    def test_a_companion_goes_by_its_plain_name_for_every_module_of_its_folder(self):
+        top = "import gettext, importlib.util, pickle, tariff\ngettext.install('port')"
+        answer = ("(importlib.util.find_spec('tariff').name, tariff.Rate.__module__, _('paid'),"
+                  " pickle.loads(b'ctariff\\nRate\\n.') is tariff.Rate)")
+        self.create({"road.py": module(answer, top=top), "rail.py": module(answer, "Rail", top),
+                     "tariff.py": "class Rate: pass"}, ["Road", "Rail"], ["road.py", "rail.py"])
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["('tariff', 'tariff', 'paid', True)"] * 2)
+
+    def test_a_module_cannot_import_what_only_another_has_beside_it(self):
+        self.create({"a/road.py": module(0, top="import tariff"), "a/tariff.py": "",
+                     "b/rail.py": module(0, "Rail", "import tariff")}, ["Road"], ["a/road.py", "b/rail.py"])
+        self.assertIn("put a copy beside", tagwarden("check", self.cluster.file).stdout)
+
+    def test_rounding_that_initial_sets_holds(self):
+        members = """
+            state: int
+            def initial(self):
+                decimal.getcontext().rounding = decimal.ROUND_HALF_UP
+                return 0"""
+        answer = "decimal.Decimal('0.125').quantize(decimal.Decimal('0.01'))"
+        self.create({"road.py": module(answer, top="import decimal", members=members)})
+        self.start()
+        self.assertEqual(self.ask(), "0.13")
+
     def test_a_folder_of_scripts_hides_no_installed_package(self):
         self.create({"road.py": module("json.dumps([1])", top="import json"), "json/tidy.py": ""})
         self.start()
