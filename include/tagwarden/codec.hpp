@@ -7,7 +7,6 @@
 #include <array>
 #include <bit>
 #include <boost/mp11/algorithm.hpp>
-#include <boost/pfr/core.hpp>
 #include <chrono>
 #include <limits>
 #include <optional>
@@ -18,6 +17,7 @@
 #include <vector>
 
 #include "tagwarden/bytes.hpp"
+#include "tagwarden/fields.hpp"
 
 namespace tw {
 
@@ -77,10 +77,10 @@ inline constexpr Layout layout = layout_of<T>();
 
 template <class T, std::size_t... Field>
 constexpr Layout record_layout(std::index_sequence<Field...>) {
-  const std::size_t size = (layout<boost::pfr::tuple_element_t<Field, T>>.size + ... + 0);
-  return {.fixed = (layout<boost::pfr::tuple_element_t<Field, T>>.fixed && ...),
+  const std::size_t size = (layout<FieldType<Field, T>>.size + ... + 0);
+  return {.fixed = (layout<FieldType<Field, T>>.fixed && ...),
           .size = size,
-          .flat = (layout<boost::pfr::tuple_element_t<Field, T>>.flat && ...) && size == sizeof(T)};
+          .flat = (layout<FieldType<Field, T>>.flat && ...) && size == sizeof(T)};
 }
 
 template <class T>
@@ -91,7 +91,7 @@ constexpr Layout layout_of() {
     constexpr Layout item = layout<typename T::value_type>;
     return {item.fixed, item.size * std::tuple_size_v<T>, item.flat && std::tuple_size_v<T> != 0};
   } else if constexpr (std::is_aggregate_v<T>) {
-    return record_layout<T>(std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
+    return record_layout<T>(std::make_index_sequence<field_count<T>>{});
   } else {
     return {};
   }
@@ -110,7 +110,7 @@ void put(std::uint8_t*& out, const T& value) {
   } else if constexpr (is_array<T>) {
     for (const auto& item : value) put(out, item);
   } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { put(out, field); });
+    each_field(value, [&](const auto& field) { put(out, field); });
   }
 }
 
@@ -123,6 +123,9 @@ void encode(Bytes& out, const T& value) {
     detail::put(room, value);
   } else if constexpr (detail::Sequence<T> || detail::is_array<T>) {
     using Item = typename T::value_type;
+    // Nothing would bound the memory that a false count claims.
+    static_assert(!detail::Sequence<T> || !detail::layout<Item>.fixed || detail::layout<Item>.size > 0,
+                  "the items of a vector must hold something: keep a count instead");
     if constexpr (detail::Sequence<T>) encode(out, static_cast<std::uint32_t>(value.size()));
     if constexpr (detail::layout<Item>.flat) {
       append(out, {reinterpret_cast<const std::uint8_t*>(value.data()), value.size() * sizeof(Item)});
@@ -137,7 +140,7 @@ void encode(Bytes& out, const T& value) {
     std::visit([&](const auto& held) { encode(out, held); }, value);
   } else {
     static_assert(std::is_aggregate_v<T>, "Tagwarden encodes plain aggregates: no constructors or pointers");
-    boost::pfr::for_each_field(value, [&](const auto& field) { encode(out, field); });
+    detail::each_field(value, [&](const auto& field) { encode(out, field); });
   }
 }
 
@@ -163,9 +166,13 @@ void decode(ByteView& in, T& value) {
       if (count > in.size()) throw DecodeError("a list is longer than its bytes");
       value.clear();
       for (std::uint32_t i = 0; i < count; ++i) {
-        Item item{};
-        decode(in, item);
-        value.push_back(std::move(item));
+        if constexpr (std::is_same_v<Item, bool>) {
+          bool item = false;
+          decode(in, item);
+          value.push_back(item);
+        } else {
+          decode(in, value.emplace_back());
+        }
       }
     } else {
       for (Item& item : value) decode(in, item);
@@ -181,7 +188,7 @@ void decode(ByteView& in, T& value) {
     boost::mp11::mp_with_index<std::variant_size_v<T>>(
         index, [&](auto held) { decode(in, value.template emplace<held>()); });
   } else {
-    boost::pfr::for_each_field(value, [&](auto& field) { decode(in, field); });
+    detail::each_field(value, [&](auto& field) { decode(in, field); });
   }
 }
 

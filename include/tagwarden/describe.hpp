@@ -52,8 +52,8 @@ const char* spell_address() {
 
 template <class T, std::size_t Position>
 std::string field_name() {
-  using Field = boost::pfr::tuple_element_t<Position, T>;
-  std::string_view name = spell_address<Address<Field>{&boost::pfr::get<Position>(specimen<T>)}>();
+  using Field = FieldType<Position, T>;
+  std::string_view name = spell_address<Address<Field>{&field_at<Position>(specimen<T>)}>();
   name = name.substr(0, name.find_last_not_of(")}]") + 1);
   return std::string{name.substr(name.find_last_of(".:") + 1)};
 }
@@ -97,11 +97,11 @@ void describe(std::vector<Schema::Node>& nodes, const std::string& field) {
     describe<typename T::value_type>(nodes, {});
   } else {
     static_assert(std::is_aggregate_v<T>, "Tagwarden encodes plain aggregates: no constructors or pointers");
-    nodes.push_back({Kind::record, boost::pfr::tuple_size_v<T>, field});
+    nodes.push_back({Kind::record, field_count<T>, field});
     [&]<std::size_t... Position>(std::index_sequence<Position...>) {
-      (describe<boost::pfr::tuple_element_t<Position, T>>(nodes, field_name<T, Position>()), ...);
+      (describe<FieldType<Position, T>>(nodes, field_name<T, Position>()), ...);
     }
-    (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
+    (std::make_index_sequence<field_count<T>>{});
   }
 }
 
@@ -118,9 +118,9 @@ void add_meanings(std::vector<std::string>& meanings) {
   } else if constexpr (std::is_aggregate_v<T>) {
     meanings.emplace_back(qualified_name<T>());
     [&]<std::size_t... Position>(std::index_sequence<Position...>) {
-      (add_meanings<boost::pfr::tuple_element_t<Position, T>>(meanings), ...);
+      (add_meanings<FieldType<Position, T>>(meanings), ...);
     }
-    (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
+    (std::make_index_sequence<field_count<T>>{});
   }
 }
 

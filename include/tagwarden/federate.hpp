@@ -150,7 +150,11 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
     }
 
     void save(Bytes& out) const override { encode(out, state_); }
-    void load(ByteView state, std::uint32_t version) override { state_ = type_->restore(state, version); }
+    void load(ByteView state, std::uint32_t version) override {
+      // A State may be larger than the stack. With make_unique it would pass through there.
+      const std::unique_ptr<State> loaded{new State(type_->restore(state, version))};
+      state_ = std::move(*loaded);
+    }
     void deliver(const abi::Delivery&) override { throw std::logic_error("a federate is not a sink"); }
 
    private:

@@ -2,6 +2,8 @@
 
 #include "tagwarden/module.hpp"
 
+const tw::Bytes could_never_be_read = tw::to_bytes(std::vector<tw::Nothing>(3));
+
 struct Careless : tw::Federate {
   struct State {
     int count = 0;
