@@ -208,7 +208,8 @@ std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
                     std::clamp(welcome.correction, -forever / 4, forever / 4);
   if (wall > now + limit || wall < greeted_at_ - limit) {
     const double apart = in_seconds(wall) - in_seconds(now);
-    if (apart < 0) station_.met_clock_far_behind();
+    const Duration bound = std::chrono::abs(now - greeted_at_) / 2;
+    station_.met_far_clock(peer_.node, wall + bound, bound);
     return fmt::format("its clock is {:.0f} s {} this host's, and {} is the most allowed; set both clocks",
                        std::abs(apart), apart > 0 ? "ahead of" : "behind", to_text(limit));
   }

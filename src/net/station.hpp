@@ -26,7 +26,8 @@ struct Station {
   std::function<Time()> now;         // By the wall clock.
   std::function<Duration()> correction = [] { return Duration{}; };
   std::function<void(const std::string&)> warn;
-  std::function<void()> met_clock_far_behind = [] {};
+  /// A link was refused, since the peer's wall clock reads that now, give or take the bound.
+  std::function<void(NodeId, Time wall, Duration bound)> met_far_clock = [](NodeId, Time, Duration) {};
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.
   std::shared_ptr<Dialer> dialer;
 

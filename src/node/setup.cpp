@@ -9,6 +9,7 @@
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "os/system_clock.hpp"
+#include "shard/clock_check.hpp"
 #include "storage/sealed.hpp"
 
 namespace tw::node {
@@ -108,7 +109,13 @@ Setup::Setup(const Options& options)
   station.generation = identity.generation;
   station.origin = Duration{identity.origin_ns};
   station.correction = [this] { return clock.correction(); };
-  station.met_clock_far_behind = [this] { clock.hear_of_clock_far_behind(os::read_clock(CLOCK_MONOTONIC)); };
+  // Before any worker starts, since one may have no peer of its own.
+  for (const ShardSpec& shard : shards)
+    clock.declare(shard.max_skew, !shard::clock_witnesses(shard, station.node).empty());
+  station.met_far_clock = [this](NodeId peer, Time wall, Duration bound) {
+    const Duration now = os::read_clock(CLOCK_MONOTONIC);
+    clock.hear_of_far_clock({.node = peer, .wall = {wall - now, bound}, .heard_at = now});
+  };
   station.now = [this, ahead = options.ahead] {
     const Time now = os::wall_time() - station.origin + ahead;
     return now + conditions_at(faults, station.node, now).skew.step;

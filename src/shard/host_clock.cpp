@@ -42,7 +42,9 @@ skew::ClockWatch& HostClock::wound_watch() {
 }
 
 std::vector<skew::Alarm> HostClock::review(bool leads) {
-  std::vector<skew::Alarm> alarms = wound_watch().review();
+  skew::ClockWatch& watch = wound_watch();
+  if (auto dissent = node_.dissent(monotonic(), setting_)) watch.hear(std::move(*dissent));
+  std::vector<skew::Alarm> alarms = watch.review();
   if (const std::vector<skew::Sighting> seen = watch_.take_sightings(); !seen.empty()) node_.hear(seen);
   steer(monotonic(), leads);
   return alarms;

@@ -47,8 +47,9 @@ bool IncidentKeeper::poll(Index committed) {
   const bool more = scan(std::min(committed, log_.last()));
   if (!place_.unwritten.empty()) write_page();
   if (!place_.missing.empty()) borrow();
-  if (place_.pruner.prune(pages, spec_.retention, clock_.watch().local()) &&
-      !std::exchange(overflowed_, true)) {
+  // No peer may have borne this host's clock out yet. A time in the log is one that the shard has gone by.
+  const Time now = std::min(clock_.watch().local(), place_.before ? place_.before->sealed : Time::min() / 2);
+  if (place_.pruner.prune(pages, spec_.retention, now) && !std::exchange(overflowed_, true)) {
     observer_.warn(
         spec_, "its timeout and tardy records have filled retention.incident_quota, so the oldest go early");
   }

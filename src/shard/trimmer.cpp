@@ -18,6 +18,7 @@ constexpr std::uint64_t work_in_flight = std::uint64_t{128} << 20U;
 constexpr std::uint64_t most_trims_held_up = 20;
 /// At most, in a shard that has work.
 constexpr Duration between_rounds = std::chrono::seconds{2};
+constexpr Duration longest_silence = std::chrono::seconds{15};
 
 }  // namespace
 
@@ -40,6 +41,8 @@ Index Trimmer::window_start(Time now) {
     if (const std::optional<Time> sealed = sealed_at(log_.first()))
       marks_.push_front({log_.first() - 1, *sealed});
   }
+  // No peer may have borne this host's clock out yet, and a shard that runs logs something every 10 s.
+  if (!marks_.empty()) now = std::min(now, later_by(marks_.back().time, longest_silence));
   for (; !marks_.empty() && later_by(marks_.front().time, window) <= now; marks_.pop_front())
     aged_ = marks_.front().index;
   return aged_ + 1;

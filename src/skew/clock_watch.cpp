@@ -109,8 +109,9 @@ std::vector<Alarm> ClockWatch::review() {
   if (now_ < reviewed_at_ + beacon_period && abs(setting_ - reviewed_setting_) < least_reshift &&
       abs(wall() - reviewed_wall_) < least_reshift)
     return {};
-  const auto [offsets, walls] = measure();
+  auto [offsets, walls] = measure();
   judge_own_clock(walls);
+  for (const auto& [node, offset] : dissent_.peers) walls[node] = offset;
   reviewed_wall_ = wall();
   reviewed_at_ = now_;
   reviewed_setting_ = setting_;
@@ -189,6 +190,8 @@ Timeline ClockWatch::timeline() const {
 }
 
 history::Bearing ClockWatch::bearing() const {
+  // It keeps a cluster time that nobody else shares.
+  if (dissent_.outvoted) return {};
   const Timeline now = timeline();
   return {now.keeper.node, {now.base - setting_, now.bound + least_step}, shift_};
 }

@@ -14,11 +14,6 @@
 
 namespace tw::skew {
 
-struct PeerOffset {
-  NodeId node = 0;
-  history::Offset offset;
-};
-
 /// A peer's clock has certainly gone past the declared skew, or is certainly back within it.
 struct Alarm {
   PeerOffset peer;
@@ -42,6 +37,8 @@ class ClockWatch {
   [[nodiscard]] Time local() const { return now_ + setting_; }
 
   void hear(WorkerAddress from, const Beacon& beacon);
+  /// What the whole node knows of peers that it has no link to.
+  void hear(Dissent dissent) { dissent_ = std::move(dissent); }
   /// What to put on a frame to that peer, if anything is due.
   std::optional<Beacon> beacon_for(WorkerAddress to);
   /// Call often. A few times a second it works out the cluster time afresh, and may find alarms.
@@ -55,7 +52,7 @@ class ClockWatch {
   [[nodiscard]] history::Bearing bearing() const;
   [[nodiscard]] std::vector<PeerOffset> alarms() const;
   /// This host's clock is far from most of its peers', so it must not turn time into tags.
-  [[nodiscard]] bool is_far_off() const { return far_off_; }
+  [[nodiscard]] bool is_far_off() const { return far_off_ || dissent_.outvoted; }
   [[nodiscard]] std::vector<WorkerAddress> peers() const;
 
   [[nodiscard]] history::Stall last_stall() const { return in_local_time(last_stall_); }
@@ -106,7 +103,8 @@ class ClockWatch {
   Timeline timeline_;  // As of the review.
   Duration shift_{};
   Offsets alarms_;
-  bool far_off_ = false;
+  bool far_off_ = false;  // By its own links.
+  Dissent dissent_;
 
   // On the steady clock.
   Duration attentive_until_ = forever;

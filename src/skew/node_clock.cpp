@@ -15,6 +15,8 @@ constexpr Duration idle_after = 1s;
 /// How long peers get to speak up, if they are silent: a hundredth of the leap, within these.
 constexpr Duration least_wait = 1s;
 constexpr Duration longest_wait = 30s;
+/// A refused peer is called again well within this, for as long as there is anything to tell it.
+constexpr Duration refusal_stands = 10s;
 
 /// The peer's time, which may have slewed since it was heard.
 history::Offset time_of(const Sighting& peer, Duration now) {
@@ -22,12 +24,14 @@ history::Offset time_of(const Sighting& peer, Duration now) {
   return {peer.wall.value + peer.correction - slewed / 2, peer.wall.bound + slewed / 2};
 }
 
+bool is_behind(const PeerOffset& peer) { return peer.offset.value < Duration{}; }
+
 }  // namespace
 
 void NodeClock::declare(Duration max_skew, bool has_peers) {
   const std::scoped_lock lock{mutex_};
   tolerance_ = std::max(tolerance_, max_skew);
-  has_peers_ = has_peers_ || has_peers;
+  if (has_peers) has_peers_ = true;
 }
 
 void NodeClock::hear(std::span<const Sighting> sightings) {
@@ -38,6 +42,42 @@ void NodeClock::hear(std::span<const Sighting> sightings) {
     if (sighting.heard_at >= known.heard_at) known = sighting;
     a_peer_leads_ = a_peer_leads_ || sighting.correction > Duration{};
   }
+}
+
+void NodeClock::hear_of_far_clock(const Sighting& refused) {
+  const std::scoped_lock lock{mutex_};
+  refused_[refused.node] = refused;
+  refused_at_ = std::max(refused_at_.load(), refused.heard_at);
+}
+
+// Either clock may have been set since.
+std::vector<PeerOffset> NodeClock::still_refused(Duration now, Duration wall) {
+  std::erase_if(refused_, [&](const auto& refused) {
+    const auto linked = peers_.find(refused.first);
+    return refused.second.heard_at < now - refusal_stands ||
+           (linked != peers_.end() && linked->second.heard_at > refused.second.heard_at);
+  });
+  std::vector<PeerOffset> far;
+  for (const auto& [node, peer] : refused_) {
+    if (abs(peer.wall.value - wall) - peer.wall.bound > far_off)
+      far.push_back({node, {peer.wall.value - wall, peer.wall.bound}});
+  }
+  return far;
+}
+
+std::optional<Dissent> NodeClock::dissent(Duration now, Duration wall) {
+  if (refused_at_.load() < now - refusal_stands) return Dissent{};
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  if (!lock) return std::nullopt;
+  Dissent dissent{still_refused(now, wall)};
+  const auto behind = std::ranges::count_if(dissent.peers, is_behind);
+  const auto most = std::max(behind, std::ssize(dissent.peers) - behind);
+  const auto linked = std::ranges::count_if(peers_, [&](const auto& peer) {
+    return peer.second.heard_at >= now - stale && !refused_.contains(peer.first);
+  });
+  // One peer's word is no better than our own.
+  dissent.outvoted = most > 1 && 2 * most > std::ssize(dissent.peers) + linked;
+  return dissent;
 }
 
 void NodeClock::start(Duration now, Duration setting) {
@@ -143,8 +183,8 @@ bool NodeClock::is_trusted(Duration leap, Duration waited, Duration now) {
   const std::scoped_lock lock{mutex_};
   if (leap <= far_off) return true;
   const Duration wall = setting_.load() - correction();
-  int behind = refuted_at_.load() >= now - stale ? 1 : 0;
-  int others = 0;
+  auto behind = std::ranges::count_if(still_refused(now, wall), is_behind);
+  decltype(behind) others = 0;
   for (const auto& [node, peer] : peers_) {
     if (peer.heard_at >= now - stale)
       ++(peer.wall.value + peer.wall.bound < wall - far_off ? behind : others);

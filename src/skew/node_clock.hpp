@@ -13,6 +13,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,14 +38,27 @@ struct Sighting {
   Duration heard_at{};
 };
 
+struct PeerOffset {
+  NodeId node = 0;
+  history::Offset offset;
+};
+
+/// The peers that a node has no link to because of their clocks, or its own.
+struct Dissent {
+  std::vector<PeerOffset> peers;
+  bool outvoted = false;  // They are most of its peers, and agree on the direction.
+};
+
 /// All of a node's threads share one. It reads no clock: each `now` is from the steady one, and each `wall`
 /// is the wall clock's setting.
 class NodeClock {
  public:
   void declare(Duration max_skew, bool has_peers);
   void hear(std::span<const Sighting> sightings);
-  /// A peer could not be talked to, because its wall clock is far behind ours.
-  void hear_of_clock_far_behind(Duration now) { refuted_at_ = now; }
+  /// A peer could not be talked to, because its wall clock is far from ours.
+  void hear_of_far_clock(const Sighting& refused);
+  /// Nothing if another thread is using the clock.
+  [[nodiscard]] std::optional<Dissent> dissent(Duration now, Duration wall);
 
   /// Call often, and as soon as the wall clock has stepped. `leads` says that the caller turns time into
   /// tags. Returns the correction. It never waits for another thread.
@@ -55,6 +69,7 @@ class NodeClock {
   /// hear.
   [[nodiscard]] bool is_trusted(Duration leap, Duration waited, Duration now);
 
+  [[nodiscard]] bool has_peers() const { return has_peers_; }
   [[nodiscard]] bool has_started() const { return started_.load() != Duration::min(); }
   /// As of the last steering.
   [[nodiscard]] Duration correction() const { return correction_; }
@@ -66,6 +81,7 @@ class NodeClock {
 
  private:
   void start(Duration now, Duration setting);
+  [[nodiscard]] std::vector<PeerOffset> still_refused(Duration now, Duration wall);
   [[nodiscard]] Duration goal(Duration wall);
   [[nodiscard]] Duration level_of_peers(Duration now);
   [[nodiscard]] Duration lead_to_follow(Duration goal, Duration now);
@@ -75,14 +91,15 @@ class NodeClock {
   std::atomic<Duration> correction_{};
   std::atomic<Duration> started_{Duration::min()};
   std::atomic<Duration> first_setting_{};
-  std::atomic<Duration> refuted_at_{Duration::min()};
+  std::atomic<Duration> refused_at_{Duration::min()};
+  std::atomic<bool> has_peers_ = false;
   std::atomic<Duration> led_at_{Duration::min()};
 
   std::mutex mutex_;  // For all that follows, and for changing the first four.
   Duration tolerance_ = std::chrono::milliseconds{1};
-  bool has_peers_ = false;
   Duration steered_at_{};
   std::map<NodeId, Sighting> peers_;
+  std::map<NodeId, Sighting> refused_;
   bool a_peer_leads_ = false;  // Its time may be ahead of its wall clock.
   std::vector<Duration> votes_;
 };

@@ -34,6 +34,25 @@ TEST_F(Alone, ItGoesOnFromALogHoweverFarAheadThatIs) {
   EXPECT_GT(clock.started(), 1000h);
 }
 
+TEST_F(WithPeers, ItIsOutvotedByMostOfThemIfTheyRefuseItsClockAlike) {
+  const auto outvoted = [this](Duration now, Duration wall = 0s) {
+    return clock.dissent(now, wall).value().outvoted;
+  };
+  clock.hear_of_far_clock({1, {7s, 1ms}, 0s, 1s});
+  EXPECT_EQ(clock.dissent(1s, 0s).value().peers.size(), 1U);
+  EXPECT_FALSE(outvoted(1s));
+  clock.hear_of_far_clock({2, {-7s, 1ms}, 0s, 1s});
+  EXPECT_FALSE(outvoted(1s));
+  clock.hear_of_far_clock({2, {8s, 1ms}, 0s, 2s});
+  EXPECT_TRUE(outvoted(2s));
+  EXPECT_FALSE(outvoted(2s, 7s)) << "its own clock has been set";
+  see(3, 0s, 0s, 2s);
+  EXPECT_TRUE(outvoted(2s));
+  see(2, 0s, 0s, 3s);
+  EXPECT_FALSE(outvoted(3s));
+  EXPECT_EQ(clock.dissent(3s, 0s).value().peers.size(), 1U);
+}
+
 TEST_F(WithPeers, NeitherALogNorAPeerTakesItDaysAhead) {
   clock.declare(5ms, true);
   clock.keep_up_with(1000h, 1s);
@@ -52,7 +71,7 @@ TEST_F(WithPeers, ItFollowsAStepOnlyOnceMostHaveMadeIt) {
 }
 
 TEST_F(WithPeers, OfTwoClocksFarApartTheLaterIsNotTrustedAfterALeap) {
-  clock.hear_of_clock_far_behind(1min);
+  clock.hear_of_far_clock({2, {-1h, 0s}, 0s, 1min});
   EXPECT_FALSE(clock.is_trusted(1h, 1min, 1min));
   EXPECT_TRUE(clock.is_trusted(1s, 0s, 1min));
   see(1, 1h, 0s, 2min);

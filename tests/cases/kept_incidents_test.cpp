@@ -94,6 +94,19 @@ TEST_P(KeptIncidents, RecordsExpire) {
   EXPECT_NE(records({1}).at(0), first);
 }
 
+TEST_P(KeptIncidents, AHostThatStartsWithAWrongDateDeletesNothing) {
+  start();
+  const Json first = storm().at(0);
+  for (int more = 0; more < 20; ++more) storm();
+  cluster_->run_for(3s);
+  cluster_->kill(1);
+  cluster_->isolate(1);
+  cluster_->host(1).clock_offset = 30 * 24h;
+  cluster_->start(1);
+  cluster_->run_for(4s);
+  EXPECT_EQ(records({1}).at(0), first);
+}
+
 TEST_P(KeptIncidents, EndlessLatenessStaysWithinTheQuota) {
   start("retention.incident_quota = '1MiB'", "2ms");
   cluster_->set_lag("source", 50ms);

@@ -141,6 +141,22 @@ TEST_F(Running, ALoneNodeGoesOnAcrossAStepBack) {
   stop();
 }
 
+TEST_F(Running, ANodeThatStartsWithItsClockFarBehindStandsAsideAndIsNamed) {
+  create(3, 3);
+  run_all();
+  kill(*nodes_[2]);
+  run(2, {"--fault=at=0s,node=2,skew=-1h"});
+  nodes_[2]->await_text("so it does no work");
+  nodes_[0]->await_text("clock alarm: node2");
+  Program& status = start({"status", "--cluster=cluster.toml"});
+  EXPECT_EQ(status.exit_code(), 2);
+  EXPECT_THAT(status.out(), HasSubstr("CLOCK FAR OFF: node2"));
+  kill(*nodes_[2]);
+  run(2);
+  nodes_[0]->await_text("clock alarm over: node2");
+  stop();
+}
+
 TEST_F(Running, ANodeWithOneCopyAndAClockAnHourAheadMakesNoTagOfIt) {
   create(3, 1);
   run_all();

@@ -121,6 +121,18 @@ TEST_P(Clocks, AfterARunWithEveryClockAnHourAheadTimeGoesOnFromTheLogs) {
   EXPECT_GT(lead_of(relay), 59min);
 }
 
+TEST_P(Clocks, AHostThatStartsWithAWrongDateKeepsItsReplayWindow) {
+  Relay relay{GetParam()};
+  relay.run_until(5s);
+  const NodeId home = relay.home_of("counter");
+  relay.kill(home);
+  relay.isolate(home);
+  relay.host(home).clock_offset = 30 * 24h;
+  relay.start(home);
+  relay.run_for(4s);
+  EXPECT_EQ(relay.host(home).log(relay.find("counter").shard)->first(), 1U);
+}
+
 TEST(PinnedClocks, AHostThatStoodAsideHearsFromPeersThatHaveNothingToSay) {
   Relay relay{"[federate.counter]\ntype = 'Counter'\npin = 0\n", catalog_of<Counter>(), 3};
   relay.run_until(1s);
@@ -144,6 +156,28 @@ TEST(SoleCopyClocks, ASoleCopyWhosePeersAreSilentGoesOnAfterAWhile) {
   EXPECT_FALSE(relay.leader_of(relay.find("counter").shard));
   relay.run_for(1s);
   EXPECT_GT(relay.status_of("counter").furthest.time, 21s);
+}
+
+TEST(SoleCopyClocks, AShardWithNoNeighbourElsewhereGoesByItsNodesPeers) {
+  Relay relay{R"(
+federate.counter = { type = "Counter", pin = 0 }
+federate.adder = { type = "Adder", pin = 2, maxwait = "100ms" }
+federate.recorder = { type = "Recorder", pin = 2 }
+connect = [{ from = "counter.count", to = "adder.count" }, { from = "adder.sum", to = "recorder.sum" }]
+)",
+              catalog_of<Counter, Adder, Recorder>(), 1};
+  ASSERT_NE(relay.find("adder").shard, relay.find("recorder").shard);
+  relay.run_until(1s);
+  relay.kill(2);
+  relay.host(2).clock_offset = 10min;
+  relay.start(2);
+  relay.run_for(20s);
+  relay.kill(2);
+  relay.host(2).clock_offset = {};
+  relay.start(2);
+  relay.run_for(3s);
+  ASSERT_LE(abs(lead_of(relay)), 6ms);
+  expect_right_sums(relay);
 }
 
 TEST(SoleCopyClocks, PeersFollowALogThatRanAheadWhileTheyWereDown) {
