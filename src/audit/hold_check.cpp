@@ -78,15 +78,17 @@ void HoldCheck::interrupt() {
   watched_since_ = forever;
 }
 
-void HoldCheck::on(const history::Timeout& timeout) {
+void HoldCheck::on(const history::Timeout& timeout, bool still_silent) {
   const Receiver& to = scene_.wiring.receiver(timeout.federate, timeout.input);
   const Duration wait = std::min(maxwait_of(to.federate, shift_.value_or(-forever)),
                                  scene_.wiring.federate(to.federate).inputs[to.input].absent_after);
-  if (wait == forever || scene_.latest() < later_by(timeout.event.time, wait)) {
+  const bool starts_tag = to.reply && timeout.until == timeout.event;
+  if (wait == forever ||
+      scene_.latest() < later_by(timeout.event.time, starts_tag && still_silent ? Duration{} : wait)) {
     scene_.flag(Promise::hold, "{} timed out {} when its clock read {}, but it waits {}", scene_.name(to),
                 to_text(timeout.event), to_text(scene_.clock), to_text(wait));
   }
-  if (timeout.until != timeout.event.next() && !(to.reply && timeout.until == timeout.event)) {
+  if (timeout.until != timeout.event.next() && !starts_tag) {
     scene_.flag(Promise::hold, "{} timed out {}, but was closed up to {}", scene_.name(to),
                 to_text(timeout.event), to_text(timeout.until));
   }

@@ -134,7 +134,7 @@ void ShardCheck::on(const history::Timeout& timeout) {
                 to_text(timeout.event));
   }
   if (!judged(to.federate)) return;
-  hold_.on(timeout);
+  hold_.on(timeout, tardy_.continues(to, timeout));
   tardy_.on(timeout);
 }
 

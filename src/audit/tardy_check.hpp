@@ -18,6 +18,11 @@ class TardyCheck {
 
   [[nodiscard]] bool closed(const Receiver& to, Tag tag) const { return tag < inputs_[to.id].closed_until; }
 
+  /// Whether it goes on from the end of the input's last timeout.
+  [[nodiscard]] bool continues(const Receiver& to, const history::Timeout& timeout) const {
+    return timeout.from == inputs_[to.id].closed_until && inputs_[to.id].unheard_from <= timeout.from;
+  }
+
  private:
   struct Input {
     Tag closed_until = earliest_tag;

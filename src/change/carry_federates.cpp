@@ -152,6 +152,8 @@ class Survivor {
 
   /// One that the federate chose for itself stands, as far as the file still allows.
   void carry_maxwait() {
+    if (heir_.open_tag && heir_.open_tag->maxwait)
+      heir_.open_tag->maxwait = std::clamp(*heir_.open_tag->maxwait, spec_.maxwait.least, spec_.maxwait.most);
     if (saved_.maxwait != old_spec_.maxwait.initial)
       heir_.maxwait = std::clamp(saved_.maxwait, spec_.maxwait.least, spec_.maxwait.most);
   }

@@ -42,7 +42,7 @@ struct Timeout {
 };
 
 /// A message came too late for this input, and went to the tardy handler instead. This follows the message at
-/// once, unless the federate was quarantined: then it follows the release.
+/// once, unless that had to wait for its turn or for the end of a quarantine.
 struct Tardy {
   std::uint32_t federate = 0;
   std::uint32_t input = 0;
@@ -303,6 +303,9 @@ struct OpenTag {
   std::uint64_t timers = 0;
   std::uint64_t actions = 0;
   bool ends_stream = false;
+  std::optional<Duration> maxwait;  // For later tags.
+
+  static constexpr std::size_t format_2_fields = 5;
 };
 
 /// One federate, whole, as it stands at this place in the log.
@@ -340,8 +343,8 @@ struct Checkpoint {
   std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
   std::vector<Receipt> outbound;
   std::vector<Session> sessions;
-  std::vector<Cursor> subscribers;
-  Index sinks_done = 0;  // Sinks have been given everything through this entry.
+  std::vector<Cursor> subscribers;  // Their places: nothing before is owed to them.
+  Index sinks_done = 0;             // Sinks have been given everything through this entry.
   Time ceiling{};
   Lease lease;
   std::optional<Tag> stop;
@@ -353,6 +356,7 @@ struct Checkpoint {
   Time stop_made = forever;  // These two are as in StopAt.
   bool stop_requested = false;
   Stops stops;
+  std::vector<Cursor> acknowledged;  // None has a message between this and its place. Empty: at their places.
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;

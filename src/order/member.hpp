@@ -33,6 +33,10 @@ struct Input {
   Duration absent_after = forever;
   const Rhythm* rhythm = nullptr;
 
+  [[nodiscard]] bool is_silent_since_timeout() const {
+    return timed_out_until > Tag{} && known == timed_out_until;
+  }
+
   /// Whether it can bring nothing more before `tag`. A sender that is on time says so itself. One that has
   /// timed out cannot, but has nothing between its ticks. That does not raise `known`, which also bounds what
   /// a tardy handler may yet cause.

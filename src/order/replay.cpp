@@ -144,6 +144,10 @@ void Replay::operator()(const history::Stamp& stamp) {
   }
 }
 
+void Replay::operator()(const history::MaxwaitChange& change) {
+  if (Member* member = awake(change.federate)) member->maxwait = change.maxwait;
+}
+
 void Replay::operator()(const history::EndOfStream& end) {
   if (Member* member = awake(end.federate)) state_.end_stream(*member);
 }

@@ -24,6 +24,8 @@ class Replay {
   void operator()(const history::Timeout& timeout);
   void operator()(const history::Tardy& tardy);
   void operator()(const history::Stamp& stamp);
+  /// The step has made the same change, unless it is a first phase from before format 3.
+  void operator()(const history::MaxwaitChange& change);
   void operator()(const history::EndOfStream& end);
   void operator()(const history::Progress& progress);
   void operator()(const history::Skip& skip);

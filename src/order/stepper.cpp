@@ -161,9 +161,11 @@ void Stepper::finish(Time now) {
   member.spun = spun();
   for (Input* input : present_) input->queue.pop();
   bool ends_stream = effects_.end_stream;
+  std::optional<Duration> maxwait = effects_.maxwait;
   if (member.open) {
     member.open = false;
     ends_stream |= member.open_tag.ends_stream;
+    if (!maxwait) maxwait = member.open_tag.maxwait;
   } else {
     member.floor = tag.next();
     for (Timer& timer : member.timers) {
@@ -172,8 +174,12 @@ void Stepper::finish(Time now) {
     if (!actions_.empty()) member.drop_actions_through(tag);
     if (member.type->reply_inputs != 0) {
       member.open = true;
-      member.open_tag = {tag, turn_.fired.inputs, turn_.fired.timers, turn_.fired.actions,
-                         std::exchange(ends_stream, false)};
+      member.open_tag = {tag,
+                         turn_.fired.inputs,
+                         turn_.fired.timers,
+                         turn_.fired.actions,
+                         std::exchange(ends_stream, false),
+                         std::exchange(maxwait, std::nullopt)};
     }
   }
   for (const abi::Effects::Write& write : effects_.writes) {
@@ -184,7 +190,7 @@ void Stepper::finish(Time now) {
   if (!member.timeouts.empty() && !member.open) {
     std::erase_if(member.timeouts, [&](const TimedOut& range) { return range.until <= member.floor; });
   }
-  if (effects_.maxwait) member.maxwait = *effects_.maxwait;
+  if (maxwait) member.maxwait = *maxwait;
   if (ends_stream) state_.end_stream(member);
 }
 

@@ -19,7 +19,10 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
 
 Time Waits::deadline(const Member& member, const Input& input, Tag event) {
   if (is_bound(member, input)) return forever;
-  return grace_.deadline(input, event.time, std::min(member.patience(), input.absent_after), recorder_.now());
+  const Duration wait = std::min(member.patience(), input.absent_after);
+  // It would take all the time of the other repliers, who have not been asked yet.
+  if (input.reply && !member.open && input.is_silent_since_timeout() && wait != forever) return event.time;
+  return grace_.deadline(input, event.time, wait, recorder_.now());
 }
 
 bool Waits::satisfied(std::uint32_t federate, Tag event) {
@@ -85,7 +88,8 @@ bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {
   ++searches_;
   unexplored_.assign(1, federate);
   const auto has_runnable_sender = [&](const Input& input) {
-    if (input.known > event) return false;
+    // A sender that has yet to make up for the last timeout is on a backlog, however long that is.
+    if (input.known > event || input.is_silent_since_timeout()) return false;
     if (is_runnable(state_.channels[input.channel].writer, event)) return true;
     if (input.loop == none || std::exchange(loop_seen_in_[input.loop], searches_) == searches_) return false;
     // Any member of a loop can hold its bound back, and with it all the loop's frontiers.

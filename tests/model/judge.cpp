@@ -64,7 +64,14 @@ struct Hearing {
   void check_timeouts() const {
     for (const Observed::Timeout& timeout : seen.timeouts) {
       const Duration wait = std::min(timeout.maxwait, sources[timeout.input].wire.absent_after);
-      demand(timeout.moment.time >= later_by(timeout.event.time, wait), timeout.event, "it timed out early");
+      // A replier that is still silent does not hold up the next request.
+      const bool at_once = sources[timeout.input].reply && timeout.until == timeout.event &&
+                           wait != forever &&
+                           std::ranges::any_of(seen.timeouts, [&](const Observed::Timeout& last) {
+                             return last.input == timeout.input && last.until == timeout.from;
+                           });
+      demand(timeout.moment.time >= later_by(timeout.event.time, at_once ? Duration{} : wait), timeout.event,
+             "it timed out early");
       demand(timeout.until <= timeout.event.next(), timeout.event, "it closed an input past the tag it held");
       // A tick that it held is dropped if an earlier event then ends its stream.
       demand(timeout.event > expected.last_tick ||

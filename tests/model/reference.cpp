@@ -85,6 +85,7 @@ class Reference {
       if (!started) take(id, picture(actor, false, tag));
       const abi::Triggers first = turns.back().fired;
       turn.fired = {first.inputs | turn.fired.inputs, first.timers, first.actions};
+      turn.maxwait = turns.back().maxwait;
     }
     take(id, std::move(turn));
   }

@@ -90,6 +90,43 @@ TEST(Grace, LetsASenderThatIsUpBeHeardAfterATakeoverOnASlowDisk) {
   EXPECT_THAT(site.records<history::Timeout>(site.guarded()), testing::IsEmpty());
 }
 
+/// It takes 0.9 ms for each message.
+struct Filter : Federate {
+  struct State {};
+  Input<std::uint64_t> raw{this, "raw"};
+  Output<std::uint64_t> count{this, "count"};
+
+  static inline sim::Timeline* timeline = nullptr;
+
+  void declare(Reactions<State>& react) const {
+    react.on(raw).writes(count).run([](Event<std::uint64_t> value, Writer<std::uint64_t> out) {
+      timeline->spend(900us);
+      out.set(*value);
+    });
+  }
+};
+
+TEST(Grace, IsNotGivenToANeighbourThatWorksOffABacklog) {
+  sim::Cluster cluster{R"(
+federate.counter = { type = "Counter", pin = 0 }
+federate.filter = { type = "Filter", pin = 1 }
+federate.guard = { type = "Guard", maxwait = "25ms", pin = 1 }
+connect = [{ from = "counter.count", to = "filter.raw" }, { from = "filter.count", to = "guard.count" }]
+)",
+                       catalog_of<Counter, Filter, Guard>(), 2, 1};
+  Filter::timeline = &cluster.timeline;
+  const ShardId shard = cluster.find("guard").shard;
+  ASSERT_EQ(cluster.find("filter").shard, shard);
+  cluster.out_of_reach = shard;
+  cluster.start_all();
+  cluster.run_until(5s);
+  cluster.out_of_reach.reset();
+  cluster.run_until(8s);
+  EXPECT_GT(cluster.records<history::Tardy>(shard).size(), 400U);
+  for (const history::Overrun& overrun : cluster.records<history::Overrun>(shard))
+    EXPECT_LT(overrun.held, 20ms) << to_text(overrun.tag);
+}
+
 TEST(Grace, LastsWhileASenderAdvancesForOneMaxwaitAtMost) {
   order::Grace grace{4ms};
   order::Input silent;
