@@ -84,9 +84,7 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::Overtaken& lack) { tables_.overtaken.at(lack.link) = lack.ranges; },
       [&](const history::Session& session) { tables_.apply(session); },
-      [&](const history::SubscriberPosition& position) {
-        tables_.subscribers.at(position.subscriber) = position.cursor;
-      },
+      [&](const history::SubscriberPosition& position) { tables_.apply(position); },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },

@@ -35,7 +35,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
       return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
     durable = static_cast<std::uint32_t>(found - known.begin());
     channels = {found->channel};
-    place.cursor = parts_.tables.subscribers[durable];
+    place.cursor = parts_.tables.acknowledged[durable];
   } else if (!are_outputs(channels, parts_.spec)) {
     return refuse("there is no such output in this shard");
   } else if (request.start == protocol::Start::earliest) {
@@ -80,17 +80,23 @@ void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
   const protocol::Refused refusal{.reason =
                                       "only a durable subscriber acknowledges, and only what it was sent"};
   if (found == feeds_.end() || found->second.durable == none) return reply(parts_.network, client, refusal);
-  history::Cursor& position = parts_.tables.subscribers[found->second.durable];
+  const history::Cursor& position = parts_.tables.acknowledged[found->second.durable];
   if (cursor > history::Cursor{parts_.gate.released() + 1}) {
     // A later leader may have sent it. Only a commit shows that there is none.
     parts_.engine.note(history::SubscriberPosition{found->second.durable, position});
     return parts_.reply_after_commit(client, refusal);
   }
   if (cursor > position) {
-    position = cursor;
-    parts_.engine.note(history::SubscriberPosition{found->second.durable, cursor});
+    const history::SubscriberPosition note{found->second.durable, cursor};
+    parts_.tables.apply(note);
+    parts_.engine.note(note);
   }
   parts_.reply_after_commit(client, protocol::Acknowledged{position});
+}
+
+void Subscriptions::skip_quiet_stretch(Feed& feed) const {
+  if (feed.durable != none && feed.place.cursor >= parts_.tables.acknowledged[feed.durable])
+    feed.place.cursor = std::max(feed.place.cursor, parts_.tables.subscribers[feed.durable]);
 }
 
 bool Subscriptions::borrows(const Feed& feed) const {
@@ -211,7 +217,8 @@ bool Subscriptions::is_congested(ClientId client) const {
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   const Index old_head = head_;
   advance_head();
-  const Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
+  Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
+  if (durable_places_.advance()) wake = now;
   for (auto& [client, feed] : feeds_) {
     if (!feed.unsent.empty()) speak(client, feed, now, stopped_after);
   }
@@ -233,6 +240,7 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
       wake = std::min(wake, now + congestion_retry);
       continue;
     }
+    skip_quiet_stretch(feed);
     Reading::Progress progress = Reading::Progress::waiting;
     if (borrows(feed)) {
       wake = std::min(wake, borrow(client, feed, now));
@@ -242,13 +250,22 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
     speak(client, feed, now, stopped_after);
     wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);
     if (progress != Reading::Progress::lost) continue;
-    reply(parts_.network, client,
-          protocol::Refused{.reason =
-                                "the messages at that cursor are older than the replay window, and are gone; "
-                                "a durable subscriber would have kept them"});
+    refuse_lost(client, feed);
     forget(client);
   }
   return wake;
+}
+
+void Subscriptions::refuse_lost(ClientId client, const Feed& feed) {
+  const protocol::Refused refusal{
+      .reason =
+          "the messages at that cursor are older than the replay window, and are gone; "
+          "a durable subscriber would have kept them"};
+  if (feed.durable == none) return reply(parts_.network, client, refusal);
+  // It may rest on an acknowledgement that a later leader does not have. Only a commit shows that there is
+  // none.
+  parts_.engine.note(history::SubscriberPosition{feed.durable, parts_.tables.acknowledged[feed.durable]});
+  parts_.reply_after_commit(client, refusal);
 }
 
 bool Subscriptions::sent(Index index) const {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/client_frames.hpp"
+#include "shard/durable_places.hpp"
 #include "shard/leader_parts.hpp"
 #include "shard/recall.hpp"
 #include "shard/trimmer.hpp"
@@ -52,6 +53,9 @@ class Subscriptions {
   /// Sends what the feed has gathered, or a heartbeat if one is due.
   void speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after);
 
+  void refuse_lost(ClientId client, const Feed& feed);
+  /// The log may have let go of what lies between a durable subscriber's acknowledgement and its place.
+  void skip_quiet_stretch(Feed& feed) const;
   /// Whether its next entry is one that only other copies may have.
   [[nodiscard]] bool borrows(const Feed& feed) const;
   /// Returns when to call it again.
@@ -66,6 +70,7 @@ class Subscriptions {
   LeaderParts parts_;
   NodeId node_;
   const Trimmer& trimmer_;
+  DurablePlaces durable_places_{parts_};
   std::map<ClientId, Feed> feeds_;
   std::vector<std::vector<Feed*>> readers_;  // By channel.
   Index head_ = 1;                           // The next entry of the shared pass.

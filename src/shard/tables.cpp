@@ -12,6 +12,7 @@ Tables::Tables(const ShardSpec& spec)
       overtaken(spec.inbound.size()),
       outbound(spec.outbound.size()),
       subscribers(spec.subscribers.size()),
+      acknowledged(subscribers),
       last_snapshots(spec.federates.size()) {
   for (std::uint32_t link = 0; link < inbound.size(); ++link) inbound[link].link = link;
 }
@@ -25,6 +26,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.outbound = outbound;
   for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
   checkpoint.subscribers = subscribers;
+  checkpoint.acknowledged = acknowledged;
   checkpoint.sinks_done = sinks_done;
   checkpoint.lease = lease;
   checkpoint.remake = remake;
@@ -34,6 +36,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
 void Tables::restore(const history::Checkpoint& checkpoint) {
   if (checkpoint.inbound.size() != inbound.size() || checkpoint.outbound.size() != outbound.size() ||
       checkpoint.subscribers.size() != subscribers.size() ||
+      (!checkpoint.acknowledged.empty() && checkpoint.acknowledged.size() != subscribers.size()) ||
       checkpoint.next_arrivals.size() != next_arrivals.size()) {
     throw Error("a checkpoint in the log does not fit the shard's plan");
   }
@@ -45,10 +48,16 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   sessions.clear();
   for (const history::Session& session : checkpoint.sessions) apply(session);
   subscribers = checkpoint.subscribers;
+  acknowledged = checkpoint.acknowledged.empty() ? subscribers : checkpoint.acknowledged;
   sinks_done = checkpoint.sinks_done;
   lease = checkpoint.lease;
   remake = checkpoint.remake;
   stops = checkpoint.stops;
+}
+
+void Tables::apply(const history::SubscriberPosition& position) {
+  acknowledged.at(position.subscriber) = position.cursor;
+  subscribers[position.subscriber] = std::max(subscribers[position.subscriber], position.cursor);
 }
 
 void Tables::apply(const history::Session& session) {

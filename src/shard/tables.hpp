@@ -17,13 +17,15 @@ struct Tables {
   /// Throws Error if the checkpoint is another shard's.
   void restore(const history::Checkpoint& checkpoint);
   void apply(const history::Session& session);
+  void apply(const history::SubscriberPosition& position);
 
   std::vector<history::LinkPosition> inbound;
   std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
   std::vector<history::Ranges> overtaken;  // For each inbound link.
   std::vector<history::Receipt> outbound;
   std::map<std::string, history::Session> sessions;
-  std::vector<history::Cursor> subscribers;
+  std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
+  std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
   Index sinks_done = 0;
   history::Lease lease;
   history::Remake remake;
