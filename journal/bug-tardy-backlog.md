@@ -18,10 +18,11 @@ federate's own limit. A release handed over all that had been kept, at once. Not
 
 The runtime chooses the pace, so the pace must never take anything past a limit.
 
-- Each federate has `Latecomers`: tardy messages that wait. They go there once the handler has 100,000 actions or 16 MiB pending, once 1 MiB of their records is uncommitted, in a
+- Each federate has `Latecomers`: tardy messages that wait. They go there once the handler has 250,000 actions or 32 MiB pending, once 1 MiB of their records is uncommitted, in a
   quarantine, or when others wait already. They are shelved and snapshotted like any queue, and the snapshot's format is unchanged: a message's tag and the timeouts tell which queue it belongs in.
-- A federate with no step to make gets in line. Each sweep hands out 256 messages or 1 MiB, and a federate gets its next portion once the last one's actions have run.
-- A portion's actions take the first open tags. Waiting messages hold the outputs that those can trigger at that tag.
+- A federate with no step to make gets in line. Each sweep hands out 256 messages or 1 MiB, to those whose pending actions are under the limit again.
+- All actions are stamped by the clock, and no two federates of a shard get the same stamp. Waiting messages hold the outputs that they can trigger at the last stamp, which lets every pending action run,
+  in a cycle too, or lies past the stop. A `Ceiling` record keeps a later leader from stamping below that.
 - Stamped actions no longer count against the limit on a federate's own. A new leader cannot tell the two apart, so it takes all that are due for stamped.
 - Stamps move on by a nanosecond after 1,000 microsteps. A burst at one instant could otherwise use up the rounds of a federate that answers each action through a cycle.
 - A waiting message keeps its `Passage`, so its verdict is the one that it would have had. One that waits across a takeover has lost that, and is judged as if it came with the new leader.
@@ -36,7 +37,7 @@ The runtime chooses the pace, so the pace must never take anything past a limit.
 | First in, first out | A snapshot lists them by tag, so a replay from one would meet the verdicts in another order. |
 | Hold the parcel back instead | It holds up every other reader on the link, and one parcel alone can be multiplied by thousands of readers. |
 | Wait when all actions are at half the limit | A federate with 200,000 long timers of its own would get no tardy message for as long as those last. |
-| Stamp the portions by the clock | Each would wait a maxwait: 256 messages in 2 s. Past a stop they would never run, while the held frontier kept readers from reaching it. |
+| Stamp the portions at the first open tags | Built, landed and withdrawn: see below. |
 | Hand over at the start of each sweep | The actions come before any fresh event, so a guard would have done nothing fresh until the backlog was gone. |
 
 ## What went wrong on the way
@@ -48,10 +49,15 @@ fills the free microsteps from there. 40,000 seeds pass.
 The second bounded what they add to each batch, and not what is uncommitted. No entry was too large, but 30 MB for 30 sinks were logged in a few milliseconds, and the simulated leader lost its shard
 35 ms later. The sinks then got 713 messages for 300.
 
+That version landed, and a model that read the change broke it twice (`fix3-waiting-stamp-meets-on-time-message`, `fix3-backlog-drains-256-per-message`). The first open microsteps are the very tags that others use:
+an upstream federate's portion landed on the same ones, and a relay that wrote one output from both reactions was quarantined for writing twice. And they lie just past what a punctual client has promised,
+so each portion waited for that client's next message: 256 a second. The first open tags had been chosen because stamps by the clock seemed to deadlock at a stop or in a cycle. They do only while the frontier
+is held short of them.
+
 ## Tests
 
-`TardyBacklog.*` in tests/recovery: all four fail on the old code. `Maxwait.TardyMessagesThatWaitForRoom` in tests/model has the tiny limits.
-`Endless.ATardyHandlersActionsCountToo` demanded the quarantine. It now demands that the actions stay under 32 MiB without one.
+`TardyBacklog.*` in tests/recovery: four fail on the old code, and `IsStampedByTheClock...` on the version that was withdrawn. `Maxwait.TardyMessagesThatWaitForRoom` in tests/model has the tiny limits.
+`Endless.ATardyHandlersActionsCountToo` demanded the quarantine. It now demands that the actions stay at 32 MiB without one.
 
 ## Cost
 

@@ -13,6 +13,10 @@ Time first_tick_from(Time tick, const TimerSpec& timer, Time time) {
   return later_by(time, (timer.period - (time - tick) % timer.period) % timer.period);
 }
 
+void add(history::ActionLoad& load, history::ActionLoad more) {
+  load = {load.count + more.count, load.bytes + more.bytes};
+}
+
 }  // namespace
 
 OrderCheck::OrderCheck(Scene& scene) : scene_(scene), federates_(scene.wiring.federates()) {
@@ -47,7 +51,8 @@ void OrderCheck::restore(const history::Snapshot& snapshot) {
   progress.open = snapshot.open_tag ? std::optional{snapshot.open_tag->tag} : std::nullopt;
   progress.next_ticks = snapshot.next_ticks;
   progress.stamps.clear();
-  for (const history::ScheduledAction& action : snapshot.actions) progress.stamps.insert(action.tag);
+  for (const history::ScheduledAction& action : snapshot.actions)
+    add(progress.stamps[action.tag], {1, action.payload.size()});
   if (snapshot.ended) on(history::EndOfStream{snapshot.federate});
 }
 
@@ -125,12 +130,12 @@ bool OrderCheck::take_ticks(std::uint32_t federate, Tag tag) {
 
 bool OrderCheck::take_stamps(std::uint32_t federate, Tag tag) {
   bool stamped = false;
-  std::set<Tag>& stamps = federates_[federate].stamps;
-  for (; !stamps.empty() && *stamps.begin() <= tag; stamps.erase(stamps.begin())) {
-    stamped = *stamps.begin() == tag;
+  auto& stamps = federates_[federate].stamps;
+  for (; !stamps.empty() && stamps.begin()->first <= tag; stamps.erase(stamps.begin())) {
+    stamped = stamps.begin()->first == tag;
     if (!stamped) {
       scene_.flag(Promise::order, "{} left out its action at {}", scene_.name(federate),
-                  to_text(*stamps.begin()));
+                  to_text(stamps.begin()->first));
     }
   }
   return stamped;
@@ -147,11 +152,21 @@ Time OrderCheck::outside_gaps(Time tick, const TimerSpec& timer) const {
 Tag OrderCheck::next_own_event(std::uint32_t federate) const {
   const Progress& progress = federates_[federate];
   if (progress.open) return *progress.open;
-  Tag next = progress.stamps.empty() ? Tag::never() : *progress.stamps.begin();
+  Tag next = progress.stamps.empty() ? Tag::never() : progress.stamps.begin()->first;
   const std::vector<TimerSpec>& timers = scene_.wiring.federate(federate).timers;
   for (std::size_t timer = 0; timer < timers.size(); ++timer)
     next = std::min(next, Tag{outside_gaps(progress.next_ticks[timer], timers[timer])});
   return next;
+}
+
+history::ActionLoad OrderCheck::stamped_load(std::uint32_t federate) const {
+  history::ActionLoad all = federates_[federate].at_end_of_stream;
+  for (const auto& [tag, load] : federates_[federate].stamps) add(all, load);
+  return all;
+}
+
+bool OrderCheck::may_be_full(std::uint32_t federate) const {
+  return !stamped_load(federate).is_under(history::most_actions);
 }
 
 bool OrderCheck::passed(const Receiver& to, Tag tag) const {
@@ -169,7 +184,9 @@ void OrderCheck::on(const history::Stamp& stamp) {
   Progress& progress = federates_[stamp.federate];
   if (stamp.tag >= progress.floor) {
     const bool same_message = std::exchange(open_stamp_, stamp.tag) == stamp.tag;
-    if (progress.stamps.insert(stamp.tag).second || same_message) return;
+    const bool is_new = !progress.stamps.contains(stamp.tag);
+    add(progress.stamps[stamp.tag], {1, stamp.payload.size()});
+    if (is_new || same_message) return;
     scene_.flag(Promise::order, "{} has an action stamped {}, a tag that already had one",
                 scene_.name(stamp.federate), to_text(stamp.tag));
   } else {
@@ -189,7 +206,8 @@ void OrderCheck::on(const history::Skip& skip) {
 
 void OrderCheck::on(const history::EndOfStream& end) {
   std::ranges::fill(federates_[end.federate].next_ticks, forever);
-  federates_[end.federate].ended_with_stamps |= !std::exchange(federates_[end.federate].stamps, {}).empty();
+  federates_[end.federate].at_end_of_stream = stamped_load(end.federate);
+  federates_[end.federate].stamps.clear();
 }
 
 void OrderCheck::on(const history::Gap& gap) {

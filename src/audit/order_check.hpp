@@ -1,10 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "audit/scene.hpp"
+#include "history/room.hpp"
 
 namespace tw::audit {
 
@@ -35,10 +36,8 @@ class OrderCheck {
   [[nodiscard]] bool passed(const Receiver& to, Tag tag) const;
   /// Its open tag, or else its next tick or stamped action. The log does not show other actions.
   [[nodiscard]] Tag next_own_event(std::uint32_t federate) const;
-  /// Whether a tardy handler's action may be left to run.
-  [[nodiscard]] bool may_have_stamps(std::uint32_t federate) const {
-    return !federates_[federate].stamps.empty() || federates_[federate].ended_with_stamps;
-  }
+  /// Whether its tardy handlers' actions may be at their limit, so that further messages wait.
+  [[nodiscard]] bool may_be_full(std::uint32_t federate) const;
   [[nodiscard]] std::optional<Tag> stop() const { return stop_; }
 
  private:
@@ -47,10 +46,11 @@ class OrderCheck {
     std::optional<Tag> open;   // Between its two phases.
     bool two_phases = false;
     std::vector<Time> next_ticks;
-    std::set<Tag> stamps;
-    bool ended_with_stamps = false;
+    std::map<Tag, history::ActionLoad> stamps;  // With all the actions of a snapshot, which may be stamps.
+    history::ActionLoad at_end_of_stream;
   };
 
+  [[nodiscard]] history::ActionLoad stamped_load(std::uint32_t federate) const;
   bool take_ticks(std::uint32_t federate, Tag tag);
   bool take_stamps(std::uint32_t federate, Tag tag);
   void finish_tag(const history::Step& step);

@@ -247,7 +247,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
     if (stop_completed && order_.stop() && !quarantined_[federate]) {
       order_.expect_done(federate, *order_.stop());
       delivery_.expect_done(federate, *order_.stop());
-      if (!order_.may_have_stamps(federate)) delivery_.expect_verdicts(federate);
+      if (!order_.may_be_full(federate)) delivery_.expect_verdicts(federate);
     }
     if (!quarantined_[federate]) finish_hold(federate);
     findings.pending += delivery_.waiting(federate);

@@ -5,10 +5,6 @@ namespace {
 
 constexpr std::size_t max_reason_bytes = 1000;
 
-bool is_under(ActionLoad load, ActionLoad limit) {
-  return load.count < limit.count && load.bytes < limit.bytes;
-}
-
 /// The tag of the event whose timeout or step closed the input up to `closed_until`.
 Tag closing_event(Tag closed_until) {
   return closed_until.microstep == 0 ? closed_until : Tag{closed_until.time, closed_until.microstep - 1};
@@ -24,14 +20,6 @@ Tag past_actions(const Member& member, Tag earliest) {
   }
 }
 
-/// Waiting messages hold the federate's frontiers at `first_stamp`. In a cycle it could never get over a gap
-/// between there and a portion's actions.
-Tag first_free(const Member& member, Tag earliest) {
-  Tag stamp = std::max(earliest, member.first_stamp());
-  while (member.actions.contains(stamp)) stamp = uncrowded(stamp.next());
-  return stamp;
-}
-
 }  // namespace
 
 Dispatch::Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers)
@@ -40,10 +28,20 @@ Dispatch::Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& 
       agenda_(agenda),
       frontiers_(frontiers),
       in_line_(state.members.size()),
-      portion_ends_(state.members.size()),
       handlers_(state) {
   // A snapshot does not say which actions were stamped. Any that are due may have been.
-  for (Member& member : state.members) member.count_as_stamped_through(recorder.now());
+  for (Member& member : state.members) {
+    member.count_as_stamped_through(recorder.now());
+    if (!member.latecomers.empty()) member.last_stamp = std::max(member.last_stamp, Tag{state.ceiling});
+  }
+  for (const Member& member : state.members) cover_last_stamp(member);
+}
+
+// While messages wait, the federate's outputs promise silence up to there.
+void Dispatch::cover_last_stamp(const Member& member) {
+  if (member.latecomers.empty() || member.last_stamp <= Tag{state_.ceiling}) return;
+  state_.ceiling = member.last_stamp.time + Duration{1};
+  recorder_.note(history::Ceiling{state_.ceiling});
 }
 
 void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
@@ -69,16 +67,14 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
 
 void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
-  if (!member.quarantined && member.latecomers.empty() &&
-      is_under(member.stamped_actions, state_.pace.most_stamped) && log_has_room()) {
-    const Tag stamp = past_actions(member, std::max(Tag{recorder_.now()}, member.first_stamp()));
-    if (deliver_tardy(federate, input, tag, payload, stamp)) return;
-  }
+  if (member.latecomers.empty() && has_room(member) && log_has_room() &&
+      deliver_tardy(federate, input, tag, payload))
+    return;
   member.latecomers.add(member.position_of(input), {tag, recorder_.passage(), payload}, state_.shelf);
+  cover_last_stamp(member);
 }
 
-bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload,
-                             Tag stamp) {
+bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
   const Tag closed_until = member.closed_until(input);
   const abi::TardyEvent event{input.port, input.slot, tag, closing_event(closed_until), payload};
@@ -93,6 +89,10 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
                        std::min(member.patience(), input.absent_after) - wait,
                        state_.spec.federates[federate].maxwait.leeway);
   if (member.type->kind == abi::Kind::sink) recorder_.timed().effect(federate, position, true, tag, payload);
+  // Nor does another federate of the shard get the same tag, since one may pass its message on to the other.
+  free_stamp_ = std::max(free_stamp_, Tag{recorder_.now()});
+  const Tag stamp = past_actions(member, std::max(free_stamp_, member.first_stamp()));
+  if (!handlers_.effects().writes.empty()) free_stamp_ = uncrowded(free_stamp_.next());
   for (const abi::Effects::Write& write : handlers_.effects().writes) {
     Bytes value = copy_of(handlers_.effects().payload(write));
     recorder_.note(history::Stamp{federate, write.port, stamp, value});
@@ -114,23 +114,21 @@ void Dispatch::offer_tardy(std::uint32_t federate) {
 
 bool Dispatch::serve_line() {
   ActionLoad served;
-  const auto goes_on = [&] { return is_under(served, state_.pace.portion) && log_has_room(); };
+  const auto goes_on = [&] { return served.is_under(state_.pace.portion) && log_has_room(); };
   for (; !line_.empty() && goes_on(); line_.pop_front()) {
     const std::uint32_t federate = line_.front();
     Member& member = state_.members[federate];
     in_line_[federate] = false;
     agenda_[federate] = true;
-    for (Tag stamp; !member.latecomers.empty() && !member.quarantined && goes_on();) {
+    while (may_take_tardy(federate) && goes_on()) {
       const std::uint32_t input = member.latecomers.next_input();
       const Latecomers::Waiting message = member.latecomers.front(input);
       served = {served.count + 1, served.bytes + message.payload.size()};
       recorder_.set_passage(message.passage.value_or(recorder_.inherited_passage()));
-      // Stamped by the clock, each portion might wait for a whole maxwait, or lie past a stop.
-      stamp = first_free(member, stamp);
-      if (!deliver_tardy(federate, member.inputs[input], message.tag, message.payload, stamp)) break;
-      member.latecomers.pop(input);
-      if (!handlers_.effects().writes.empty()) portion_ends_[federate] = stamp.next();
+      if (deliver_tardy(federate, member.inputs[input], message.tag, message.payload))
+        member.latecomers.pop(input);
     }
+    cover_last_stamp(member);
   }
   recorder_.set_passage(std::nullopt);
   return served.count > 0;

@@ -18,10 +18,10 @@ class Dispatch {
 
   void route(Channel channel, Tag tag, ByteView payload);
 
-  /// Tardy messages wait for it, and the actions of its last portion have run.
+  /// Tardy messages wait for it, and it has room for their actions.
   [[nodiscard]] bool may_take_tardy(std::uint32_t federate) const {
     const Member& member = state_.members[federate];
-    return !member.latecomers.empty() && !member.quarantined && member.floor >= portion_ends_[federate];
+    return !member.latecomers.empty() && has_room(member);
   }
   /// The federate has no step to make, so it gets in line for a portion if it may take one.
   void offer_tardy(std::uint32_t federate);
@@ -41,8 +41,12 @@ class Dispatch {
   static constexpr std::size_t most_uncommitted = std::size_t{1} << 20U;
 
   void route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload);
-  /// Its actions get `stamp`. Returns false if the handler fails, which quarantines the federate.
-  bool deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload, Tag stamp);
+  /// Returns false if the handler fails, which quarantines the federate.
+  bool deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload);
+  void cover_last_stamp(const Member& member);
+  [[nodiscard]] bool has_room(const Member& member) const {
+    return !member.quarantined && member.stamped_actions.is_under(state_.pace.most_stamped);
+  }
   [[nodiscard]] bool log_has_room() const { return claimed_bytes_ + unclaimed_bytes_ < most_uncommitted; }
 
   State& state_;
@@ -52,7 +56,7 @@ class Dispatch {
   std::uint64_t subscribed_messages_ = 0;
   std::deque<std::uint32_t> line_;
   Agenda in_line_;
-  std::vector<Tag> portion_ends_;  // For each federate, the tag after its last portion's actions.
+  Tag free_stamp_{Time::min()};
   // What tardy messages have added to the log, and is not known to be committed.
   std::size_t claimed_bytes_ = 0;
   std::size_t unclaimed_bytes_ = 0;

@@ -62,7 +62,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
 }
 
 bool Engine::run(Time heard) {
-  if (run_urgent(heard)) return true;
+  if (!recorder_.has_room() || run_urgent(heard)) return true;
   bool stepped = false;
   for (int visits = 0; visits < visits_per_run; ++visits) {
     std::size_t next = cursor_ == Agenda::npos ? Agenda::npos : agenda_.find_next(cursor_);
@@ -82,7 +82,7 @@ bool Engine::run(Time heard) {
     scout_.step_on(backlog_front() != forever);
     if (!visit(federate)) continue;
     // There may be no end to such steps, and a reader's deadline may pass in any of them.
-    if (stepper_.feeds_back()) return true;
+    if (stepper_.feeds_back() || !recorder_.has_room()) return true;
     stepped = true;
   }
   return true;

@@ -11,6 +11,7 @@
 #include "base/tags.hpp"
 #include "history/haste.hpp"
 #include "history/notes.hpp"
+#include "history/room.hpp"
 #include "model/shard_spec.hpp"
 #include "model/triggers.hpp"
 #include "order/latecomers.hpp"
@@ -74,11 +75,7 @@ struct Action {
   bool stamped = false;  // By a tardy handler.
 };
 
-/// Some of a federate's scheduled actions.
-struct ActionLoad {
-  std::size_t count = 0;
-  std::size_t bytes = 0;
-};
+using history::ActionLoad;
 
 /// The steps for a burst of tardy messages must not use up anybody's microsteps.
 inline Tag uncrowded(Tag stamp) {
@@ -138,6 +135,7 @@ struct alignas(cache_line_bytes) Member {
   ActionLoad own_actions;
   ActionLoad stamped_actions;  // The runtime chooses their pace, so they count against no limit of its own.
   Latecomers latecomers;
+  Tag last_stamp;
   Tag timed_out_until;  // The furthest of its inputs.
 
   [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
@@ -155,6 +153,7 @@ struct alignas(cache_line_bytes) Member {
   ActionLoad& load_of(const Action& action) { return action.stamped ? stamped_actions : own_actions; }
 
   void schedule(Tag tag, Action action) {
+    if (action.stamped) last_stamp = std::max(last_stamp, tag);
     ++load_of(action).count;
     load_of(action).bytes += action.payload.size();
     actions.emplace(tag, std::move(action));
@@ -172,6 +171,7 @@ struct alignas(cache_line_bytes) Member {
     for (auto& [tag, action] : actions) {
       if (tag.time > time) return;
       if (std::exchange(action.stamped, true)) continue;
+      last_stamp = std::max(last_stamp, tag);
       own_actions = {own_actions.count - 1, own_actions.bytes - action.payload.size()};
       stamped_actions = {stamped_actions.count + 1, stamped_actions.bytes + action.payload.size()};
     }
@@ -179,7 +179,9 @@ struct alignas(cache_line_bytes) Member {
 
   /// No tardy handler's action gets an earlier tag than this from now on. An output that it can trigger has
   /// promised no more than the tag after what was closed.
-  [[nodiscard]] Tag first_stamp() const { return uncrowded(std::max(floor, timed_out_until).next()); }
+  [[nodiscard]] Tag first_stamp() const {
+    return uncrowded(std::max(std::max(floor, timed_out_until).next(), last_stamp));
+  }
 
   /// Visits in source order at least the inputs that have a message at `tag`, or have timed out.
   void each_input_at(Tag tag, const auto& visit) const {

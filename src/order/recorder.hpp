@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "history/batch.hpp"
+#include "history/room.hpp"
 #include "order/mishaps.hpp"
 
 namespace tw::order {
@@ -28,6 +29,7 @@ class Recorder {
     return batch_;
   }
 
+  [[nodiscard]] bool has_room() const { return batch_.size() < history::batch_bytes_for_work; }
   [[nodiscard]] const history::Writer& batch() const { return batch_; }
 
   template <class Note>

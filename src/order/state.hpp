@@ -47,9 +47,9 @@ struct Parked {
 
 /// How fast a backlog of tardy messages goes to a handler.
 struct TardyPace {
-  /// They go as they come while the handler's pending actions are under this.
-  ActionLoad most_stamped{100'000, std::size_t{16} << 20U};
-  /// Then in portions. A federate runs the actions of a whole one before its next fresh event.
+  /// They wait while the handler's pending actions are at this.
+  ActionLoad most_stamped = history::most_actions;
+  /// Of those that have waited, in one sweep.
   ActionLoad portion{256, std::size_t{1} << 20U};
 };
 

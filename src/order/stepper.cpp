@@ -16,9 +16,6 @@ constexpr std::uint32_t cost_of_own_round = 10;
 constexpr std::uint32_t cost_of_cycle_round = 100;  // Each may take a commit in several shards.
 constexpr std::size_t bytes_per_cost = 256;
 
-constexpr std::size_t most_actions = 250'000;
-constexpr std::size_t most_action_mib = 32;
-
 }  // namespace
 
 std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
@@ -115,16 +112,28 @@ void Stepper::check_spin_and_actions() const {
   check_actions(left);
 }
 
+void Stepper::check_size() const {
+  const bool is_sink = member_->type->kind == abi::Kind::sink;
+  std::size_t bytes = 0;
+  for (const abi::Effects::Write& write : effects_.writes) bytes += write.action ? 0 : write.size;
+  for (const abi::InputEvent& input : inputs_) bytes += is_sink ? input.payload.size() : 0;
+  if (bytes <= history::most_step_mib << 20U) return;
+  throw Error("it would {} {} bytes at one tag, and the limit is {} MiB", is_sink ? "be given" : "write",
+              bytes, history::most_step_mib);
+}
+
 void Stepper::check_actions(ActionLoad scheduled) const {
+  constexpr ActionLoad most = history::most_actions;
   auto [count, bytes] = scheduled;
   for (const abi::Effects::Write& write : effects_.writes) {
     count += write.action ? 1 : 0;
     bytes += write.action ? write.size : 0;
   }
-  if (count > most_actions)
-    throw Error("it would have {} actions scheduled, and the limit is {}", count, most_actions);
-  if (bytes > most_action_mib << 20U)
-    throw Error("its scheduled actions would hold {} bytes, and the limit is {} MiB", bytes, most_action_mib);
+  if (count > most.count)
+    throw Error("it would have {} actions scheduled, and the limit is {}", count, most.count);
+  if (bytes > most.bytes)
+    throw Error("its scheduled actions would hold {} bytes, and the limit is {} MiB", bytes,
+                most.bytes >> 20U);
 }
 
 void Stepper::check(const abi::Effects::Write& write) {

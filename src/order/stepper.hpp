@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/room.hpp"
 #include "order/state.hpp"
 
 namespace tw::order {
@@ -17,11 +18,13 @@ class Stepper {
   std::uint32_t gather(std::uint32_t federate, Tag tag);
   /// Throws if the user's code does, or if it breaks a rule.
   void react();
-  /// Throws if the step would take the federate past the limits on microsteps or on scheduled actions. Steps
-  /// that are in the log have happened, so a replay does not ask.
+  /// Throws if the step would take the federate past the limits on microsteps, scheduled actions or size.
+  /// Steps that are in the log have happened, so a replay does not ask.
   void check_limits() const {
     if (spin_ > 0 || schedules_) [[unlikely]]
       check_spin_and_actions();
+    if (effects_.payloads.size() > max_payload_bytes || present_.size() > history::most_step_mib) [[unlikely]]
+      check_size();
   }
   /// Consumes the events and applies the effects, except the messages, which the caller routes.
   void finish(Time now);
@@ -42,6 +45,7 @@ class Stepper {
   void check(const abi::Effects::Write& write);
   void check_maxwait(Duration maxwait) const;
   void check_spin_and_actions() const;
+  void check_size() const;
   void check_actions(ActionLoad scheduled) const;
   [[nodiscard]] bool comes_back(const abi::Effects::Write& write) const;
   [[nodiscard]] std::uint32_t cost_of_round() const;

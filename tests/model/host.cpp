@@ -60,8 +60,7 @@ void Host::commit() {
           },
           [&](const history::Stamp& note) {
             Observed& federate = observed(note.federate);
-            federate.stamps.push_back(
-                {federate.steps.size(), note.tag, {note.action, note.payload}, engine_->now()});
+            federate.stamps.push_back({federate.steps.size(), note.tag, {note.action, note.payload}});
           },
           [&](const history::Quarantine& note) {
             throw Error("{} was quarantined at {}: {}", spec_.federates[note.federate].name,
@@ -173,6 +172,9 @@ void Host::restart(bool from_snapshots, Time now) {
 
 void Host::note_what_waits() {
   for (std::uint32_t federate = 0; federate < spec_.federates.size(); ++federate) {
+    const order::Member& member = state_->members[federate];
+    if (!member.latecomers.empty() && member.actions.size() < state_->pace.most_stamped.count)
+      throw Error("tardy messages wait for {}, though it has room", spec_.federates[federate].name);
     for (std::uint32_t input = 0; input < spec_.federates[federate].inputs.size(); ++input) {
       for (const auto& [tag, payload] : state_->members[federate].latecomers.copies(input))
         observed(federate).left_waiting.emplace(input, tag);

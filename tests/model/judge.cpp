@@ -95,9 +95,6 @@ struct Hearing {
   /// When the first of the tag's events was there.
   [[nodiscard]] Time available(const Turn& turn) const {
     Time first = (turn.fired.timers | turn.fired.actions) != 0 ? turn.tag.time : forever;
-    if (const auto stamp = std::ranges::find(seen.stamps, turn.tag, &Stamp::tag);
-        stamp != seen.stamps.end() && turn.fired.timers == 0)
-      first = std::max(first, stamp->made);
     for (std::uint32_t input = 0; input < sources.size(); ++input) {
       const auto arrival = seen.arrivals.find({input, turn.tag});
       if (arrival != seen.arrivals.end() && !choices.tardy.contains(arrival->first))
@@ -138,18 +135,17 @@ struct Hearing {
   }
 
   /// P2 and P4. The reference has used each message that is not tardy, and none that is.
-  void check_tardies(Tag last) const {
+  void check_tardies() const {
     demand(choices.tardy.size() == seen.tardies.size() + seen.left_waiting.size(), {},
            "a message was tardy twice");
-    demand(seen.left_waiting.empty() ||
-               std::ranges::any_of(seen.stamps, [&](const Stamp& stamp) { return stamp.tag > last; }),
-           {}, "tardy messages wait, though all their handler's actions have run");
+    for (const InputAt& message : choices.tardy) {
+      demand(expected.sent_to_it.contains(message), message.second, "a tardy message was never sent");
+      demand(timed_out_before(seen.arrivals.at(message).order, message), message.second,
+             "a message is tardy, but came while its input was open");
+    }
     std::vector<Observed::HandlerCall> calls;
     for (const Observed::Tardy& tardy : seen.tardies) {
       const auto [input, tag] = tardy.message;
-      demand(expected.sent_to_it.contains(tardy.message), tag, "a tardy message was never sent");
-      demand(timed_out_before(seen.arrivals.at(tardy.message).order, tardy.message), tag,
-             "a message is tardy, but came while its input was open");
       demand(tardy.delivered >= tag, tag, "a tardy message is ahead of its receiver");
       if (!is_handled(input)) continue;
       calls.push_back(
@@ -220,7 +216,7 @@ void judge(const Federation& federation, const abi::Catalog& catalog, const Trac
   for (const Hearing& hearing : hearings) {
     hearing.check_timeouts();
     hearing.check_turns();
-    hearing.check_tardies(last);
+    hearing.check_tardies();
   }
 }
 

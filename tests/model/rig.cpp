@@ -46,7 +46,7 @@ class Rig {
         last_(last),
         dice_(seed) {
     order::TardyPace pace;
-    if (weather.cramped) pace.most_stamped.count = seed % 3, pace.portion.count = 1 + seed % 4;
+    if (weather.cramped) pace.most_stamped.count = 1 + seed % 3, pace.portion.count = 1 + seed % 4;
     for (const ShardSpec& spec : plan.shards) {
       const Duration skew = draw_skew();
       Host& host =

@@ -43,7 +43,6 @@ struct Stamp {
   std::size_t turns_before = 0;
   Tag tag;
   Turn::Action action;
-  Time made{};
 };
 
 /// All that the contract leaves to timing, for one federate. Given these, a run has only one right outcome.

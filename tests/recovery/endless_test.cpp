@@ -113,7 +113,8 @@ to = "hoarder.in"
   std::size_t bytes = 0;
   for (const history::Stamp& stamp : cluster.records<history::Stamp>(cluster.find("hoarder").shard))
     bytes += stamp.payload.size();
-  EXPECT_THAT(bytes, testing::AllOf(testing::Gt(std::size_t{1} << 20U), testing::Lt(std::size_t{32} << 20U)));
+  EXPECT_THAT(bytes, testing::AllOf(testing::Ge(std::size_t{32} << 20U),
+                                    testing::Lt((std::size_t{32} << 20U) + 4100)));
 }
 
 TEST(Endless, RoundsUpToTheLimitsAreNobodysFault) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/overloaded.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -42,6 +43,7 @@ struct Fusion : Federate {
   Output<std::uint64_t> stale{this, "stale"};
 
   static inline bool throws = false;
+  static inline int copies = 1;  // Of each action.
 
   void declare(Reactions<State>& react) const {
     react.on(count).run([](State& /*state*/) {});
@@ -49,7 +51,7 @@ struct Fusion : Federate {
         [](const Event<Scan>& got, Writer<std::uint64_t> out) { out.set(got->number); });
     react.on_tardy(scan).writes(late).run([](const Tardy<Scan>& got, Writer<Scan> again) {
       if (throws) throw std::runtime_error("a bug");
-      again.set(*got);
+      for (int copy = 0; copy < copies; ++copy) again.set(*got);
     });
     react.on(late).writes(stale).run(
         [](const Event<Scan>& got, Writer<std::uint64_t> out) { out.set(got->number); });
@@ -85,6 +87,7 @@ class TardyBacklog : public testing::Test {
     Tally::seen.clear();
     Screen::shown = 0;
     Fusion::throws = false;
+    Fusion::copies = 1;
     cluster_.emplace(fmt::format(R"(
 federate.lidar = {{ type = "Lidar", pin = 0, params = {{ scans = {}, bytes = {} }} }}
 federate.counter = {{ type = "Counter" }}
@@ -145,6 +148,28 @@ TEST_F(TardyBacklog, ReachesAHandlerWhoseActionsCouldNotHoldItAll) {
   EXPECT_THAT(cluster_->records<history::Quarantine>(shard_), IsEmpty());
   for (const history::Passage& passage : cluster_->records<history::Passage>(shard_))
     EXPECT_EQ(passage.sender, 0U) << "a message that waited has lost the evidence for its verdict";
+}
+
+// An earlier tag may be one that an on-time message has too, or that a punctual input has said nothing about.
+TEST_F(TardyBacklog, IsStampedByTheClockHoweverLongItHasWaited) {
+  start_fusion();
+  expect_each_scan_once(9s);
+  Time clock{};
+  for (const storage::Entry& entry : cluster_->history(shard_)) {
+    history::scan_batch(*entry.payload,
+                        Overloaded{[&](const history::ClockReading& reading) { clock = reading.now; },
+                                   [&](const history::Stamp& stamp) { EXPECT_GE(stamp.tag.time, clock); }});
+  }
+}
+
+TEST_F(TardyBacklog, DoesNotExcuseOneCallThatSchedulesTooMuch) {
+  start_fusion();
+  Fusion::copies = 90;
+  cluster_->run_until(4s);
+  const std::vector<history::Quarantine> quarantines = cluster_->records<history::Quarantine>(shard_);
+  ASSERT_EQ(quarantines.size(), 1U);
+  EXPECT_THAT(quarantines[0].reason,
+              testing::AllOf(testing::HasSubstr("tardy handler"), testing::HasSubstr("limit is 32 MiB")));
 }
 
 TEST_F(TardyBacklog, OutlastsAQuarantineAndAFailover) {

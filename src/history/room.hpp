@@ -1,0 +1,26 @@
+#pragma once
+
+// A batch becomes one log entry, of 256 MiB at most. So whatever adds much to it first looks at its size, and
+// adds little more than a step can.
+
+#include <cstddef>
+
+namespace tw::history {
+
+/// Of the messages that one step writes, or gives to a sink.
+inline constexpr std::size_t most_step_mib = 128;
+/// No step or snapshot goes into a batch of this size.
+inline constexpr std::size_t batch_bytes_for_work = std::size_t{16} << 20U;
+
+/// Some of a federate's scheduled actions.
+struct ActionLoad {
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+
+  [[nodiscard]] bool is_under(ActionLoad limit) const { return count < limit.count && bytes < limit.bytes; }
+};
+
+/// For those that a federate's reactions have scheduled, and again for those of its tardy handlers.
+inline constexpr ActionLoad most_actions{250'000, std::size_t{32} << 20U};
+
+}  // namespace tw::history
