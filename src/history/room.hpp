@@ -11,6 +11,8 @@ namespace tw::history {
 inline constexpr std::size_t most_step_mib = 128;
 /// No step or snapshot goes into a batch of this size.
 inline constexpr std::size_t batch_bytes_for_work = std::size_t{16} << 20U;
+/// Nor a parcel into one of this size. It has the messages of one entry at most, or of several small ones.
+inline constexpr std::size_t batch_bytes_for_parcels = std::size_t{64} << 20U;
 
 /// Some of a federate's scheduled actions.
 struct ActionLoad {

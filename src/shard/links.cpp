@@ -1,6 +1,7 @@
 #include "shard/links.hpp"
 
 #include "base/overloaded.hpp"
+#include "history/room.hpp"
 
 namespace tw::shard {
 namespace {
@@ -45,6 +46,9 @@ link::Outbound& Links::outbound_to(ShardId shard) {
 
 void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now) {
   if (envelope.kind == Envelope::Kind::parcel) {
+    // Nothing is sealed while the disk stalls. Its sender has it still, and the link starts over as after a
+    // loss.
+    if (parts_.gate.batch().size() >= history::batch_bytes_for_parcels) return;
     const link::Parcel parcel = link::unpack_parcel(message);
     return inbound_from(envelope.from)
         .receive(from, parcel, message, clocks_.passage(from, envelope.sent), now);

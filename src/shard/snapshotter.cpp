@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "history/room.hpp"
 #include "order/code.hpp"
 #include "order/snapshot.hpp"
 
@@ -36,6 +37,8 @@ Snapshotter::Snapshotter(const LeaderParts& parts, Duration interval, Duration n
     : parts_(parts), interval_(interval), started_at_(now) {
   for (const order::Member& member : parts.state.members) saved_.push_back({member.floor});
 }
+
+bool Snapshotter::has_room() const { return parts_.gate.batch().size() < history::batch_bytes_for_work; }
 
 bool Snapshotter::short_of_room() const {
   return parts_.log.stored_bytes() >= parts_.spec.retention.quota_bytes || parts_.log.disk_full();
@@ -76,6 +79,7 @@ Duration Snapshotter::next_hurried_round_at() const {
 Duration Snapshotter::poll(bool hurry, Duration now) {
   if (!hurry) hurried_since_.reset();
   if (stage_ == Stage::committing) return forever;
+  if (!has_room()) return now;
   if (stage_ == Stage::idle) {
     const Duration due = std::min(next_round_at(), hurry ? next_hurried_round_at() : forever);
     if (now < due) return due;
@@ -91,7 +95,7 @@ Duration Snapshotter::poll(bool hurry, Duration now) {
   if (batch.empty() && !hurry && now < due_at(written_) + patience) return due_at(written_) + patience;
 
   const std::size_t start = batch.size();
-  while (written_ < all && due_at(written_) <= now && batch.size() - start < bytes_per_poll)
+  while (written_ < all && has_room() && due_at(written_) <= now && batch.size() - start < bytes_per_poll)
     write(written_++);
   round_bytes_ += batch.size() - start;
   if (written_ < all) return hurry ? now : due_at(written_) + patience;
@@ -105,12 +109,14 @@ void Snapshotter::begin(Duration now) {
   started_at_ = now;
   activity_at_start_ = parts_.engine.activity();
   written_ = 0;
-  round_bytes_ = 0;
   logged_before_round_ = logged_;
   round_ = {.done = {.checkpoint = parts_.gate.open_index()}};
   order::save_tables(parts_.state, round_.checkpoint);
   parts_.tables.save(round_.checkpoint);
+  // A large one would otherwise pass for new work, and call for the next round at once.
+  const std::size_t start = parts_.gate.batch().size();
   parts_.engine.note(round_.checkpoint);
+  round_bytes_ = parts_.gate.batch().size() - start;
 }
 
 void Snapshotter::write(std::uint32_t federate) {

@@ -25,6 +25,8 @@ class Snapshotter {
     std::uint64_t logged = 0;
   };
 
+  /// In the open batch.
+  [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool short_of_room() const;
   [[nodiscard]] bool is_worth_saving(std::uint32_t federate) const;
   [[nodiscard]] Duration next_round_at() const;

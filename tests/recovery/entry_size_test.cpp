@@ -21,7 +21,8 @@ struct Camera : Federate {
   WideOutput<std::string> frame{this, "frame"};
 
   void declare(Reactions<State>& react) const {
-    react.on(tick).writes(frame).run([](WideWriter<std::string> out) {
+    react.on(tick).writes(frame).run([](Tag now, WideWriter<std::string> out) {
+      if (now.time > 150ms) return;
       const std::string pixels(1'000'000, 'x');
       for (std::uint32_t slot = 0; slot < out.size(); ++slot) out.set(slot, pixels);
     });
@@ -86,6 +87,30 @@ connect = [{ from = "camera.frame", to = "archive.frame" }]
   EXPECT_LT(run.largest_batch, history::batch_bytes_for_work + mib);
   EXPECT_THAT(run.quarantines,
               ElementsAre(Field(&history::Quarantine::reason, HasSubstr("it would be given"))));
+}
+
+TEST(EntrySize, ALargeCheckpointDoesNotCallForTheNext) {
+  Relay relay{R"(
+ingress.gate = { tags = "client" }
+federate.counter = { type = "Counter", maxwait = "10ms" }
+together = [{ federates = ["gate", "counter", "viewer"] }]
+federate.viewer = { type = "Viewer", maxwait = "10ms" }
+connect = [{ from = "gate.out", to = "viewer.frame" }]
+)",
+              catalog_of<Viewer, Counter>(), 3};
+  relay.run_until(100ms);
+  const ShardId shard = relay.find("gate").shard;
+  const auto client = relay.connect(shard, relay.leader_of(shard).value(), [](const auto& /*reply*/) {});
+  // Their names alone come to over 6 MiB.
+  for (int session = 0; session < 32'000; ++session) {
+    relay.request(client, protocol::OpenSession{.name = fmt::format("{:0190}", session), .holder = 1});
+    if (session % 100 == 0) relay.run_for(100us);
+  }
+  relay.run_for(2s);
+  const std::size_t rounds = relay.records<history::Checkpoint>(shard).size();
+  ASSERT_GT(to_bytes(relay.records<history::Checkpoint>(shard).back()).size(), mib);
+  relay.run_for(2s);
+  EXPECT_EQ(relay.records<history::Checkpoint>(shard).size(), rounds);
 }
 
 }  // namespace
