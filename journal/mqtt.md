@@ -2,6 +2,8 @@
 
 ## Acknowledging only what is saved
 
+This was the first design. [The bridge now speaks MQTT itself](bug-mqtt-saved-twice.md).
+
 libmosquitto 2.0.11 has no manual acknowledgement. In `lib/handle_publish.c` it makes the PUBACK of a QoS 1 message *before* it calls the message callback, so blocking in the callback until the message is
 saved, the obvious design, protects nothing in a plain loop. (Later source calls back first, but that would still be one commit for each message.)
 

@@ -134,7 +134,7 @@ class Encoder {
     if (number == -1 && PyErr_Occurred() != nullptr) converted(nullptr, "a float", value);
     using Stored = std::conditional_t<exact, double, T>;
     using Limits = std::numeric_limits<Stored>;
-    if (std::isfinite(number) && std::abs(number) > Limits::max())
+    if (std::isfinite(number) && std::isinf(static_cast<Stored>(number)))
       throw Misfit{false, fmt::format("expected a number no larger than {}", Limits::max())};
     // Processors, and the interpreter's two ways to add, differ in which NaN they give.
     tw::encode(out_, std::isnan(number) ? Limits::quiet_NaN() : static_cast<Stored>(number));

@@ -56,6 +56,9 @@ class MessageTest(unittest.TestCase):
                 memoryview(array.array("f", [1, 2, 3]))[::2]:
             self.assertEqual(encode(given), encode([1, 3]))
 
+    def test_the_largest_f32_is_taken_in_its_shortest_spelling(self):
+        self.assertEqual(codec_of(tw.f32).encode(3.4028235e38), b"\xff\xff\x7f\x7f")
+
     def test_every_nan_is_the_same(self):
         self.assertEqual(codec_of(float).encode(-math.nan), codec_of(float).encode(math.nan))
 

@@ -46,7 +46,7 @@ void bridge(const MqttOptions& options) {
   const bool ended = running.wait_for(grace) == std::future_status::ready;
   print(counts);
   if (ended) return running.get();
-  // Nothing that is unsaved has been acknowledged, so leaving like this loses no more than a crash: nothing.
+  // Nothing that is unsaved has been acknowledged, and the next bridge knows what is saved.
   remark("left without waiting for the federation or the broker; unacknowledged messages will come again");
   std::_Exit(signalled ? exit_unavailable : 1);
 }

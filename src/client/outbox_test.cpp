@@ -140,7 +140,8 @@ TEST(Outbox, ItemsOfFormatOneAreComparedAsFarAsTheyCanBeAndLaterOnesInFull) {
   EXPECT_THAT(settle(longer, true), ElementsAre(1, 2, 3));
   const Frame news = next_frame(longer).value();
   for (const protocol::PublishItem& each : news.items)
-    saved.add(protocol::count_of({3, each.payload, each.tag, each.progress, each.mark}));
+    saved.add(
+        protocol::count_of({3, each.payload, each.tag, each.progress, std::get<protocol::Mark>(each.mark)}));
 
   EXPECT_TRUE(replay({1, 2, 3, 5, 4}).differing_port());
   Outbox same = replay({1, 2, 3, 4, 5});

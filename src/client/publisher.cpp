@@ -10,6 +10,7 @@
 #include "base/overloaded.hpp"
 #include "base/random.hpp"
 #include "base/text.hpp"
+#include "client/bookmarks.hpp"
 #include "client/epoch.hpp"
 #include "client/outbox.hpp"
 #include "model/session_homes.hpp"
@@ -91,7 +92,7 @@ struct Lane {
   bool gathered = false;                  // It has items that `together` holds back.
 };
 
-class SessionPublisher final : public Publisher {
+class SessionPublisher final : public BookmarkingPublisher {
  public:
   SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions options)
       : hub_(std::move(hub)),
@@ -146,10 +147,19 @@ class SessionPublisher final : public Publisher {
   }
 
   std::uint64_t send(const RawPort& port, const Outgoing& message) override {
+    return send_with(std::nullopt, port, message);
+  }
+
+  std::optional<history::Bookmark> bookmark_on(const RawPort& port) override {
+    return count_earlier(port).bookmark;
+  }
+
+  std::uint64_t send_with(const std::optional<history::Bookmark>& bookmark, const RawPort& port,
+                          const Outgoing& message) override {
     check(port, message);
     std::unique_lock lock = enter();
     wait_for_room(lock, *route_of(port).lane);
-    return add(port, message);
+    return add(port, message, bookmark);
   }
 
   std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override {
@@ -343,10 +353,12 @@ class SessionPublisher final : public Publisher {
     wait(lock, [&] { return full(lane) && !failure_ ? &lane : nullptr; });
   }
 
-  std::uint64_t add(const RawPort& port, const Outgoing& message) {
+  std::uint64_t add(const RawPort& port, const Outgoing& message,
+                    const std::optional<history::Bookmark>& bookmark = std::nullopt) {
     if (failure_) std::rethrow_exception(failure_);
     const Route& route = route_of(port);
-    route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress});
+    route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress,
+                                         std::nullopt, bookmark});
     check_replay(*route.lane);
     if (replaying_) check_turns();
     if (gathering_ == 0) {

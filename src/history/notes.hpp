@@ -3,6 +3,7 @@
 // The rarer records of a shard's history. `federate` is a position in ShardSpec::federates, and `input` a
 // position in that federate's inputs. The order of Note's alternatives is part of the stored format.
 
+#include <array>
 #include <boost/mp11/algorithm.hpp>
 #include <optional>
 #include <string>
@@ -220,15 +221,20 @@ struct ItemsDigest {
   std::uint64_t numbers = 0;
 };
 
+/// A publisher's own note of where an item came from.
+using Bookmark = std::array<std::uint64_t, 3>;
+
 /// An item is a message, or a declaration of progress alone.
 struct PortCount {
   static constexpr std::size_t format_1_fields = 3;
+  static constexpr std::size_t format_2_fields = 5;
 
   std::uint32_t federate = 0;
   std::uint64_t items = 0;
   std::optional<ItemsDigest> digest;  // None if any of them went unhashed.
   std::uint64_t messages = 0;
   std::uint64_t declarations = 0;
+  std::optional<Bookmark> bookmark;  // The last.
 
   /// The first items, if format 1 counted them: it kept neither their kinds nor their order.
   [[nodiscard]] std::uint64_t unsorted() const { return items - messages - declarations; }
@@ -243,6 +249,7 @@ struct PortCount {
     items += more.items;
     messages += more.messages;
     declarations += more.declarations;
+    if (more.bookmark) bookmark = more.bookmark;
   }
 };
 

@@ -139,7 +139,7 @@ T number_from_json(const Json& value, const Path& path) {
     path.expected("a number", value);
   }
   const auto number = value.get<double>();
-  if (std::isfinite(number) && std::abs(number) > Limits::max()) {
+  if (std::isfinite(number) && std::isinf(static_cast<T>(number))) {
     path.expected(fmt::format("a number no larger than {}", Limits::max()), value);
   }
   return static_cast<T>(number);

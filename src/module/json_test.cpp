@@ -53,6 +53,12 @@ TEST(Json, OverlaysDefaultsAtAnyDepth) {
             to_bytes(Route{.first = {.open = false}, .stops = {}, .id = 3}));
 }
 
+TEST(Json, TakesTheLargestFloatInItsShortestSpelling) {
+  EXPECT_EQ(from_json(schema_of<float>(), Json::parse("3.4028235e38")),
+            to_bytes(std::numeric_limits<float>::max()));
+  EXPECT_THROW(from_json(schema_of<float>(), Json::parse("3.4028236e38")), Error);
+}
+
 TEST(Json, ErrorsNameTheField) {
   for (const auto& [patch, error] : std::initializer_list<std::pair<const char*, const char*>>{
            {R"({"stops": [{"level": 128, "open": true}]})",

@@ -1,13 +1,20 @@
 #include "mqtt/inbound.hpp"
 
+#include <mosquitto.h>
+
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <unordered_map>
 
 #include "base/text.hpp"
+#include "client/bookmarks.hpp"
 #include "client/federation_clock.hpp"
+#include "mqtt/inbox.hpp"
+#include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
+#include "mqtt/repeats.hpp"
+#include "mqtt/strays.hpp"
 
 namespace tw::mqtt {
 namespace {
@@ -19,6 +26,13 @@ using namespace std::chrono_literals;
 constexpr Duration word_lasts = 1s;
 constexpr std::size_t most_unknown_fields = 100;
 constexpr int complaints_a_second = 10;
+/// Some brokers resend only after they have answered.
+constexpr Duration time_to_resend = 250ms;
+constexpr Duration time_to_leave = 1500ms;
+/// Mosquitto keeps what it has sent in memory alone until the bridge makes it save, so a frozen bridge puts
+/// its window at risk. But what waits beyond the window may be overtaken, which a tagged port cannot bear.
+constexpr std::uint16_t window_if_stamped = 1024;
+constexpr std::uint16_t window_if_tagged = 65'535;
 
 /// A stranger wrote it.
 std::string quoted(const std::string& text) {
@@ -28,7 +42,9 @@ std::string quoted(const std::string& text) {
 class Inbound final : public Leg {
  public:
   Inbound(Client& client, const std::vector<InRoute>& routes, const Shared& shared)
-      : shared_(shared), publisher_(client.publisher({.session = "mqtt-" + shared.broker.client_id})) {
+      : shared_(shared),
+        publisher_(client.publisher({.session = "mqtt-" + shared.broker.client_id})),
+        bookmarks_(dynamic_cast<client::BookmarkingPublisher&>(*publisher_)) {
     std::vector<RawPort> ports;
     for (const InRoute& route : routes) add(route, ports);
     const std::vector<Tag> progress = publisher_->progress(ports);
@@ -38,32 +54,30 @@ class Inbound final : public Leg {
       ranges_[ports[i].handle] = {progress[i], latest[i], asked_at};
     subscribed_before_ =
         std::ranges::any_of(ports, [&](const RawPort& port) { return publisher_->used_earlier(port); });
-    any_port_ = ports.front();
+    for (const RawPort& port : ports) {
+      if (const auto bookmark = bookmarks_.bookmark_on(port)) repeats_.restore(port.handle, *bookmark);
+    }
+    any_tagged_ = std::ranges::any_of(ports, &RawPort::client_tags);
+    last_port_ = ports.front();
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
     BrokerLink link(shared_.broker, shared_.broker.client_id + "-in",
-                    {.message = [this](const char* topic, ByteView payload) { take(topic, payload); },
-                     .before_write = [this] { save(); }});
-    if (subscribed_before_ && !link.resumed_session()) {
-      ++shared_.counts.gaps;
-      shared_.say(
-          "there is a gap: the broker has forgotten the bridge's session, and any messages that waited in "
-          "it");
-    }
-    if (const auto limit = link.session_limit()) {
-      shared_.say(
-          fmt::format("the broker keeps messages for only {} while the bridge is away; raise its limit "
-                      "on session expiry",
-                      to_text(Duration{*limit})));
-    }
-    for (const std::string& filter : filters_) link.subscribe(filter);
+                    any_tagged_ ? window_if_tagged : window_if_stamped);
+    const bool same_session = subscribe(link);
+    Inbox inbox(link, own_topic("none"), shared_.counts);
     // An empty promise leaves a trace in the federation, by which a later bridge knows to expect a session.
-    if (!std::exchange(subscribed_before_, true))
-      publisher_->wait_saved(publisher_->advance(any_port_, Tag{}));
+    if (!std::exchange(subscribed_before_, true) || !repeats_.has_bookmarks())
+      publisher_->wait_saved(close_round());
     ready();
-    while (!stop.stop_requested()) link.exchange(100ms);
-    link.leave();
+    std::vector<Message> round;
+    try {
+      inbox.gather(same_session && repeats_.in_doubt() ? time_to_resend : 0ms, stop);
+      carry(inbox, round, stop);
+    } catch (const BrokerLost&) {
+      strays_.keep(round, inbox.close());
+      throw;
+    }
   }
 
  private:
@@ -78,6 +92,162 @@ class Inbound final : public Leg {
     Time latest{};
     Duration asked_at{};  // A boot time, before the node gave `latest`.
   };
+
+  /// A message that fits its port.
+  struct Item {
+    const Message* message = nullptr;
+    const RawPort* port = nullptr;
+    Reading reading;
+  };
+
+  [[nodiscard]] std::string own_topic(std::string_view name) const {
+    return fmt::format("tagwarden/{}/{}", shared_.broker.client_id, name);
+  }
+
+  /// Returns whether the session is the one that earlier connections had. The broker's own word is not
+  /// enough, since a try whose answer was lost leaves a new one behind. That lacks the marker.
+  bool subscribe(BrokerLink& link) {
+    const auto note_gap = [&] {
+      ++shared_.counts.gaps;
+      shared_.say(
+          "there is a gap: the broker has forgotten the bridge's session, and any messages that waited in "
+          "it");
+    };
+    const bool forgotten = subscribed_before_ && !link.resumed_session();
+    if (forgotten) note_gap();
+    if (!link.resumed_session()) forget_session();
+    if (const auto limit = link.session_limit()) {
+      shared_.say(
+          fmt::format("the broker keeps messages for only {} while the bridge is away; raise its limit "
+                      "on session expiry",
+                      to_text(Duration{*limit})));
+    }
+    const std::string marker = own_topic("session");
+    if (link.resumed_session() && repeats_.has_bookmarks() &&
+        link.unsubscribe(marker) == Reason::no_subscription)
+      marker_was_missing_ = true;
+    // A broker that grants no marker never had one.
+    const bool is_marked = link.subscribe(marker) < Reason::failed;
+    const bool replaced = std::exchange(marker_was_missing_, false) && is_marked && !forgotten;
+    if (replaced) note_gap();
+    for (const std::string& filter : filters_) {
+      const Reason answer = link.subscribe(filter);
+      expect_accepted(answer, "the subscription to " + filter);
+      if (answer == Reason::granted_at_most_once)
+        throw Error("the broker offers {} only at QoS 0, which may lose messages", filter);
+    }
+    repeats_.begin_connection();
+    return link.resumed_session();
+  }
+
+  void forget_session() {
+    repeats_.forget_session();
+    strays_.give_up_on_broker();
+  }
+
+  /// `round` is left with the last that was taken.
+  void carry(Inbox& inbox, std::vector<Message>& round, const std::stop_token& stop) {
+    bool is_first = true;
+    bool is_open = false;  // Its acknowledgements may be unread.
+    bool is_closed = !repeats_.in_doubt();
+    for (; !stop.stop_requested(); is_first = false) {
+      if (is_open && !inbox.settled(100ms)) continue;
+      if (std::exchange(is_open, false)) repeats_.end_round();
+      std::vector<Message> next = inbox.take(is_first ? 0ms : 100ms);
+      if (!next.empty() || is_first) {
+        round = std::move(next);
+        save(round, is_first);
+        inbox.acknowledge(round);
+        is_open = true;
+        is_closed = is_closed && round.empty();
+      } else if (!inbox.holds_any()) {
+        save_strays(strays_.take_all());
+        if (!std::exchange(is_closed, true)) close_round();
+      }
+    }
+    // The bookmarks make it safe to leave at once. This spares the next bridge the resends.
+    if (is_open) inbox.settled(time_to_leave);
+  }
+
+  std::uint64_t close_round() {
+    return bookmarks_.send_with(repeats_.close(last_port_.handle), last_port_, {.progress = Tag{}});
+  }
+
+  void save_strays(const std::vector<Message>& strays) {
+    if (!strays.empty()) save_fresh(sift(strays, false));
+  }
+
+  void save(const std::vector<Message>& round, bool is_first) {
+    // Those that the broker did resend come before any that it has lost.
+    std::size_t resent = 0;
+    std::vector<Message> strays;
+    while (resent < round.size() && (strays = strays_.before(round[resent])).empty()) ++resent;
+    std::vector<Item> items = sift(std::span{round}.first(resent), is_first);
+    std::ranges::move(sift(strays, false), std::back_inserter(items));
+    std::ranges::move(sift(std::span{round}.subspan(resent), is_first), std::back_inserter(items));
+    save_fresh(items);
+  }
+
+  /// Reads those that are neither saved nor copies.
+  std::vector<Item> sift(std::span<const Message> messages, bool may_be_saved) {
+    std::vector<Repeats::Candidate> candidates;
+    std::vector<const Target*> targets;
+    for (const Message& message : messages) {
+      if (const Target* target = target_of(message.topic)) {
+        candidates.push_back({&message, target->port.handle});
+        targets.push_back(target);
+      } else {
+        drop(shared_.counts.rejected, message, "no route takes that topic");
+      }
+    }
+    repeats_.judge(candidates, may_be_saved);
+    std::vector<Item> items;
+    for (std::size_t each = 0; each < candidates.size(); ++each) {
+      const Message& message = *candidates[each].message;
+      const auto& [port, format] = *targets[each];
+      if (candidates[each].verdict == Repeats::Verdict::saved) ++shared_.counts.repeated;
+      if (candidates[each].verdict != Repeats::Verdict::fresh) continue;
+      try {
+        Reading reading = read_payload(format, *port.schema, message.payload,
+                                       [&](const std::string& field) { note_unknown(message.topic, field); });
+        check(port, reading);
+        items.push_back({&message, &port, std::move(reading)});
+      } catch (const Error& error) {
+        drop(shared_.counts.rejected, message, error.what());
+      }
+    }
+    return items;
+  }
+
+  void save_fresh(const std::vector<Item>& items) {
+    // A node would stamp these whenever it got them, so it must first show that it is there.
+    std::vector<RawPort> perishable;
+    const auto is_perishable = [](const Item& item) {
+      return item.message->expiry && !item.port->client_tags;
+    };
+    for (const Item& item : items) {
+      if (is_perishable(item)) perishable.push_back(*item.port);
+    }
+    if (!perishable.empty()) publisher_->progress(perishable);
+
+    std::uint64_t sent = 0;
+    for (const Item& item : items) {
+      const auto& [message, port, reading] = item;
+      if (is_perishable(item) && message->expiry < boot_time()) {
+        ++shared_.counts.stale;
+        continue;
+      }
+      if (port->client_tags && !move_progress(*message, *port, reading)) continue;
+      // Tags tell a repeat by themselves, whatever the broker does.
+      const auto bookmark = port->client_tags ? std::nullopt : repeats_.mark(port->handle, *message);
+      bookmarks_.send_with(bookmark, *port, {reading.value, reading.tag, reading.progress});
+      if (bookmark && port->handle != last_port_.handle) last_port_ = *port;
+      ++sent;
+    }
+    keep_dropped();
+    if (sent > 0) publisher_->flush();
+    shared_.counts.saved += sent;
+  }
 
   void add(const InRoute& route, std::vector<RawPort>& all) {
     const std::vector<RawPort> ports = publisher_->raw_ports(route.port);
@@ -100,14 +270,14 @@ class Inbound final : public Leg {
     filters_.insert(boost::replace_all_copy(route.topic, index_mark, "+"));
   }
 
-  [[nodiscard]] const Target& target_of(const char* topic) {
-    if (const auto found = by_topic_.find(topic_ = topic); found != by_topic_.end()) return found->second;
+  [[nodiscard]] const Target* target_of(const std::string& topic) const {
+    if (const auto found = by_topic_.find(topic); found != by_topic_.end()) return &found->second;
     for (const auto& [filter, target] : by_filter_) {
       bool matches = false;
-      mosquitto_topic_matches_sub(filter.c_str(), topic, &matches);
-      if (matches) return target;
+      mosquitto_topic_matches_sub(filter.c_str(), topic.c_str(), &matches);
+      if (matches) return &target;
     }
-    throw Error("no route takes that topic");
+    return nullptr;
   }
 
   /// Anything that the node would refuse is caught here. So a refusal means that the bridge is set up
@@ -132,21 +302,20 @@ class Inbound final : public Leg {
   }
 
   /// Returns whether the port takes those tags. If not, the message is counted and logged.
-  bool move_progress(const char* topic, const RawPort& port, const Reading& reading) {
+  bool move_progress(const Message& message, const RawPort& port, const Reading& reading) {
     for (const Tag tag : {reading.tag.value_or(Tag{}), reading.progress.value_or(Tag{})}) {
       if (!is_too_far_ahead(port, tag)) continue;
-      ++shared_.counts.rejected;
-      complain(topic,
-               fmt::format("{} is too far ahead of the node's clock: the max_ahead of {} allows {} just now. "
-                           "Tags count from the federation's origin",
-                           to_text(tag), port.name, to_text(ranges_.at(port.handle).latest)));
+      drop(shared_.counts.rejected, message,
+           fmt::format("{} is too far ahead of the node's clock: the max_ahead of {} allows {} just now. "
+                       "Tags count from the federation's origin",
+                       to_text(tag), port.name, to_text(ranges_.at(port.handle).latest)));
       return false;
     }
     Tag& progress = ranges_.at(port.handle).progress;
     // Behind a progress that is itself wild, it is no repeat. The node then says what is wrong.
     if (reading.tag && *reading.tag < progress && !is_too_far_ahead(port, progress)) {
-      ++shared_.counts.repeated;
-      complain(topic, fmt::format("the port is already past tag {}", to_text(*reading.tag)));
+      drop(shared_.counts.repeated, message,
+           fmt::format("the port is already past tag {}", to_text(*reading.tag)));
       return false;
     }
     progress =
@@ -154,54 +323,49 @@ class Inbound final : public Leg {
     return true;
   }
 
-  void take(const char* topic, ByteView payload) {
-    const Target* target = nullptr;
-    Reading reading;
-    try {
-      target = &target_of(topic);
-      reading = read_payload(target->format, *target->port.schema, payload,
-                             [&](const std::string& field) { note_unknown(topic, field); });
-      check(target->port, reading);
-    } catch (const Error& error) {
-      ++shared_.counts.rejected;
-      return complain(topic, error.what());
-    }
-    if (target->port.client_tags && !move_progress(topic, target->port, reading)) return;
-    publisher_->send(target->port, {reading.value, reading.tag, reading.progress});
-    ++unsaved_;
-  }
-
-  void save() {
-    if (unsaved_ == 0) return;
-    publisher_->flush();
-    shared_.counts.saved += std::exchange(unsaved_, 0);
-  }
-
   /// Once for each name, since it may be a misspelling of an optional field.
-  void note_unknown(const char* topic, const std::string& field) {
+  void note_unknown(const std::string& topic, const std::string& field) {
     if (unknown_fields_.size() == most_unknown_fields || !unknown_fields_.insert(field.substr(0, 300)).second)
       return;
     shared_.say(
         fmt::format("passing over the unknown field {}, first seen on {}", quoted(field), quoted(topic)));
   }
 
-  void complain(const char* topic, const std::string& cause) {
+  void drop(std::atomic<std::uint64_t>& count, const Message& message, const std::string& cause) {
+    ++count;
+    dropped_ += dropped_line(message.topic, message.payload, cause);
+    complain(fmt::format("dropped a message on {}: {}", quoted(message.topic), quoted(cause)));
+  }
+
+  /// To wait for the file would let one device's nonsense hold up all the others.
+  void keep_dropped() {
+    try {
+      if (!dropped_.empty()) add_to_dropped(shared_.broker.oversized_folder, std::exchange(dropped_, {}));
+    } catch (const Error& error) {
+      complain(fmt::format("what was dropped cannot be kept: {}", error.what()));
+    }
+  }
+
+  void complain(const std::string& text) {
     const auto second = std::chrono::floor<std::chrono::seconds>(boot_time());
     if (std::exchange(complained_in_, second) != second) complaints_ = 0;
-    if (++complaints_ > complaints_a_second) return;
-    shared_.say(fmt::format("dropped a message on {}: {}", quoted(topic), quoted(cause)));
+    if (++complaints_ <= complaints_a_second) shared_.say(text);
   }
 
   const Shared& shared_;
   std::unique_ptr<Publisher> publisher_;
+  client::BookmarkingPublisher& bookmarks_;
+  Repeats repeats_;
+  Strays strays_;
   std::set<std::string> filters_;
   std::unordered_map<std::string, Target> by_topic_;
   std::vector<std::pair<std::string, Target>> by_filter_;
-  RawPort any_port_;
+  RawPort last_port_;  // That has a bookmark of the latest round.
+  bool any_tagged_ = false;
   std::set<std::string> unknown_fields_;
   std::unordered_map<std::uint32_t, Range> ranges_;  // By handle.
-  std::string topic_;
-  std::uint64_t unsaved_ = 0;
+  std::string dropped_;                              // Lines that are not yet in the file.
+  bool marker_was_missing_ = false;
   bool subscribed_before_ = false;
   std::chrono::seconds complained_in_{};
   int complaints_ = 0;

@@ -10,10 +10,10 @@ namespace tw::mqtt {
 
 struct Counts {
   std::atomic<std::uint64_t> saved = 0;
-  std::atomic<std::uint64_t> repeated = 0;  // Behind their port's progress.
+  std::atomic<std::uint64_t> repeated = 0;  // Resent and saved, or behind their port's progress.
   std::atomic<std::uint64_t> rejected = 0;
   std::atomic<std::uint64_t> sent = 0;
-  std::atomic<std::uint64_t> stale = 0;
+  std::atomic<std::uint64_t> stale = 0;  // Commands, and incoming messages that expired.
   std::atomic<std::uint64_t> oversized = 0;
   std::atomic<std::uint64_t> gaps = 0;  // Times that the broker had lost what it kept for the bridge.
 };

@@ -40,7 +40,7 @@ class Outbound final : public Leg {
 
   struct Event {
     Received message;
-    BrokerLink::Publication publication;
+    Publication publication;
     Fate fate = Fate::open;
     std::optional<int> number;  // On the link.
   };
@@ -155,23 +155,28 @@ class Outbound final : public Leg {
         ++shared_.counts.stale;
         continue;
       }
-      BrokerLink::Publication publication = publication_of(*message);
+      Publication publication = publication_of(*message);
       burst_.push_back({std::move(*message), std::move(publication)});
       bytes += burst_.back().publication.payload.size();
     }
   }
 
-  [[nodiscard]] BrokerLink::Publication publication_of(const Received& message) const {
-    BrokerLink::Publication publication{.topic = topics_[message.source->index],
-                                        .properties = {{"id", message.id()}},
-                                        .confirmed = !commands()};
+  [[nodiscard]] Publication publication_of(const Received& message) const {
+    Publication publication{.topic = topics_[message.source->index],
+                            .properties = {{"id", message.id()}},
+                            .confirmed = !commands()};
     std::optional<std::chrono::milliseconds> unix_time;
     if (commands()) {
-      const Time expires = later_by(message.tag.time, route_.deadline);
+      // The nodes' time stays ahead of the wall clock for long after a step back, and a device goes by the
+      // latter.
+      const Duration left = route_.deadline - std::max<Duration>(client_.age(message.tag), {});
+      const Duration by_tag =
+          later_by(client_.origin().time_since_epoch(), later_by(message.tag.time, route_.deadline));
+      const Duration now = std::chrono::system_clock::now().time_since_epoch();
       unix_time = std::chrono::floor<std::chrono::milliseconds>(
-          later_by(client_.origin().time_since_epoch(), expires));
+          std::min(by_tag, later_by(now, std::max(left, Duration{}))));
       publication.properties.emplace_back("expires_unix_ms", std::to_string(unix_time->count()));
-      publication.expiry = std::chrono::ceil<std::chrono::seconds>(expires - client_.now());
+      publication.expiry = std::chrono::ceil<std::chrono::seconds>(left);
     }
     publication.payload = write_payload(route_.format, message, unix_time);
     return publication;

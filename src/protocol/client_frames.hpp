@@ -27,6 +27,7 @@ struct ItemView {
   std::optional<Tag> tag;
   std::optional<Tag> progress;
   std::optional<Mark> mark;
+  std::optional<history::Bookmark> bookmark;
 };
 
 inline void put_item(Bytes& out, const ItemView& item) {
@@ -35,7 +36,10 @@ inline void put_item(Bytes& out, const ItemView& item) {
   if (item.payload) append(out, *item.payload);
   encode(out, item.tag);
   encode(out, item.progress);
-  encode(out, item.mark);
+  ItemMark mark;
+  if (item.bookmark) mark = *item.bookmark;
+  if (item.mark) mark = *item.mark;
+  encode(out, mark);
 }
 
 /// Throws DecodeError.
@@ -47,7 +51,10 @@ inline ItemView take_item(ByteView& in) {
   if (has_payload) item.payload = take_sized(in);
   decode(in, item.tag);
   decode(in, item.progress);
-  decode(in, item.mark);
+  ItemMark mark;
+  decode(in, mark);
+  if (const auto* replayed = std::get_if<Mark>(&mark)) item.mark = *replayed;
+  if (const auto* bookmark = std::get_if<history::Bookmark>(&mark)) item.bookmark = *bookmark;
   return item;
 }
 
@@ -66,7 +73,8 @@ inline history::PortCount count_of(const ItemView& item) {
           .items = 1,
           .digest = item.mark ? std::optional{digest_of(*item.mark)} : std::nullopt,
           .messages = is_message ? 1U : 0U,
-          .declarations = is_message ? 0U : 1U};
+          .declarations = is_message ? 0U : 1U,
+          .bookmark = item.bookmark};
 }
 
 inline constexpr std::uint8_t messages_kind = boost::mp11::mp_find<Reply, Messages>::value;

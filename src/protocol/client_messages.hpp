@@ -47,6 +47,9 @@ struct Mark {
   std::uint64_t number = 0;  // The publisher's, which counts across shards.
 };
 
+struct Unmarked {};
+using ItemMark = std::variant<Unmarked, Mark, history::Bookmark>;
+
 /// One with no payload and no progress keeps the place of a refused item, and has a tag if that was a
 /// message.
 struct PublishItem {
@@ -54,7 +57,7 @@ struct PublishItem {
   std::optional<Bytes> payload;
   std::optional<Tag> tag;       // The payload's, if the client tags.
   std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
-  std::optional<Mark> mark;
+  ItemMark mark;
 };
 
 /// Items are numbered from 1 within the session. One that is already saved is passed over.

@@ -1,4 +1,4 @@
-tagwarden_library(fuzz USES tw_directory tw_net tw_sim)
+tagwarden_library(fuzz USES tw_directory tw_mqtt tw_net tw_sim)
 
 if(TAGWARDEN_FUZZ)
   add_executable(fuzz main.cpp)

@@ -6,6 +6,7 @@
 #include "framing/frame.hpp"
 #include "history/batch.hpp"
 #include "link/messages.hpp"
+#include "mqtt/packets.hpp"
 #include "protocol/handshake.hpp"
 #include "replication/messages.hpp"
 #include "shard/envelope.hpp"
@@ -95,6 +96,22 @@ std::vector<Bytes> sample_messages() {
   return messages;
 }
 
+void read_mqtt(ByteView input) {
+  for (std::size_t before = input.size(); const auto packet = mqtt::take_packet(input);
+       before = input.size()) {
+    const auto* message = std::get_if<mqtt::Message>(&*packet);
+    const std::size_t content = message == nullptr ? 0 : message->topic.size() + message->payload.size();
+    invariant(content + input.size() < before, "a packet is made of the bytes that it takes");
+  }
+}
+
+std::vector<Bytes> sample_mqtt() {
+  const mqtt::Publication full{"gates/north", "7", {{"id", "x"}}, true, std::chrono::seconds{9}};
+  const Bytes welcome{0x20, 14, 1, 0, 11, 0x21, 0, 20, 0x27, 0, 0, 3, 0, 0x13, 0, 5};
+  const Bytes answers{0x90, 4, 0, 1, 0, 1, 0xB0, 4, 0, 2, 0, 0x11, 0xD0, 0, 0xE0, 1, 0x8E};
+  return {welcome, answers, mqtt::publish_packet(full, 1).value(), mqtt::acknowledge_packet(1)};
+}
+
 constexpr std::array all{Target{"frame", read_frames, sample_streams},
                          Target{"packet", take_packets, sample_packets},
                          Target{"parcel", read_parcel, sample_messages<Kind::parcel>},
@@ -102,7 +119,8 @@ constexpr std::array all{Target{"frame", read_frames, sample_streams},
                          Target{"batch", read_batch, sample_batches},
                          Target{"request", serve_requests, sample_requests},
                          Target{"question", answer_question, sample_questions},
-                         Target{"segment", open_segment, sample_segments}};
+                         Target{"segment", open_segment, sample_segments},
+                         Target{"mqtt", read_mqtt, sample_mqtt}};
 
 }  // namespace
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "base/error.hpp"
+#include "mqtt/settings.hpp"
+#include "tagwarden/bytes.hpp"
+
+namespace tw::mqtt {
+
+/// The connection broke or could not be made. A new one may do better, unlike after any other Error.
+struct BrokerLost : Error {
+  using Error::Error;
+};
+
+inline constexpr Duration answer_timeout = std::chrono::seconds{10};
+
+/// Bytes to and from the broker, with TLS if the settings ask for it. Only `wake` is for another thread.
+class BrokerSocket {
+ public:
+  explicit BrokerSocket(const BrokerSettings& broker);
+  BrokerSocket(const BrokerSocket&) = delete;
+  BrokerSocket& operator=(const BrokerSocket&) = delete;
+  ~BrokerSocket();
+
+  /// They leave with the next exchange.
+  void send(ByteView bytes);
+  [[nodiscard]] bool all_written() const;
+  /// Waits up to `wait` for anything to happen. What it has read lasts until the next call.
+  ByteView exchange(Duration wait);
+  /// Ends that wait.
+  void wake();
+  /// A boot time before which none of the bytes of the last exchange had arrived.
+  [[nodiscard]] Duration last_empty() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tw::mqtt

@@ -1,0 +1,117 @@
+#include "mqtt/inbox.hpp"
+
+#include <algorithm>
+
+namespace tw::mqtt {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t round_bytes = std::size_t{16} << 20U;
+
+}  // namespace
+
+Inbox::Inbox(BrokerLink& link, std::string unused_filter, Counts& counts)
+    : link_(link), unused_filter_(std::move(unused_filter)), counts_(counts) {
+  collect();
+  thread_ = std::jthread{[this](const std::stop_token& stop) { serve(stop); }};
+}
+
+void Inbox::serve(const std::stop_token& stop) {
+  const std::stop_callback wake{stop, [this] { link_.wake(); }};
+  try {
+    while (!stop.stop_requested()) {
+      {
+        const std::scoped_lock lock(mutex_);
+        collect();
+        advance();
+      }
+      changed_.notify_one();
+      link_.exchange(100ms);
+    }
+  } catch (...) {
+    const std::scoped_lock lock(mutex_);
+    collect();
+    failure_ = std::current_exception();
+    changed_.notify_one();
+  }
+}
+
+void Inbox::collect() {
+  for (Message& message : link_.take_messages()) {
+    // A broker stores nothing at QoS 0.
+    if (message.packet == 0 && stored_.received == present_.received) storing_.received = ++stored_.received;
+    messages_.push_back(std::move(message));
+    ++present_.received;
+  }
+  overflowed_ = link_.overflowed();
+  counts_.rejected += link_.take_lost();
+}
+
+void Inbox::advance() {
+  for (const auto& [packet, held] : std::exchange(to_acknowledge_, {})) link_.acknowledge(packet, held);
+  if (!link_.answered()) return;
+  // Over TLS, Mosquitto would answer two packets that come together before it saves.
+  if (phase_ == Phase::changing) {
+    phase_ = Phase::saving;
+    return link_.ping();
+  }
+  stored_ = storing_;
+  phase_ = stored_ == present_ ? Phase::idle : Phase::changing;
+  if (phase_ == Phase::idle) return;
+  storing_ = present_;
+  link_.unsubscribe_later(unused_filter_);
+}
+
+template <class Done>
+bool Inbox::wait_for(std::unique_lock<std::mutex>& lock, Duration wait, Done done) {
+  changed_.wait_for(lock, wait, [&] { return failure_ || done(); });
+  if (failure_) std::rethrow_exception(failure_);
+  return done();
+}
+
+void Inbox::gather(Duration patience, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  wait_for(lock, patience, [&] { return messages_.size() >= round_size; });
+  const std::uint64_t received = present_.received;
+  while (!stop.stop_requested() && !wait_for(lock, 100ms, [&] { return stored_.received >= received; }))
+    continue;
+}
+
+bool Inbox::settled(Duration wait) {
+  std::unique_lock lock(mutex_);
+  return wait_for(lock, wait, [&] { return stored_.rounds == present_.rounds; });
+}
+
+std::vector<Message> Inbox::take(Duration wait) {
+  std::unique_lock lock(mutex_);
+  if (overflowed_ && messages_.empty()) throw BrokerLost("it sent more than the bridge holds at once");
+  wait_for(lock, wait, [&] { return stored_.received > taken_; });
+  std::vector<Message> round;
+  for (std::size_t bytes = 0; taken_ < stored_.received && round.size() < round_size && bytes < round_bytes;
+       ++taken_) {
+    bytes += round.emplace_back(std::move(messages_.front())).payload.size();
+    messages_.pop_front();
+  }
+  return round;
+}
+
+void Inbox::acknowledge(const std::vector<Message>& round) {
+  const std::scoped_lock lock(mutex_);
+  for (const Message& message : round)
+    to_acknowledge_.emplace_back(message.packet, BrokerLink::held_by(message));
+  if (std::ranges::any_of(round, &Message::packet)) ++present_.rounds;
+  link_.wake();
+}
+
+bool Inbox::holds_any() {
+  const std::scoped_lock lock(mutex_);
+  return !messages_.empty();
+}
+
+Inbox::Rest Inbox::close() {
+  thread_ = {};
+  return {std::move(messages_), stored_.received - taken_};
+}
+
+}  // namespace tw::mqtt

@@ -1,0 +1,100 @@
+#include "mqtt/repeats.hpp"
+
+#include <gmock/gmock.h>
+
+#include "mqtt/strays.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::mqtt {
+namespace {
+
+Message fresh(std::uint16_t packet, char content, std::vector<std::uint32_t> subscriptions = {1}) {
+  return {"gate", {static_cast<std::uint8_t>(content)}, packet, false, std::move(subscriptions)};
+}
+
+Message resent(std::uint16_t packet, char content, std::vector<std::uint32_t> subscriptions = {1}) {
+  Message message = fresh(packet, content, std::move(subscriptions));
+  message.resent = true;
+  return message;
+}
+
+/// A letter for each verdict on a connection's first round. Capitals go to another port.
+std::string verdicts(const std::vector<history::Bookmark>& bookmarks, const std::vector<Message>& round) {
+  Repeats repeats;
+  for (PortHandle port = 0; port < bookmarks.size(); ++port) repeats.restore(port, bookmarks[port]);
+  std::vector<Repeats::Candidate> candidates;
+  candidates.reserve(round.size());
+  for (const Message& message : round) candidates.push_back({&message, message.payload[0] < 'a' ? 1U : 0U});
+  repeats.judge(candidates, true);
+  std::string letters;
+  for (const Repeats::Candidate& each : candidates) letters += "fsc"[static_cast<int>(each.verdict)];
+  return letters;
+}
+
+history::Bookmark saved(const Message& message) { return Repeats{}.mark(0, message).value(); }
+
+TEST(Repeats, EachPortIsSavedThroughItsOwnBookmark) {
+  EXPECT_EQ(verdicts({saved(fresh(3, 'a')), saved(fresh(2, 'A'))},
+                     {resent(1, 'a'), resent(2, 'A'), resent(3, 'a'), resent(4, 'A'), resent(5, 'a')}),
+            "sssff");
+}
+
+TEST(Repeats, AnEqualMessageIsNewUnlessItIsTheResentOne) {
+  const std::vector bookmarks{saved(fresh(3, 'a'))};
+  EXPECT_EQ(verdicts(bookmarks, {resent(4, 'a')}), "f");
+  EXPECT_EQ(verdicts(bookmarks, {fresh(3, 'a')}), "f");
+  EXPECT_EQ(verdicts(bookmarks, {resent(3, 'b')}), "f");
+  EXPECT_EQ(verdicts(bookmarks, {fresh(9, 'b'), resent(3, 'a')}), "fs");
+}
+
+TEST(Repeats, ABookmarkOfARoundThatHasEndedMatchesNothing) {
+  Repeats repeats;
+  const history::Bookmark earlier = repeats.mark(0, fresh(1, 'a')).value();
+  repeats.end_round();
+  EXPECT_EQ(verdicts({earlier, repeats.mark(1, fresh(2, 'A')).value()}, {resent(1, 'a')}), "f");
+  EXPECT_EQ(verdicts({repeats.close(0)}, {resent(1, 'a')}), "f");
+}
+
+TEST(Repeats, ACopyIsDroppedOnlyBesideItsEqual) {
+  EXPECT_EQ(verdicts({}, {fresh(1, 'a', {1}), fresh(2, 'a', {2}), fresh(3, 'a', {2}), fresh(4, 'a', {1})}),
+            "fcfc");
+  EXPECT_EQ(verdicts({}, {fresh(1, 'a', {2}), fresh(2, 'b', {1}), fresh(3, 'b', {1})}), "fff");
+  EXPECT_EQ(verdicts({}, {fresh(1, 'a', {1, 2}), fresh(2, 'a', {2, 1})}), "ff");
+}
+
+TEST(Repeats, AConnectionMayBeginWithASecondCopy) {
+  const std::vector bookmarks{saved(fresh(65'535, 'a', {1}))};
+  EXPECT_EQ(verdicts(bookmarks, {resent(1, 'a', {2}), fresh(2, 'a', {1}), fresh(3, 'a', {2})}), "cfc");
+  EXPECT_EQ(verdicts(bookmarks, {fresh(700, 'a', {2})}), "f");
+}
+
+std::string contents(const std::vector<Message>& messages) {
+  std::string letters;
+  for (const Message& message : messages) letters += static_cast<char>(message.payload[0]);
+  return letters;
+}
+
+TEST(Strays, WhatABrokerNeitherStoredNorResendsIsDueBeforeItsNextMessage) {
+  Strays strays;
+  strays.keep({fresh(1, 'a')}, {{fresh(2, 'b'), fresh(0, 'q'), fresh(3, 'c'), fresh(4, 'd')}, 2});
+  for (const Message& again : {resent(1, 'a'), resent(3, 'c')}) EXPECT_EQ(contents(strays.before(again)), "");
+  EXPECT_EQ(contents(strays.before(fresh(4, 'x'))), "qd");
+  EXPECT_EQ(contents(strays.take_all()), "");
+}
+
+TEST(Packets, AMessageMayNameSeveralSubscriptionsAndComeInPieces) {
+  const Bytes bytes{0x3A, 12, 0, 1, 't', 1, 2, 5, 0x0B, 7, 0x0B, 0x81, 1, 'p'};
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    ByteView piece = ByteView{bytes}.first(size);
+    EXPECT_FALSE(take_packet(piece));
+    EXPECT_EQ(piece.size(), size);
+  }
+  ByteView whole = bytes;
+  const auto message = std::get<Message>(take_packet(whole).value());
+  EXPECT_EQ(std::tuple(message.topic, message.packet, message.resent, message.payload),
+            std::tuple("t", 258, true, Bytes{'p'}));
+  EXPECT_THAT(message.subscriptions, testing::ElementsAre(7, 129));
+}
+
+}  // namespace
+}  // namespace tw::mqtt

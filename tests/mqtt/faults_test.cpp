@@ -1,0 +1,236 @@
+// Whatever stops, each message that the broker has confirmed is saved once, or accounted for.
+
+#include "mqtt/bridge_fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+class BridgeFaults : public Bridge {
+ protected:
+  void send(std::int64_t first, std::int64_t last) const {
+    Device device(port_, "none");
+    for (std::int64_t value = first; value <= last; ++value)
+      device.publish("gates/north/charge", amount(value));
+  }
+
+  /// The node saves the first of what `sends` publishes, and the broker gets no acknowledgement.
+  void kill_bridge_after_a_save(std::string_view routes, const std::function<void()>& sends) {
+    Client client = connect();
+    const auto balances = client.subscribe<Balance>({.ports = {"ledger"}});
+    Program& bridge = start_bridge(routes);
+    nodes_[0]->signal(SIGSTOP);
+    sends();
+    bridge.await_text("no answer");
+    bridge.signal(SIGSTOP);
+    nodes_[0]->signal(SIGCONT);
+    ASSERT_TRUE(balances->next(long_enough));
+    crash(bridge);
+  }
+
+  void expect_booked(std::int64_t last) const {
+    expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, last);
+  }
+
+  void publish_with_tool(Arguments arguments) const {
+    arguments.insert(arguments.end(), {"-V", "5", "-q", "1", "-p", std::to_string(port_)});
+    run_tool("mosquitto_pub", arguments);
+  }
+};
+
+TEST_F(BridgeFaults, AKilledBridgeSavesNothingTwice) {
+  launch(1);
+  start_broker();
+  kill_bridge_after_a_save(gate_in, [&] { send(1, 300); });
+  start_bridge(gate_in);
+  send(301, 301);
+  expect_booked(301);
+}
+
+TEST_F(BridgeFaults, EqualMessagesByOverlappingRoutesAreEachSavedOnce) {
+  launch(1);
+  start_broker();
+  const std::string routes = std::string{gate_in} + "[[in]]\ntopic = 'gates/#'\nport = 'gate'\n";
+  kill_bridge_after_a_save(routes, [&] {
+    for (int each = 0; each < 200; ++each) send(1, 1);
+  });
+  start_bridge(routes);
+  send(1000, 1000);
+  const auto balances = connect().subscribe<Balance>({.durable = "books"});
+  Balance balance;
+  while (balance.amount != 1000) balance = balances->next(long_enough).value().as<Balance>();
+  EXPECT_EQ(balance.total, 1200);
+}
+
+TEST_F(BridgeFaults, AStopDuringAnOutageSavesNothingTwice) {
+  launch(1);
+  start_broker();
+  Client client = connect();
+  const auto balances = client.subscribe<Balance>({.ports = {"ledger"}});
+  Program& bridge = start_bridge(gate_in);
+  nodes_[0]->signal(SIGSTOP);
+  send(1, 50);
+  bridge.await_text("no answer");
+  bridge.signal(SIGTERM);
+  EXPECT_EQ(bridge.exit_code(), 2);
+  nodes_[0]->signal(SIGCONT);
+  start_bridge(gate_in);
+  send(51, 51);
+  expect_balances(*balances, 1, 51);
+}
+
+TEST_F(BridgeFaults, AChangeKeepsWhatTellsAResend) {
+  launch(1);
+  start_broker();
+  kill_bridge_after_a_save(gate_in, [&] { send(1, 50); });
+  ASSERT_EQ(command({"stop", "--timeout=90s"}).exit_code(), 0);
+  nodes_[0]->exit_code();
+  write("books.toml", read_text(folder_ / "books.toml") + "[subscriber.more]\nfrom = 'metered'\n");
+  ASSERT_EQ(command({"change", "books.toml"}).exit_code(), 0);
+  run_node(0);
+  start_bridge(gate_in);
+  send(51, 51);
+  expect_booked(51);
+}
+
+TEST_F(BridgeFaults, WhatIsInFlightDuringAnOutageOutlivesTheBrokerAndTheBridge) {
+  launch(1);
+  start_broker(advised_settings());
+  Program& bridge = start_bridge(gate_in);
+  kill_node(0);
+  send(1, 50);
+  await("the broker's disk",
+        [&] { return read_text(folder_ / "mosquitto.db").find(amount(50)) != std::string::npos; });
+  broker_.terminate();
+  crash(bridge);
+  start_broker(advised_settings());
+  run_node(0);
+  start_bridge(gate_in);
+  send(51, 51);
+  expect_booked(51);
+}
+
+TEST_F(BridgeFaults, WhatItHasReadOutlivesABrokerThatKeepsNothing) {
+  launch(1);
+  start_broker();
+  Program& bridge = start_bridge(gate_in, "keepalive = '5s'");
+  nodes_[0]->signal(SIGSTOP);
+  send(1, 50);
+  // It sends the second of these after it has read all that came before the first.
+  const std::size_t pings = in_broker_log("Received PINGREQ from quay-in");
+  await("pings", [&] { return in_broker_log("Received PINGREQ from quay-in") > pings + 2; });
+  broker_.terminate();
+  start_broker();
+  nodes_[0]->signal(SIGCONT);
+  bridge.await_text("connected to the broker");
+  send(51, 51);
+  expect_booked(51);
+}
+
+TEST_F(BridgeFaults, AGapIsReportedThoughALostTryHasLeftANewSession) {
+  launch(1);
+  start_broker();
+  counts_at_exit(start_bridge(gate_in));
+  EXPECT_EQ(counts_at_exit(start_bridge(gate_in))["gaps"], 0);
+  broker_.terminate();
+  start_broker();
+  run_tool("mosquitto_sub",
+           {"-V", "5", "-p", std::to_string(port_), "-i", "quay-in", "-c", "-x", "9999", "-t", "none", "-E"});
+  EXPECT_EQ(counts_at_exit(start_bridge(gate_in))["gaps"], 1);
+}
+
+TEST_F(BridgeFaults, AReadingThatExpiresDuringAnOutageIsNotStamped) {
+  launch(1);
+  start_broker();
+  Program& bridge = start_bridge(gate_in);
+  kill_node(0);
+  const auto expiring = [&](std::int64_t value, const char* seconds) {
+    publish_with_tool({"-t", "gates/north/charge", "-m", amount(value), "-D", "publish",
+                       "message-expiry-interval", seconds});
+  };
+  expiring(99, "2");
+  expiring(1, "3600");
+  std::this_thread::sleep_for(2100ms);
+  run_node(0);
+  expect_booked(1);
+  EXPECT_EQ(counts_at_exit(bridge)["stale"], 1);
+}
+
+TEST_F(BridgeFaults, TaggedMessagesDoNotWaitWhereOthersCanOvertakeThem) {
+  launch(1);
+  start_broker();
+  start_bridge(meter_in);
+  nodes_[0]->signal(SIGSTOP);
+  constexpr int count = 1500;
+  Device device(port_, "none");
+  for (int value = 1; value <= count; ++value) device.publish("meter", reading(1us * value, value));
+  const Device after_the_last(port_, "none");
+  EXPECT_EQ(in_broker_log("Sending PUBLISH to quay-in"), count);
+  nodes_[0]->signal(SIGCONT);
+  expect_balances(*connect().subscribe<Balance>({.ports = {"metered"}, .from_start = true}), 1, count);
+}
+
+TEST_F(BridgeFaults, WhatIsDroppedIsKeptInAFile) {
+  launch(1);
+  start_broker();
+  start_bridge(std::string{gate_in} + std::string{meter_in});
+  Device device(port_, "none");
+  device.publish("gates/north/charge", "\xFF{");
+  device.publish("meter", reading(2ms, 1));
+  device.publish("meter", reading(1ms, 2));
+  await("the acknowledgements", [&] { return in_broker_log("Received PUBACK from quay-in") == 3; });
+  const std::vector<json> lines = json_lines(read_text(folder_ / "quay-oversized/dropped.jsonl"));
+  ASSERT_EQ(lines.size(), 2);
+  EXPECT_EQ(lines[0].at("payload_hex"), "ff7b");
+  EXPECT_EQ(lines[1].at("payload"), reading(1ms, 2));
+  EXPECT_EQ(lines[1].at("topic"), "meter");
+}
+
+TEST_F(BridgeFaults, ACommandExpiresByTheWallClockThoughTheNodesAreAhead) {
+  create(1);
+  start({"node", "books.toml", "--cluster=cluster.toml", "--name=node0", "--fault=at=0s,node=0,skew=48h"});
+  await("the node's clock", [&] { return connect().now() > 47h; });
+  start_broker();
+  Device device(port_, "brake");
+  start_bridge("[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '30min'\n");
+  charge(*connect().publisher(), 1, 1);
+  const std::chrono::milliseconds expires{
+      std::stoll(device.listen(1).front().properties.at("expires_unix_ms"))};
+  EXPECT_LE(expires, std::chrono::system_clock::now().time_since_epoch() + 30min);
+}
+
+TEST_F(BridgeFaults, AnOversizedEventWithALongIdIsKept) {
+  std::string key;
+  for (int letter = 0; letter < 90; ++letter) key += "港";
+  launch(1, fmt::format("ingress.gate = {{ rows = [{{ name = '{0}' }}], key = 'name' }}\n"
+                        "federate.ledger.type = 'Ledger'\nconnect = [{{ from = 'gate', to = 'ledger' }}]\n"
+                        "subscriber.charges.from = 'gate[{0}]'\n",
+                        key));
+  start_broker("allow_anonymous true\nmessage_size_limit 1000");
+  const auto publisher = connect().publisher();
+  publisher->wait_saved(publisher->publish(publisher->port<Charge>("gate"), {2, std::string(2000, 'x')}));
+  Program& bridge = start_bridge("[[out]]\ntopic = 'charges'\ndurable = 'charges'\n");
+  bridge.await_text("too large");
+  EXPECT_THAT(bridge.err(), HasSubstr("so it is kept in"));
+}
+
+TEST_F(BridgeFaults, ACertificateMustHaveTheBrokersAddress) {
+  launch(1);
+  for (const auto& [name, accepted] :
+       {std::pair{"DNS:*.0.0.1", false}, {"IP:10.0.0.9", false}, {"IP:127.0.0.1", true}}) {
+    run_tool("openssl", {"req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                         "-subj", "/CN=127.0.0.1", "-addext", std::string{"subjectAltName="} + name,
+                         "-keyout", "site.key", "-out", "site.pem"});
+    start_broker("allow_anonymous true\ncafile site.pem\ncertfile site.pem\nkeyfile site.key");
+    write("bridge.toml",
+          fmt::format("[broker]\nhost = '127.0.0.1'\nport = {}\nclient_id = 'quay'\nca_file = 'site.pem'\n{}",
+                      port_, gate_in));
+    Program& bridge = command({"mqtt", "bridge.toml"});
+    const auto said = [&](const char* text) { return bridge.err().find(text) != std::string::npos; };
+    await("a verdict", [&] { return said("is ready") || said("TLS with the broker failed"); });
+    EXPECT_EQ(said("is ready"), accepted) << name;
+    broker_.terminate();
+  }
+}
+
+}  // namespace
+}  // namespace tw::test
