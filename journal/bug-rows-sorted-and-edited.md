@@ -25,7 +25,7 @@ a spreadsheet fills it in again after a sort.
 A setting that is the same in all rows says nothing, and nor does a column that nothing reads, so `up` still starts after such an edit.
 
 My first version trusted a number as it does a word, and looked no further. A model that tested it sorted a table whose first column was 10, 20, 30, which had been refused before (`fix1-number-column-hides-moved-rows`).
-Now a number silences no other evidence, and proves nothing while a setting that tells the rows apart has a value in another row. Its mark has sixteen bits cleared, since a new field would alter each stored plan's fingerprint.
+Now a number silences no other evidence, and proves nothing while any setting has a value in another row. To look only at settings with distinct values missed a table with two equal rates (`fix3-repeated-rate-hides-sort`). Its mark has sixteen bits cleared, since a new field would alter each stored plan's fingerprint.
 
 **Cost.** A plan of an earlier release has no mark for such a column, so the first edit of several rows there asks for a key.
 

@@ -24,7 +24,7 @@ connection, and after a port's renaming no connection matches at all.
 For an output whose slots the file gives, a plan does not show whether a vacant slot is reserved. So there the refill is counted, even if nobody ever had that slot.
 
 A model that tested this fix found two cases that it had left (`fix1-slot-passes-behind-one-sender`, `fix1-actions-carried-over-shifted-slots`). A wide input that is wired to another slot of the same sender
-has another owner too, unless the sender migrates. And a federate with no state can hold a slot in a scheduled action.
+has another owner too. I first excused a sender that migrates, but a new `state_version` need not rearrange anything (`fix3-sender-version-excuses-reader`). And a federate with no state can hold a slot in a scheduled action.
 
 **Cost.** To remove the last unkeyed sender of a federate that has a state now takes `--shift-slots`, a migration or `--drop-state`.
 

@@ -7,6 +7,7 @@
 #include "change/successor.hpp"
 #include "folder/directory_turn.hpp"
 #include "storage/file_shelf.hpp"
+#include "storage/fresh_mount.hpp"
 
 namespace tw::change {
 namespace {
@@ -79,6 +80,19 @@ Manifest write_pack(const fs::path& pack, const std::vector<Export>& exports, co
   return manifest;
 }
 
+/// What a `combine` that was cut short has left may be written over.
+void require_room_for_pack(const fs::path& pack) {
+  if (!fs::exists(pack)) return;
+  if (fs::exists(pack / manifest_file))
+    throw Error("{} holds a change already, which some nodes may have installed", pack.string());
+  for (const fs::path name : storage::contents_of(pack)) {
+    const std::string ending = name.extension();
+    if (name != folder::plan_file && ending != ".part" && ending != ".seed" &&
+        ending != storage::draft_suffix)
+      throw Error("the change needs a folder of its own, and {} holds {}", pack.string(), name.string());
+  }
+}
+
 void discard(const fs::path& pack) {
   if (fs::remove(pack / manifest_file)) storage::open_disk(pack)->sync_names();
   fs::remove_all(pack);
@@ -109,6 +123,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
       throw Error(
           "{} is the folder of {}; --data takes the folder that holds one for each node, under its name",
           view.path().string(), view.node_name());
+    require_room_for_archive(view);
     if (options.dry_run) {
       running = running || folder::is_in_use(view.path());
     } else {
@@ -151,11 +166,18 @@ Review change_in_place(const fs::path& data, const Options& options) {
 }
 
 std::size_t cancel(const fs::path& path) {
-  if (folder::is_data_folder(path)) return thaw(path) ? 1 : 0;
+  const auto require_no_pack = [](const fs::path& data) {
+    if (fs::exists(data / local_pack / manifest_file))
+      throw Error(
+          "the change in {} is past the point of no return. Run `tagwarden change` again to finish it",
+          data.string());
+  };
+  if (folder::is_data_folder(path)) {
+    require_no_pack(fs::absolute(path / "..").lexically_normal());
+    return thaw(path) ? 1 : 0;
+  }
   const storage::Descriptor lock = folder::take_turn_in(path);
-  if (fs::exists(path / local_pack / manifest_file))
-    throw Error("the change in {} is past the point of no return. Run `tagwarden change` again to finish it",
-                path.string());
+  require_no_pack(path);
   const auto folders = folder::find_folders({path});
   return std::ranges::count_if(folders, [](const folder::FolderView& folder) { return thaw(folder.path()); });
 }
@@ -166,6 +188,7 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
   std::optional<folder::DataFolder> held;
   if (!options.dry_run) held.emplace(path, folder::Expected{.may_be_frozen = true});
   const folder::FolderView folder{path};
+  require_room_for_archive(folder);
   options.progress(fmt::format("reading the {} shards of {}", folder.shard_ids().size(), folder.node_name()));
   const bool running = !held && folder::is_in_use(path);
   Export saved =
@@ -180,8 +203,7 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
 }
 
 Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const Options& options) {
-  if (!options.dry_run && fs::exists(pack / manifest_file))
-    throw Error("{} holds a change already, which some nodes may have installed", pack.string());
+  if (!options.dry_run) require_room_for_pack(pack);
   std::vector<Export> exports;
   std::optional<Plan> before;
   for (const fs::path& file : files) {

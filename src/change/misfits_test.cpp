@@ -232,6 +232,9 @@ TEST_F(Rows, ThatAreAllEditedMustShowThatTheyStayed) {
   EXPECT_TRUE(is_refused(numbered({{10, 5}, {20, 15}, {30, 25}})));
   EXPECT_TRUE(is_refused(numbered({{10, 6}, {20, 15}, {30, 26}})));
 
+  store(numbered({{10, 15}, {20, 25}, {30, 5}, {40, 25}}));
+  EXPECT_TRUE(is_refused(numbered({{10, 5}, {20, 15}, {30, 25}, {40, 25}})));
+
   // A column that counts the rows is no proof.
   store(numbered({{1, 10}, {2, 20}, {3, 30}}));
   EXPECT_TRUE(is_refused(numbered({{1, 33}, {2, 22}, {3, 11}})));

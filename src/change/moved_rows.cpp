@@ -142,10 +142,9 @@ std::optional<Move> find_move_by_settings(const Lineage& lineage, const Side& be
   return edited.empty() ? std::nullopt : find_move(old_marks, new_marks);
 }
 
-/// Whether it tells the rows apart, and one of its values has gone to another row.
+/// Whether one of its values has gone to another row.
 bool has_moved(const EditedColumn& column) {
   const auto& [old_cells, cells] = column;
-  if (std::set(old_cells.begin(), old_cells.end()).size() != old_cells.size()) return false;
   Marks old_marks(old_cells.size());
   Marks new_marks(cells.size());
   blend(old_marks, old_cells);

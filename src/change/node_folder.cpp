@@ -78,6 +78,15 @@ void require_unmoved(const folder::DataFolder& held, const Manifest& manifest, c
 
 }  // namespace
 
+void require_room_for_archive(const folder::FolderView& folder) {
+  const fs::path archive = folder::earlier_generation(folder.path(), folder.identity().generation);
+  if (fs::exists(archive) && !fs::exists(folder.path() / folder::frozen_file)) {
+    throw Error(
+        "{} is left from another change, as when a backup is copied over a folder. Move it away first",
+        archive.string());
+  }
+}
+
 Frozen freeze(const folder::DataFolder& folder) {
   const fs::path file = folder.path() / folder::frozen_file;
   if (!fs::exists(file)) folder::store(file, random_number(), 0);

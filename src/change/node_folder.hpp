@@ -7,6 +7,8 @@
 
 namespace tw::change {
 
+/// Before a freeze. From then on, an archive of its generation means that `install` has begun.
+void require_room_for_archive(const folder::FolderView& folder);
 /// Keeps the node from starting, until the change is installed or called off.
 Frozen freeze(const folder::DataFolder& folder);
 /// Returns whether it was frozen.

@@ -65,10 +65,8 @@ class ShiftCounter {
       const Outlet old = before_.origin(was, matches[input]);
       if (old.slot != from.slot) {
         ++counts_[from.federate];
-        // Unless the sender rearranges its state to match, another slot has another's messages.
-        if (before_.input_port(was, matches[input]).wide &&
-            before_.type(old.federate).state_version == after_.type(from.federate).state_version)
-          ++counts_[is];
+        // Another slot may have another's messages.
+        if (before_.input_port(was, matches[input]).wide) ++counts_[is];
       } else if (before_.port(old).wide) {
         still_read_.insert(old);
       }

@@ -39,6 +39,19 @@ struct Payer : Federate {
   }
 };
 
+template <std::uint32_t Version>
+struct Router : Federate {
+  static constexpr auto type_name = "Router";
+  static constexpr std::uint32_t state_version = Version;
+  struct State {};
+  WideOutput<std::int64_t> out{this, "out"};
+  Timer start{this, "start", {}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(start).writes(out).run([](const WideWriter<std::int64_t>&) {});
+  }
+};
+
 /// It has no state, but its actions name slots.
 struct Deferrer : Federate {
   struct State {};
@@ -103,7 +116,7 @@ class Owners : public testing::Test {
   }
   std::vector<std::string> at_risk(const std::string& file) { return at_risk(file, code_); }
 
-  abi::Catalog code_ = catalog_of<Bank<false>, Payer, Deferrer>();
+  abi::Catalog code_ = catalog_of<Bank<false>, Payer, Deferrer, Router<1>>();
   std::unique_ptr<sim::Cluster> cluster_;
 };
 
@@ -149,13 +162,14 @@ TEST_F(Owners, ActionsAreHeldBySlotToo) {
 
 TEST_F(Owners, AnotherSlotOfTheSameSenderIsAnotherOwner) {
   const auto file = [](std::string_view slots) {
-    std::string text = senders("a") + "[federate.ledger]\ntype = 'Bank'\n";
+    std::string text = "federate = { router.type = 'Router', ledger.type = 'Bank' }\n";
     for (const char slot : slots)
-      text += fmt::format("[[connect]]\nfrom = 'bank.bills[{}]'\nto = 'ledger'\n", slot);
+      text += fmt::format("[[connect]]\nfrom = 'router.out[{}]'\nto = 'ledger'\n", slot);
     return text;
   };
   run(file("01"));
-  EXPECT_THAT(at_risk(file("02")), testing::Contains("ledger"));
+  EXPECT_THAT(at_risk(file("02")), ElementsAre("ledger"));
+  EXPECT_THAT(at_risk(file("02"), catalog_of<Bank<false>, Router<2>>()), ElementsAre("ledger"));
   EXPECT_THAT(at_risk(file("012")), IsEmpty());
 }
 

@@ -287,6 +287,37 @@ TEST_F(Change, ClientsMakeNoDuplicateMissNothingAndNeverMisreadACursor) {
   EXPECT_EQ(after.exit_code(), 0);
 }
 
+TEST_F(Change, ABackupCopiedOverAChangedFolderIsRefusedBeforeAnythingIsFrozen) {
+  up({"--nodes=2"});
+  fs::create_directory(folder_ / "data/node1/generation-0");
+  write_federation("timers.tick.period = \"5ms\"");
+  expect_refusal({"change", "counting.toml", "--data=data"}, "node1/generation-0 is left from");
+  expect_refusal({"change", "export", "data/node1", "--out=export"}, "node1/generation-0 is left from");
+  for (const char* node : {"node0", "node1"}) EXPECT_FALSE(fs::exists(folder_ / "data" / node / "frozen"));
+}
+
+TEST_F(Change, NoNodeIsThawedBesideAChangeThatMustBeFinished) {
+  up({"--nodes=1"});
+  write_federation("timers.tick.period = \"5ms\"");
+  succeed({"change", "export", "data/node0", "--out=export"});
+  succeed({"change", "combine", "counting.toml", "export", "--out=data/change.pack"});
+  expect_refusal({"change", "cancel", "data/node0/"}, "point of no return");
+  succeed({"change", "counting.toml", "--data=data"});
+  up();
+}
+
+TEST_F(Change, CombineWritesOverNothingButItsOwnUnfinishedWork) {
+  up({"--nodes=1"});
+  write_federation("timers.tick.period = \"5ms\"");
+  succeed({"change", "export", "data/node0", "--out=export"});
+  for (const std::string out : {"data/node0", "."})
+    expect_refusal({"change", "combine", "counting.toml", "export", "--out=" + out},
+                   "needs a folder of its own");
+  succeed({"change", "combine", "counting.toml", "export", "--out=pack"});
+  fs::remove(folder_ / "pack/change");
+  succeed({"change", "combine", "counting.toml", "export", "--out=pack"});
+}
+
 /// The latest snapshots in every copy of every shard.
 std::vector<Bytes> saved_states(const fs::path& data) {
   std::vector<Bytes> states;
