@@ -14,7 +14,8 @@ A batch becomes one entry, and the log stops the process above 256 MiB. Only sin
 
 A checkpoint also counted as new work, and not as part of its round. Once sessions had made it 6 MiB, an idle shard logged 70 to 130 MiB/s for good. It now counts as part of the round.
 
-**Tests.** `EntrySize.*` in tests/recovery.
+**Tests.** `EntrySize.*` in tests/recovery; all three fail on the old code. The stalled disk has no test here, only its find. In the simulator 10, 14 and 75 links of 1 MB messages never filled the open batch
+on the old code either, for a reason that was not found, and the attempt took over 1 GB.
 
 **Cost.** A step of 128 to 256 MiB used to get through, with elections, and is now refused. A replay does not ask, so old logs still run.
 
