@@ -33,6 +33,8 @@ class DirectoryLink {
   void ask(protocol::Question question, std::function<void(protocol::Answer)> answered);
 
   [[nodiscard]] std::string trouble() const;
+  /// The node that answers. Only while one does.
+  [[nodiscard]] NodeId node() const { return candidates_[chosen_.value()].connection->welcome().node; }
 
  private:
   struct Candidate {

@@ -11,6 +11,8 @@ constexpr int drift_one_in = 2'000;
 constexpr Duration tolerance = 5ms;
 /// Programs make tags of `now`, so it stands still through a correction up to this size, and does not fall.
 constexpr Duration longest_standstill = 1s;
+/// Several samples of each leader.
+constexpr Duration lead_lasts = 1s;
 
 }  // namespace
 
@@ -35,6 +37,9 @@ void FederationClock::take(const ClockSample& sample) {
     told.most = std::min(told.most, known.most);
   }
   bounds_ = told;
+  if (sample.lead < lead_ && sample.heard < led_at_ + lead_lasts) return;
+  lead_ = std::max(sample.lead, Duration{});
+  led_at_ = sample.heard;
 }
 
 FederationClock::Reading FederationClock::read() const {
@@ -49,7 +54,7 @@ FederationClock::Reading FederationClock::read() const {
 Time FederationClock::latest() const {
   const std::scoped_lock lock(mutex_);
   const Duration boot = host_.boot();
-  return boot + bounds_.value().at(boot).most;
+  return boot + bounds_.value().at(boot).most + lead_;
 }
 
 Time FederationClock::now() {

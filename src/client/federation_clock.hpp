@@ -18,6 +18,7 @@ struct ClockSample {
   Duration heard{};
   Time told{};
   Duration doubt{};  // The node's own, either way.
+  Duration lead{};   // Of the node's own time, in which it makes tags, over `told`.
 };
 
 /// What a client knows of the federation's time. Any thread may call it, once it has had a sample.
@@ -32,7 +33,7 @@ class FederationClock {
 
   void take(const ClockSample& sample);
 
-  /// The latest that it can be.
+  /// The latest that it can be, here or at any leader that it has lately heard.
   [[nodiscard]] Time latest() const;
   /// The host's clock, unless that is wrong.
   Time now();
@@ -61,6 +62,8 @@ class FederationClock {
   Host host_;
   mutable std::mutex mutex_;
   std::optional<Bounds> bounds_;
+  Duration lead_{};    // The greatest of late,
+  Duration led_at_{};  // and when it was seen.
   Time given_ = Time::min();
 };
 

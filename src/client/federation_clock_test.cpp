@@ -41,6 +41,16 @@ TEST_F(Clocks, ADelayOnTheWayBackHidesNoAge) {
   EXPECT_EQ(clock_.now(), clock_.latest());
 }
 
+TEST_F(Clocks, ALeaderThatIsAheadHidesNoAgeForAsLongAsItIsHeard) {
+  clock_.take({.asked = boot_, .heard = boot_, .told = truth(), .lead = 4ms});
+  ping(100us, 100us);
+  EXPECT_GE(clock_.latest(), truth() + 4ms);
+  EXPECT_EQ(clock_.now(), truth());
+  boot_ += 2s;
+  ping(100us, 100us);
+  EXPECT_LT(clock_.latest(), truth() + 1ms);
+}
+
 TEST_F(Clocks, AStepOfTheHostShowsWithoutAnotherSample) {
   ping(1ms, 1ms);
   for (const Duration step : {Duration{-60s}, Duration{10ms}, Duration{1h}}) {

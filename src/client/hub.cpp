@@ -40,11 +40,7 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const
     : options_(std::move(options)),
       credentials_(load_credentials(options_.identity)),
       directory_(io_, parse_all(addresses), credentials_,
-                 {.ready =
-                      [this](const ClockSample& sample) {
-                        compare_clocks(sample);
-                        ready_.set_value();
-                      },
+                 {.ready = [this](const ClockSample& sample) { take_first_sample(sample); },
                   .exiting =
                       [this](protocol::StopOutcome outcome) {
                         for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
@@ -80,6 +76,18 @@ void Hub::refresh_credentials() {
     report(fmt::format("keeping the earlier certificates: {}", error.what()));
   }
   refresh_.set(1s);
+}
+
+void Hub::take_first_sample(const ClockSample& sample) {
+  const auto take = [this](const ClockSample& trusted) {
+    compare_clocks(trusted);
+    ready_.set_value();
+  };
+  FederationClock trial{{.wall = [this] { return os::wall_time() - topology().origin; }}};
+  trial.take(sample);
+  if (!trial.check().wrong || topology().nodes.size() == 1) return take(sample);
+  clock_poll_.emplace(io_, topology(), directory_.node(), sample,
+                      std::min<Duration>(options_.timeout / 4, 2s), take);
 }
 
 void Hub::compare_clocks(const ClockSample& sample) {

@@ -7,6 +7,7 @@
 #include <stop_token>
 #include <thread>
 
+#include "client/clock_poll.hpp"
 #include "client/directory_link.hpp"
 #include "client/leader_link.hpp"
 #include "tagwarden/client.hpp"
@@ -68,6 +69,7 @@ class Hub {
   Expected ask(protocol::Question question);
   void finish();
   void refresh_credentials();
+  void take_first_sample(const ClockSample& sample);
   void compare_clocks(const ClockSample& sample);
 
   detail::HomeProcess home_;
@@ -80,6 +82,7 @@ class Hub {
   FederationClock clock_{{.wall = [this] { return os::wall_time() - topology().origin; }}};
   std::optional<Duration> told_ahead_;  // While the user knows that the clock is wrong.
   DirectoryLink directory_;
+  std::optional<ClockPoll> clock_poll_;
   std::map<const void*, std::function<void(protocol::StopOutcome)>> exit_listeners_;
   Instant next_report_{};
   Alarm refresh_{io_, [this] { refresh_credentials(); }};

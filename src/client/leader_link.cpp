@@ -188,7 +188,8 @@ void LeaderLink::tell_clock(std::size_t copy, const protocol::ShardStatus& statu
   handlers_.clock({.asked = copies_[copy].asked_at,
                    .heard = boot_time(),
                    .told = status.now + (measured ? offset.value : Duration{}),
-                   .doubt = measured ? offset.bound : Duration{}});
+                   .doubt = measured ? offset.bound : Duration{},
+                   .lead = measured ? -offset.value : Duration{}});
 }
 
 void LeaderLink::drop(std::size_t copy, const std::string& state) {
