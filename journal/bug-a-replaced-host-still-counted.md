@@ -23,7 +23,14 @@ Whatever a joined copy says bears its number. A lower one is answered with `Supe
 | Count disks as well as starts, and refuse a disk that was replaced | It keeps an old host from taking its place back when it boots. But a backup from before any refill could never be restored, and an old disk must catch up. |
 | **Count starts** | The last to start wins, as an old disk. Two replaced hosts that boot together are two old disks at once, which was never survived. |
 
-A node states its address when it calls a peer. The peer gives that to clients, and drops their directory connections so that they ask again.
+A node states its address when it calls a peer. Whenever a link comes up, each end gives clients the address of the process at the other, and drops their directory connections so that they ask again.
+
+A model that tested this fix found two mistakes in it.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `fix4-clients-sent-to-dead-address` | The address was noted at each call, so the last caller's stood although the link went to another process. | It is noted as a link comes up, in either direction. |
+| `fix4-rivals-end-each-other` | Each shard is claimed by itself, and losing one ended the node. Two processes that started together each won some, and both ended. | A claim says when its process started. One that loses to an earlier process restarts and claims again, so only the earlier ends. Safety does not rest on those clocks. |
 
 ## Cost
 

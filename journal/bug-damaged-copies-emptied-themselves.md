@@ -25,9 +25,11 @@ Only the mender gives a log up, and only when both peers say that they can refil
 | Take any unreadable tail for damage | A torn write can itself leave an unreadable sector. It is damage only if the mark shows so, or is unreadable too. |
 | Rebuild a bad header | Its size decides where the records start, and the summary in it may be gone. Left. |
 
+A model that tested this fix found `fix4-bad-header-and-new-disk-wedge`: a log that could not be opened and an empty disk waited for each other, and a vouch for the third no longer helped. A vouched copy's word that it can refill is now enough by itself.
+
 ## What is left
 
-Two copies that each start with a bad header or a missing file wait, with their logs intact, even if only the replay window needs that segment. An only copy still refuses to start with damage in its newest segment.
+Two copies that each start with a bad header or a missing file wait, with their logs intact, for a vouch, even if only the replay window needs that segment. An only copy still refuses to start with damage in its newest segment.
 
 ## Cost
 

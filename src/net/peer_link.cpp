@@ -74,6 +74,8 @@ void PeerLink::call() {
   wanted_ = false;
   called_at_ = std::chrono::steady_clock::now();
   const NodeSpec& node = station_.cluster.nodes.at(peer_.node);
+  host_ = node.host;
+  port_ = node.port;
   resolver_.async_resolve(
       node.host, std::to_string(node.port), Tcp::resolver::numeric_service,
       [this, number = attempt_number_](ErrorCode error, const Tcp::resolver::results_type& endpoints) {
@@ -135,11 +137,13 @@ void PeerLink::greet(Stream stream) {
                                                                 station_.arithmetic, own.host, own.port}}));
 }
 
-void PeerLink::answer(Stream stream) {
+void PeerLink::answer(const protocol::PeerPurpose& caller, Stream stream) {
   // When two calls cross, the lower address's wins; but not twice, since it may be going to a wrong place.
   if (phase_ == Phase::greeting && self_ < peer_ && !std::exchange(turned_away_, true)) return;
   end_attempt();
   phase_ = Phase::answering;
+  host_ = caller.host;
+  port_ = caller.port;
   begin_attempt(std::move(stream));
   attempt_->greet(to_bytes(protocol::HelloReply{station_.welcome()}));
 }
@@ -234,6 +238,7 @@ void PeerLink::establish(ByteView secret) {
     station_.warn(fmt::format("reached {}", station_.describe(peer_.node)));
   }
   watch_certificates();
+  station_.linked(peer_.node, host_, port_);
   receiver_.on_peer_connected(peer_);
 }
 

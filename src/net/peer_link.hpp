@@ -30,7 +30,7 @@ class PeerLink {
   /// Connects now and after every loss, whether or not there is anything to send.
   void keep_connected();
   /// Takes a call from the peer, whose Hello has been checked.
-  void answer(Stream stream);
+  void answer(const protocol::PeerPurpose& caller, Stream stream);
 
  private:
   enum class Phase : std::uint8_t { idle, connecting, greeting, answering, resting };
@@ -74,6 +74,8 @@ class PeerLink {
   Receiver& receiver_;
   WorkerAddress self_;
   WorkerAddress peer_;
+  std::string host_;  // Where the process of the latest attempt is.
+  std::uint16_t port_ = 0;
   std::shared_ptr<Conduit> connection_;
   std::uint64_t connection_number_ = 0;  // That of the attempt which made it.
   std::shared_ptr<Conduit> replaced_;    // Left for the peer to close, once it has changed over.

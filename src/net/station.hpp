@@ -28,6 +28,8 @@ struct Station {
   std::function<void(const std::string&)> warn;
   /// A link was refused, since the peer's wall clock reads that now, give or take the bound.
   std::function<void(NodeId, Time wall, Duration bound)> met_far_clock = [](NodeId, Time, Duration) {};
+  /// A link has come up to a process of that node, which is at that address.
+  std::function<void(NodeId, const std::string& host, std::uint16_t port)> linked = [](auto&&...) {};
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.
   std::shared_ptr<Dialer> dialer;
 

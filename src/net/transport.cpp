@@ -17,10 +17,10 @@ void Transport::add_neighbour(Transport& neighbour) {
 
 void Transport::keep_connected(WorkerAddress peer) { link_to(peer).keep_connected(); }
 
-void Transport::answer_peer(WorkerAddress from, Stream stream) {
-  loop_.post([this, from, stream = std::move(stream)]() mutable {
+void Transport::answer_peer(const protocol::PeerPurpose& caller, Stream stream) {
+  loop_.post([this, caller, stream = std::move(stream)]() mutable {
     stream.seat = {};  // From here on it is among the node's own descriptors.
-    link_to(from).answer(std::move(stream));
+    link_to(caller.from).answer(caller, std::move(stream));
   });
 }
 

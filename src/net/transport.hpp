@@ -24,7 +24,7 @@ class Transport final : public shard::Network {
   void keep_connected(WorkerAddress peer);
 
   /// These two take a call whose Hello has been checked. Any thread may call them.
-  void answer_peer(WorkerAddress from, Stream stream);
+  void answer_peer(const protocol::PeerPurpose& caller, Stream stream);
   void answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit);
 
   void send(WorkerAddress to, ByteView head, const SharedBytes& body) override;

@@ -38,7 +38,7 @@ struct TestNode : Receiver {
 
   std::optional<std::string> route(const protocol::Hello& hello, Stream& stream) {
     if (const auto* peer = std::get_if<protocol::PeerPurpose>(&hello.purpose)) {
-      transport.answer_peer(peer->from, std::move(stream));
+      transport.answer_peer(*peer, std::move(stream));
     } else {
       transport.answer_client(std::get<protocol::ShardPurpose>(hello.purpose).shard, std::move(stream),
                               std::make_shared<protocol::Permit>());

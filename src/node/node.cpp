@@ -63,7 +63,7 @@ class Node final : Overseer {
   void worker_ended(std::optional<std::string> failure) override;
   void shard_serving(ShardId shard, bool serving) override;
   void shard_halted(ShardId shard, std::string reason) override;
-  void superseded() override;
+  void superseded(bool by_earlier) override;
   void see_stop_through(Tag earliest, std::uint64_t number) override;
   void memory_suspect(Duration delay) override;
 
@@ -127,6 +127,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
 
 std::optional<int> Node::run() {
   if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);
+  setup_.station.linked = std::bind_front(&DirectoryServer::note_address, &directory_);
   open_shards();
   monitor_.serve(options_);
   for (auto& [number, worker] : workers_) {
@@ -183,8 +184,7 @@ std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream
                    const auto worker = workers_.find(peer.to.worker);
                    if (worker == workers_.end())
                      return fmt::format("{} has no worker {}", self_.name, peer.to.worker);
-                   directory_.note_address(peer.from.node, peer.host, peer.port);
-                   worker->second.transport().answer_peer(peer.from, std::move(stream));
+                   worker->second.transport().answer_peer(peer, std::move(stream));
                    return std::nullopt;
                  },
                  [&](const protocol::ShardPurpose& client) -> Objection {
@@ -348,8 +348,10 @@ void Node::shard_halted(ShardId shard, std::string reason) {
 }
 
 // Any new start would shut the other process out in turn, so the service manager must not make one.
-void Node::superseded() {
-  loop_.post([this] {
+void Node::superseded(bool by_earlier) {
+  loop_.post([this, by_earlier] {
+    // Each shard is claimed by itself, so both may have lost some. Only the earlier gives way.
+    if (by_earlier) return restart("since an earlier process of this node has taken a copy's place");
     if (std::exchange(superseded_, true)) return;
     spdlog::error("another process has taken the place of {}, so this one ends", self_.name);
     setup_.folder.set_superseded();

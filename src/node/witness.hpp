@@ -38,7 +38,9 @@ class Witness final : public shard::Observer {
   void clock_alarm(const skew::Alarm& alarm) override;
   void clock_far_off(bool far_off) override;
   void halted(const ShardSpec& shard, const std::string& reason) override { on_halted_(shard, reason); }
-  void superseded(const ShardSpec& /*shard*/) override { around_.overseer.superseded(); }
+  void superseded(const ShardSpec& /*shard*/, bool by_earlier) override {
+    around_.overseer.superseded(by_earlier);
+  }
 
  private:
   const Surroundings& around_;

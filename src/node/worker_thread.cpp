@@ -11,6 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+const Time process_started = os::wall_time();
+
 std::uint32_t position_in(const ShardSpec& shard, FederateId id) {
   const auto found = std::ranges::find(shard.federates, id, &FederateSpec::id);
   return found == shard.federates.end() ? none : static_cast<std::uint32_t>(found - shard.federates.begin());
@@ -106,6 +108,7 @@ void WorkerThread::add(const StoredCopy& copy) {
   const Options& options = around_.options;
   shard::ReplicaOptions replica{.origin = copy.opened.origin,
                                 .seed = random_number(),
+                                .process_started = process_started,
                                 .stop_plan = around_.stops,
                                 .resume_at = options.resume_at,
                                 .stopped_at = options.stopped_at};

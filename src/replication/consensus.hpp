@@ -34,6 +34,7 @@ struct Settings {
   std::vector<std::string> names;  // By CopyId, for a Status. A copy without one goes by its number.
   /// Asked before a copy that is far behind drops its log to skip ahead. If not, it is asked again.
   std::function<bool()> may_drop_log = [] { return true; };
+  Time started{};  // Of its process, by any clock that hosts share. It only decides which of two gives way.
   bool uses_spare_time = false;  // Catch-up that no commit waits for is sent only by `Consensus::catch_up`.
 };
 
@@ -47,7 +48,9 @@ struct Status {
   std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, itself included.
   std::string detail;                // What it waits for, or why it halted.
   std::vector<CopyId> behind;        // As a leader sees it: those that are not current.
+  bool vouched = false;              // An operator has just said that its disk is current.
   bool superseded = false;           // It has halted because another process has taken its place.
+  bool by_earlier = false;           // That process started before this one.
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.

@@ -13,6 +13,8 @@ namespace tw::replication {
 
 using storage::Roster;
 using storage::StartNumber;
+/// When the processes in a roster started, as far as that is known. It is not stored.
+using StartTimes = std::array<std::optional<Time>, std::tuple_size_v<Roster>>;
 
 /// A random number that ties an answer to its question. Never zero.
 using Nonce = std::uint64_t;
@@ -80,6 +82,7 @@ struct Hello {
   std::uint64_t round = 0;
   StartNumber claim = 0;  // Shut out every process of this copy with a lower number.
   Nonce token = 0;        // From the receiver's last Report, so that a dead process's claim is void.
+  Time started{};
 };
 
 struct Report {
@@ -89,6 +92,7 @@ struct Report {
   DiskState disk = DiskState::blank;
   Nonce token = 0;
   Roster roster{};  // As far as it is on the sender's disk.
+  StartTimes started{};
   StartNumber start = 0;
 };
 
@@ -100,6 +104,7 @@ struct Pull {
 /// Answers a message from a process that a later start of the same copy has shut out.
 struct Superseded {
   StartNumber by = 0;
+  std::optional<Time> started;  // When that process did.
 };
 
 using Message = std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded>;

@@ -56,15 +56,16 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
 
 bool PeerCopy::admits(CopyId from, StartNumber start) {
   if (start != 0 && start < local_.roster()[from]) {
-    local_.send(from, Superseded{local_.roster()[from]});
+    local_.send(from, Superseded{local_.roster()[from], started_[from]});
     return false;
   }
-  learn_of_start(from, start);
+  learn_of_start(from, start, std::nullopt);
   return true;
 }
 
-void PeerCopy::learn_of_start(CopyId copy, StartNumber start) {
+void PeerCopy::learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started) {
   if (start <= local_.roster()[copy]) return;
+  started_[copy] = started;
   local_.save_start(copy, start);
   void_word_of(copy);
   if (recovery_) recovery_->start_over();
@@ -78,6 +79,7 @@ void PeerCopy::void_word_of(CopyId copy) {
 void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
   if (recovery_ || superseded.by <= local_.start()) return;
   superseded_ = true;
+  by_earlier_ = superseded.started && *superseded.started < local_.settings().started;
   halt("another process has taken this copy's place");
 }
 
@@ -137,15 +139,15 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
     void_word_of(from);
   }
   if (hello.token == known.token && hello.claim > saved_roster_[from]) {
-    learn_of_start(from, hello.claim);
+    learn_of_start(from, hello.claim, hello.started);
     known.claiming = hello;
   }
   answer(from, hello);
 }
 
 void PeerCopy::answer(CopyId to, const Hello& hello) {
-  local_.send(to,
-              Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token, saved_roster_});
+  local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token, saved_roster_,
+                         started_});
 }
 
 void PeerCopy::confirm_claims() {
@@ -161,7 +163,7 @@ void PeerCopy::on(CopyId from, const Report& report) {
   adopt(report.term);
   // The sender's own number may be one that it has not claimed yet.
   for (const CopyId peer : local_.peers()) {
-    if (peer != from) learn_of_start(peer, report.roster[peer]);
+    if (peer != from) learn_of_start(peer, report.roster[peer], report.started[peer]);
   }
   if (recovery_->on_report(from, report)) pulls_.saw(from, report.end);
 }
@@ -242,7 +244,14 @@ std::optional<CopyId> PeerCopy::leader() const {
 }
 
 Status PeerCopy::status() const {
-  if (halted_) return {.role = Role::halted, .detail = *halted_, .superseded = superseded_};
+  Status status = status_of_role();
+  status.vouched = disk_ == DiskState::vouched;
+  return status;
+}
+
+Status PeerCopy::status_of_role() const {
+  if (halted_)
+    return {.role = Role::halted, .detail = *halted_, .superseded = superseded_, .by_earlier = by_earlier_};
   if (recovery_) return recovery_->status();
   if (leadership_) return leadership_->status();
   if (pulls_.asking()) return {Role::candidate, 0, "fetching a better log before it leads"};

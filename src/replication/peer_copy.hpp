@@ -56,7 +56,7 @@ class PeerCopy final : public Consensus {
 
   /// Returns false, and says so to the sender, if a later start has shut it out.
   bool admits(CopyId from, StartNumber start);
-  void learn_of_start(CopyId copy, StartNumber start);
+  void learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started);
   void void_word_of(CopyId copy);
   void answer(CopyId to, const Hello& hello);
   void confirm_claims();
@@ -66,6 +66,7 @@ class PeerCopy final : public Consensus {
   void halt(std::string reason);
   void adopt(Term term);
   void poll_as_follower();
+  [[nodiscard]] Status status_of_role() const;
   [[nodiscard]] bool is_peer(CopyId copy) const;
   [[nodiscard]] bool eligible() const;
   [[nodiscard]] bool can_lead() const;
@@ -80,7 +81,9 @@ class PeerCopy final : public Consensus {
   std::array<Acquaintance, max_copies> acquaintances_;
   Roster saved_roster_ = local_.roster();
   std::optional<std::string> halted_;
+  StartTimes started_;
   bool superseded_ = false;
+  bool by_earlier_ = false;
   bool ready_ = false;
   bool cold_ = false;
   bool heir_ = false;

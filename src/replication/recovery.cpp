@@ -4,7 +4,10 @@
 
 namespace tw::replication {
 
-Recovery::Recovery(Local& local, DiskState disk) : local_(local), disk_(disk), hello_{local.new_nonce(), 1} {
+Recovery::Recovery(Local& local, DiskState disk)
+    : local_(local),
+      disk_(disk),
+      hello_{.incarnation = local.new_nonce(), .round = 1, .started = local.settings().started} {
   if (disk == DiskState::unused && never_written(local.log()))
     local.save_incarnation(unused_incarnation, none);
 }

@@ -112,14 +112,17 @@ TEST_F(Restarts, ACopyCreatedTwiceFallsBackToTheRule) {
 }
 
 TEST_F(Restarts, NorDoesItFoundTheShardAnewWithOneThatNeverStarted) {
-  group.start(0, Origin::created);
-  group.start(1, Origin::created);
-  group.run(1s);
+  group.start(0, Origin::vouched);
+  group.start(1, Origin::vouched);
+  ASSERT_TRUE(commits());
   group.power_off(0);
   group.restart(1, Origin::created, {});
   group.start(2, Origin::created);
   EXPECT_FALSE(commits());
   group.restart(0);
+  EXPECT_FALSE(commits());
+  EXPECT_THAT(detail(0), HasSubstr("two of the shard's disks are empty"));
+  group.restart(0, Origin::vouched);
   EXPECT_TRUE(commits());
 }
 

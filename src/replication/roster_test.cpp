@@ -21,6 +21,7 @@ struct Rivals : sim::Scenario {
     group.isolate(1 - other);
     EXPECT_FALSE(commits());
     EXPECT_TRUE(group[2].status().superseded);
+    EXPECT_FALSE(group[2].status().by_earlier);
     swap_hosts();
     group.heal();
     EXPECT_TRUE(becomes_healthy());
@@ -67,6 +68,23 @@ TEST_F(Rivals, AReplacementCountsOnlyOnceBothOthersHaveStoredItsClaim) {
   ASSERT_EQ(role(2), Role::follower);
   group.restart(1, Origin::vouched);
   expect_no_commit_with_the_old_host(1);
+}
+
+TEST_F(Rivals, OneThatIsOutbidByAnEarlierProcessKnowsIt) {
+  found();
+  group.isolate(2);
+  group.restart(2);
+  group.run(20ms);
+  replace();
+  group.heal();
+  group.run(300ms);
+  ASSERT_EQ(role(2), Role::follower);
+  for (int turn = 0; turn < 2; ++turn) {
+    swap_hosts();
+    group.run(300ms);
+  }
+  EXPECT_TRUE(group[2].status().superseded);
+  EXPECT_TRUE(group[2].status().by_earlier);
 }
 
 TEST_F(Rivals, TheLateClaimOfADeadProcessShutsNobodyOut) {

@@ -81,8 +81,8 @@ class Observer {
   virtual void clock_far_off(bool /*far_off*/) {}
   /// This copy has stopped for good rather than give a wrong answer.
   virtual void halted(const ShardSpec& /*shard*/, const std::string& /*reason*/) {}
-  /// It has halted because another process has taken its place.
-  virtual void superseded(const ShardSpec& /*shard*/) {}
+  /// It has halted because another process has taken its place, which may have started before this one.
+  virtual void superseded(const ShardSpec& /*shard*/, bool /*by_earlier*/) {}
 };
 
 }  // namespace tw::shard

@@ -36,6 +36,7 @@ struct Mender::Given {
   std::vector<GivenEntry> entries;  // As many as it has in a row from `from` on, up to a limit.
   bool reading = false;             // The next is on its way from the disk.
   bool can_refill = false;
+  bool alone = false;  // It can refill it without the third, on an operator's word.
 };
 
 Mender::Mender(const ShardSpec& spec, WorkerAddress self, storage::Log& log, Network& network,
@@ -114,20 +115,22 @@ void Mender::do_without(const storage::Damage& damage, const Search& search, Ind
   const bool gives_up =
       lenders_.empty()
           ? damage.awaited
-          : std::ranges::all_of(search.refusals, [](const auto& each) { return each.second.can_refill; });
+          : std::ranges::all_of(search.refusals, [](const auto& each) { return each.second.can_refill; }) ||
+                std::ranges::any_of(search.refusals, [](const auto& each) { return each.second.alone; });
   if (gives_up && !std::exchange(gave_up_, true)) repairs_.give_up(damage.text);
   stuck_ |= damage.awaited;
 }
 
-void Mender::on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, bool has_log,
+void Mender::on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, Standing standing,
                            Duration now) {
-  if (kind == Envelope::Kind::entries_wanted) return give(from, from_bytes<Wanted>(message), has_log);
+  if (kind == Envelope::Kind::entries_wanted) return give(from, from_bytes<Wanted>(message), standing);
   take(from, from_bytes<Given>(message), now);
 }
 
-void Mender::give(WorkerAddress to, const Wanted& wanted, bool has_log) {
+void Mender::give(WorkerAddress to, const Wanted& wanted, Standing standing) {
   // So two copies never give up together: each has its damage before it asks the other.
-  Given given{.wanted = wanted, .can_refill = has_log && !gave_up_ && !repairs_.has_damage()};
+  Given given{.wanted = wanted, .can_refill = standing.has_log && !gave_up_ && !repairs_.has_damage()};
+  given.alone = given.can_refill && standing.vouched;
   const std::vector<storage::Damage> own = repairs_.damage();
   const auto holds = [&](Index index, bool or_its_term) {
     return log_.first() <= index && index <= log_.last() &&
@@ -161,7 +164,7 @@ void Mender::take(WorkerAddress from, Given given, Duration now) {
     ask_at_ = now + (given.reading ? after_a_disk_read : Duration{});
   }
   if (given.entries.empty()) {
-    if (!given.reading) search.refusals[from.node] = {wanted.from, given.can_refill};
+    if (!given.reading) search.refusals[from.node] = {wanted.from, given.can_refill, given.alone};
     return;
   }
   for (GivenEntry& entry : given.entries) {
@@ -170,7 +173,8 @@ void Mender::take(WorkerAddress from, Given given, Duration now) {
   }
   if (search.found.back().index < search.last) return;
   repairs_.mend(std::exchange(search.found, {}));
-  search.refusals[from.node] = {std::nullopt, given.can_refill};  // It counts only if the damage stays.
+  search.refusals[from.node] = {std::nullopt, given.can_refill,
+                                given.alone};  // It counts only if the damage stays.
 }
 
 std::string Mender::describe_damage() const {

@@ -18,8 +18,13 @@ class Mender {
   void scrub() { repairs_.scrub(); }
   /// The shard needs the entries from `needed_from` on. Returns when to call again.
   Duration poll(Duration now, Index needed_from);
-  /// `has_log`: this copy is not being refilled itself. Throws DecodeError.
-  void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, bool has_log, Duration now);
+  struct Standing {
+    bool has_log = false;  // This copy is not being refilled itself.
+    bool vouched = false;
+  };
+  /// Throws DecodeError.
+  void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message, Standing standing,
+                     Duration now);
 
   /// The copy must do nothing with its log but lend and borrow.
   [[nodiscard]] bool is_in_doubt() const { return repairs_.is_in_doubt(); }
@@ -40,6 +45,7 @@ class Mender {
   struct Refusal {
     std::optional<Index> of;  // The entry that it lacks. None if it has given them all, and that was no cure.
     bool can_refill = false;
+    bool alone = false;
   };
   /// For one piece of damage.
   struct Search {
@@ -51,7 +57,7 @@ class Mender {
   const storage::Damage& choose(const std::vector<storage::Damage>& all);
   /// Returns false if every lender has refused.
   bool ask(const storage::Damage& damage, const Search& search, Duration now);
-  void give(WorkerAddress to, const Wanted& wanted, bool has_log);
+  void give(WorkerAddress to, const Wanted& wanted, Standing standing);
   void take(WorkerAddress from, Given given, Duration now);
   void do_without(const storage::Damage& damage, const Search& search, Index needed_from);
 

@@ -51,6 +51,7 @@ std::unique_ptr<replication::Consensus> Replica::make_consensus() {
                                  .election_timeout = election_timeout(spec_),
                                  .seed = options_.seed,
                                  .names = options_.node_names,
+                                 .started = options_.process_started,
                                  .uses_spare_time = true};
   settings.may_drop_log = [this] { return has_kept_incidents(); };
   return replication::make_consensus(settings, log_, std::bind_front(&Replica::send_to_copy, this),
@@ -89,7 +90,8 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     // One that has restarted may be waiting for the very entries that the other cannot read.
     const bool has_log =
         replication::disk_state_at_start(options_.origin, log_) != replication::DiskState::blank;
-    return mender_.on_peer_frame(from, envelope.kind, message, has_log, monotonic());
+    return mender_.on_peer_frame(from, envelope.kind, message, {has_log, consensus_->status().vouched},
+                                 monotonic());
   }
   if (mender_.is_in_doubt()) return;
   if (envelope.kind == Envelope::Kind::code) {
@@ -326,7 +328,7 @@ void Replica::keep_house(Duration now) {
   // With other copies this can end, when an operator vouches for one of them.
   const replication::Status copy = consensus_->status();
   if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {
-    if (copy.superseded) observer_.superseded(spec_);
+    if (copy.superseded) observer_.superseded(spec_, copy.by_earlier);
     if (spec_.copies.size() == 1 || copy.superseded) return halt(copy.detail);
     observer_.warn(spec_, copy.detail);
   }
@@ -359,9 +361,8 @@ protocol::ShardStatus Replica::status(bool brief) const {
   if (!halted_ && mender_.is_in_doubt()) {
     status.role = roles.front();
     status.detail =
-        "its log is damaged, and it waits for the other copies to mend or refill it. If another is as "
-        "damaged, "
-        "move both logs away and vouch for the third";
+        "its log is damaged, and it waits for the other copies to mend or refill it. If one of those is "
+        "damaged or empty, start the third with --vouch";
   }
   for (const replication::CopyId behind : copy.behind) status.behind.push_back(spec_.copies[behind].node);
   if (leader_) leader_->describe(status, brief);

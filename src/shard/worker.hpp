@@ -26,6 +26,7 @@ class Replica;
 struct ReplicaOptions {
   replication::Origin origin = replication::Origin::created;
   std::uint64_t seed = 0;  // Different at every start.
+  Time process_started{};  // By the wall clock.
   StopPlan stop_plan;
   /// Run no further than this tag, as if a stop had been agreed beforehand.
   std::optional<Tag> stop_at;

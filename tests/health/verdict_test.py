@@ -177,6 +177,13 @@ class VerdictTest(Rig):
         self.assertEqual(self.command("status", "--copies").returncode, 2)  # They are only copies.
         self.assertTrue(self.status()["copies_current"])
 
+    def test_a_disk_may_go_though_guards_stall(self):
+        self.launch(BRAKES.replace("copies = 1", ""), "--nodes=3",
+                    "--fault=at=1s,federates=guard[0..1],delay=1h")
+        self.await_trouble("overdue", "held back by --fault")
+        eventually("the go-ahead", lambda: self.command("status", "--copies").returncode == 0)
+        self.assertFalse(self.status()["healthy"])
+
     def test_all_the_drives_stall(self):
         self.launch(BRAKES, "--nodes=2", "--fault=at=1s,federates=drive,delay=1h")
         self.await_trouble("overdue", r"drive.* \(and 3 more of drive\)")

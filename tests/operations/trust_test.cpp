@@ -77,7 +77,8 @@ TEST_F(Trust, AReplacementElsewhereIsFoundByClientsAndEndsTheHostThatItReplaced)
   const std::size_t from = said.find("ticket is ") + 10;
   const std::string ticket = said.substr(from, said.find('\n', from) - from);
 
-  Cluster moved = config::read_cluster(folder_ / "cluster.toml");
+  const Cluster original = config::read_cluster(folder_ / "cluster.toml");
+  Cluster moved = original;
   moved.nodes[0].port = ports_.emplace_back(io_).number();
   write("cluster.toml", config::cluster_file_text(moved));
   ASSERT_EQ(command({"init", "books.toml", "--data=spare", "--name=node0", "--replace", ticket}).exit_code(),
@@ -92,6 +93,19 @@ TEST_F(Trust, AReplacementElsewhereIsFoundByClientsAndEndsTheHostThatItReplaced)
   EXPECT_TRUE(fs::exists(data("node0") / "superseded"));
   charge(*client.publisher(), 7, 9);
   expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 9);
+
+  // The old host takes its place back, whichever end of each link calls first.
+  kill_node(0);
+  fs::remove(data("node0") / "superseded");
+  write("cluster.toml", config::cluster_file_text(original));
+  run_node(0);
+  nodes_[0]->await_text("leads shard");
+  for (const NodeId node : {1U, 2U}) {
+    await("its address", [&] {
+      client::Operator federation{{addresses_[node]}, {.timeout = long_enough}};
+      return federation.outline().nodes[0].entry.port == original.nodes[0].port;
+    });
+  }
 }
 
 TEST_F(Trust, NoGoAheadIsGivenForTheDiskOfAnOnlyCopy) {

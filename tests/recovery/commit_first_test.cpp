@@ -84,7 +84,8 @@ TEST(CommitFirst, AFederateWithRandomOutputsIsNeverContradicted) {
     if (stalled) relay.set_syncs(400ms);
     relay.run_for(150ms);
     for (NodeId node = 0; node < 3; ++node) {
-      const sim::Volumes written = relay.host(node).back_up();
+      sim::Volumes written = relay.host(node).back_up();
+      for (auto& [shard, volume] : written) volume.lose_power(node);
       relay.lose_power(node);
       relay.host(node).put_back(written);  // No job that was under way gets any further.
     }

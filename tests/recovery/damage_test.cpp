@@ -166,6 +166,23 @@ TEST_F(Decay, ThatKeepsALogFromOpeningEmptiesItOnlyOnceBothOthersCanRefillIt) {
   expect_exact();
 }
 
+TEST_F(Decay, ThatKeepsALogFromOpeningBesideAnEmptyOneEndsWithAVouchForTheThird) {
+  start(3);
+  const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
+  for (NodeId node = 0; node < 3; ++node) relay->kill(node);
+  spoil(0, 20, Part::segment_header);
+  relay->host(copies[1].node).wipe();
+  relay->start_all();
+  relay->run_for(3s);
+  EXPECT_EQ(volume(0).repairs, 0U);
+  relay->kill(copies[2].node);
+  volume(2).origin = replication::Origin::vouched;
+  relay->start(copies[2].node);
+  relay->run_for(5s);
+  ASSERT_EQ(std::exchange(relay->happenings.halts, {}).size(), 1U);
+  expect_exact();
+}
+
 TEST_F(Decay, IsAskedForOnlyOnceWhileAnAnswerMayBeOnItsWay) {
   start(3);
   ASSERT_TRUE(relay->stop_at({2s}));

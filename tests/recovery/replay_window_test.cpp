@@ -98,6 +98,7 @@ class ShortLeader : public Window {
     relay.run_until(8s);
     cut_short(home, 50);
     relay.run_until(10s);
+    ASSERT_EQ(relay.leader_of(shard), home);
     ASSERT_GT(relay.host(home).log(shard)->first(), early.cursors.back().index);
   }
 

@@ -15,9 +15,17 @@ void Group::start(CopyId copy, Origin origin) {
   const Send send = [this, copy](CopyId to, ByteView head, const SharedBytes& body) {
     transmit(copy, to, head, body);
   };
-  member.consensus =
-      make_consensus({copy, shape_.copies, shape_.pinned, origin, heartbeat, election_timeout, random_()},
-                     member.log, send, now_);
+  member.consensus = make_consensus({copy,
+                                     shape_.copies,
+                                     shape_.pinned,
+                                     origin,
+                                     heartbeat,
+                                     election_timeout,
+                                     random_(),
+                                     {},
+                                     [] { return true; },
+                                     now_},
+                                    member.log, send, now_);
   member.consensus->set_ready_to_lead(true);
   member.wake_at = now_;
   member.paused = false;
