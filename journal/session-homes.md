@@ -18,9 +18,13 @@ Now the name picks one shard, whose log has the holder's **epoch** and **lists**
 | A "closing" state that the next publisher finishes | More states than the birth, and the next publisher would wait for shards that it does not need. |
 | Numbering a holder's attempts | Another stored field. A publisher whose own late opening displaces it is just told to open again. |
 
+The first form sent as soon as a listed shard was open. A model testing it from outside (`fix6-closed-session-lets-older-publisher-in`) paused a publisher between the listing and the opening,
+while a newer one replayed and closed the session. That leaves no epoch behind, so the older saved everything again. Now the home must vouch for the holder once more after each first opening
+(`Takeover.APublisherThatSleptThroughAClosingSavesNothing`). A record kept for each closed name would do it too, but names would never be freed.
+
 ## Cost
 
-Three stored fields, 20 bytes in each `Session` record. A named publisher begins with three more round trips and two more commits, keeps a connection to its home, and cannot begin or use a new shard while that is down.
+Three stored fields, 20 bytes in each `Session` record. A named publisher begins with up to four more round trips and three more commits, keeps a connection to its home, and cannot begin or use a new shard while that is down.
 A name also counts towards its home's 65,536 sessions, and a session may use 4,096 shards. Nameless sessions and drivers have no home.
 
 ## What is left

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <new>
 #include <set>
@@ -76,6 +77,9 @@ struct Lane {
   std::unique_ptr<LeaderLink> link;  // For the hub's thread alone.
   bool listed = false;     // The session's home knows of this shard, or need not. Only then is it opened.
   bool inherited = false;  // Earlier publishers may have saved on it.
+  /// Since its first opening, the home has said that this publisher still holds the session. Without that, a
+  /// newer one may have come and closed it, which leaves no trace here.
+  bool vouched = false;
   bool open = false;
   bool pump_posted = false;
   bool close_asked = false;
@@ -324,6 +328,10 @@ class SessionPublisher final : public BookmarkingPublisher {
     return routes_[port.handle];
   }
 
+  static bool needs_home(const Lane& lane) {
+    return !lane.listed || (lane.outbox.ever_opened() && !lane.vouched);
+  }
+
   static bool is_unheard(const Lane& lane) { return lane.inherited && !lane.outbox.ever_opened(); }
 
   [[nodiscard]] std::uint64_t first_unsaved() const {
@@ -508,7 +516,7 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   const Lane* obstacle_to(const Lane& lane) {
-    if (!lane.listed) return home_;
+    if (needs_home(lane)) return home_;
     const Lane* const unheard = replays_ && lane.outbox.ever_opened() ? find_lane(is_unheard) : nullptr;
     return unheard != nullptr ? unheard : &lane;
   }
@@ -518,14 +526,14 @@ class SessionPublisher final : public BookmarkingPublisher {
   void go_home() {
     if (!home_shard_ || home_ != nullptr) return;
     home_ = &lane_of(*home_shard_);
-    home_->listed = home_->inherited = true;
+    home_->listed = home_->vouched = home_->inherited = true;
   }
 
   Lane& lane_of(ShardId shard) {
     const auto [position, added] = lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr);
     Lane& lane = position->second;
     if (!added) return lane;
-    lane.listed = !home_shard_;
+    lane.listed = lane.vouched = !home_shard_;
     lane.link =
         hub_->link_to(shard, {.connected =
                                   [this, &lane](const protocol::ShardStatus&) {
@@ -547,19 +555,33 @@ class SessionPublisher final : public BookmarkingPublisher {
                                           &lane == home_ ? 0 : birth_});
   }
 
-  /// Has the home list the lanes that it lacks.
+  /// Has the home list the lanes that it lacks, and vouch for those that have been opened.
   void list_lanes() {
     protocol::ListShards wanted;
+    std::vector<Lane*> opened;
     for (auto& [shard, lane] : lanes_) {
-      if (lane.listed || lane.broken) continue;
+      if (!needs_home(lane) || lane.broken) continue;
       if (home_->broken || home_->closed) {
         lane.broken = true;
         fail(lane, home_->broken ? home_->failure : failure_);
       } else {
         wanted.shards.push_back(shard);
+        if (lane.listed) opened.push_back(&lane);
       }
     }
-    if (!wanted.shards.empty() && home_->open) home_->link->send(wanted);
+    if (wanted.shards.empty() || !home_->open) return;
+    awaiting_home_.push_back(std::move(opened));
+    home_->link->send(wanted);
+  }
+
+  void on_home_answered(const protocol::ShardsListed& listed) {
+    if (awaiting_home_.empty()) throw DecodeError("shards were listed that were not asked for");
+    for (Lane* const lane : awaiting_home_.front()) {
+      lane->vouched = true;
+      post_pump(*lane);
+    }
+    awaiting_home_.pop_front();
+    on_listed(listed.shards, false);
   }
 
   void on_listed(const std::vector<ShardId>& shards, bool inherited) {
@@ -591,7 +613,7 @@ class SessionPublisher final : public BookmarkingPublisher {
                               epoch_.hear(told, boot_time());
                               greet(lane);
                             },
-                            [&](const protocol::ShardsListed& listed) { on_listed(listed.shards, false); },
+                            [&](const protocol::ShardsListed& listed) { on_home_answered(listed); },
                             [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
                             [&](const protocol::PortProgress& told) { on_progress(lane, told); },
                             [&](const protocol::SessionClosed&) { on_closed(lane); }, [](const auto&) {}},
@@ -622,6 +644,7 @@ class SessionPublisher final : public BookmarkingPublisher {
     const bool first = !lane.outbox.ever_opened();
     if (&lane == home_) {
       birth_ = opened.birth;
+      awaiting_home_.clear();
       on_listed(opened.shards, first);
       list_lanes();
     }
@@ -630,6 +653,7 @@ class SessionPublisher final : public BookmarkingPublisher {
     } catch (const ClientError& error) {
       return break_session(lane, error.what());
     }
+    if (first && !lane.vouched) list_lanes();
     if (!first || !replays_ || lane.broken) return;
     replaying_ = true;
     for (auto& [shard, other] : lanes_) ++other.progress;
@@ -665,7 +689,7 @@ class SessionPublisher final : public BookmarkingPublisher {
     fail(lane, std::make_exception_ptr(ClientError(fmt::format("session \"{}\": {}", session_, cause))));
     // The others may be waiting to be listed, or to hear what this one has saved.
     for (auto& [shard, other] : lanes_) {
-      if (other.broken || !((&lane == home_ && (closing_ || !other.listed)) || holds_news())) continue;
+      if (other.broken || !((&lane == home_ && (closing_ || !other.vouched)) || holds_news())) continue;
       other.broken = true;
       fail(other, lane.failure);
     }
@@ -690,7 +714,7 @@ class SessionPublisher final : public BookmarkingPublisher {
     lane.outbox.settle(receipts_);
     const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
     Connection* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
-    const bool held = replaying_ && holds_news();
+    const bool held = !lane.vouched || (replaying_ && holds_news());
     while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {
     }
     if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
@@ -728,7 +752,8 @@ class SessionPublisher final : public BookmarkingPublisher {
   Lane* home_ = nullptr;  // From the first use on.
   EpochChoice epoch_{boot_time()};
   std::uint64_t birth_ = 0;
-  std::vector<Route> routes_;  // By handle.
+  std::deque<std::vector<Lane*>> awaiting_home_;  // What each ListShards under way will vouch for.
+  std::vector<Route> routes_;                     // By handle.
   std::map<std::string, std::uint32_t> handles_;
   std::uint64_t numbered_ = 0;
   int gathering_ = 0;  // Calls of `together` that are under way.
