@@ -8,15 +8,16 @@ namespace {
 class Pumps : public BooksTest {
  protected:
   /// With the default period a pump never lapses.
-  void run(const std::string& period = "1h", const std::string& deadline = "1h") {
+  void run(const std::string& period = "1h", const std::string& deadline = "1h",
+           const std::string& limit = "2s") {
     create(1, fmt::format(R"(
 ingress.to_a = {{}}
 ingress.to_b = {{}}
 ingress.gauge = {{ driver = "Gauge", pin = 0 }}
-federate.a = {{ type = "Pump", pin = 0, command_period = "{0}", deadline = "{1}", time_limit = "2s" }}
+federate.a = {{ type = "Pump", pin = 0, command_period = "{0}", deadline = "{1}", time_limit = "{2}" }}
 federate.b = {{ type = "Pump", pin = 0, command_period = "{0}", deadline = "{1}" }}
 connect = [{{ from = "to_a", to = "a" }}, {{ from = "to_b", to = "b" }}])",
-                          period, deadline));
+                          period, deadline, limit));
     run_node(0);
   }
 
@@ -65,7 +66,7 @@ TEST_F(Pumps, ADriverThatIsStuckAtExitSkipsNoFailSafe) {
 
 TEST_F(Pumps, ACommandFromBeforeTheStartIsStale) {
   write("a.delivery.hangs", "");
-  run();
+  run("1h", "1h", "1h");
   order("a", 1);
   kill_node(0);
   fs::remove(folder_ / "a.delivery.hangs");
