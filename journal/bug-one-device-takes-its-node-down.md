@@ -40,3 +40,7 @@ A model that tested it from outside found eight faults in half an hour.
 | `fix2-python-supervise-waits-with-gil` | That wait kept the GIL. | It lets go, but only then: letting go for each command would put 5 ms for each busy thread between verdict and deed. |
 | `fix2-hung-opens-keep-node-down`, `fix2-exit-waits-for-retried-open` | One thread opened all, and start and exit waited for it: 92 s for eight. | After 250 ms the next gets another thread. An exit waits a second. Each hung sink can still cost two restarts, since one that is blocked beside it may only be waiting for its lock. |
 | `fix2-mended-driver-still-backs-off` | The count of crashes fell only at the next crash. | It is cleared when the driver starts, and raised again if it crashes. |
+
+The first of those repairs was wrong too (`fix6-hung-fail-safe-hides-behind-busy-python`): a busy interpreter always has a holder, so a fail-safe that hung beside one was never named.
+Now the thread that interrupts Python is also sent for the GIL at each look, and a look is excused only if it has waited over 25 ms. Busy bytecode gives way in 5 ms, and a long C call does not.
+Telling a waiter by its use of the processor would have excused a fail-safe that polls.

@@ -25,7 +25,9 @@ Interpreter::Interpreter()
 void Interpreter::interrupt(pthread_t thread, const std::atomic<std::uint64_t>& current, std::uint64_t call) {
   thread_ = thread;
   current_ = &current;
-  if (call_.exchange(call) != call) requested_.post();
+  if (call_.exchange(call) == call) return;
+  interrupts_ = true;
+  requested_.post();
 }
 
 /// The node's watchdog has real-time priority, so it is this thread that waits for the GIL.
@@ -35,7 +37,8 @@ void Interpreter::serve_interruptions() {
     requested_.wait();
     const PyGILState_STATE gil = PyGILState_Ensure();
     // No bytecode runs from here on, so the thread cannot get into another call meanwhile.
-    if (*current_.load() == call_) raise_in_(thread_.load(), overdue_);
+    probes_ = false;
+    if (interrupts_.exchange(false) && *current_.load() == call_) raise_in_(thread_.load(), overdue_);
     PyGILState_Release(gil);
   }
 }
@@ -45,7 +48,15 @@ const void* Interpreter::enrol() {
   return PyEval_SaveThread();
 }
 
-const void* Interpreter::holder() const { return _PyThreadState_UncheckedGet(); }
+bool Interpreter::is_kept_from(const void* thread) {
+  constexpr std::chrono::milliseconds many_turns{25};  // Bytecode gives way after 5 ms.
+  const auto now = std::chrono::steady_clock::now();
+  if (!probes_.exchange(true)) {
+    probed_at_ = now;
+    requested_.post();
+  }
+  return now - probed_at_ > many_turns && _PyThreadState_UncheckedGet() != thread;
+}
 
 const char* Interpreter::abandon(const char* why) {
   PyThreadState* const thread = PyGILState_GetThisThreadState();

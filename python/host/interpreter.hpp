@@ -18,7 +18,7 @@ class Interpreter final : public abi::Interpreter, public InterpreterLock {
   void interrupt(pthread_t thread, const std::atomic<std::uint64_t>& current, std::uint64_t call) override;
   const char* abandon(const char* why) override;
   const void* enrol() override;
-  [[nodiscard]] const void* holder() const override;
+  bool is_kept_from(const void* thread) override;
 
  private:
   [[noreturn]] void serve_interruptions();
@@ -31,6 +31,9 @@ class Interpreter final : public abi::Interpreter, public InterpreterLock {
   std::atomic<pthread_t> thread_{};
   std::atomic<const std::atomic<std::uint64_t>*> current_ = nullptr;
   std::atomic<std::uint64_t> call_ = 0;
+  std::atomic<bool> interrupts_ = false;
+  std::atomic<bool> probes_ = false;  // The same thread is to show that the GIL can be had.
+  std::chrono::steady_clock::time_point probed_at_;
   boost::interprocess::interprocess_semaphore requested_{0};
 
   int scratch_;  // A file in memory.

@@ -33,6 +33,11 @@ class Hog(Crasher):
         hog.join()
         print("stopped after the hog", flush=True)
 
+class Sleeper(Crasher):
+    def fail_safe(self):
+        threading.Thread(target=Spinner.fail_safe, args=[self], daemon=True).start()
+        time.sleep(3600)
+
 class Judge(tw.Sink):
     command = tw.Input(int)
 
@@ -83,6 +88,10 @@ class SinkTest(unittest.TestCase):
         self.start('type = "Hog", command_period = "1s", time_limit = "1s"')
         self.await_log("stopped after the hog")
         self.assertNotIn("failed", self.cluster.log.read_text())
+
+    def test_a_busy_interpreter_hides_no_fail_safe_that_hangs(self):
+        self.start('type = "Sleeper", command_period = "1s", time_limit = "1s"')
+        self.await_log("the fail-safe of drive failed")
 
     def test_a_command_that_turns_stale_in_that_wait_stops_the_device(self):
         self.start('type = "Brake", command_period = "1h", time_limit = "90s"', deadline="6s")

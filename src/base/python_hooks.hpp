@@ -11,8 +11,9 @@ class InterpreterLock {
 
   /// What stands for the calling thread from now on. It waits for the lock.
   virtual const void* enrol() = 0;
-  /// Null if nobody has it. It neither waits nor allocates.
-  [[nodiscard]] virtual const void* holder() const = 0;
+  /// Whether another thread than that one has the lock, and lets nobody else have a turn. It learns that only
+  /// by being asked again and again. It neither waits nor allocates.
+  virtual bool is_kept_from(const void* thread) = 0;
 };
 
 /// A sink that judges a delivery again once it has the lock.

@@ -81,8 +81,7 @@ void Containment::keep_watch(const std::stop_token& stop) {
 
 bool Containment::is_kept_from_python(const Watch& watch) const {
   if (watch.in_python == nullptr || !in_python_.contains(order::Calls::federate_of(watch.call))) return false;
-  const void* const holder = gil_->holder();
-  return holder != nullptr && holder != watch.in_python;
+  return gil_->is_kept_from(watch.in_python);
 }
 
 bool Containment::look_at(Watch& watch) {

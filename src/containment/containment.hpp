@@ -28,7 +28,7 @@ class Containment {
   /// While this lasts, the thread that made it is guarded.
   class Guard {
    public:
-    /// With `beside_python`, time for which another thread has the GIL is not held against its calls into
+    /// With `beside_python`, time for which another thread keeps the GIL is not held against its calls into
     /// Python.
     explicit Guard(Containment& owner, bool beside_python = false);
     ~Guard();
