@@ -10,6 +10,9 @@ Found by a model testing the connectors from outside. Each test was seen to fail
 
 Refusing `cached_property` when the class is declared would be earlier. But kept code that has one could then not be loaded at all.
 
+A context's copy is shallow, so federates still shared one mutable rounding (`fix7-python-federates-share-rounding`); each now has its own.
+One case is open (`fix7-python-second-module-loses-rounding`): a companion that two modules share runs once, so what it sets reaches only the first. Giving the second the first's context would also give it the first's own settings, and change its bills in silence.
+
 **Cost.** A context is entered for each call. A federate that has such an attribute is now quarantined at its next snapshot, even if the attribute was only a cache. Steps that an earlier release made with the wrong rounding now replay differently.
 
 ## Not fixed: `connectors-python-shared-frozen`

@@ -24,7 +24,7 @@ class PythonFederate final : public abi::Instance {
       : declared_(declared),
         index_(identity.index),
         seat_(std::make_shared<Seat>(Seat{declared, detail::slots_for(declared.info, identity)})),
-        context_(declared.type.attr("_context").attr("copy")()),
+        context_(declared.type.attr("_new_context")()),
         self_(blank_instance(declared, identity)) {
     const InContext scope{context_};
     furnish(self_, seat_);

@@ -1,5 +1,6 @@
 """A federate: a deterministic state machine."""
 
+import decimal
 from contextvars import Context
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Generic, NamedTuple, TypeVar
@@ -68,6 +69,15 @@ class Federate:
             if name != "state" or self._state_type is None:
                 raise ReactionError(f"self.{name} would not be saved: keep what changes in `state: State`")
             object.__setattr__(self, name, value)
+
+    @classmethod
+    def _new_context(cls) -> Context:
+        """`decimal` changes its settings in place, so a plain copy would share them."""
+        context = cls._context.copy()
+        for variable, value in cls._context.items():
+            if isinstance(value, decimal.Context):
+                context.run(variable.set, value.copy())
+        return context
 
     def initial(self) -> Any:
         """The first state. It may use `params`, `name`, `index` and the len() of wide ports."""

@@ -88,16 +88,18 @@ class LoadingTest(unittest.TestCase):
                      "b/rail.py": module(0, "Rail", "import tariff")}, ["Road"], ["a/road.py", "b/rail.py"])
         self.assertIn("put a copy beside", tagwarden("check", self.cluster.file).stdout)
 
-    def test_rounding_that_initial_sets_holds(self):
+    def test_rounding_that_initial_sets_holds_for_that_federate_alone(self):
         members = """
             state: int
             def initial(self):
                 decimal.getcontext().rounding = decimal.ROUND_HALF_UP
                 return 0"""
         answer = "decimal.Decimal('0.125').quantize(decimal.Decimal('0.01'))"
-        self.create({"road.py": module(answer, top="import decimal", members=members)})
+        top = "import decimal\ndecimal.getcontext().prec = 20"
+        self.create({"road.py": module(answer, top=top, members=members) + module(answer, "Rail")},
+                    ["Road", "Rail"])
         self.start()
-        self.assertEqual(self.ask(), "0.13")
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["0.13", "0.12"])
 
     def test_a_folder_of_scripts_hides_no_installed_package(self):
         self.create({"road.py": module("json.dumps([1])", top="import json"), "json/tidy.py": ""})
