@@ -59,6 +59,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The SDK](sdk.md), [Python](python.md) | How is a federate called, and its state saved? |
 | [The federation file](federation-file.md) | How do 20,000 federates fit on two pages? |
 | [Clients](clients.md), [MQTT](mqtt.md), [SQLite](exactly-once-outside.md) | How does data get in and out exactly once? |
+| [Sessions' homes](session-homes.md) | Which log orders a session's holders? |
 | [Operations](operations.md), [monitoring](monitoring.md) | How does an operator find the cause, and restart a node? |
 | [Health](health.md) | What work is owed, and when is a federation not doing it? |
 | [Incidents](incidents.md), [keeping them](incident-log.md) | How does one fault show as one incident, a week later? |
@@ -73,7 +74,68 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
+| [Known issues](known-issues.md) | How does an open bug keep showing, and which were not tried? |
 | [The port](port.md) | How is its ledger checked? |
+
+## Bugs
+
+- [A client took one node's clock for the federation's](bug-a-client-took-one-nodes-clock.md)
+- [A restarted node built on a write whose sync had failed](bug-a-failed-sync-was-built-on.md)
+- [A log was trusted for its path](bug-a-log-was-trusted-for-its-path.md)
+- [A replaced host that came back still counted](bug-a-replaced-host-still-counted.md)
+- [A rollback stopped at the refusal that it was to cure](bug-a-rollback-stopped-at-the-refusal.md)
+- [An only copy took a damaged last write for a torn one](bug-an-only-copy-took-damage-for-a-torn-write.md)
+- [Legal use outgrew a log entry, and nodes aborted at every start](bug-batch-outgrows-entry.md)
+- [A change let a `complete` federate miss charges, or act on half a tag](bug-change-brings-complete-old-tags.md)
+- [A change dropped owed ticks and sessions, and listed no loss](bug-change-drops-ticks-and-sessions.md)
+- [Three slips left a change with no way out, or spoiled a folder](bug-change-wedges-folders.md)
+- [Clients with few rights, or none, could lock the operators out](bug-clients-lock-operators-out.md)
+- [Damaged copies emptied themselves at a start](bug-damaged-copies-emptied-themselves.md)
+- [`status`, `drain` and `restart` gave a go-ahead that lost data or stopped a shard](bug-false-go-aheads.md)
+- [The grace after a pause was renewed without end, and was too long](bug-grace-without-end.md)
+- [A guard waited for a neighbour's whole backlog](bug-guard-waits-for-backlog.md)
+- [`status` was healthy while a drive got no command](bug-healthy-while-a-drive-got-nothing.md)
+- [Keyed banks were paired by place, so a guard heard another vehicle's lidar](bug-keys-paired-by-place.md)
+- [A module's library was not part of its code if its name began with `libtagwarden`](bug-library-named-tagwarden-not-kept.md)
+- [`merge` compared no links and no copies after a change or a trim](bug-merge-compared-nothing-after-a-change.md)
+- [A killed Mosquitto lost all that was in flight](bug-mqtt-broker-loses-in-flight.md)
+- [The bridge dropped good messages, missed a gap, and stamped expired readings](bug-mqtt-drops-and-gaps.md)
+- [With overlapping routes the bridge doubled messages, dropped them, or stood still](bug-mqtt-overlapping-routes.md)
+- [The bridge saved messages twice](bug-mqtt-saved-twice.md)
+- [A client of 0.1.0 loaded the new library, and booked charges twice](bug-old-client-takes-new-library.md)
+- [Old steps were made again by new code, and 1,000 was billed as 2,000](bug-old-steps-made-by-new-code.md)
+- [One device's failure killed its node, or restarted it for ever](bug-one-device-takes-its-node-down.md)
+- [One device's fail-safe, a blocked driver or a throw left a device running](bug-one-fail-safe-holds-all.md)
+- [A subscriber's place moved past messages that its program never had](bug-place-past-unread-messages.md)
+- [A restart or a replay changed a Python federate's answers](bug-python-answers-change-on-restart.md)
+- [Python ran other code than the log names](bug-python-runs-other-code.md)
+- [Python values and classes that were misread](bug-python-values-misread.md)
+- [A durable subscriber of a quiet output stopped its shard, with no fault](bug-quiet-durable-subscriber.md)
+- [`release` answered before the federate had run, and freed one of a pattern](bug-release-answered-before-it-knew.md)
+- [`replay` passed code whose tardy handler differed](bug-replay-skipped-tardy-handlers.md)
+- [One dead replier voided all replies, and `set_maxwait` timed out its own tag](bug-replies-and-maxwait.md)
+- [A table of numbers, sorted and edited at once, swapped its members' states](bug-rows-sorted-and-edited.md)
+- [Two C++ types with one short name were wired together](bug-same-name-types-wired.md)
+- [A session was closed or taken over on some shards only](bug-session-on-some-shards-only.md)
+- [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)
+- [Restarting the nodes in turn erased the replay window](bug-skipping-erased-the-replay-window.md)
+- [A slot passed to another sender, with its balance](bug-slot-changes-owner.md)
+- [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
+- [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
+- [A state that was saved could not be loaded](bug-state-cannot-load.md)
+- [`tail` and `stop` exited with 0 too soon](bug-stop-passes-for-finished.md)
+- [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
+- [The run report counted work as missing that was never owed](bug-the-report-owed-what-nobody-did.md)
+- [`2.000` was read as 2 inside a list, a record or a cycle](bug-thousands-read-as-fraction.md)
+- [Rows of totals and notes became federates](bug-totals-become-federates.md)
+- [A saved message is read in another unit of time, or as another enum](bug-units-and-enums-change-unseen.md)
+- [Messages that were never sent counted as saved, and a wrong replay passed](bug-unsent-counts-as-saved.md)
+- [`verify` took whatever it could read for all that was committed](bug-verify-took-its-folders-for-the-whole.md)
+- [A live `verify` took entries for committed that a later leader replaced](bug-verify-trusts-an-old-majority.md)
+- [A `stop --at` that was waiting put off other stops, and turned `skip` off](bug-waiting-stop-gets-in-the-way.md)
+- [`why` said "running" for work that never left](bug-why-said-running.md)
+- [Work left a shard before any disk had it](bug-work-left-before-its-commit.md)
+- [A host's wrong clock was acted on before its peers had judged it](bug-wrong-clock-at-start.md)
 
 ## Designs that were built and lost
 
@@ -81,6 +143,7 @@ None of these is in the tree.
 
 | Design | Commit | Removed by | Why |
 |---|---|---|---|
+| One scheduler, a hot heir and moving copies | ea2f285 | b278b5b | [It made several loads worse](unlanded-speed-work.md) |
 | Followers replay every step | 2db1560 | 470efcf | [More cores, and no shorter gap](failover.md#the-choice) |
 | Recursive bisection | d4a85f6 | bc40ccc | [It parted sinks from their senders](placement.md#which-metis) |
 | Making a hub's units look lighter, and cutting again | 92d1d58 | 75ef472 | [It left small zones split](placement.md#counting-packets) |

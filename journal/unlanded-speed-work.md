@@ -33,3 +33,10 @@ Most of its fixes mend its own scheduler, heir or moves. These concern code that
 | Fix | Here |
 |---|---|
 | `up --verify` reported a replaced commit | [Carried over](bug-verify-trusts-an-old-majority.md), with its test |
+| A Python handler's late import read replaced files | [Fixed anew](bug-python-runs-other-code.md), with the other ways in which Python ran other code |
+| `change --old-module` used the new module's libraries | [Fixed](bug-old-steps-made-by-new-code.md) |
+| A host that froze again and again never timed out | [Fixed](bug-grace-without-end.md) |
+| A deposed leader told a durable subscriber that its messages were gone | [Fixed](bug-quiet-durable-subscriber.md) |
+| Busy links aborted a leader whose disk had stalled | [Fixed](bug-batch-outgrows-entry.md) |
+| A leader that could not read an entry kept it from a new copy | Fixed: it hands over |
+| A full shard stayed held for a durable subscriber; large states caused elections; a sink's backlog held its thread | Open. Their cures rest on that work's scheduler and credit. |
