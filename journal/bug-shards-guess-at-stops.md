@@ -42,9 +42,14 @@ A wrong first thought was that a node which starts must wait out the coordinator
 
 A node's own coordinator is given the stop's number. Without that, one that was started for a stop that a start had just ended would have made a new one.
 
+A model that tested the first version found two mistakes in it. Timers with `skip` made up the ticks for which they had waited for the decider (`fix5-skip-makes-up-held-ticks`).
+And the `--stopped-at` that `stop` printed was chosen before the nodes were told to exit, so over a slow line they ran past it (`fix5-stopped-at-advice-bills-half`). It is now read once they have all ended.
+It also found that a request outlives a suspension that the decider missed, so that the next start stops at once (`fix5-start-stops-again-after-request`). That is meant, and the node now says so.
+
 ## Tests
 
 `tests/recovery/decided_stop_test.cpp` has a case for each find. The simulator now has survivors, staggered starts, a second coordinator and coordinators that die, and `stop_check.cpp` holds every shard's gaps to the decider's.
+On the old code, with the old faults, the comparison of gaps failed in 12 of the first 39 seeds.
 
 ## Cost
 
@@ -56,3 +61,4 @@ A node's own coordinator is given the stop's number. Without that, one that was 
 ## What is left
 
 A shard that keeps *running* while it is cut off from both the coordinator and the decider ticks through the pause, and warns when it learns of it. Nothing can tell it from a dead one, short of the lease above.
+A shard that answers a suspended stop without ever halting is given only the coordinator's lead in which to exit.

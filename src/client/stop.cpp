@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+#include <set>
+#include <thread>
+
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "client/canvass.hpp"
@@ -18,6 +22,10 @@ constexpr Duration exit_wait = 2s;
 constexpr Duration exit_wait_per_node = 10ms;
 /// A node leaves a stuck worker or driver behind before this.
 constexpr Duration longest_exit = 20s;
+constexpr int most_exit_calls = 4;
+constexpr Duration between_exit_calls = 250ms;
+/// For a status that was slow to come, and for nodes' clocks that differ.
+constexpr Duration clock_margin = 100ms;
 constexpr Duration holding_interval = 500ms;
 /// For the decider to log a suspended stop. It may be between leaders.
 constexpr Duration recording_wait = 1s;
@@ -47,6 +55,12 @@ class Coordinator {
   ~Coordinator() { hub_.listen_for_exit(this, nullptr); }
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
+
+  /// No shard that has answered is past this time now.
+  [[nodiscard]] std::optional<Time> latest_time() const {
+    if (!time_at_creation_) return std::nullopt;
+    return *time_at_creation_ + (steady_now() - created_at_) + clock_margin;
+  }
 
  private:
   struct Shard {
@@ -97,6 +111,7 @@ class Coordinator {
   }
 
   void on_connected(ShardId shard, const protocol::ShardStatus& status) {
+    time_at_creation_ = std::max(time_at_creation_, std::optional{status.now - (steady_now() - created_at_)});
     if (!tally_) {
       shards_[shard].greeting = status;
       shards_[shard].greeted_at = greeted_at_ = steady_now();
@@ -228,8 +243,9 @@ class Coordinator {
   Turnstile calls_;
   Turnstile requests_;
   Instant created_at_ = steady_now();
-  Instant greeted_at_ = created_at_;  // By the last leader.
-  std::optional<StopTally> tally_;    // Once all have been called.
+  std::optional<Time> time_at_creation_;  // By the clock that is furthest on.
+  Instant greeted_at_ = created_at_;      // By the last leader.
+  std::optional<StopTally> tally_;        // Once all have been called.
   std::optional<Suspension> suspension_;
   std::uint64_t headway_ = 0;
   Instant begun_at_;
@@ -240,22 +256,36 @@ class Coordinator {
   Alarm alarm_;
 };
 
+/// No other failure of a call says anything of the process.
+bool has_ended(const Errand& errand) {
+  const boost::system::error_code refused = boost::asio::error::connection_refused;
+  return errand.closed && (errand.answer || errand.failure == refused.message());
+}
+
 /// Returns the nodes that may still be running.
-std::vector<std::string> tell_nodes_to_exit(Hub& hub, const StopResult& result, Duration linger) {
+std::vector<std::string> tell_nodes_to_exit(Hub& hub, const StopResult& result, bool awaits) {
   const protocol::Question exit = protocol::Exit{{result.tag, result.complete}};
-  const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
-  std::vector<Errand> errands;
-  errands.reserve(nodes);
-  for (NodeId node = 0; node < nodes; ++node)
-    errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
-  canvass(hub, errands, exit_wait + exit_wait_per_node * nodes, linger);
-  return hub.run([&] {
-    std::vector<std::string> remaining;
+  const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
+  std::vector<NodeId> to_call(nodes.size());
+  std::iota(to_call.begin(), to_call.end(), 0);
+  std::set<NodeId> remaining;
+  // One that another coordinator has told may hang up without a word, and is then called again.
+  for (int calls_left = awaits ? most_exit_calls : 1; calls_left > 0 && !to_call.empty(); --calls_left) {
+    std::vector<Errand> errands;
+    for (const NodeId node : std::exchange(to_call, {}))
+      errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
+    canvass(hub, errands, exit_wait + exit_wait_per_node * nodes.size(), awaits ? longest_exit : Duration{});
     for (const Errand& errand : errands) {
-      if (!errand.closed) remaining.push_back(hub.topology().nodes[errand.node].name);
+      remaining.erase(errand.node);
+      if (!awaits || has_ended(errand)) continue;
+      remaining.insert(errand.node);
+      if (errand.closed) to_call.push_back(errand.node);
     }
-    return remaining;
-  });
+    if (!to_call.empty()) std::this_thread::sleep_for(between_exit_calls);
+  }
+  std::vector<std::string> names;
+  std::ranges::transform(remaining, std::back_inserter(names), [&](NodeId node) { return nodes[node].name; });
+  return names;
 }
 
 StopResult coordinate(Hub& hub, const StopOptions& options) {
@@ -269,8 +299,9 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
       on_hub_thread};
   std::optional<StopResult> result = future.get();
   if (!result || !options.exit_nodes) return result.value_or(StopResult{});
-  auto remaining = tell_nodes_to_exit(hub, *result, options.await_exit ? longest_exit : Duration{});
-  if (options.await_exit) result->remaining = std::move(remaining);
+  result->remaining = tell_nodes_to_exit(hub, *result, options.await_exit);
+  if (!result->recorded && options.await_exit && result->remaining.empty())
+    result->ended_by = hub.run([&] { return coordinator->latest_time(); });
   return *result;
 }
 

@@ -287,6 +287,10 @@ void Node::coordinate_stop(Tag at, std::uint64_t number) {
                                                              .give_up = give_up_stop_.get_token(),
                                                              .identity = identity_of(options_)});
       for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
+      if (!result.recorded)
+        spdlog::warn(
+            "the shard that decides stops was out of reach, so at the next start timers will catch up, and a "
+            "stop that a federate asked for will be made then");
     } catch (const std::exception& error) {
       spdlog::warn("cannot stop the federation: {}", error.what());
     }

@@ -328,7 +328,9 @@ void Engine::hold_timers(std::vector<bool> held) {
   if (held_timers_.empty()) horizon_at_hold_ = horizon_;
   held_timers_ = std::move(held);
   agenda_.set();
-  if (stood_still) take_up_backlog(held_all ? horizon_at_hold_ : furthest_.time);
+  if (!stood_still) return;
+  skip_missed_ticks(forever);
+  take_up_backlog(held_all ? horizon_at_hold_ : furthest_.time);
 }
 
 bool Engine::holds_a_tick() const {

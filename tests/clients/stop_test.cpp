@@ -1,5 +1,8 @@
 // What exit codes say about a stop, on real processes.
 
+#include <boost/asio/ip/tcp.hpp>
+#include <future>
+
 #include "client/canvass.hpp"
 #include "clients/fixture.hpp"
 
@@ -51,6 +54,23 @@ TEST_F(Stops, ANodeThatMayStillBeRunningMeansExitCodeTwo) {
   EXPECT_EQ(result["result"], "stopped");
   EXPECT_THAT(result["remaining"], testing::Contains("node2"));
   kill_node(2);
+}
+
+TEST_F(Stops, ACallThatFailsWithoutARefusalDoesNotShowThatANodeHasEnded) {
+  using boost::asio::ip::tcp;
+  launch(3, one_shard);
+  kill_node(2);
+  boost::asio::io_context io;
+  tcp::acceptor hangs_up{io, {boost::asio::ip::address_v4::loopback(), ports_[2].number()}};
+  const std::function<void()> accept = [&] {
+    hangs_up.async_accept([&](boost::system::error_code /*error*/, tcp::socket /*closed*/) { accept(); });
+  };
+  accept();
+  const auto serving = std::async(std::launch::async, [&] { io.run(); });
+  Program& stop = command({"stop", "--timeout=90s"});
+  EXPECT_EQ(stop.exit_code(), 2);
+  io.stop();
+  EXPECT_THAT(stop.err(), HasSubstr("node2 may still be running"));
 }
 
 }  // namespace

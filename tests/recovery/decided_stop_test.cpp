@@ -283,6 +283,17 @@ TEST(DecidedStop, ARequestOutlivesACrashUntilAStopHasBeenMadeForIt) {
   site.expect_bills(13s, {made->tag.time, 8s});
 }
 
+TEST(DecidedStop, TimersSkipTheTicksForWhichTheyWaitedForTheDecider) {
+  Site site{"[federate.skipper]\ntype = 'Skipper'\ntimers.tick.skip = true\npin = 2\ncopies = 1\n"};
+  site.run_until(250ms);
+  site.kill_all();
+  site.run_until(3050ms);
+  site.start(2);
+  site.run_until(6s);
+  EXPECT_GT(skipper_ticks.size(), 10U);
+  EXPECT_GT(*skipper_ticks.upper_bound(250ms), 4500ms);
+}
+
 TEST(DecidedStop, TimersSkipUpToAStopThatIsAhead) {
   Site site{"[federate.skipper]\ntype = 'Skipper'\ntimers.tick.skip = true\npin = 2\ncopies = 1\n"};
   site.run_until(250ms);
