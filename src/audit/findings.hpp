@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -61,6 +62,7 @@ struct Coverage {
 struct Findings {
   Violations violations;
   std::vector<Coverage> shards;
+  std::optional<Tag> stop;      // After a completed one, where the first shard's history ends.
   std::uint64_t pending = 0;    // Saved and not yet processed when the history ends.
   std::set<ShardId> with_gaps;  // A link to each of these then still lacked some of its earlier messages.
   std::vector<std::string> caveats;  // Why the folders may not hold all that was committed.

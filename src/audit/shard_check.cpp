@@ -242,6 +242,13 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
   }
   if (stop_completed && !order_.stop() && tables_known_ && coverage_.last != 0)
     scene_.flag(Promise::order, "its history does not end in a stop");
+  if (stop_completed && order_.stop()) {
+    findings.stop = findings.stop.value_or(*order_.stop());
+    if (findings.stop != order_.stop()) {
+      scene_.flag(Promise::order, "its history ends at the stop {}, and another shard's at {}",
+                  to_text(*order_.stop()), to_text(*findings.stop));
+    }
+  }
   for (std::uint32_t federate = 0; federate < state_known_.size(); ++federate) {
     if (state_known_[federate] == 0) continue;
     if (stop_completed && order_.stop() && !quarantined_[federate]) {

@@ -125,6 +125,13 @@ TEST_F(Verify, CatchesAStepPastTheStop) {
   expect_caught("P1", "past the stop at 20ms");
 }
 
+TEST_F(Verify, CatchesShardsThatEndAtDifferentStops) {
+  receiver.add({StopAt{{35ms}}, Seal{}});
+  expect_caught("P1", "its history ends at the stop 35ms, and another shard's at 30ms");
+  stopped = false;
+  expect_clean();
+}
+
 TEST_F(Verify, CatchesInputsOutOfSourceOrder) {
   plan.shards[1].federates[drive].inputs.push_back({.channel = scans});
   expect_caught("P1", "drive's inputs are not in source order");

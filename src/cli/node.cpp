@@ -58,7 +58,8 @@ void add_node(CLI::App& app) {
 
   command.footer(R"(Example: tagwarden node port.toml --cluster cluster.toml --name quay
 
-Exit codes: 0 after a stop, SIGTERM or Ctrl-C; 1 it could not start, or a shard halted.)");
+Exit codes: 0 after a stop, SIGTERM or Ctrl-C; 1 it could not start, or a shard halted;
+3 as 1, but the federation has stopped, so it must not be restarted.)");
   command.callback([options] {
     compute_as_in(options->data / options->name);
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";

@@ -93,6 +93,11 @@ struct EndOfStream {
   std::uint32_t federate = 0;
 };
 
+/// A channel from another shard is silent for good. Its sender may never be there to say so again.
+struct EndOfImport {
+  std::uint32_t channel = 0;
+};
+
 /// A client promised that its ingress port has nothing more before `tag`.
 struct Progress {
   std::uint32_t federate = 0;
@@ -364,6 +369,7 @@ struct Checkpoint {
   bool stop_requested = false;
   Stops stops;
   std::vector<Cursor> acknowledged;  // None has a message between this and its place. Empty: at their places.
+  std::vector<std::uint32_t> ended_imports;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -395,6 +401,6 @@ struct NewCode {
 using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
                           Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
-                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops>;
+                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, EndOfImport>;
 
 }  // namespace tw::history

@@ -128,7 +128,7 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
   }
   for (const FrontierRun& run : parcel.frontiers) {
     for (std::uint32_t i = 0; i < run.count; ++i) {
-      engine_.frontiers().advance(spec_.first_channel + run.first + i, run.frontier);
+      engine_.hear_frontier(spec_.first_channel + run.first + i, run.frontier);
       repeats_.hear_frontier(run.first + i, run.frontier);
     }
   }

@@ -34,6 +34,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration time_to_retire = 2s;
 constexpr Duration time_to_quit = 10s;
+/// A service manager that restarted the node would start the whole federation again.
+constexpr int failed_after_stop = 3;
 
 /// The main thread: it takes calls and signals, and decides when the process ends.
 class Node final : Overseer {
@@ -41,6 +43,7 @@ class Node final : Overseer {
   Node(const Options& options, containment::Legacy& legacy, Logging& logging);
   /// Returns the exit code, or nothing if the process is to start again.
   std::optional<int> run();
+  [[nodiscard]] int failure_code() const { return stopped_ ? failed_after_stop : 1; }
 
  private:
   void open_shards();
@@ -56,7 +59,7 @@ class Node final : Overseer {
   void restart(std::string_view reason);
   void stay_down();
   void quit();
-  [[noreturn]] void exit_without(const std::string& what, int code = 1);
+  [[noreturn]] void exit_without(const std::string& what, int code);
   void after(Duration wait, std::function<void()> action);
 
   void worker_ready() override;
@@ -92,6 +95,7 @@ class Node final : Overseer {
   std::set<ShardId> halted_;
   bool leads_first_shard_ = false;
   bool corrected_ = false;
+  bool stopped_ = false;
   bool leaving_ = false;
   bool restarting_ = false;
   bool failed_ = false;
@@ -120,6 +124,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
               if (outcome.complete) forget_arithmetic(setup_.folder);
               tell(outcome);
               if (meter_) meter_->stopped(outcome);
+              stopped_ = true;
               stay_down();
               quit();
             });
@@ -147,17 +152,19 @@ std::optional<int> Node::run() {
 
   tell_counters();
   drivers_->request_stop();
-  if (!fail_safes_.stop_devices(time_to_quit)) exit_without("a fail-safe that is stuck");
+  if (!fail_safes_.stop_devices(time_to_quit)) exit_without("a fail-safe that is stuck", failure_code());
   if (const std::optional<std::string> port = drivers_->stuck_after(time_to_retire)) {
-    exit_without(fmt::format("the driver of {}, which is stuck", *port));
+    // It may only be waiting for a quiet device, and after a stop nothing is lost by that.
+    exit_without(fmt::format("the driver of {}, which is stuck", *port),
+                 stopped_ && !failed_ ? 0 : failure_code());
   }
   // Our own coordinator may still be telling the other nodes to exit.
   if (coordinator_.valid() && coordinator_.wait_for(1s) == std::future_status::timeout)
     give_up_stop_.request_stop();
   if (!fail_safes_.stop_opening(time_to_retire / 2))
-    exit_without("a sink that is stuck in its open", finish_printing() && !failed_ ? 0 : 1);
+    exit_without("a sink that is stuck in its open", finish_printing() && !failed_ ? 0 : failure_code());
   if (restarting_) return std::nullopt;
-  return failed_ ? 1 : 0;
+  return failed_ ? failure_code() : 0;
 }
 
 void Node::open_shards() {
@@ -307,7 +314,8 @@ void Node::on_halted(ShardId shard, const std::string& reason) {
 void Node::quit() {
   leaving_ = true;
   for (auto& [number, worker] : workers_) worker.quit();
-  after(time_to_quit, [this] { exit_without("a worker that is stuck, perhaps in a federate"); });
+  after(time_to_quit,
+        [this] { exit_without("a worker that is stuck, perhaps in a federate", failure_code()); });
 }
 
 void Node::exit_without(const std::string& what, int code) {
@@ -395,14 +403,17 @@ int run(const Options& options) {
   prepare_process(options);
   static containment::Legacy legacy{options.status_fd};
   Logging logging{options.name, options.quiet};
-  const std::optional<int> code = Node{options, legacy, logging}.run();
+  std::optional<Node> node{std::in_place, options, legacy, logging};
+  const std::optional<int> code = node->run();
+  const int failure = node->failure_code();
+  node.reset();
   const bool printed = finish_printing();
   if (!printed) spdlog::error("nobody reads its standard output, so what sinks printed last is lost");
   const bool logged = logging.finish();
   if (!code) legacy.restart();
   if (printed && logged && !legacy.tainted()) return *code;
   // Static objects may be in use or in any state, so their destructors must not run.
-  std::_Exit(printed ? *code : 1);
+  std::_Exit(printed ? *code : failure);
 }
 
 }  // namespace tw::node

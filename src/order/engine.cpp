@@ -53,6 +53,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     }
     if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
   }
+  for (const Channel channel : state.ended_imports) frontiers_.advance(channel, Tag::never());
   // With no alarm set, the first sweep would let every tick of the outage through at once. But it never
   // goes behind the last leader's, or one federate's backlog would hold up all the others.
   horizon_ = std::min(now, std::max(wakes_.next(), furthest_.time));
@@ -235,6 +236,14 @@ void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
   for (const Reader& reader : state_.channels[channel].readers)
     waits_.note_arrival(reader.federate, reader.delay.apply(tag).time);
   dispatch_.route(channel, tag, payload);
+}
+
+void Engine::hear_frontier(Channel channel, Tag frontier) {
+  if (frontier == Tag::never() && state_.channels[channel].frontier != frontier) [[unlikely]] {
+    note(history::EndOfImport{channel});
+    state_.ended_imports.push_back(channel);
+  }
+  frontiers_.advance(channel, frontier);
 }
 
 void Engine::visit_ingress(std::uint32_t federate) {

@@ -54,6 +54,8 @@ class Engine {
   /// too much of it is uncommitted, so pass it back when the open batch is committed.
   std::size_t claim_tardy_bytes() { return dispatch_.claim_logged(); }
   void commit_tardy_bytes(std::size_t bytes) { dispatch_.note_committed(bytes); }
+  /// Such a channel has nothing more before `frontier`.
+  void hear_frontier(Channel channel, Tag frontier);
   Frontiers& frontiers() { return frontiers_; }
   [[nodiscard]] const State& state() const { return state_; }
 

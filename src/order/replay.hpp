@@ -35,6 +35,10 @@ class Replay {
   void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
   void operator()(const history::StopAt& stop) { state_.set_stop(stop); }
   void operator()(const history::Gap& gap) { state_.add_gap(gap); }
+  void operator()(const history::EndOfImport& end) {
+    channel_at(end.channel);
+    state_.ended_imports.push_back(end.channel);
+  }
   void operator()(const history::Quarantine& note) { state_.quarantine(note); }
   void operator()(const history::Release& release) { state_.release(release.federate); }
 

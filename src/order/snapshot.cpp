@@ -101,6 +101,7 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
   checkpoint.stop_made = state.stop_made;
   checkpoint.stop_requested = state.stop_requested;
   checkpoint.gaps = state.gaps;
+  checkpoint.ended_imports = state.ended_imports;
   for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);
   if (state.spec.loops.empty()) return;
   for (const ChannelState& channel : state.channels) {
@@ -111,6 +112,7 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
 void restore_tables(State& state, const history::Checkpoint& checkpoint) {
   for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
   state.ceiling = checkpoint.ceiling;
+  state.ended_imports = checkpoint.ended_imports;
   state.stop = checkpoint.stop;
   state.stop_made = checkpoint.stop_made;
   state.stop_requested = checkpoint.stop_requested;

@@ -99,6 +99,7 @@ class State {
   Time stop_made = forever;  // These two are as in history::StopAt.
   bool stop_requested = false;
   std::vector<history::Gap> gaps;
+  std::vector<Channel> ended_imports;
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;

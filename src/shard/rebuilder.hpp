@@ -42,6 +42,7 @@ class Rebuilder {
 
   /// Runs none of that federate's code until the log holds a later release.
   void bar(std::uint32_t federate, std::string reason);
+  [[nodiscard]] bool awaits_release() const { return !barred_.empty(); }
 
  private:
   [[nodiscard]] bool fits_log() const;

@@ -20,7 +20,9 @@ bool Standby::poll(Duration now) {
   if ((now >= suspects_leader_at() || unserved) && !spec_.pinned) on_leader_suspected(now);
   // The planned leader gets the shard back as soon as it is ready, so it replays unless it has enough to do.
   const bool wants_it_back = planned_ && (!hurried_ || spec_.pinned);
-  if (!wants_it_back && now >= ready_until_ && !consensus_.is_heir()) {
+  // A replay that began later might start from a round that is past the release.
+  const bool watches = rebuilder_.awaits_release() && !spec_.pinned;
+  if (!wants_it_back && !watches && now >= ready_until_ && !consensus_.is_heir()) {
     rebuilder_.abandon();
     consensus_.set_ready_to_lead(!planned_);
     consensus_.set_cold(true);

@@ -70,6 +70,7 @@ TEST_F(Stops, ACallThatFailsWithoutARefusalDoesNotShowThatANodeHasEnded) {
   Program& stop = command({"stop", "--timeout=90s"});
   EXPECT_EQ(stop.exit_code(), 2);
   io.stop();
+  serving.wait();
   EXPECT_THAT(stop.err(), HasSubstr("node2 may still be running"));
 }
 

@@ -64,6 +64,14 @@ TEST_F(Pumps, ADriverThatIsStuckAtExitSkipsNoFailSafe) {
   EXPECT_THAT(node().out(), testing::AllOf(HasSubstr("a stopped"), HasSubstr("b stopped")));
 }
 
+TEST_F(Pumps, ADriverThatIsStuckAtAStopGivesNoServiceManagerCauseToRestartTheNode) {
+  write("gauge.hangs", "");
+  run();
+  node().await_text("gauge runs");
+  EXPECT_EQ(command({"stop", "--timeout=90s"}).exit_code(), 0);
+  EXPECT_EQ(node().exit_code(), 0);
+}
+
 TEST_F(Pumps, ACommandFromBeforeTheStartIsStale) {
   write("a.delivery.hangs", "");
   run("1h", "1h", "1h");
