@@ -35,8 +35,9 @@ void stop(const StopCommandOptions& options) {
   if (!result.recorded) {
     remark("the shard that decides stops was out of reach, so at the next start timers will catch up");
     if (result.ended_by)
-      remark(fmt::format("to leave their ticks out, start the nodes with --stopped-at {}",
-                         to_text(*result.ended_by)));
+      remark(
+          fmt::format("to leave their ticks out, if no node still runs, start the nodes with --stopped-at {}",
+                      to_text(*result.ended_by)));
   }
   if (options.json) {
     fmt::print("{}\n", json_line(nlohmann::ordered_json{{"result", result.complete ? "stopped" : "suspended"},

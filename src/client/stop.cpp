@@ -300,7 +300,7 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
   std::optional<StopResult> result = future.get();
   if (!result || !options.exit_nodes) return result.value_or(StopResult{});
   result->remaining = tell_nodes_to_exit(hub, *result, options.await_exit);
-  if (!result->recorded && options.await_exit && result->remaining.empty())
+  if (!result->recorded && options.await_exit)
     result->ended_by = hub.run([&] { return coordinator->latest_time(); });
   return *result;
 }

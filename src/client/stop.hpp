@@ -38,7 +38,7 @@ struct StopResult {
   Tag tag;
   /// Otherwise the shard that decides stops was out of reach, and timers will catch up at the next start.
   bool recorded = true;
-  std::optional<Time> ended_by;  // Then, with `await_exit`: a time that no shard reached, if that is known.
+  std::optional<Time> ended_by;  // Then, with `await_exit`: a time that no node reached before it ended.
   std::vector<std::string> obstacles;  // If suspended: the unreachable shards, and who waits for whom.
   std::vector<std::string> remaining;  // With `await_exit`: nodes that may still be running.
 };
