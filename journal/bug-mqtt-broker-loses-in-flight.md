@@ -9,6 +9,8 @@ A message is saved only once the broker has stored it, so that a killed broker c
 
 That wait would have opened a new loss: a message that the bridge has read and the broker never stored, which the old bridge saved at once. So what was read on a broken connection is kept, and saved unless the next connection brings it.
 If the session is gone, that holds for all of it.
+My first version waited for a new message at QoS 1, or for a pause. A model that tested it kept both away with steady traffic at QoS 0, and a clean stop then lost 99 of 100 (`fix7-bridge-holds-strays-behind-qos0`).
+They are now saved at once if the session is gone, and otherwise as soon as no resend waits. `WhatItHasReadDoesNotWaitBehindMessagesAtQosZero` failed before that.
 
 To hang up during an outage would make later messages count, but not those that were already out. A timed save has a window of its period.
 

@@ -70,9 +70,10 @@ class Inbound final : public Leg {
     if (!std::exchange(subscribed_before_, true) || !repeats_.has_bookmarks())
       publisher_->wait_saved(close_round());
     ready();
+    if (!same_session) save_strays(strays_.take_all());
     std::vector<Message> round;
     try {
-      inbox.gather(same_session && repeats_.in_doubt() ? time_to_resend : 0ms, stop);
+      inbox.gather(same_session && (repeats_.in_doubt() || !strays_.empty()) ? time_to_resend : 0ms, stop);
       carry(inbox, round, stop);
     } catch (const BrokerLost&) {
       strays_.keep(round, inbox.close());
@@ -153,6 +154,8 @@ class Inbound final : public Leg {
     for (; !stop.stop_requested(); is_first = false) {
       if (is_open && !inbox.settled(100ms)) continue;
       if (std::exchange(is_open, false)) repeats_.end_round();
+      // The broker has had room to resend all that it has.
+      if (!inbox.holds_unacknowledged()) save_strays(strays_.take_all());
       std::vector<Message> next = inbox.take(is_first ? 0ms : 100ms);
       if (!next.empty() || is_first) {
         round = std::move(next);
@@ -160,9 +163,8 @@ class Inbound final : public Leg {
         inbox.acknowledge(round);
         is_open = true;
         is_closed = is_closed && round.empty();
-      } else if (!inbox.holds_any()) {
-        save_strays(strays_.take_all());
-        if (!std::exchange(is_closed, true)) close_round();
+      } else if (!inbox.holds_unacknowledged() && !std::exchange(is_closed, true)) {
+        close_round();
       }
     }
     // The bookmarks make it safe to leave at once. This spares the next bridge the resends.

@@ -104,9 +104,9 @@ void Inbox::acknowledge(const std::vector<Message>& round) {
   link_.wake();
 }
 
-bool Inbox::holds_any() {
+bool Inbox::holds_unacknowledged() {
   const std::scoped_lock lock(mutex_);
-  return !messages_.empty();
+  return std::ranges::any_of(messages_, &Message::packet);
 }
 
 Inbox::Rest Inbox::close() {

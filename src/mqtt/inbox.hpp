@@ -31,8 +31,8 @@ class Inbox {
   /// A round of the messages that the broker has stored, for which it waits up to `wait`.
   std::vector<Message> take(Duration wait);
   void acknowledge(const std::vector<Message>& round);
-  /// Whether any message waits, stored or not.
-  bool holds_any();
+  /// Whether any message at QoS 1 waits, stored or not.
+  bool holds_unacknowledged();
 
   struct Rest {
     std::deque<Message> messages;

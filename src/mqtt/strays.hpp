@@ -13,6 +13,7 @@ class Strays {
  public:
   /// `last_round` was taken before the `rest`.
   void keep(const std::vector<Message>& last_round, Inbox::Rest rest);
+  [[nodiscard]] bool empty() const { return strays_.empty(); }
   /// The broker has lost the session, and all that it had stored.
   void give_up_on_broker();
   /// Those that are due before this message of a later connection.

@@ -27,6 +27,20 @@ class BridgeFaults : public Bridge {
     crash(bridge);
   }
 
+  /// The node is left paused.
+  void restart_broker_while_bridge_holds_fifty() {
+    launch(1);
+    start_broker();
+    bridge_ = &start_bridge(gate_in, "keepalive = '5s'");
+    nodes_[0]->signal(SIGSTOP);
+    send(1, 50);
+    // It sends the second of these after it has read all that came before the first.
+    const std::size_t pings = in_broker_log("Received PINGREQ from quay-in");
+    await("pings", [&] { return in_broker_log("Received PINGREQ from quay-in") > pings + 2; });
+    broker_.terminate();
+    start_broker();
+  }
+
   void expect_booked(std::int64_t last) const {
     expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, last);
   }
@@ -35,6 +49,8 @@ class BridgeFaults : public Bridge {
     arguments.insert(arguments.end(), {"-V", "5", "-q", "1", "-p", std::to_string(port_)});
     run_tool("mosquitto_pub", arguments);
   }
+
+  Program* bridge_ = nullptr;
 };
 
 TEST_F(BridgeFaults, AKilledBridgeSavesNothingTwice) {
@@ -110,20 +126,21 @@ TEST_F(BridgeFaults, WhatIsInFlightDuringAnOutageOutlivesTheBrokerAndTheBridge) 
 }
 
 TEST_F(BridgeFaults, WhatItHasReadOutlivesABrokerThatKeepsNothing) {
-  launch(1);
-  start_broker();
-  Program& bridge = start_bridge(gate_in, "keepalive = '5s'");
-  nodes_[0]->signal(SIGSTOP);
-  send(1, 50);
-  // It sends the second of these after it has read all that came before the first.
-  const std::size_t pings = in_broker_log("Received PINGREQ from quay-in");
-  await("pings", [&] { return in_broker_log("Received PINGREQ from quay-in") > pings + 2; });
-  broker_.terminate();
-  start_broker();
+  restart_broker_while_bridge_holds_fifty();
   nodes_[0]->signal(SIGCONT);
-  bridge.await_text("connected to the broker");
+  bridge_->await_text("connected to the broker");
   send(51, 51);
   expect_booked(51);
+}
+
+TEST_F(BridgeFaults, WhatItHasReadDoesNotWaitBehindMessagesAtQosZero) {
+  restart_broker_while_bridge_holds_fifty();
+  const process::child chatter("/usr/bin/env", "mosquitto_pub", "-p", std::to_string(port_), "-t",
+                               "gates/south/charge", "-m", amount(0), "--repeat", "100000", "--repeat-delay",
+                               "0.005");
+  await("the chatter", [&] { return in_broker_log("gates/south/charge") > 0; });
+  nodes_[0]->signal(SIGCONT);
+  expect_booked(50);
 }
 
 TEST_F(BridgeFaults, AGapIsReportedThoughALostTryHasLeftANewSession) {
