@@ -1,5 +1,7 @@
 #include "host/interpreter.hpp"
 
+#include <dlfcn.h>
+#include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -10,14 +12,29 @@ static_assert(PY_MAJOR_VERSION == 3 && PY_MINOR_VERSION == 11);
 
 // What the faulthandler module calls from its signal handlers.
 extern "C" void _Py_DumpTraceback(int file, PyThreadState* thread);  // NOLINT
+// The GIL is the only lock that lies within it. Its header is not C++.
+extern "C" char _PyRuntime;  // NOLINT
 
 namespace tw::python {
 
 namespace py = pybind11;
 
+namespace {
+
+std::size_t size_of_symbol(const void* symbol) {
+  Dl_info library{};
+  void* entry = nullptr;
+  if (::dladdr1(symbol, &library, &entry, RTLD_DL_SYMENT) == 0 || entry == nullptr)
+    throw std::runtime_error("Python's library lacks a symbol");
+  return static_cast<const ElfW(Sym)*>(entry)->st_size;
+}
+
+}  // namespace
+
 Interpreter::Interpreter()
     : raise_in_(py::module_::import("tagwarden._core").attr("interrupt")),
       overdue_(py::module_::import("tagwarden._hosting").attr("Overdue")),
+      runtime_bytes_(size_of_symbol(&_PyRuntime)),
       scratch_(::memfd_create("python-traceback", MFD_CLOEXEC)) {
   std::thread{[this] { serve_interruptions(); }}.detach();
 }
@@ -56,6 +73,10 @@ bool Interpreter::is_kept_from(const void* thread) {
     requested_.post();
   }
   return now - probed_at_ > many_turns && _PyThreadState_UncheckedGet() != thread;
+}
+
+bool Interpreter::has_futex(std::uintptr_t address) const {
+  return address - reinterpret_cast<std::uintptr_t>(&_PyRuntime) < runtime_bytes_;
 }
 
 const char* Interpreter::abandon(const char* why) {

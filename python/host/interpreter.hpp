@@ -19,6 +19,7 @@ class Interpreter final : public abi::Interpreter, public InterpreterLock {
   const char* abandon(const char* why) override;
   const void* enrol() override;
   bool is_kept_from(const void* thread) override;
+  [[nodiscard]] bool has_futex(std::uintptr_t address) const override;
 
  private:
   [[noreturn]] void serve_interruptions();
@@ -26,6 +27,7 @@ class Interpreter final : public abi::Interpreter, public InterpreterLock {
 
   pybind11::object raise_in_;
   pybind11::object overdue_;
+  std::size_t runtime_bytes_;
 
   // The latest request. If two threads are overdue at once, one may get none, and is then abandoned.
   std::atomic<pthread_t> thread_{};

@@ -35,8 +35,29 @@ class Hog(Crasher):
 
 class Sleeper(Crasher):
     def fail_safe(self):
-        threading.Thread(target=Spinner.fail_safe, args=[self], daemon=True).start()
+        spin_until(threading.Event())
         time.sleep(3600)
+
+class Writer(Crasher):
+    def fail_safe(self):
+        spin_until(done := threading.Event())
+        end = time.monotonic() + 6
+        while time.monotonic() < end:
+            time.sleep(0.0001)  # It then waits 5 ms for the GIL.
+        done.set()
+        print("stopped beside the spinner", flush=True)
+
+class Poller(Crasher):
+    def fail_safe(self):
+        spin_until(threading.Event())
+        while True:
+            time.sleep(0)
+
+def spin_until(done):
+    def spin():
+        while not done.is_set():
+            pass
+    threading.Thread(target=spin, daemon=True).start()
 
 class Judge(tw.Sink):
     command = tw.Input(int)
@@ -91,6 +112,15 @@ class SinkTest(unittest.TestCase):
 
     def test_a_busy_interpreter_hides_no_fail_safe_that_hangs(self):
         self.start('type = "Sleeper", command_period = "1s", time_limit = "1s"')
+        self.await_log("the fail-safe of drive failed")
+
+    def test_a_fail_safe_is_not_blamed_for_taking_turns_with_a_busy_thread(self):
+        self.start('type = "Writer", command_period = "1s", time_limit = "2s"')
+        wait_for("its end", lambda: re.search("stopped beside|failed", self.cluster.log.read_text()))
+        self.assertNotIn("failed", self.cluster.log.read_text())
+
+    def test_a_busy_interpreter_hides_no_fail_safe_that_polls_for_ever(self):
+        self.start('type = "Poller", command_period = "1s", time_limit = "500ms"')
         self.await_log("the fail-safe of drive failed")
 
     def test_a_command_that_turns_stale_in_that_wait_stops_the_device(self):

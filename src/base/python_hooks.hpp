@@ -2,6 +2,8 @@
 
 // What a node asks of Python's plug-in beyond the ABI of modules. The two are always built together.
 
+#include <cstdint>
+
 namespace tw {
 
 /// The interpreter has this too.
@@ -14,6 +16,8 @@ class InterpreterLock {
   /// Whether another thread than that one has the lock, and lets nobody else have a turn. It learns that only
   /// by being asked again and again. It neither waits nor allocates.
   virtual bool is_kept_from(const void* thread) = 0;
+  /// Whether a thread that sleeps on the futex at this address waits for the lock.
+  [[nodiscard]] virtual bool has_futex(std::uintptr_t address) const = 0;
 };
 
 /// A sink that judges a delivery again once it has the lock.

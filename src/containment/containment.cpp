@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 
 #include "os/priority.hpp"
 #include "os/system_clock.hpp"
@@ -23,6 +25,12 @@ constexpr Duration longest_stuck = 500ms;
 constexpr Duration longest_silence = 4s;
 /// Python code gets this long to heed an exception before it is abandoned like any other.
 constexpr Duration python_grace = 1s;
+/// Waits for a turn with the GIL pass this much more slowly. A call that polls for ever does little else.
+constexpr int turn_discount = 10;
+
+storage::Descriptor open_to_read(const char* path) {
+  return storage::Descriptor{::open(path, O_RDONLY | O_CLOEXEC)};
+}
 
 /// Whether the thread sleeps of its own accord. One that waits for a processor or for a page does not.
 bool is_asleep(const storage::Descriptor& stat) {
@@ -30,6 +38,16 @@ bool is_asleep(const storage::Descriptor& stat) {
   const ssize_t size = ::pread(stat.get(), start.data(), start.size(), 0);
   const std::string_view text{start.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
   return text.find(") S ") != std::string_view::npos;
+}
+
+/// Whether the thread sleeps on the GIL, or has just woken, as such a thread does every 5 ms.
+bool awaits_turn(const storage::Descriptor& system_call, const InterpreterLock& gil) {
+  std::array<char, 64> start{};
+  std::ignore = ::pread(system_call.get(), start.data(), start.size() - 1, 0);
+  if (std::string_view{start.data()}.starts_with("running")) return true;
+  char* arguments = nullptr;
+  return std::strtol(start.data(), &arguments, 10) == SYS_futex &&
+         gil.has_futex(std::strtoul(arguments, nullptr, 16));
 }
 
 }  // namespace
@@ -41,8 +59,8 @@ Containment::Guard::Guard(Containment& owner, bool beside_python) : owner_(owner
   const std::lock_guard lock{owner.mutex_};
   watch_ = owner.watches_.insert(
       owner.watches_.end(),
-      {trap_, cpu_clock, storage::Descriptor{::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)},
-       in_python});
+      {trap_, cpu_clock, open_to_read("/proc/thread-self/stat"), in_python,
+       in_python != nullptr ? open_to_read("/proc/thread-self/syscall") : storage::Descriptor{-1}});
 }
 
 Containment::Guard::~Guard() {
@@ -79,9 +97,10 @@ void Containment::keep_watch(const std::stop_token& stop) {
   }
 }
 
-bool Containment::is_kept_from_python(const Watch& watch) const {
-  if (watch.in_python == nullptr || !in_python_.contains(order::Calls::federate_of(watch.call))) return false;
-  return gil_->is_kept_from(watch.in_python);
+Duration Containment::own_share(const Watch& watch, Duration sleep) const {
+  if (watch.in_python == nullptr || !in_python_.contains(order::Calls::federate_of(watch.call))) return sleep;
+  if (gil_->is_kept_from(watch.in_python)) return {};
+  return awaits_turn(watch.system_call, *gil_) ? sleep / turn_discount : sleep;
 }
 
 bool Containment::look_at(Watch& watch) {
@@ -99,7 +118,7 @@ bool Containment::look_at(Watch& watch) {
   const Duration running = std::min(used, tick);
   watch.running += running;
   const bool asleep = is_asleep(watch.stat);
-  if (asleep && !is_kept_from_python(watch)) watch.blocked += tick - running;
+  if (asleep) watch.blocked += own_share(watch, tick - running);
 
   // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.
   if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) return false;

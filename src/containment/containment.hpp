@@ -29,7 +29,7 @@ class Containment {
   class Guard {
    public:
     /// With `beside_python`, time for which another thread keeps the GIL is not held against its calls into
-    /// Python.
+    /// Python, and its waits for a turn count for little.
     explicit Guard(Containment& owner, bool beside_python = false);
     ~Guard();
     Guard(const Guard&) = delete;
@@ -56,7 +56,9 @@ class Containment {
     Trap& trap;
     clockid_t cpu_clock{};
     storage::Descriptor stat;
-    const void* in_python = nullptr;  // If it is beside Python.
+    // These two only if it is beside Python.
+    const void* in_python = nullptr;
+    storage::Descriptor system_call;
     std::uint64_t call = 0;
     Duration cpu_time{};  // At the last look.
     Duration running{};
@@ -67,7 +69,8 @@ class Containment {
   void keep_watch(const std::stop_token& stop);
   /// Returns false if only a restart can free the thread.
   bool look_at(Watch& watch);
-  [[nodiscard]] bool is_kept_from_python(const Watch& watch) const;
+  /// How much of that time counts against a call whose thread is asleep.
+  [[nodiscard]] Duration own_share(const Watch& watch, Duration sleep) const;
   [[nodiscard]] Duration time_limit(std::uint64_t call) const {
     return time_limits_.at(order::Calls::federate_of(call));
   }
