@@ -11,15 +11,15 @@ Found by a model testing the connectors from outside. Each test was seen to fail
 Refusing `cached_property` when the class is declared would be earlier. But kept code that has one could then not be loaded at all.
 
 A context's copy is shallow, so federates still shared one mutable rounding (`fix7-python-federates-share-rounding`); each now has its own.
-One case is open (`fix7-python-second-module-loses-rounding`): a companion that two modules share runs once, so what it sets reaches only the first. Giving the second the first's context would also give it the first's own settings, and change its bills in silence.
+A companion that two modules share was [mended later](bug-python-second-module-loses-rounding.md).
 
 **Cost.** A context is entered for each call. A federate that has such an attribute is now quarantined at its next snapshot, even if the attribute was only a cache. Steps that an earlier release made with the wrong rounding now replay differently.
 
-## Not fixed: `connectors-python-shared-frozen`
+## Not fixed then: `connectors-python-shared-frozen`
 
 A frozen dataclass or tuple that two fields share comes back from a snapshot as two, so `job is not current` changes its answer. Two ways were worked out on paper, and neither was built.
 
 - Back references, as for lists. That changes the encoding of every stored state, and a state has no mark of its encoding.
 - A list of aliases after the state, which old states simply lack. But immutable objects are often shared with what no snapshot holds: a constant, a default, or `params`. After a restart two fields would share one object and a third, set from the constant, another. That snapshot differs from the one that a copy which never restarted makes, and sound code is quarantined.
 
-What is left to try is to keep identity only for `eq=False`, where it is the type's meaning, and to find `is` on other such values when the module is loaded.
+The second was [built later](bug-python-shared-frozen.md).

@@ -56,6 +56,9 @@ class Codec {
   /// float keeps all its bits, an int in its place stays an int, and what is shared stays shared.
   void save(Bytes& out, py::handle state) const;
   [[nodiscard]] py::object restore(ByteView bytes) const;
+  /// Whether the state was saved as those bytes, whichever tuples and frozen records are one object. That may
+  /// differ between sound copies: a restored one shares none with the module's constants.
+  [[nodiscard]] bool matches(py::handle state, ByteView saved) const;
 
  private:
   Schema schema_;

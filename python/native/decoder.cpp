@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "native/layout.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -14,7 +16,18 @@ class Decoder {
   Decoder(ByteView bytes, Strays strays) : in_(bytes), strays_(strays) {}
 
   py::object run(const Shape& shape) {
+    const ByteView all = in_;
     py::object value = read(shape);
+    if (exact &&
+        std::ranges::equal(in_.first(std::min(in_.size(), aliases_mark.size())), view_of(aliases_mark))) {
+      // Only a first reading can tell where the aliases begin.
+      aliases_ = in_.subspan(aliases_mark.size());
+      in_ = all.first(all.size() - in_.size());
+      value = {};
+      seen_.clear();
+      value = read(shape);
+      in_ = aliases_;
+    }
     if (!in_.empty()) throw DecodeError("bytes are left over after the value");
     return value;
   }
@@ -28,6 +41,7 @@ class Decoder {
   }
 
   py::object read(const Shape& shape) {
+    if (!aliases_.empty() && is_frozen(shape)) return read_frozen(shape);
     if (!exact || !is_mutable(shape)) return read_content(shape);
     if (const auto earlier = next<std::uint32_t>()) {
       if (earlier > seen_.size() || !seen_[earlier - 1]) throw DecodeError("a reference leads nowhere");
@@ -37,6 +51,20 @@ class Decoder {
     seen_.emplace_back();
     py::object value = read_content(shape);
     return seen_[position] = std::move(value);
+  }
+
+  py::object read_frozen(const Shape& shape) {
+    const std::size_t number = frozen_.size();
+    ByteView rest = aliases_;
+    Alias alias;
+    tw::decode(rest, alias);
+    const bool is_alias = alias.later == number;
+    if (is_alias) aliases_ = rest;
+    frozen_.emplace_back();
+    py::object value = read_content(shape);
+    if (!is_alias) return frozen_[number] = std::move(value);
+    if (alias.earlier >= number || !frozen_[alias.earlier]) throw DecodeError("a reference leads nowhere");
+    return frozen_[alias.earlier];
   }
 
   py::object read_content(const Shape& shape) {
@@ -92,18 +120,28 @@ class Decoder {
       const Item item = item_of(child);
       return py::memoryview{bytes_of(take(in_, count * item.size))}.attr("cast")(item.format);
     }
-    if (shape.kind == Kind::list && count > in_.size()) throw DecodeError("a list is longer than its bytes");
+    // A state may have items that take no bytes. Its count is not a stranger's.
+    if (!exact && shape.kind == Kind::list && count > in_.size())
+      throw DecodeError("a list is longer than its bytes");
     if (shape.form == Form::mapping) {
       py::object entries = py::dict{};
       for (std::size_t i = 0; i < count; ++i) {
         const py::object key = read(child.children[0]);
         entries[key] = read(child.children[1]);
+        if (!exact && py::len(entries) == i) refuse_repeated(key);
       }
       return entries;
     }
-    const py::list items{count};
-    for (std::size_t i = 0; i < count; ++i) PyList_SET_ITEM(items.ptr(), i, read(child).release().ptr());
+    py::list items;
+    for (std::size_t i = 0; i < count; ++i) items.append(read(child));
     return shape.form == Form::tuple ? owned(PyList_AsTuple(items.ptr())) : py::object{items};
+  }
+
+  [[noreturn]] static void refuse_repeated(const py::object& key) {
+    throw DecodeError(
+        fmt::format("the message has the key {:.100} twice, which a dict cannot hold: take it as a list of "
+                    "records with a `key` and a `value`",
+                    std::string{py::repr(key)}));
   }
 
   /// No constructor runs, so nothing but the bytes decides what comes out.
@@ -132,6 +170,8 @@ class Decoder {
   ByteView in_;
   Strays strays_;
   std::vector<py::object> seen_;
+  ByteView aliases_;  // Those that are still to come.
+  std::vector<py::object> frozen_;
 };
 
 }  // namespace

@@ -51,6 +51,8 @@ class Encoder {
   void run(const std::string& name, const Shape& shape, py::handle value) {
     try {
       write(shape, value);
+      if (!exact && out_.size() < least_size_)
+        throw Misfit{false, "a list of items that take no bytes cannot be read: send their count"};
     } catch (const Misfit& misfit) {
       const std::string text = fmt::format("{}{}: {}", name, misfit.path, misfit.why);
       if (misfit.wrong_type) throw py::type_error(text);
@@ -58,9 +60,15 @@ class Encoder {
     }
   }
 
+  void write_aliases() {
+    if (!aliases_.empty()) append(out_, view_of(aliases_mark));
+    for (const Alias& alias : aliases_) tw::encode(out_, alias);
+  }
+
  private:
   void write(const Shape& shape, py::handle value) {
     if (exact && is_mutable(shape) && refer_back(value)) return;
+    if (exact && is_frozen(shape)) note_frozen(value);
     switch (shape.kind) {
       case Kind::boolean:
         return write_bool(value);
@@ -87,7 +95,15 @@ class Encoder {
   bool refer_back(py::handle value) {
     const auto [earlier, added] = seen_.try_emplace(value.ptr(), seen_.size() + 1);
     tw::encode(out_, added ? std::uint32_t{0} : earlier->second);
+    if (added) kept_.push_back(py::reinterpret_borrow<py::object>(value));
     return !added;
+  }
+
+  void note_frozen(py::handle value) {
+    const auto number = static_cast<std::uint32_t>(frozen_.size() + aliases_.size());
+    const auto [earlier, added] = frozen_.try_emplace(value.ptr(), number);
+    if (added) return kept_.push_back(py::reinterpret_borrow<py::object>(value));
+    aliases_.push_back({number, earlier->second});
   }
 
   static py::object value_of_member(const Shape& shape, py::handle value) {
@@ -157,9 +173,12 @@ class Encoder {
   }
 
   void write_count(const Shape& shape, std::size_t count) {
-    if (shape.kind == Kind::list) return tw::encode(out_, static_cast<std::uint32_t>(count));
-    if (count != shape.count)
+    if (shape.kind == Kind::list) {
+      tw::encode(out_, static_cast<std::uint32_t>(count));
+      least_size_ = std::max(least_size_, out_.size() + count);
+    } else if (count != shape.count) {
       throw Misfit{false, fmt::format("expected {} items, got {}", shape.count, count)};
+    }
   }
 
   static void require_container(const Shape& shape, py::handle value) {
@@ -282,6 +301,10 @@ class Encoder {
 
   Bytes& out_;
   boost::unordered_flat_map<PyObject*, std::uint32_t> seen_;
+  boost::unordered_flat_map<PyObject*, std::uint32_t> frozen_;
+  std::vector<py::object> kept_;  // So that no other object gets the address of one that was seen.
+  std::vector<Alias> aliases_;
+  std::size_t least_size_ = 0;  // A message's reader wants a byte for each item of a list.
 };
 
 }  // namespace
@@ -291,7 +314,15 @@ void Codec::encode(Bytes& out, py::handle value) const {
 }
 
 void Codec::save(Bytes& out, py::handle state) const {
-  Encoder<Purpose::state>{out}.run(schema_.name, root_, state);
+  Encoder<Purpose::state> encoder{out};
+  encoder.run(schema_.name, root_, state);
+  encoder.write_aliases();
+}
+
+bool Codec::matches(py::handle state, ByteView saved) const {
+  Bytes values;
+  Encoder<Purpose::state>{values}.run(schema_.name, root_, state);
+  return std::ranges::equal(values, saved.first(std::min(values.size(), saved.size())));
 }
 
 }  // namespace tw::python

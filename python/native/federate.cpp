@@ -1,3 +1,4 @@
+#include "base/python_hooks.hpp"
 #include "native/calls.hpp"
 #include "native/turn.hpp"
 
@@ -18,7 +19,7 @@ class InContext {
   py::handle context_;
 };
 
-class PythonFederate final : public abi::Instance {
+class PythonFederate final : public abi::Instance, public StateJudge {
  public:
   PythonFederate(const Declaration& declared, const abi::Identity& identity)
       : declared_(declared),
@@ -63,6 +64,15 @@ class PythonFederate final : public abi::Instance {
       refuse_other_attributes();
       if (declared_.state) declared_.state->save(out, self_.attr("state"));
     });
+  }
+
+  [[nodiscard]] bool is_in_state(ByteView saved) const override {
+    bool same = saved.empty();
+    call_python([&] {
+      refuse_other_attributes();
+      if (declared_.state) same = declared_.state->matches(self_.attr("state"), saved);
+    });
+    return same;
   }
 
   void load(ByteView state, std::uint32_t version) override {

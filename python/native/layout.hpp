@@ -17,6 +17,17 @@ inline bool is_mutable(const Shape& shape) {
          (sequence && shape.form == Form::plain);
 }
 
+/// In a state, each such object is written in full wherever it stands, and they are numbered from zero. If
+/// any is an earlier one, the state is followed by `aliases_mark` and an Alias for each, in order.
+inline bool is_frozen(const Shape& shape) { return shape.form == Form::tuple || shape.form == Form::frozen; }
+
+inline constexpr std::string_view aliases_mark = "aliases:";
+
+struct Alias {
+  std::uint32_t later = 0;
+  std::uint32_t earlier = 0;
+};
+
 /// In a state, a stray byte and the character that stands for it are not the same.
 constexpr const char* unicode_errors(Purpose purpose) {
   return purpose == Purpose::state ? "surrogatepass" : "surrogateescape";

@@ -8,6 +8,7 @@ import importlib.abc
 import importlib.machinery
 import importlib.util
 import os
+import re
 import sys
 import typing
 from collections.abc import Sequence
@@ -17,6 +18,7 @@ from typing import Any
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
 VERSION = "__tagwarden_version__"  # The global by which a module's imports are known for its own.
+USES_CONTEXT = re.compile(rb"\b([gs]etcontext|ContextVar)\b")
 
 Files = dict[Path, bytes]
 """By their paths from the module's folder."""
@@ -79,9 +81,24 @@ def read_companions(source: bytes, folder: Path) -> Files:
     return found
 
 
+def name_of(companion: Path) -> str:
+    return companion.parts[0].partition(".")[0]
+
+
+def context_users(companions: Files) -> set[str]:
+    """The names whose import may change the importer's context, such as `decimal`'s rounding."""
+    names = {name_of(path) for path, source in companions.items() if USES_CONTEXT.search(source)}
+    while names and (more := {name_of(path) for path, source in companions.items()
+                              if name_of(path) not in names and not names.isdisjoint(imported_by(source))}):
+        names |= more
+    return names
+
+
 plain_import = builtins.__import__
 owners: dict[str, "Version"] = {}
 """Whose companion each plain name stands for."""
+finished: dict[str, tuple[ModuleType, contextvars.Context]] = {}
+"""By package. A second run would skip the companions, and so lack what they set."""
 
 
 def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
@@ -111,7 +128,7 @@ class Version:
         # Alike on every host, since a class's name can reach a message.
         digest = hashlib.sha256(repr([source, sorted(companions.items())]).encode())
         self.package = f"<{digest.hexdigest()[:16]}>"
-        self.names = {path.parts[0].partition(".")[0] for path in companions}
+        self.names = set(map(name_of, companions))
         self.folders = {folder for path in companions for folder in path.parents}
         self.private = set(self.names)
         self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
@@ -120,9 +137,11 @@ class Version:
     def present(cls, file: Path) -> "Version":
         source = file.read_bytes()
         version = cls(file, file.parent, source, read_companions(source, file.parent))
+        unshared = context_users(version.companions)  # What is shared runs only for the first to import it.
         for name in version.names - sys.stdlib_module_names:
             if name in owners or name not in sys.modules:
-                if version.agrees_with(owners.setdefault(name, version)):
+                owner = owners.setdefault(name, version)
+                if owner is version or (version.agrees_with(owner) and name not in unshared):
                     version.private.remove(name)
         return version
 
@@ -145,6 +164,9 @@ class Version:
         return bound([self.source]), bound(self.companions.values())
 
     def run(self) -> ModuleType:
+        if self.package in finished:
+            module, self.context = finished[self.package]
+            return module
         package = sys.modules[self.package] = ModuleType(self.package)
         package.__path__ = []
         sys.meta_path.insert(0, self)
@@ -153,6 +175,7 @@ class Version:
         module = sys.modules[name] = ModuleType(name)
         loader = Loader(name, self.home / self.file.name, self.file, self.source, self)
         self.context.run(loader.exec_module, module)
+        finished[self.package] = module, self.context
         return module
 
     def find_spec(self, name: str, path: Sequence[str] | None,

@@ -32,6 +32,16 @@ class Yard:
     seen: tw.Tag = tw.Tag(0)
 
 
+@dataclass(frozen=True)
+class Job:
+    boxes: list[int]
+
+
+@dataclass(frozen=True)
+class Token:
+    pass
+
+
 @dataclass
 class Tree:
     branches: list["Tree"]
@@ -85,6 +95,15 @@ class MessageTest(unittest.TestCase):
         self.assertIs(codec.restore(codec.save(unknown)), unknown)
         self.assertRaises(ValueError, Gear, 7)
 
+    def test_a_key_that_comes_twice_is_not_passed_over(self):
+        pairs = codec_of(list[tuple[float, int]]).encode([(0.0, 1000), (-0.0, 5)])
+        with self.assertRaisesRegex(tw.DecodeError, "the key -0.0 twice"):
+            codec_of(dict[float, int]).decode(pairs)
+
+    def test_a_list_that_nobody_could_read_is_refused(self):
+        with self.assertRaisesRegex(ValueError, "send their count"):
+            codec_of(list[Token]).encode([Token()])
+
     def test_wrong_bytes_are_refused(self):
         for encoded in b"", b"\xff\xff\xff\xff", b"\0\0\0\0\0":
             with self.assertRaises(tw.DecodeError):
@@ -108,6 +127,24 @@ class StateTest(unittest.TestCase):
             self.assertEqual(repr(again), repr(state))
             self.assertEqual([box is again.last for box in again.boxes.values()], [False, True])
             self.assertEqual(self.codec.save(again), saved)
+
+    def test_shared_tuples_and_frozen_records_stay_shared(self):
+        codec = codec_of(tuple[list[Job], Job | None, dict[Point, Point]])
+        jobs, place = [Job([1]), Job([1])], Point(1, 2)
+        saved = codec.save((jobs, jobs[1], {place: place, Point(3, 4): Point(1, 2)}))
+        jobs, current, routes = again = codec.restore(saved)
+        self.assertEqual([job is current for job in jobs], [False, True])
+        self.assertEqual([end is next(iter(routes)) for end in routes.values()], [True, False])
+        self.assertEqual(codec.save(again), saved)
+
+    def test_bytes_that_are_left_over_pass_for_no_sharing(self):
+        with self.assertRaisesRegex(tw.DecodeError, "left over"):
+            codec_of(tuple[Token, Token]).restore(struct.pack("<4I", 1, 0, 1, 0))
+
+    def test_items_that_take_no_bytes_come_back(self):
+        for hint, state in [(list[Token], [Token() for _ in range(3)]), (tuple[None, ...], (None,) * 9),
+                            (dict[Token, None], {Token(): None})]:
+            self.assertEqual(codec_of(hint).restore(codec_of(hint).save(state)), state)
 
     def test_what_would_come_back_changed_is_refused(self):
         stray = Yard()

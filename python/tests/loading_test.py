@@ -1,11 +1,14 @@
 """A node runs the bytes that it hashed, in the same way in every program."""
 
+import decimal
 import os
 import py_compile
 import textwrap
 import unittest
+from pathlib import Path
 
 from local_cluster import cluster_of, first, tagwarden
+from tagwarden._versions import Version
 
 MODULE = """
 import tagwarden as tw
@@ -137,6 +140,49 @@ class LoadingTest(unittest.TestCase):
                     ["Road", "Rail"], ["road.py", "rail.py"])
         self.start()
         self.assertEqual([self.ask("Road"), self.ask("Rail")], ["0.13", "0.12"])
+        self.expect_replay()
+
+    def test_rounding_that_a_companion_sets_holds_for_each_module_that_imports_it(self):
+        answer = "(decimal.Decimal('0.125').quantize(decimal.Decimal('0.01')), decimal.getcontext().prec)"
+        self.create({"road.py": module(answer, top="import decimal, rates\ndecimal.getcontext().prec = 9"),
+                     "rail.py": module(answer, "Rail", "import decimal, rates"), "rates.py": "import money",
+                     "money.py": "from decimal import *\ngetcontext().rounding = ROUND_HALF_UP"},
+                    ["Road", "Rail"], ["road.py", "rail.py"])
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")],
+                         ["(Decimal('0.13'), 9)", "(Decimal('0.13'), 28)"])
+        self.expect_replay()
+
+    def test_a_module_that_two_kept_versions_have_gets_that_rounding_in_both(self):
+        companions = {Path("money.py"): b"import decimal; decimal.getcontext().rounding = 'ROUND_UP'"}
+        for folder in Path("monday"), Path("tuesday"):
+            version = Version(folder / "road.py", folder, b"import money", companions)
+            version.run()
+            self.assertEqual(version.context.run(decimal.getcontext).rounding, decimal.ROUND_UP)
+
+    def test_a_shared_frozen_record_outlives_a_restart_and_a_constant_fails_no_replay(self):
+        members = """
+            @dataclass
+            class State:
+                jobs: list[Job]
+                current: Job
+                idle: list[Job]
+            def initial(self):
+                jobs = [Job(20), Job(20)]
+                return self.State(jobs, jobs[1], [IDLE])"""
+        top = """
+            from dataclasses import dataclass
+            @dataclass(frozen=True)
+            class Job:
+                tonnes: int
+            IDLE = Job(0)"""
+        self.create({"road.py": module("[job is self.state.current for job in self.state.jobs]", top=top,
+                                       before="self.state.idle.append(IDLE)", members=members)})
+        for _ in range(3):
+            self.start()
+            self.assertEqual(self.ask(), "[False, True]")
+            self.client.stop()
+            self.cluster.wait()
         self.expect_replay()
 
     def test_every_nan_hashes_alike(self):

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "tagwarden/bytes.hpp"
+
 namespace tw {
 
 /// The interpreter has this too.
@@ -18,6 +20,13 @@ class InterpreterLock {
   virtual bool is_kept_from(const void* thread) = 0;
   /// Whether a thread that sleeps on the futex at this address waits for the lock.
   [[nodiscard]] virtual bool has_futex(std::uintptr_t address) const = 0;
+};
+
+/// A federate that saves more than sound copies need agree on.
+class StateJudge {
+ public:
+  virtual ~StateJudge() = default;
+  [[nodiscard]] virtual bool is_in_state(ByteView saved) const = 0;
 };
 
 /// A sink that judges a delivery again once it has the lock.

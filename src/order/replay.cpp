@@ -3,11 +3,21 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/python_hooks.hpp"
 #include "order/code.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
 namespace {
+
+bool is_in_state(const Member& member, const Bytes& saved) {
+  const auto* judge =
+      member.type->info->python ? dynamic_cast<const StateJudge*>(member.instance.get()) : nullptr;
+  if (judge != nullptr) return judge->is_in_state(saved);
+  Bytes state;
+  member.instance->save(state);
+  return state == saved;
+}
 
 template <class T>
 T& item(std::span<T> items, std::size_t position) {
@@ -172,9 +182,10 @@ void Replay::operator()(const history::Snapshot& snapshot) {
   if (member == nullptr) return restore(state_, snapshot);
   if (member->health != Health::sound || !member->instance) return;
   if (snapshot.state_version != member->type->code->info().state_version) return;
-  Bytes state;
-  const auto failure = state_.attempt(snapshot.federate, [&] { member->instance->save(state); });
-  if (failure || state != snapshot.state) {
+  bool same = false;
+  const auto failure =
+      state_.attempt(snapshot.federate, [&] { same = is_in_state(*member, snapshot.state); });
+  if (!same || failure) {
     state_.mark_broken(
         snapshot.federate, snapshot.floor,
         failure ? failure->reason : "it replays differently: its state is not the one in its snapshot");

@@ -1,0 +1,21 @@
+# Only the first module got the rounding that a shared file set
+
+**Found by** a model testing an [earlier fix](bug-python-answers-change-on-restart.md) from outside (`python-second-module-loses-rounding`). Two modules imported `money.py`, and billed 12.5 as 13 and as 12.
+
+**Cause.** Each module's top level has a context of its own, but a file that they share runs once.
+
+**Fix.** A file that names `getcontext`, `setcontext` or `ContextVar`, or imports one that does, is not shared. Each later module runs a private copy, as earlier code always did.
+Reading that code showed a second way: a module whose bytes were the same in two kept versions was run again, but its companions were not. It is now run once.
+
+| Option | Why not |
+|---|---|
+| Give the second module the first's context | It would get the first's own settings too. |
+| Note what the import changed, and repeat that | It changes nothing if the first module has already set the same. |
+| Run each import in a fresh context, to see what it sets | A file that computes constants would no longer see its importer's precision. |
+| Share nothing | Sinks of two modules may share a bus through a global. |
+
+**Cost.** Two modules no longer share the globals and classes of such a file. Steps that the second made with the wrong rounding replay differently.
+
+**Left.** An installed package cannot be run twice, so what it sets on import still reaches one module.
+
+**Tests.** `test_rounding_that_a_companion_sets_...` and `test_a_module_that_two_kept_versions_have_...`, which failed before.

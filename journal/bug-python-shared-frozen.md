@@ -1,0 +1,23 @@
+# A Python state came back changed, or not at all
+
+**Found by** a model testing the connectors from outside (`python-shared-frozen`). The second fault was a lead, from the same one in [C++](bug-state-cannot-load.md).
+
+## A shared tuple or frozen dataclass came back as two
+
+After a restart `job is not current` changed its answer, and a crane reported 70 tonnes for 50. Only mutable objects had back references.
+
+A state is now followed by a list of its aliases, if it has any. Older states simply lack it. The list had been [turned down](bug-python-answers-change-on-restart.md), because a restored state shares nothing with the module's constants, so sound copies would write different lists and be quarantined.
+The way out is that a replay compares a snapshot without its list. That is also what lets it pass an older release's snapshots.
+
+The list begins with a mark of 8 bytes. Without it, `saved.read` of a type that lacks a last field could have taken that field for an alias.
+
+**Cost.** Saving looks each tuple up in a hash table, as it did each list. A state with aliases has 8 bytes more for each, and is read twice.
+
+**Left.** `self.state.job is IDLE`, for a constant `IDLE`, is still false after a restart. A snapshot would have to name constants, and new code may rename them. Equal content cannot stand in for a name, since two sentinels are equal.
+
+## A list of items that take no bytes was saved, and did not load
+
+That is an empty frozen dataclass, an empty tuple or `None`. The decoder refused a count over the bytes left. A state's count comes from no stranger, so it is now believed.
+A message with such a list was sent, and stopped its reader for good. Now `set` and `publish` refuse it, exactly when a reader would.
+
+**Tests.** In `codec_test.py`: `test_shared_tuples_...`, `test_items_that_take_no_bytes_come_back` and `test_a_list_that_nobody_could_read_is_refused`. In `loading_test.py`: `test_a_shared_frozen_record_outlives_a_restart_...`. All failed before.
