@@ -83,6 +83,7 @@ void print_reasons(const std::vector<std::string>& reasons) {
   if (reasons.size() > most) fmt::print("  and {} more, which --json lists\n", reasons.size() - most);
 }
 
-void remark(const std::string& text) { fmt::print(stderr, "tagwarden: {}\n", text); }
+/// A log that cannot be written must not end the work.
+void remark(const std::string& text) { std::ignore = std::fprintf(stderr, "tagwarden: %s\n", text.c_str()); }
 
 }  // namespace tw::cli
