@@ -25,8 +25,8 @@ while a newer one replayed and closed the session. That leaves no epoch behind, 
 ## Cost
 
 Three stored fields, 20 bytes in each `Session` record. A named publisher begins with up to four more round trips and three more commits, keeps a connection to its home, and cannot begin or use a new shard while that is down.
-A name also counts towards its home's 65,536 sessions, and a session may use 4,096 shards. Nameless sessions and drivers have no home.
+A name also takes [room](bug-sessions-fill-the-shard.md) at its home, and a session may use 4,096 shards. Nameless sessions and drivers have no home.
 
 ## What is left
 
-A session of format 2 has no list. Each of its shards is listed when a publisher next looks up a port there, and all are at a `change`. Until then a close or a replay does not see the others.
+A session of format 2 has no list. Each of its shards is listed when a publisher next looks up a port there, and all are at a `change`. Until then a replay does not see the others, and [a close visits all](bug-old-session-closed-in-part.md).

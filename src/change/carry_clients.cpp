@@ -28,6 +28,7 @@ void list_at_homes(SessionsByShard& by_shard, const Plan& plan) {
       const ShardId home = home_of_session(name, homes).value_or(shard);
       if (home == shard) continue;
       by_shard[home][name].name = name;
+      by_shard[home][name].owner = session.owner;
       by_shard[home][name].shards.push_back(shard);
     }
   }
@@ -51,6 +52,7 @@ void carry_sessions(const Crossing& crossing) {
                                      : session.name;
         history::Session& heir = by_shard[place.shard][name];
         heir.name = name;
+        heir.owner = session.owner;
         heir.saved += port.items;
         port.federate = place.federate;
         heir.ports.push_back(port);
@@ -60,6 +62,7 @@ void carry_sessions(const Crossing& crossing) {
   }
   list_at_homes(by_shard, crossing.after.plan());
   for (std::size_t shard = 0; shard < by_shard.size(); ++shard) {
+    crossing.heirs[shard].tables.sessions_listed = true;
     for (auto& [name, session] : by_shard[shard]) {
       std::ranges::sort(session.ports, {}, &history::PortCount::federate);
       crossing.heirs[shard].tables.sessions.push_back(std::move(session));

@@ -259,8 +259,13 @@ class SessionPublisher final : public BookmarkingPublisher {
   void close_session() override {
     hear_all_lanes();
     flush();
+    hub_->run([&] {
+      const std::scoped_lock held(mutex_);
+      if (!all_listed_ && !closing_) visit_unlisted_shards();
+    });
     std::unique_lock lock = enter();
-    // A lane that was never opened could keep what an earlier format saved there.
+    // What an earlier format saved has no birth until it is opened, and would outlive a closing that broke
+    // off.
     if (!closing_) wait_for_lanes(lock, [](const Lane& lane) { return !lane.outbox.ever_opened(); });
     begin_closing();
     wait_for_lanes(lock, [](const Lane& lane) { return !lane.closed; });
@@ -529,6 +534,17 @@ class SessionPublisher final : public BookmarkingPublisher {
     home_->listed = home_->vouched = home_->inherited = true;
   }
 
+  /// Only to close the session. Nothing can be sent from here on, so the home need not list them.
+  void visit_unlisted_shards() {
+    if (!failure_) failure_ = std::make_exception_ptr(ClientError("the session is being closed"));
+    const std::vector<protocol::ShardEntry>& shards = hub_->topology().shards;
+    for (ShardId shard = 0; shard < shards.size(); ++shard) {
+      if (!shards[shard].has_ingress || lanes_.contains(shard)) continue;
+      Lane& lane = lane_of(shard);
+      lane.listed = lane.vouched = true;
+    }
+  }
+
   Lane& lane_of(ShardId shard) {
     const auto [position, added] = lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr);
     Lane& lane = position->second;
@@ -644,6 +660,7 @@ class SessionPublisher final : public BookmarkingPublisher {
     const bool first = !lane.outbox.ever_opened();
     if (&lane == home_) {
       birth_ = opened.birth;
+      all_listed_ = opened.all_listed;
       awaiting_home_.clear();
       on_listed(opened.shards, first);
       list_lanes();
@@ -752,6 +769,7 @@ class SessionPublisher final : public BookmarkingPublisher {
   Lane* home_ = nullptr;  // From the first use on.
   EpochChoice epoch_{boot_time()};
   std::uint64_t birth_ = 0;
+  bool all_listed_ = true;
   std::deque<std::vector<Lane*>> awaiting_home_;  // What each ListShards under way will vouch for.
   std::vector<Route> routes_;                     // By handle.
   std::map<std::string, std::uint32_t> handles_;

@@ -172,6 +172,7 @@ protocol::Overview Directory::overview() const {
     entry.pinned = shard.pinned;
     entry.realtime = shard.realtime;
     entry.federates = shard.federates.size();
+    entry.has_ingress = has_ingress(shard);
   }
   return overview;
 }

@@ -26,9 +26,12 @@ inline constexpr Duration lasting_hold = std::chrono::milliseconds{100};
 
 /// A leader took over. Its first batch starts with this.
 struct Resume {
+  static constexpr std::size_t format_2_fields = 3;
+
   NodeId node = 0;
   Term term = 0;
-  Time started{};  // When its process did.
+  Time started{};               // When its process did.
+  bool lists_sessions = false;  // At their homes, as every leader does from format 3 on.
 };
 
 /// While holding `event`, the federate stopped waiting for an input. Its tags in [from, until) count as timed
@@ -274,6 +277,8 @@ struct Session {
   std::uint64_t birth = 0;  // The first epoch since the name was last closed.
   /// At its home: the other shards that it may have saved on. A record adds to them.
   std::vector<ShardId> shards;
+  /// The certificate that opened it last, and whose share it counts towards. Empty: as before, or unknown.
+  std::string owner;
 };
 
 /// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.
@@ -370,6 +375,7 @@ struct Checkpoint {
   Stops stops;
   std::vector<Cursor> acknowledged;  // None has a message between this and its place. Empty: at their places.
   std::vector<std::uint32_t> ended_imports;
+  bool sessions_listed = false;  // No leader of format 1 or 2 has run since the beginning or the last change.
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;

@@ -14,6 +14,10 @@
 
 namespace tw {
 
+inline bool has_ingress(const ShardSpec& shard) {
+  return std::ranges::count(shard.types, abi::Kind::ingress, &abi::TypeInfo::kind) > 0;
+}
+
 /// The shards that are homes. They are those that publishers need anyway, if that can be had without making
 /// all of them depend on one pinned host.
 inline std::vector<ShardId> session_homes(const Plan& plan) {
@@ -21,7 +25,7 @@ inline std::vector<ShardId> session_homes(const Plan& plan) {
   std::vector<ShardId> unpinned;
   std::vector<ShardId> both;
   for (const ShardSpec& shard : plan.shards) {
-    const bool is_fed = std::ranges::count(shard.types, abi::Kind::ingress, &abi::TypeInfo::kind) > 0;
+    const bool is_fed = has_ingress(shard);
     if (is_fed) fed.push_back(shard.id);
     if (!shard.pinned) unpinned.push_back(shard.id);
     if (is_fed && !shard.pinned) both.push_back(shard.id);

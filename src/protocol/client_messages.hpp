@@ -140,6 +140,7 @@ struct SessionOpened {
   std::vector<history::PortCount> ports;  // How those are divided. Empty for a nameless session.
   std::uint64_t birth = 0;
   std::vector<ShardId> shards;  // From its home.
+  bool all_listed = true;       // Otherwise an earlier format may have saved it on other shards too.
 };
 
 struct Epoch {

@@ -90,6 +90,7 @@ struct ShardEntry {
   bool pinned = false;
   bool realtime = false;
   std::uint32_t federates = 0;
+  bool has_ingress = false;
 };
 
 /// The federation's id and origin are in the handshake's Welcome.

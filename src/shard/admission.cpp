@@ -106,7 +106,7 @@ void Admission::on_request(ClientId client, const protocol::Request& request,
 
 void Admission::serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit) {
   std::visit(
-      Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open); },
+      Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open, permit); },
                  [&](const protocol::Publish& publish) {
                    const std::optional<Tag>& stop = parts_.state.stop;
                    if (std::exchange(counted_stop_, stop) != stop) taken_past_stop_ = 0;

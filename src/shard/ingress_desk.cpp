@@ -65,14 +65,29 @@ void IngressDesk::record(const history::Session& session) {
 }
 
 /// A publisher that crashes leaves its nameless session behind, and nobody else could close it.
-bool IngressDesk::forget_an_abandoned_session() {
-  const auto& sessions = parts_.tables.sessions;
-  const auto abandoned = std::find_if(sessions.lower_bound("~"), sessions.end(), [&](const auto& session) {
-    return protocol::is_nameless(session.first) && !holders_.contains(session.first);
-  });
-  if (abandoned == sessions.end()) return false;
-  record({.name = abandoned->first, .closed = true});
+bool IngressDesk::forget_an_abandoned_session(const std::string& owner) {
+  const std::set<std::string>& names = parts_.tables.shares.fleeting_of(owner);
+  const auto abandoned =
+      std::ranges::find_if(names, [&](const std::string& name) { return !holders_.contains(name); });
+  if (abandoned == names.end()) return false;
+  record({.name = *abandoned, .closed = true});
   return true;
+}
+
+std::size_t IngressDesk::room_for(const history::Session& session) const {
+  const SessionShares::Share room = parts_.tables.shares.room_for(session.owner);
+  return room.lasting > 0 || SessionShares::is_lasting(session) ? room.places : 0;
+}
+
+// It names no item, since skipping one would not help.
+protocol::Refused IngressDesk::out_of_room(const std::string& owner) const {
+  const SessionShares::Share held = parts_.tables.shares.held_by(owner);
+  return {
+      .reason = fmt::format(
+          "shard {} already keeps {} named sessions of {}, which use {} ports and shards in all, and that "
+          "is as much as it has room for. Close some with the library's close_session(), or publish "
+          "without a name",
+          parts_.spec.id, held.lasting, owner, held.places)};
 }
 
 void IngressDesk::tell_epoch(ClientId client, const protocol::GetEpoch& request) {
@@ -82,7 +97,8 @@ void IngressDesk::tell_epoch(ClientId client, const protocol::GetEpoch& request)
       protocol::Epoch{known == parts_.tables.sessions.end() ? 0 : known->second.epoch, parts_.engine.now()});
 }
 
-void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
+void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
+                       const protocol::Permit& permit) {
   const auto refuse = [&](std::string reason) {
     parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(reason)});
   };
@@ -105,9 +121,10 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
   const std::uint64_t saved = known == sessions.end() ? 0 : known->second.saved;
   std::uint64_t birth = known == sessions.end() ? 0 : known->second.birth;
   if (birth == 0) birth = request.birth != 0 ? request.birth : request.epoch;
-  if (known == sessions.end() && sessions.size() >= max_sessions && !forget_an_abandoned_session()) {
+  if (known == sessions.end() && parts_.tables.shares.room_for(permit.holder).fleeting == 0 &&
+      !forget_an_abandoned_session(permit.holder)) {
     return refuse(
-        fmt::format("the shard already remembers {} sessions, which is the limit; close some", max_sessions));
+        fmt::format("shard {} has no room for another publisher of {}", parts_.spec.id, permit.holder));
   }
   forget(client);
   connections_[client] = {request.name, request.holder};
@@ -117,15 +134,19 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request) {
           .saved = saved,
           .holder = request.holder,
           .epoch = request.epoch,
-          .birth = birth});
+          .birth = birth,
+          .owner = permit.holder});
   const history::Session& session = sessions.at(request.name);
-  parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards});
+  parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards,
+                                                            parts_.tables.sessions_listed});
 }
 
 void IngressDesk::list_shards(ClientId client, const protocol::ListShards& request) {
   const Connection* connection = connection_of(client);
   if (connection == nullptr) return;
   const history::Session& known = parts_.tables.sessions.at(connection->session);
+  if (protocol::is_nameless(known.name))
+    return parts_.reply_after_commit(client, protocol::Refused{.reason = "a nameless session has no home"});
   std::set<ShardId> all{known.shards.begin(), known.shards.end()};
   history::Session more = same_as(known);
   for (const ShardId shard : request.shards) {
@@ -135,6 +156,8 @@ void IngressDesk::list_shards(ClientId client, const protocol::ListShards& reque
         client,
         protocol::Refused{.reason = fmt::format("a session may use {} shards at most", max_shards_listed)});
   }
+  if (more.shards.size() > room_for(known))
+    return parts_.reply_after_commit(client, out_of_room(known.owner));
   record(more);
   parts_.reply_after_commit(client, protocol::ShardsListed{request.shards});
 }
@@ -173,6 +196,7 @@ std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
 
 std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
                                                  const protocol::Permit& permit) const {
+  // It keeps the place of a refused item, which may have been refused for the permit.
   if (!item.payload && !item.progress) return std::nullopt;
   if (auto fault = fault_in_port(item.federate, permit)) return fault;
   const FederateSpec& port = parts_.spec.federates[item.federate];
@@ -212,6 +236,14 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
   const history::Session& before = parts_.tables.sessions.at(connection->session);
   const bool counts_ports = !protocol::is_nameless(before.name);
   std::vector<history::PortCount> ports;
+  const std::size_t room = room_for(before);
+  std::set<std::uint32_t> new_ports;
+  const auto overflows = [&](std::uint32_t federate) {
+    if (!counts_ports || room >= request.count) return false;
+    if (!std::ranges::binary_search(before.ports, federate, {}, &history::PortCount::federate))
+      new_ports.insert(federate);
+    return new_ports.size() > room;
+  };
   protocol::Saved saved{before.saved};
   std::optional<protocol::Refused> refusal;
   ByteView items = request.items;
@@ -224,6 +256,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
                  fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
     } else if (auto fault = fault_in(item, permit)) {
       refusal = {number, false, std::move(*fault)};
+    } else if (overflows(item.federate)) {
+      refusal = out_of_room(before.owner);
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
     } else {
@@ -233,7 +267,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       }
       if (item.progress) parts_.engine.promise(item.federate, *item.progress);
       saved.through = number;
-      if (!counts_ports || item.federate >= ports_.size()) continue;
+      if (!counts_ports || item.federate >= ports_.size() || ports_[item.federate].schema == nullptr)
+        continue;
       if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
       ports.back().add(protocol::count_of(item));
     }

@@ -12,14 +12,13 @@ namespace tw::shard {
 /// Takes clients' messages into ingress ports: each once, however often it is sent.
 class IngressDesk {
  public:
-  static constexpr std::size_t max_sessions = 65'536;
   static constexpr std::size_t max_name_bytes = 200;
   static constexpr std::size_t max_shards_listed = 4096;
 
   explicit IngressDesk(const LeaderParts& parts);
 
   void tell_epoch(ClientId client, const protocol::GetEpoch& request);
-  void open(ClientId client, const protocol::OpenSession& request);
+  void open(ClientId client, const protocol::OpenSession& request, const protocol::Permit& permit);
   void list_shards(ClientId client, const protocol::ListShards& request);
   /// `no_room` says why the shard can save nothing more just now, if that is so.
   void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
@@ -55,8 +54,11 @@ class IngressDesk {
   /// The latest time that the port takes just now.
   [[nodiscard]] Time latest_on(std::uint32_t federate) const;
   [[nodiscard]] std::string too_far_ahead(std::uint32_t federate, Tag tag) const;
-  /// Returns false if every session has a name or a client.
-  bool forget_an_abandoned_session();
+  /// Returns false if each of the owner's fleeting sessions has a client.
+  bool forget_an_abandoned_session(const std::string& owner);
+  /// How many more places the session may take.
+  [[nodiscard]] std::size_t room_for(const history::Session& session) const;
+  [[nodiscard]] protocol::Refused out_of_room(const std::string& owner) const;
   void record(const history::Session& session);
 
   LeaderParts parts_;

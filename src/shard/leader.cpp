@@ -29,7 +29,7 @@ Duration until(Duration at, Duration from) { return at == forever ? forever : st
 /// Opens the first batch before the engine, which may write as it starts.
 history::Writer& first_batch(CommitGate& gate, const Seat& seat, Replayer& replayed, Time now) {
   gate.batch().clock(now);
-  gate.batch().note(history::Resume{seat.node, seat.consensus.term(), seat.started});
+  gate.batch().note(history::Resume{seat.node, seat.consensus.term(), seat.started, true});
   settle_code(replayed.state(), replayed.tables(), gate.batch());
   return gate.batch();
 }

@@ -83,6 +83,7 @@ void Replayer::feed(const storage::Entry& entry) {
         replay_(arrive);
       },
       [&](const history::Overtaken& lack) { tables_.overtaken.at(lack.link) = lack.ranges; },
+      [&](const history::Resume& resume) { tables_.sessions_listed &= resume.lists_sessions; },
       [&](const history::Session& session) { tables_.apply(session); },
       [&](const history::SubscriberPosition& position) { tables_.apply(position); },
       [&](const history::Lease& lease) { tables_.lease = lease; },

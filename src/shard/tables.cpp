@@ -25,6 +25,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   }
   checkpoint.outbound = outbound;
   for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
+  checkpoint.sessions_listed = sessions_listed;
   checkpoint.subscribers = subscribers;
   checkpoint.acknowledged = acknowledged;
   checkpoint.sinks_done = sinks_done;
@@ -46,6 +47,8 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   for (const history::Overtaken& lack : checkpoint.overtaken) overtaken.at(lack.link) = lack.ranges;
   outbound = checkpoint.outbound;
   sessions.clear();
+  shares = {};
+  sessions_listed = checkpoint.sessions_listed;
   for (const history::Session& session : checkpoint.sessions) apply(session);
   subscribers = checkpoint.subscribers;
   acknowledged = checkpoint.acknowledged.empty() ? subscribers : checkpoint.acknowledged;
@@ -61,11 +64,14 @@ void Tables::apply(const history::SubscriberPosition& position) {
 }
 
 void Tables::apply(const history::Session& session) {
+  const auto [position, added] = sessions.try_emplace(session.name);
+  history::Session& known = position->second;
+  if (!added) shares.remove(known);
   if (session.closed) {
-    sessions.erase(session.name);
+    sessions.erase(position);
     return;
   }
-  history::Session& known = sessions[session.name];
+  if (!session.owner.empty()) known.owner = session.owner;
   known.name = session.name;
   known.saved = session.saved;
   known.holder = session.holder;
@@ -81,6 +87,7 @@ void Tables::apply(const history::Session& session) {
     if (port == known.ports.end() || port->federate != federate) port = known.ports.insert(port, {federate});
     port++->add(more);
   }
+  shares.add(known);
 }
 
 }  // namespace tw::shard

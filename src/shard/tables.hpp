@@ -6,6 +6,7 @@
 
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
+#include "shard/session_shares.hpp"
 
 namespace tw::shard {
 
@@ -24,6 +25,8 @@ struct Tables {
   std::vector<history::Ranges> overtaken;  // For each inbound link.
   std::vector<history::Receipt> outbound;
   std::map<std::string, history::Session> sessions;
+  SessionShares shares;
+  bool sessions_listed = true;                // As in a Checkpoint.
   std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
   std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
   Index sinks_done = 0;

@@ -1,5 +1,5 @@
 #include "recovery/relay.hpp"
-#include "shard/ingress_desk.hpp"
+#include "shard/session_shares.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -32,7 +32,7 @@ TEST(Session, ThoseThatCrashedPublishersLeftBehindMakeRoomForNewOnes) {
   };
   relay.request(connect(), protocol::OpenSession{name(0)});
   const auto crashing = connect();
-  for (std::size_t number = 1; number < shard::IngressDesk::max_sessions; ++number)
+  for (std::size_t number = 1; number < shard::SessionShares::max_sessions; ++number)
     relay.request(crashing, protocol::OpenSession{name(number)});
   relay.run_for(1s);
 

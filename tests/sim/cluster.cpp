@@ -193,14 +193,15 @@ shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handle
   return last_client_;
 }
 
-void Cluster::request(shard::ClientId client, const protocol::Request& request) {
-  timeline.after(client_delay, [this, client, frame = to_bytes(request)] {
+void Cluster::request(shard::ClientId client, const protocol::Request& request,
+                      const protocol::Permit& permit) {
+  timeline.after(client_delay, [this, client, &permit, frame = to_bytes(request)] {
     const auto found = connections_.find(client);
     if (found == connections_.end()) return;
     const Connection& connection = found->second;
     host(connection.worker.node)
-        .post(connection.worker.worker, [=, shard = connection.shard](shard::Worker& worker) {
-          worker.on_client_frame(client, shard, frame, protocol::Permit::unlimited());
+        .post(connection.worker.worker, [=, &permit, shard = connection.shard](shard::Worker& worker) {
+          worker.on_client_frame(client, shard, frame, permit);
         });
   });
 }

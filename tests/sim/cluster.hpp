@@ -82,7 +82,9 @@ class Cluster : private Surroundings {
   [[nodiscard]] std::optional<NodeId> leader_of(ShardId shard) const;
 
   shard::ClientId connect(ShardId shard, NodeId node, ReplyHandler handler);
-  void request(shard::ClientId client, const protocol::Request& request);
+  /// `permit` outlives the cluster's run.
+  void request(shard::ClientId client, const protocol::Request& request,
+               const protocol::Permit& permit = protocol::Permit::unlimited());
   void disconnect(shard::ClientId client);
   /// Sends one request to the shard's leader, and runs until it answers or a second has passed.
   std::optional<protocol::Reply> ask(ShardId shard, const protocol::Request& request);

@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "folder/files.hpp"
+#include "model/session_homes.hpp"
 #include "node/create.hpp"
 #include "os/system_clock.hpp"
 #include "storage/log_reader.hpp"
@@ -135,6 +136,19 @@ TEST_F(Unpacked, ASummaryOfAnEarlierFormatIsRefusedWithTheWayOut) {
 }
 
 TEST_P(Folders, GoOn) { expect_to_go_on(); }
+
+TEST_P(StoppedFolders, ASessionIsClosedAlsoWhereItsHomeHasNotListedIt) {
+  const Plan plan = folder::FolderView{folder_ / "data/node0"}.load_plan();
+  ASSERT_NE(plan.shards.at(home_of_session("gate", session_homes(plan)).value()).federates.front().name,
+            "gate");
+  start_nodes();
+  stop_nodes();
+  start_nodes();
+  Client client = connect();
+  client.publisher({.session = "gate"})->close_session();
+  const auto next = client.publisher({.session = "gate"});
+  EXPECT_EQ(next->saved_earlier(next->port<Crate>("gate")), 0U);
+}
 
 TEST_P(Folders, GoOnWithADiskThatIsReplacedFromTheStoredPlan) {
   const std::string ticket = node::to_ticket(folder::FolderView{folder_ / "data/node0"}.identity());
