@@ -29,4 +29,13 @@ At 3da79ad, run in turn with the baseline while the host's other tenants were bu
 | Baseline | 60.0, 85.4, 95.3 | 1.19, 1.08, 0.86 |
 | 3da79ad | 44.7, 86.9, 95.6 | 1.13, 0.96, 0.85 |
 
-So a busy host beats both, and one node shows no gain there. On a quiet host, [764d34f against it](../docs/performance.md#against-the-first-version) is healthy with three copies where the baseline is not, on two thirds of the cores.
+So a busy host beats both, and one node shows no gain there. On a quiet host, 764d34f is healthy with three copies where the baseline is not, on two thirds of the cores.
+
+The baseline, 8bbcd0d, and a later build with leases ran in turn on the same three seeds. The later one is 3f15a71, or 764d34f where marked †.
+
+| `./dev port --verify ...` | Build | On time, % | Informed, % | Lag p50, ms | p99.9, ms | Cores | MiB |
+|---|---|---|---|---|---|---|---|
+| `--nodes 4 --copies 3 --for 12s` | First | 95.2, 99.94, 97.7 | 93.5, 99.2, 95.2 | 12.2, 8.4, 12.3 | 101, 38, 64 | 4.35, 4.15, 4.39 | 444-496 |
+| | Later | 100 in each | 100 in each | 4.2, 3.9, 4.1 | 7.6, 8.9, 7.7 | 2.94, 2.78, 2.81 | 504-506 |
+| `--nodes 1 --for 10s` † | First | 100 in each | 100 in each | 8.5, 5.0, 5.1 | 25, 17, 12 | 0.98, 0.66, 0.70 | 112-113 |
+| | Later | 100 in each | 100 in each | 5.3, 5.0, 5.2 | 10.4, 9.4, 9.6 | 0.73, 0.65, 0.68 | 118-120 |

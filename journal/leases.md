@@ -139,10 +139,23 @@ A sender with three copies and no pin is still waited for, and after a full rest
 
 ### What it costs
 
-Timed in turn with 0.1.0 on an idle 32-core machine, three runs each; [the manual](../docs/performance.md#against-010) has the table. The plain port has no edge, and its lag did not move. It takes 5% more CPU,
+Timed in turn with 0.1.0 on an idle 32-core machine, three runs each, as in the table below. The plain port has no edge, and its lag did not move. It takes 5% more CPU,
 which includes the scrub, the count of owed work and everything else since; those were not timed apart.
 
 With `--pinned` the price is real: twice to three times the median lag, a fifth more CPU, and no healthy run on the shared disk. Each fusion is at the edge, and a step at the edge makes its whole batch a decision,
 so nearly every batch of those shards waits for a sync. The cure is for only what depends on such a step to wait. That was not built.
 
 The first timing was unfair to the new build, whose runs each followed a heavy one on the same disk. The second had neither, but met a busy host on which 0.1.0 missed too. Both agree on the lag and the CPU.
+
+The later builds are 210367f in the first pair of rows, 9cb4077 in the third, and bf06b1b in the others.
+
+| Run | Build | On time, % | Informed, % | Lag p50, ms | p99.9, ms | Cores |
+|---|---|---|---|---|---|---|
+| `./dev port --nodes 4 --for 60s` | 0.1.0 | 100 | 100 | 4.05-4.25 | 7.1-7.7 | 2.83-2.92 |
+| | Later | 100 | 100 | 4.15-4.2 | 7.35-8.6 | 2.94-3.06 |
+| `./dev port --nodes 8 --pinned --for 20s` | 0.1.0 | 100 | 99.997-100 | 3.6-4.0 | 6.4-12 | 5.65-6.2 |
+| | Later, each just after another run had loaded the disk | 98.9-99.7 | 97.1-99.4 | 7.8-8.7 | 52-84 | 7.2-7.3 |
+| The same on a busy host, with nothing before it | 0.1.0 | 96.8-98.1 | 95.3-97.0 | 4.1-4.25 | 116-157 | 6.3-6.55 |
+| | Later | 94.9-95.3 | 88.6-92.9 | 11-14 | 152-210 | 7.5-7.7 |
+| `./dev bench a --size 10000 --threads 4`: one copy, 3 million messages/s | 0.1.0 | 100 | 100 | 3.9 | 5.1-6.1 | 2.6-2.9 |
+| | Later | 99.7, 100 and 19.6 | 100 | 13, 10 and 78 | 42, 26 and 390 | 2.9-4.1 |

@@ -13,9 +13,9 @@ namespace tw {
 /// The base of a driver whose port carries `T`. It may hold anything and may block; none of it is saved or
 /// replayed. It has a default constructor that touches nothing outside, and:
 ///
-///     void run(tw::Feed<T>& feed);                 // Returns when it is done, or soon after
-///     `feed.stopping()`. struct Params { ... };                       // Optional. void open(const Params&,
-///     const tw::Self&);   // Optional; before `run`.
+///     void run(tw::Feed<T>& feed);                 // Returns when done, or soon after `feed.stopping()`.
+///     struct Params { ... };                       // Optional.
+///     void open(const Params&, const tw::Self&);   // Optional; before `run`.
 ///
 /// If either throws, the node logs why and starts a new one a second later.
 template <class T>
