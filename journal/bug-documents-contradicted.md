@@ -28,7 +28,7 @@ A fact was written on two pages, and a later change reached only one. The tests 
 | The packet estimate is within 15% | That was with leases. It has risen, and was not compared again. | Many machines |
 
 Two pages had different runs of the same four set-ups, one with no commit. The kinder table went; [it is kept here](bug-work-left-before-its-commit.md#cost).
-The formatter had also run three declarations together in `driver.hpp`'s comment.
+The formatter had also run three declarations together in `driver.hpp`'s comment. Two options' help was behind the code: `--stopped-at` needs no `--resume-at`, and `history` also leaves `code` out by default.
 
 ## Where the brief promises more
 

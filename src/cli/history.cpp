@@ -55,7 +55,8 @@ void add_history(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("history", "List a stored history's records as JSON lines");
   add_folders(command, options->folders);
   add_federates(command, options->federates);
-  command.add_option("--kind", options->kinds, "Only these; by default all but step, message and effect")
+  command
+      .add_option("--kind", options->kinds, "Only these; by default all but step, message, effect and code")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(audit::record_kinds()));
