@@ -1,11 +1,13 @@
 #include <fmt/core.h>
 
 #include "cli/command.hpp"
+#include "cli/descriptors.hpp"
 #include "cli/output.hpp"
 #include "os/cut_files.hpp"
 #include "os/stacks.hpp"
 
 int main(int argc, char** argv) {
+  tw::cli::fill_standard_streams();
   tw::os::name_files_that_are_cut_short();
   tw::os::guard_thread_stacks();
   CLI::App app{"Runs federations of deterministic programs in logical order, with bounded waits and a log.",

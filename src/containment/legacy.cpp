@@ -37,7 +37,7 @@ struct Legacy::Record {
 };
 
 Legacy::Legacy(std::optional<int> status_fd)
-    : file_(::memfd_create("tagwarden-legacy", MFD_CLOEXEC)), status_fd_(status_fd) {
+    : file_(::memfd_create("tagwarden-legacy", MFD_CLOEXEC)), first_folder_(::open(".", O_PATH | O_CLOEXEC)), status_fd_(status_fd) {
   if (!file_ || ::fcntl(file_.get(), F_SETFL, O_APPEND) != 0)
     throw Error("cannot make a file in memory: {}", std::generic_category().message(errno));
   if (const char* number = std::getenv(variable)) {
@@ -113,8 +113,9 @@ std::uint32_t Legacy::driver_crashes(FederateId port) const {
 void Legacy::restart() {
   if (LastDuty* const duty = last_duty_) duty->discharge();
   if (!forbidden_) {
-    // Sockets are not opened with O_CLOEXEC.
+    // Users' code may have opened files without O_CLOEXEC, and changed the folder.
     ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+    std::ignore = ::fchdir(first_folder_.get());
     ::fcntl(file_.get(), F_SETFD, 0);
     if (status_fd_) ::fcntl(*status_fd_, F_SETFD, 0);
     os::set_priority(os::Priority::normal);

@@ -54,7 +54,7 @@ class Legacy {
   /// This process has replaced another, and was not started by an operator.
   [[nodiscard]] bool is_inherited() const { return inherited_; }
 
-  /// Replaces the process with a fresh one that has the same id and arguments.
+  /// Replaces the process with a fresh one that has the same id, arguments and working folder.
   [[noreturn]] void restart();
   /// For `restart`. It may be null.
   void set_last_duty(LastDuty* duty) { last_duty_ = duty; }
@@ -66,6 +66,7 @@ class Legacy {
   void append(const Record& record);
 
   storage::Descriptor file_;
+  storage::Descriptor first_folder_;
   std::optional<int> status_fd_;
   std::map<ShardId, KeptLog> kept_;
   bool inherited_ = false;

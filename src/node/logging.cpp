@@ -60,7 +60,9 @@ bool Logging::finish() {
 }
 
 bool finish_printing() {
-  return ends_in_time(std::packaged_task<void()>{[] { std::fflush(stdout); }});
+  const bool printed = ends_in_time(std::packaged_task<void()>{[] { std::fflush(stdout); }});
+  if (!printed) spdlog::error("nobody reads its standard output, so what sinks printed last is lost");
+  return printed;
 }
 
 }  // namespace tw::node

@@ -321,9 +321,10 @@ void Node::quit() {
 void Node::exit_without(const std::string& what, int code) {
   fail_safes_.stop_devices(time_to_retire);
   spdlog::error("it exits without {}", what);
+  const bool printed = finish_printing();
   logging_.finish();
   if (restarting_) containment_.legacy().restart();
-  std::_Exit(code);
+  std::_Exit(printed ? code : failure_code());
 }
 
 void Node::after(Duration wait, std::function<void()> action) {
@@ -397,9 +398,22 @@ void prepare_process(const Options& options) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
 }
 
+/// Users' code may change the working folder.
+Options with_absolute_paths(Options options) {
+  const auto anchor = [](std::filesystem::path& path) {
+    if (!path.empty()) path = std::filesystem::absolute(path);
+  };
+  for (auto* path : {&options.federation, &options.cluster, &options.data, &options.keys, &options.releases,
+                     &options.bookmarks})
+    anchor(*path);
+  std::ranges::for_each(options.modules, anchor);
+  return options;
+}
+
 }  // namespace
 
-int run(const Options& options) {
+int run(const Options& as_typed) {
+  const Options options = with_absolute_paths(as_typed);
   prepare_process(options);
   static containment::Legacy legacy{options.status_fd};
   Logging logging{options.name, options.quiet};
@@ -408,7 +422,6 @@ int run(const Options& options) {
   const int failure = node->failure_code();
   node.reset();
   const bool printed = finish_printing();
-  if (!printed) spdlog::error("nobody reads its standard output, so what sinks printed last is lost");
   const bool logged = logging.finish();
   if (!code) legacy.restart();
   if (printed && logged && !legacy.tainted()) return *code;

@@ -36,7 +36,7 @@ void add_trust(SSL_CTX* context, const std::string& pem, const fs::path& file) {
   X509_STORE* store = SSL_CTX_get_cert_store(context);
   const std::vector<Certificate> authorities = certificates_in(pem);
   const std::vector<Withdrawals> lists = withdrawals_in(pem);
-  if (authorities.empty() || authorities.size() != lists.size())
+  if (authorities.empty() || authorities.size() != lists.size() || is_cut_short(pem))
     throw Error("{} is not a whole list of authorities and their withdrawals", file.string());
   for (const Certificate& authority : authorities) must(X509_STORE_add_cert(store, decoded(authority)));
   for (const Withdrawals& list : lists) {
@@ -60,9 +60,6 @@ std::optional<std::string> fault_in(X509* certificate, const SSL_CTX* context) {
 Credentials::Credentials(const fs::path& identity) : identity_(fs::absolute(identity)) {
   std::string own = read_pem(identity_, Secrecy::secret);
   load(std::move(own), read_trusted());
-  if (const auto fault = fault_in(SSL_CTX_get0_certificate(context_.get()), context_.get())) {
-    throw Error("{} is not valid by the trusted.pem beside it: {}", identity_.string(), *fault);
-  }
 }
 
 Duration Credentials::time_left() const {
@@ -96,6 +93,9 @@ bool Credentials::load(std::string own, std::string trusted) {
     throw Error("{} cannot be used: {}", identity_.string(), take_failure());
 
   const bool renewed = own != own_;
+  // A whole list counts even if it shuts this party out, since it may withdraw others too.
+  if (const auto fault = renewed ? fault_in(certificate.get(), fresh.get()) : std::nullopt)
+    throw Error("{} is not valid by the trusted.pem beside it: {}", identity_.string(), *fault);
   own_ = std::move(own);
   trusted_ = std::move(trusted);
   const std::scoped_lock lock{mutex_};

@@ -47,6 +47,13 @@ std::vector<Withdrawals> withdrawals_in(const std::string& pem) {
   return read_all<Withdrawals>(pem, PEM_read_bio_X509_CRL);
 }
 
+bool is_cut_short(const std::string& pem) {
+  const std::size_t last_opening = pem.rfind("\n-");
+  if (last_opening == std::string::npos) return true;
+  const std::string_view last = std::string_view{pem}.substr(last_opening + 1);
+  return !last.starts_with("-----END ") || last.rfind("-----") == 0;
+}
+
 Certificate first_certificate(const std::string& pem, const fs::path& file) {
   std::vector<Certificate> found = certificates_in(pem);
   if (found.empty()) throw Error("{} holds no certificate", file.string());

@@ -13,6 +13,9 @@ namespace tw::trust {
 std::vector<Certificate> certificates_in(const std::string& pem);
 std::vector<Withdrawals> withdrawals_in(const std::string& pem);
 
+/// It does not end with a whole block. The readers above stop there in silence.
+bool is_cut_short(const std::string& pem);
+
 /// Each throws Error, naming `file`, if there is none.
 Certificate first_certificate(const std::string& pem, const std::filesystem::path& file);
 Key first_key(const std::string& pem, const std::filesystem::path& file);

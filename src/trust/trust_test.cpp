@@ -194,6 +194,30 @@ TEST_F(Trust, AWithdrawalCountsWhileTheNodesOwnFileIsBroken) {
   EXPECT_TRUE(Call(load(first_operator()), node).node.peer());
 }
 
+TEST_F(Trust, AListThatIsCutInsideABlockIsNotTakenUp) {
+  const std::uintmax_t first_authority = fs::file_size(trusted_file(keys_));
+  authority_.add_authority();
+  authority_.renew_all();
+  const auto node = load(quay_);
+  const auto client = load(gatehouse_);
+  for (const std::uintmax_t cut : {first_authority + 200, first_authority + 8}) {
+    fs::resize_file(trusted_file(keys_), cut);
+    expect_error([&] { node->refresh(); }, "not a whole list");
+    EXPECT_TRUE(Call(client, node).node.peer());
+  }
+}
+
+TEST_F(Trust, AWithdrawnCertificateOfItsOwnIsNotTakenUp) {
+  const fs::path stale = scratch_.path() / "stale.pem";
+  fs::copy_file(file(quay_), stale);
+  authority_.renew_all();
+  authority_.withdraw_replaced();
+  const auto node = load(quay_);
+  fs::rename(stale, file(quay_));
+  expect_error([&] { node->refresh(); }, "revoked");
+  EXPECT_TRUE(Call(load(gatehouse_), node).node.peer());
+}
+
 TEST_F(Trust, AConnectionLapsesWithItsCertificate) {
   const fs::path brief = scratch_.path() / "brief";
   Authority{brief}.provide_for({"quay"});

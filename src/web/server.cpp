@@ -184,9 +184,7 @@ class Server::Body {
  private:
   tcp::acceptor listen() {
     try {
-      tcp::acceptor acceptor{io_, *tcp::resolver{io_}.resolve(options_.host, std::to_string(options_.port))};
-      ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);  // A node may replace its own process.
-      return acceptor;
+      return {io_, *tcp::resolver{io_}.resolve(options_.host, std::to_string(options_.port))};
     } catch (const boost::system::system_error& error) {
       throw Error("cannot serve the web page on {}:{}: {}", options_.host, options_.port,
                   error.code().message());
@@ -224,7 +222,6 @@ class Server::Body {
   }
 
   void greet(tcp::socket socket) {
-    ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     make_room();
     const auto session = std::make_shared<Session>(std::move(socket), options_, gate_);
     sessions_.push_back(session);

@@ -10,11 +10,14 @@ add_library(tariffs SHARED module/tariffs.cpp)
 target_link_libraries(hosts PRIVATE tariffs)
 target_link_options(hosts PRIVATE LINKER:--no-as-needed)
 
+tagwarden_module(unruly module/unruly.cpp)
+
 tagwarden_tests(hosts tw_launch tw_client nlohmann_json::nlohmann_json)
 target_compile_definitions(hosts_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
                                               COUNTING_MODULE="$<TARGET_FILE:counting>"
                                               BOOKS_MODULE="$<TARGET_FILE:books>"
                                               HOSTS_MODULE="$<TARGET_FILE:hosts>"
+                                              UNRULY_MODULE="$<TARGET_FILE:unruly>"
                                               LINKED_LIBRARY="$<TARGET_FILE:tariffs>"
                                               OTHER_LIBM="$<TARGET_FILE:other_libm>")
-add_dependencies(hosts_test tagwarden counting books hosts other_libm)
+add_dependencies(hosts_test tagwarden counting books hosts unruly other_libm)

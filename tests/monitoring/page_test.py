@@ -27,8 +27,11 @@ class PageTest(BrowserRig):
             else:
                 self.assertEqual(stacks[track].pop(), event["name"])
         self.assertFalse(any(stacks.values()))
-        self.assertEqual([outermost[kind] for kind in ("incident", "timeout", "tardy")],
-                         [1, incident["timeouts"], incident["tardy"]])
+        self.assertEqual(outermost["incident"], 1)
+        # The federation runs, so a busy host may have added to the incident since it was listed.
+        since = self.incidents()[0]
+        for kind, count in (("timeout", "timeouts"), ("tardy", "tardy")):
+            self.assertIn(outermost[kind], range(incident[count], since[count] + 1))
 
     def incidents(self):
         return json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]

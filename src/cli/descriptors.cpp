@@ -1,0 +1,35 @@
+#include "cli/descriptors.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <initializer_list>
+#include <tuple>
+
+namespace tw::cli {
+
+void fill_standard_streams() {
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(standard, F_GETFD) < 0) std::ignore = ::open("/dev/null", O_RDWR);
+  }
+}
+
+}  // namespace tw::cli
+
+// Asio cannot open a socket with close-on-exec, and a sink may start a program before the flag could be set.
+// That program would keep the node's ports. So the linker sends this executable's calls here.
+// NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" {
+
+int __real_socket(int domain, int type, int protocol);
+
+int __wrap_socket(int domain, int type, int protocol) {
+  return __real_socket(domain, type | SOCK_CLOEXEC, protocol);
+}
+
+int __wrap_accept(int listener, sockaddr* address, socklen_t* length) {
+  return ::accept4(listener, address, length, SOCK_CLOEXEC);
+}
+}
+// NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)

@@ -1,0 +1,78 @@
+// What is round a node: its working folder, its descriptors, and the programs that its devices start.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+using testing::Not;
+
+class Surroundings : public BooksTest {
+ protected:
+  Surroundings() { module_ = UNRULY_MODULE; }
+
+  static std::string horn(const std::string& params) {
+    return fmt::format(R"(
+federate.pulse.type = "Pulse"
+federate.horn = {{ type = "Horn", params = {{ {} }} }}
+connect = [{{ from = "pulse", to = "horn" }}]
+)",
+                       params);
+  }
+
+  void await_beats(NodeId node) const {
+    const auto beats = [&] { return std::ranges::count(nodes_[node]->out(), '\n'); };
+    await("more beats", [&, before = beats()] { return beats() > before + 20; });
+  }
+
+  void expect_restart() {
+    Program& restart = command({"restart", "--allow-outage", "--trial=200ms"});
+    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
+  }
+};
+
+TEST_F(Surroundings, AProgramThatASinkStartsInheritsNoSocket) {
+  create(3, horn("runs = 'ls -l /proc/self/fd/ >> inherited'"));
+  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);  // Those of the test itself.
+  run_all();
+  await("some programs", [&] { return read_text(folder_ / "inherited").size() > 5000; });
+  EXPECT_THAT(read_text(folder_ / "inherited"), Not(HasSubstr("socket:")));
+}
+
+TEST_F(Surroundings, ASinkMayChangeTheWorkingFolder) {
+  fs::create_directory(folder_ / "spool");
+  launch(1, horn("moves_to = 'spool'"));
+  await_beats(0);
+  ASSERT_EQ(fs::read_symlink(fmt::format("/proc/{}/cwd", nodes_[0]->pid())).filename(), "spool");
+  expect_restart();
+  await_beats(0);
+  EXPECT_EQ(command({"stop"}).exit_code(), 0);
+  EXPECT_EQ(nodes_[0]->exit_code(), 0);
+}
+
+TEST_F(Surroundings, ClosedOutputGoesNowhere) {
+  create(1, horn(""));
+  next_wrapper_ = {"sh", "-c", "exec $0 $@ <&- >&- 2>&-"};
+  run_all();
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
+    EXPECT_EQ(fs::read_symlink(fmt::format("/proc/{}/fd/{}", nodes_[0]->pid(), standard)), "/dev/null");
+  expect_restart();
+  await_health();
+}
+
+TEST_F(Surroundings, WhatSinksPrintedOutlastsAnExitWithoutADriver) {
+  launch(1, horn("flushes = false, runs = 'touch sounded'") +
+                "ingress.sensor = { driver = 'Deaf', pin = 'node0' }\n");
+  await("a beat", [&] { return fs::exists(folder_ / "sounded"); });
+  Program& stop = command({"stop"});
+  EXPECT_EQ(stop.exit_code(), 0) << stop.out();
+  EXPECT_EQ(nodes_[0]->exit_code(), 0);
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("it exits without the driver"));
+  std::string whole;
+  for (auto beat = 1; beat <= std::max<std::ptrdiff_t>(1, std::ranges::count(nodes_[0]->out(), '\n')); ++beat)
+    whole += fmt::format("beat {}\n", beat);
+  EXPECT_EQ(nodes_[0]->out(), whole);
+}
+
+}  // namespace
+}  // namespace tw::test
