@@ -24,4 +24,4 @@ One device sent about 330 a second for 30 s, on a badly overloaded host, with a 
 | 56 kills of the broker | 8 of 8,874 |
 | 19 kills of the broker among 30 of the bridge | 79 of 9,667 |
 
-**Tests.** `BridgeFaults.WhatIsInFlightDuringAnOutageOutlivesTheBrokerAndTheBridge` failed before. `WhatItHasReadOutlivesABrokerThatKeepsNothing` and `Strays.*` guard the second part.
+**Tests.** `BridgeFaults.WhatIsInFlightDuringAnOutageOutlivesTheBrokerAndTheBridge` failed before. `WhatItHasReadOutlivesABrokerThatKeepsNothing` and `Lineup.*` guard the second part, which was [rebuilt](bug-mqtt-held-messages-lost.md).

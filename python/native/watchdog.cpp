@@ -35,6 +35,14 @@ class Supervisor {
     ::close(wake_);
   }
 
+  /// Waits only so long for a command, which may be the caller's own. Its device is stopped again when it
+  /// ends.
+  void stop_devices() {
+    if (!home_.is_this_one()) return;
+    give_up_at_ = boot_time() + patience_at_close;
+    watchdog_->stop_all(patience_at_close);
+  }
+
   Watchdog& watchdog() { return *watchdog_; }
 
  private:
@@ -102,7 +110,13 @@ void bind_watchdog(py::module_& core) {
            [](const PythonWatchdog& self) {
              return self.lapses->open([](Lapses& all) { return std::exchange(all, {}); });
            })
-      .def("close", [](PythonWatchdog& self) { self.supervisor.close(); });
+      .def("close", [](PythonWatchdog& self) {
+        if (!self.supervisor.is_open()) return;
+        if (self.supervisor.get().use_count() > 1) {
+          unlocked([kept = self.supervisor.get()]() mutable { std::exchange(kept, {})->stop_devices(); });
+        }
+        self.supervisor.close();
+      });
 }
 
 }  // namespace tw::python

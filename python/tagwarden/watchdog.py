@@ -81,6 +81,8 @@ class Watchdog(Scoped):
         self._core = _core.Watchdog([(device.period, device.deadline, *(device.write or (-1, b"")))
                                      for device in devices], wake)
         self._callers: list[_Caller] = []
+        self._commanding: list[int] = []  # The threads that are in `supervise`.
+        self._closed = False
         self._reader = threading.Thread(target=self._read, args=[woken], name="lapses", daemon=True)
         self._reader.start()
 
@@ -91,12 +93,24 @@ class Watchdog(Scoped):
         """
         if not 0 <= device < len(self._devices):
             raise IndexError(f"there is no device {device}")
-        self._core.supervise(tag, lag, lag.as_of if isinstance(lag, Age) else None, act, device)
+        self._commanding.append(threading.get_ident())
+        try:
+            self._core.supervise(tag, lag, lag.as_of if isinstance(lag, Age) else None, act, device)
+        finally:
+            self._commanding.remove(threading.get_ident())
+            if self._closed:
+                self._await_last_calls()
 
     def close(self) -> None:
         """Stops watching. Nobody will command the devices any more, so each gets its fail-safe."""
+        self._closed = True
         self._core.close()
-        if not isinstance(threading.current_thread(), _Caller):
+        self._await_last_calls()
+
+    def _await_last_calls(self) -> None:
+        """They come after any command, so one that is under way on this thread must end first."""
+        thread = threading.current_thread()
+        if not isinstance(thread, _Caller) and thread.ident not in self._commanding:
             self._reader.join()
 
     def _read(self, woken: int) -> None:

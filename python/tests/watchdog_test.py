@@ -72,6 +72,20 @@ class WatchdogTest(unittest.TestCase):
         tw.Watchdog(*[tw.Device(period=HOUR, deadline=1, on_lapse=lambda: calls.append(1))] * 20_000).close()
         self.assertEqual(len(calls), 20_000)
 
+    def test_closing_during_a_command_stops_the_device_at_once_and_after_it(self):
+        events = queue.Queue()
+        dog = tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, on_lapse=lambda: events.put("stopped")))
+        seen = []
+
+        def act(fresh):
+            dog.close()
+            seen.append(events.get(timeout=PATIENCE))
+
+        commander = threading.Thread(target=dog.supervise, args=[tw.Tag(1), 0, act], daemon=True)
+        commander.start()
+        commander.join(PATIENCE)
+        self.assertEqual((seen, list(events.queue)), (["stopped"], ["stopped"]))
+
     def test_a_child_does_not_hold_up_closing(self):
         watchdog = tw.Watchdog(tw.Device(period=HOUR, deadline=1, on_lapse=lambda: None))
         held, hold = os.pipe()

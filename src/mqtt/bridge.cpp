@@ -32,6 +32,7 @@ void keep_running(Leg& leg, const Shared& shared, const std::stop_token& stop,
       std::this_thread::sleep_for(reconnect_delay);
     }
   }
+  leg.finish();
 }
 
 }  // namespace

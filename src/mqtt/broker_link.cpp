@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 /// Mosquitto 2.0 keeps to no window once it has had an acknowledgement, and its answers stand behind all that
 /// it has sent. So the link must go on reading, whatever it holds.
 constexpr std::size_t most_held = std::size_t{256} << 20U;
+/// MQTT counts expiry in whole seconds.
+constexpr Duration shortest_pause = 1s;
 
 const char* text_of(Reason reason) { return mosquitto_reason_string(static_cast<int>(reason)); }
 
@@ -39,7 +41,11 @@ void BrokerLink::await(const char* what, Done done) {
 }
 
 BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_id, std::uint16_t window)
-    : socket_(broker), keepalive_(broker.keepalive), heard_at_(boot_time()), pinged_at_(heard_at_) {
+    : socket_(broker),
+      keepalive_(broker.keepalive),
+      heard_at_(boot_time()),
+      pinged_at_(heard_at_),
+      awake_at_(heard_at_) {
   socket_.send(connect_packet(
       {client_id, broker.username, broker.password, static_cast<std::uint16_t>(keepalive_ / 1s), window}));
   await("the connection", [&] { return welcomed_; });
@@ -106,6 +112,7 @@ bool BrokerLink::settled() const {
 }
 
 std::size_t BrokerLink::held_by(const Message& message) {
+  if (message.is_stray) return 0;
   return 2 * sizeof message + message.topic.size() + message.payload.size();
 }
 
@@ -114,7 +121,10 @@ void BrokerLink::exchange(Duration wait) {
     unconfirmed_.insert(beyond_window_.front().first);
     socket_.send(beyond_window_.front().second);
   }
-  read(socket_.exchange(wait));
+  const ByteView bytes = socket_.exchange(wait);
+  const Duration now = boot_time();
+  if (now - std::exchange(awake_at_, now) > wait + shortest_pause) pause_ended_ = now;
+  read(bytes);
   if (socket_.all_written()) {
     for (const std::uint16_t number : std::exchange(unwritten_, {})) answers_[number] = false;
   }
@@ -156,6 +166,8 @@ void BrokerLink::take(Message message) {
   }
   held_ += held_by(message);
   if (message.expiry) *message.expiry += socket_.last_empty();
+  message.waited_unread = socket_.last_empty() < pause_ended_;
+  has_had_resend_ = has_had_resend_ || message.resent;
   messages_.push_back(std::move(message));
 }
 

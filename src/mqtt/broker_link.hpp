@@ -24,6 +24,8 @@ class BrokerLink {
   /// How long the broker keeps the session without a connection, if it will not do so for good.
   [[nodiscard]] std::optional<std::chrono::seconds> session_limit() const;
 
+  [[nodiscard]] bool has_had_resend() const { return has_had_resend_; }
+
   // These two wait for the broker's answer.
   Reason subscribe(const std::string& filter);
   Reason unsubscribe(const std::string& filter);
@@ -72,6 +74,9 @@ class BrokerLink {
   Bytes unread_;
   Duration heard_at_;
   Duration pinged_at_;
+  Duration awake_at_;
+  Duration pause_ended_{};
+  bool has_had_resend_ = false;
   Duration expecting_since_{};
   std::uint64_t pings_ = 0;
   std::uint64_t pongs_ = 0;

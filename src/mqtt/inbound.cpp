@@ -11,10 +11,12 @@
 #include "client/bookmarks.hpp"
 #include "client/federation_clock.hpp"
 #include "mqtt/inbox.hpp"
+#include "mqtt/lineup.hpp"
 #include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
+#include "mqtt/recent_tags.hpp"
 #include "mqtt/repeats.hpp"
-#include "mqtt/strays.hpp"
+#include "os/rest.hpp"
 
 namespace tw::mqtt {
 namespace {
@@ -50,8 +52,10 @@ class Inbound final : public Leg {
     const std::vector<Tag> progress = publisher_->progress(ports);
     const Duration asked_at = boot_time();
     const std::vector<Time> latest = publisher_->latest(ports);
-    for (std::size_t i = 0; i < ports.size(); ++i)
+    for (std::size_t i = 0; i < ports.size(); ++i) {
       ranges_[ports[i].handle] = {progress[i], latest[i], asked_at};
+      if (ports[i].client_tags) recent_tags_.begin(ports[i].handle, progress[i]);
+    }
     subscribed_before_ =
         std::ranges::any_of(ports, [&](const RawPort& port) { return publisher_->used_earlier(port); });
     for (const RawPort& port : ports) {
@@ -62,23 +66,46 @@ class Inbound final : public Leg {
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
-    BrokerLink link(shared_.broker, shared_.broker.client_id + "-in",
-                    any_tagged_ ? window_if_tagged : window_if_stamped);
-    const bool same_session = subscribe(link);
-    Inbox inbox(link, own_topic("none"), shared_.counts);
+    std::unique_ptr<BrokerLink> link = connect();
+    bool same_session = subscribe(*link);
+    const bool looks_ahead = same_session && any_tagged_;
+    if (looks_ahead) {
+      link = look_ahead(*link, stop);
+      same_session = subscribe(*link);
+    }
+    Inbox inbox(*link, own_topic("none"), shared_.counts);
     // An empty promise leaves a trace in the federation, by which a later bridge knows to expect a session.
     if (!std::exchange(subscribed_before_, true) || !repeats_.has_bookmarks())
       publisher_->wait_saved(close_round());
     ready();
-    if (!same_session) save_strays(strays_.take_all());
-    std::vector<Message> round;
     try {
-      inbox.gather(same_session && (repeats_.in_doubt() || !strays_.empty()) ? time_to_resend : 0ms, stop);
-      carry(inbox, round, stop);
+      const bool awaits_resends = same_session && (looks_ahead || repeats_.in_doubt() || !lineup_.empty());
+      inbox.gather(awaits_resends ? time_to_resend : 0ms,
+                   lineup_.holds_only_copy() ? std::stop_token{} : stop);
+      carry(inbox, stop);
     } catch (const BrokerLost&) {
-      strays_.keep(round, inbox.close());
+      keep(inbox.close());
       throw;
     }
+  }
+
+  /// The broker is out of reach, and may have lost the strays, or may resend them to the next bridge. Tags
+  /// and bookmarks tell that one which are saved, but bookmarks only within a round.
+  void finish() override {
+    if (!lineup_.holds_only_copy()) return;
+    sort_by_tag();
+    const bool fits = lineup_.fits_last_round();
+    std::vector<Message> round;
+    for (auto& [message, need, is_of_last_round] : lineup_.take_all()) {
+      if (need == Lineup::Need::none) continue;
+      if (fits || message.packet == 0 || is_tagged(target_of(message.topic))) {
+        round.push_back(std::move(message));
+      } else if (need == Lineup::Need::save) {
+        drop(shared_.counts.rejected, message,
+             "the bridge was stopped; it comes again, unless the broker has lost it");
+      }
+    }
+    save_fresh(sift(round, false));
   }
 
  private:
@@ -105,9 +132,84 @@ class Inbound final : public Leg {
     return fmt::format("tagwarden/{}/{}", shared_.broker.client_id, name);
   }
 
-  /// Returns whether the session is the one that earlier connections had. The broker's own word is not
-  /// enough, since a try whose answer was lost leaves a new one behind. That lacks the marker.
+  [[nodiscard]] std::unique_ptr<BrokerLink> connect() const {
+    return std::make_unique<BrokerLink>(shared_.broker, shared_.broker.client_id + "-in",
+                                        any_tagged_ ? window_if_tagged : window_if_stamped);
+  }
+
+  /// RabbitMQ fills a new connection's window before it takes back what the last one had. To acknowledge
+  /// those would save them ahead of the older ones. So they are only read, and a second connection gets the
+  /// older.
+  std::unique_ptr<BrokerLink> look_ahead(BrokerLink& first, const std::stop_token& stop) {
+    Inbox inbox(first, own_topic("none"), shared_.counts);
+    try {
+      os::rest(time_to_resend, stop);
+      inbox.gather(0ms, stop);
+      std::unique_ptr<BrokerLink> second = connect();
+      keep(inbox.close());
+      return second;
+    } catch (const BrokerLost&) {
+      keep(inbox.close());
+      throw;
+    }
+  }
+
+  void keep(Inbox::Rest rest) {
+    lineup_.add(std::move(rest.messages), rest.stored);
+    lineup_.end_connection([&](std::span<Lineup::Entry* const> entries) {
+      std::vector<Repeats::Candidate> candidates;
+      std::vector<Lineup::Need*> needs;
+      for (Lineup::Entry* entry : entries) {
+        const Target* target = target_of(entry->message.topic);
+        if (target == nullptr) continue;
+        if (is_tagged(target)) entry->need = Lineup::Need::save;  // Its tag tells if it is a repeat.
+        candidates.push_back({&entry->message, target->port.handle});
+        needs.push_back(&entry->need);
+      }
+      repeats_.judge(candidates, true);
+      for (std::size_t each = 0; each < candidates.size(); ++each) {
+        if (candidates[each].verdict != Repeats::Verdict::fresh) *needs[each] = Lineup::Need::none;
+      }
+    });
+  }
+
+  static bool is_tagged(const Target* target) { return target != nullptr && target->port.client_tags; }
+
+  void sort_by_tag() {
+    lineup_.sort([&](const Message& message) -> std::optional<Lineup::PortAndTag> {
+      const Target* target = target_of(message.topic);
+      if (!is_tagged(target)) return std::nullopt;
+      try {
+        const Reading reading = read_payload(target->format, *target->port.schema, message.payload);
+        return std::pair{target->port.handle, reading.tag.value_or(reading.progress.value_or(Tag{}))};
+      } catch (const Error&) {
+        return std::nullopt;  // It is rejected in its turn.
+      }
+    });
+  }
+
+  /// Returns whether the session is the one that earlier connections had.
   bool subscribe(BrokerLink& link) {
+    repeats_.begin_connection();
+    try {
+      const bool same_session = mark_session(link);
+      for (const std::string& filter : filters_) {
+        const Reason answer = link.subscribe(filter);
+        expect_accepted(answer, "the subscription to " + filter);
+        if (answer == Reason::granted_at_most_once)
+          throw Error("the broker offers {} only at QoS 0, which may lose messages", filter);
+      }
+      return same_session;
+    } catch (const BrokerLost&) {
+      std::vector<Message> read = link.take_messages();
+      keep({{std::move_iterator{read.begin()}, std::move_iterator{read.end()}}});
+      throw;
+    }
+  }
+
+  /// The broker's own word is not enough, since a try whose answer was lost leaves a new session behind. That
+  /// lacks the marker.
+  bool mark_session(BrokerLink& link) {
     const auto note_gap = [&] {
       ++shared_.counts.gaps;
       shared_.say(
@@ -130,40 +232,42 @@ class Inbound final : public Leg {
     // A broker that grants no marker never had one.
     const bool is_marked = link.subscribe(marker) < Reason::failed;
     const bool replaced = std::exchange(marker_was_missing_, false) && is_marked && !forgotten;
-    if (replaced) note_gap();
-    for (const std::string& filter : filters_) {
-      const Reason answer = link.subscribe(filter);
-      expect_accepted(answer, "the subscription to " + filter);
-      if (answer == Reason::granted_at_most_once)
-        throw Error("the broker offers {} only at QoS 0, which may lose messages", filter);
-    }
-    repeats_.begin_connection();
-    return link.resumed_session();
+    if (!replaced) return link.resumed_session();
+    note_gap();
+    // A new session has nothing to resend. The marker was then lost to a cut as it was renewed.
+    if (link.has_had_resend()) return true;
+    forget_session();
+    return false;
   }
 
   void forget_session() {
     repeats_.forget_session();
-    strays_.give_up_on_broker();
+    lineup_.give_up_on_broker();
   }
 
-  /// `round` is left with the last that was taken.
-  void carry(Inbox& inbox, std::vector<Message>& round, const std::stop_token& stop) {
+  void carry(Inbox& inbox, const std::stop_token& stop) {
     bool is_first = true;
     bool is_open = false;  // Its acknowledgements may be unread.
     bool is_closed = !repeats_.in_doubt();
-    for (; !stop.stop_requested(); is_first = false) {
+    for (; !stop.stop_requested() || lineup_.holds_only_copy(); is_first = false) {
       if (is_open && !inbox.settled(100ms)) continue;
       if (std::exchange(is_open, false)) repeats_.end_round();
-      // The broker has had room to resend all that it has.
-      if (!inbox.holds_unacknowledged()) save_strays(strays_.take_all());
-      std::vector<Message> next = inbox.take(is_first ? 0ms : 100ms);
-      if (!next.empty() || is_first) {
-        round = std::move(next);
-        save(round, is_first);
+      const bool is_due =
+          lineup_.holds_unacknowledged() || (!lineup_.empty() && !inbox.holds_unacknowledged());
+      std::deque<Message> stored = inbox.take(is_first || is_due ? 0ms : 100ms);
+      const std::size_t count = stored.size();
+      lineup_.add(std::move(stored), count);
+      if (is_first) sort_by_tag();
+      const bool owes_nothing = !inbox.holds_unacknowledged() && !lineup_.holds_unacknowledged();
+      const std::vector<Message> round = lineup_.take_round(owes_nothing);
+      if (!round.empty() || is_first) {
+        save_fresh(sift(round, is_first));
         inbox.acknowledge(round);
         is_open = true;
         is_closed = is_closed && round.empty();
-      } else if (!inbox.holds_unacknowledged() && !std::exchange(is_closed, true)) {
+      } else if (inbox.is_spent()) {
+        throw BrokerLost("it sent more than the bridge holds at once");
+      } else if (owes_nothing && !std::exchange(is_closed, true)) {
         close_round();
       }
     }
@@ -173,21 +277,6 @@ class Inbound final : public Leg {
 
   std::uint64_t close_round() {
     return bookmarks_.send_with(repeats_.close(last_port_.handle), last_port_, {.progress = Tag{}});
-  }
-
-  void save_strays(const std::vector<Message>& strays) {
-    if (!strays.empty()) save_fresh(sift(strays, false));
-  }
-
-  void save(const std::vector<Message>& round, bool is_first) {
-    // Those that the broker did resend come before any that it has lost.
-    std::size_t resent = 0;
-    std::vector<Message> strays;
-    while (resent < round.size() && (strays = strays_.before(round[resent])).empty()) ++resent;
-    std::vector<Item> items = sift(std::span{round}.first(resent), is_first);
-    std::ranges::move(sift(strays, false), std::back_inserter(items));
-    std::ranges::move(sift(std::span{round}.subspan(resent), is_first), std::back_inserter(items));
-    save_fresh(items);
   }
 
   /// Reads those that are neither saved nor copies.
@@ -247,6 +336,11 @@ class Inbound final : public Leg {
       ++sent;
     }
     keep_dropped();
+    if (const std::size_t count = std::exchange(overtaken_, 0)) {
+      ++shared_.counts.gaps;
+      complain(
+          fmt::format("there is a gap: {} messages came after their ports had passed their tags", count));
+    }
     if (sent > 0) publisher_->flush();
     shared_.counts.saved += sent;
   }
@@ -316,10 +410,12 @@ class Inbound final : public Leg {
     Tag& progress = ranges_.at(port.handle).progress;
     // Behind a progress that is itself wild, it is no repeat. The node then says what is wrong.
     if (reading.tag && *reading.tag < progress && !is_too_far_ahead(port, progress)) {
+      if (recent_tags_.was_never_saved(port.handle, *reading.tag)) ++overtaken_;
       drop(shared_.counts.repeated, message,
            fmt::format("the port is already past tag {}", to_text(*reading.tag)));
       return false;
     }
+    if (reading.tag) recent_tags_.add(port.handle, *reading.tag);
     progress =
         std::max({progress, reading.tag ? reading.tag->next() : Tag{}, reading.progress.value_or(Tag{})});
     return true;
@@ -358,7 +454,9 @@ class Inbound final : public Leg {
   std::unique_ptr<Publisher> publisher_;
   client::BookmarkingPublisher& bookmarks_;
   Repeats repeats_;
-  Strays strays_;
+  Lineup lineup_;
+  RecentTags recent_tags_;
+  std::size_t overtaken_ = 0;  // In this round.
   std::set<std::string> filters_;
   std::unordered_map<std::string, Target> by_topic_;
   std::vector<std::pair<std::string, Target>> by_filter_;

@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
+#include "mqtt/lineup.hpp"
+
 namespace tw::mqtt {
-namespace {
 
 using namespace std::chrono_literals;
-
-constexpr std::size_t round_bytes = std::size_t{16} << 20U;
-
-}  // namespace
 
 Inbox::Inbox(BrokerLink& link, std::string unused_filter, Counts& counts)
     : link_(link), unused_filter_(std::move(unused_filter)), counts_(counts) {
@@ -83,17 +80,20 @@ bool Inbox::settled(Duration wait) {
   return wait_for(lock, wait, [&] { return stored_.rounds == present_.rounds; });
 }
 
-std::vector<Message> Inbox::take(Duration wait) {
+std::deque<Message> Inbox::take(Duration wait) {
   std::unique_lock lock(mutex_);
-  if (overflowed_ && messages_.empty()) throw BrokerLost("it sent more than the bridge holds at once");
   wait_for(lock, wait, [&] { return stored_.received > taken_; });
-  std::vector<Message> round;
-  for (std::size_t bytes = 0; taken_ < stored_.received && round.size() < round_size && bytes < round_bytes;
-       ++taken_) {
-    bytes += round.emplace_back(std::move(messages_.front())).payload.size();
-    messages_.pop_front();
-  }
-  return round;
+  const auto end = messages_.begin() + static_cast<std::ptrdiff_t>(stored_.received - taken_);
+  // Only the broker can tell which of those have expired.
+  const auto is_of_unknown_age = [](const Message& message) {
+    return message.waited_unread && message.expiry && message.packet != 0;
+  };
+  if (std::any_of(messages_.begin(), end, is_of_unknown_age))
+    throw BrokerLost("the bridge was paused, and must ask again for messages that expire");
+  std::deque<Message> stored(std::move_iterator{messages_.begin()}, std::move_iterator{end});
+  messages_.erase(messages_.begin(), end);
+  taken_ = stored_.received;
+  return stored;
 }
 
 void Inbox::acknowledge(const std::vector<Message>& round) {
@@ -106,7 +106,12 @@ void Inbox::acknowledge(const std::vector<Message>& round) {
 
 bool Inbox::holds_unacknowledged() {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(messages_, &Message::packet);
+  return overflowed_ || std::ranges::any_of(messages_, &Message::packet);
+}
+
+bool Inbox::is_spent() {
+  const std::scoped_lock lock(mutex_);
+  return overflowed_ && messages_.empty();
 }
 
 Inbox::Rest Inbox::close() {

@@ -15,9 +15,6 @@
 
 namespace tw::mqtt {
 
-/// The most messages that are saved and not known to be acknowledged.
-inline constexpr std::size_t round_size = 256;
-
 /// Its calls throw what the link has thrown.
 class Inbox {
  public:
@@ -28,11 +25,13 @@ class Inbox {
   void gather(Duration patience, const std::stop_token& stop);
   /// Waits up to `wait` for the broker to have read all acknowledgements.
   bool settled(Duration wait);
-  /// A round of the messages that the broker has stored, for which it waits up to `wait`.
-  std::vector<Message> take(Duration wait);
+  /// The messages that the broker has stored, for which it waits up to `wait`.
+  std::deque<Message> take(Duration wait);
   void acknowledge(const std::vector<Message>& round);
-  /// Whether any message at QoS 1 waits, stored or not.
+  /// Whether any message at QoS 1 waits, stored or not, or has gone unread.
   bool holds_unacknowledged();
+  /// Whether only a new connection can bring more.
+  bool is_spent();
 
   struct Rest {
     std::deque<Message> messages;

@@ -15,7 +15,7 @@ struct Counts {
   std::atomic<std::uint64_t> sent = 0;
   std::atomic<std::uint64_t> stale = 0;  // Commands, and incoming messages that expired.
   std::atomic<std::uint64_t> oversized = 0;
-  std::atomic<std::uint64_t> gaps = 0;  // Times that the broker had lost what it kept for the bridge.
+  std::atomic<std::uint64_t> gaps = 0;  // Times that messages were found to be lost.
 };
 
 /// What the legs of a bridge share.
@@ -32,6 +32,8 @@ class Leg {
 
   /// Connects, calls `ready`, and works until it is stopped. After a BrokerLost it is called again.
   virtual void run(const std::stop_token& stop, const std::function<void()>& ready) = 0;
+  /// Comes last, after a stop.
+  virtual void finish() {}
 };
 
 }  // namespace tw::mqtt

@@ -53,7 +53,13 @@ class Outbound final : public Leg {
     // If one of these broke the last connection, its answer must not drown in those after it.
     for (Event& event : burst_) send(link, {&event, 1});
     while (!stop.stop_requested()) {
-      if (burst_.empty()) gather();
+      if (burst_.empty()) gather(100ms);
+      if (commands() && !burst_.empty()) {
+        // A broker that is paused or cut off would pass them on whenever it came back.
+        for (link.ping(); !link.answered() && !stop.stop_requested();) link.exchange(100ms);
+        if (!link.answered()) break;
+        gather(0ms);
+      }
       send(link, burst_);
       for (Event& event : burst_) {
         if (event.fate == Fate::oversized && !pass_over(event, link, stop)) return subscription_->flush();
@@ -146,9 +152,9 @@ class Outbound final : public Leg {
     }
   }
 
-  void gather() {
+  void gather(Duration wait) {
     for (std::size_t taken = 0, bytes = 0; taken < most_in_burst && bytes < most_burst_bytes; ++taken) {
-      std::optional<Received> message = next(taken == 0 ? 100ms : 0ms);
+      std::optional<Received> message = next(taken == 0 ? wait : 0ms);
       if (!message) return;
       // A deposed leader may start a subscription a little in the past, where an earlier bridge has been.
       if (message->tag.time < subscribed_at_ || is_stale(message->tag)) {

@@ -45,6 +45,8 @@ struct Message {
   bool resent = false;
   std::vector<std::uint32_t> subscriptions;
   std::optional<Duration> expiry;  // What is left of it. BrokerLink makes it a boot time.
+  bool waited_unread = false;      // It came at some time during a pause of the bridge.
+  bool is_stray = false;           // An earlier connection brought it, and it is no copy.
 };
 
 /// To a publication, a subscription or the end of one.

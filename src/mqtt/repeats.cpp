@@ -39,7 +39,7 @@ void Repeats::forget_session() {
 
 bool Repeats::is_copy(const Candidate& candidate, std::uint64_t content) {
   const Message& message = *candidate.message;
-  if (message.subscriptions.empty()) return false;
+  if (message.subscriptions.empty() || message.is_stray) return false;
   if (latest_.size() > most_topics && !latest_.contains(message.topic)) latest_.clear();
   const auto [position, is_first] = latest_.try_emplace(message.topic);
   Copies& copies = position->second;

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "mqtt/strays.hpp"
+#include "mqtt/lineup.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::mqtt {
@@ -68,18 +68,53 @@ TEST(Repeats, AConnectionMayBeginWithASecondCopy) {
   EXPECT_EQ(verdicts(bookmarks, {fresh(700, 'a', {2})}), "f");
 }
 
-std::string contents(const std::vector<Message>& messages) {
+std::string next_round(Lineup& lineup, bool all_resent) {
   std::string letters;
-  for (const Message& message : messages) letters += static_cast<char>(message.payload[0]);
+  for (const Message& message : lineup.take_round(all_resent))
+    letters += static_cast<char>(message.payload[0]);
   return letters;
 }
 
-TEST(Strays, WhatABrokerNeitherStoredNorResendsIsDueBeforeItsNextMessage) {
-  Strays strays;
-  strays.keep({fresh(1, 'a')}, {{fresh(2, 'b'), fresh(0, 'q'), fresh(3, 'c'), fresh(4, 'd')}, 2});
-  for (const Message& again : {resent(1, 'a'), resent(3, 'c')}) EXPECT_EQ(contents(strays.before(again)), "");
-  EXPECT_EQ(contents(strays.before(fresh(4, 'x'))), "qd");
-  EXPECT_EQ(contents(strays.take_all()), "");
+void read_and_break(Lineup& lineup, std::deque<Message> messages, std::size_t stored = 0) {
+  lineup.add(std::move(messages), stored);
+  lineup.end_connection([](auto) {});
+}
+
+TEST(Lineup, WhatABrokerNeitherStoredNorResendsIsDueBeforeItsNextMessage) {
+  Lineup lineup;
+  lineup.add({fresh(1, 'a')}, 1);
+  EXPECT_EQ(next_round(lineup, false), "a");
+  read_and_break(lineup, {fresh(2, 'b'), fresh(0, 'q'), fresh(3, 'c'), fresh(4, 'd')}, 2);
+  lineup.add({resent(1, 'a'), resent(3, 'c'), fresh(0, 'r')}, 3);
+  EXPECT_EQ(next_round(lineup, false), "aqc");
+  lineup.add({fresh(4, 'x')}, 1);
+  EXPECT_EQ(next_round(lineup, false), "drx");
+  EXPECT_TRUE(lineup.empty());
+}
+
+TEST(Lineup, AResendMayWaitForRoom) {
+  Lineup lineup;
+  read_and_break(lineup, {fresh(1, 'a'), fresh(2, 'b'), fresh(3, 'c')});
+  for (const Message& again : {resent(1, 'a'), resent(2, 'b')}) {
+    lineup.add({again}, 1);
+    EXPECT_EQ(next_round(lineup, false).size(), 1);
+  }
+  EXPECT_EQ(next_round(lineup, true), "c");
+}
+
+TEST(Lineup, ANewMessageUnderTheSameIdentifierIsNoResend) {
+  Lineup lineup;
+  read_and_break(lineup, {fresh(1, 'a'), fresh(2, 'a')});
+  lineup.add({fresh(1, 'a'), fresh(2, 'a')}, 2);
+  EXPECT_EQ(next_round(lineup, false), "aaaa");
+}
+
+TEST(Lineup, ASecondBreakKeepsTheOrder) {
+  Lineup lineup;
+  read_and_break(lineup, {fresh(1, 'a'), fresh(2, 'a')});
+  read_and_break(lineup, {fresh(1, 'a'), fresh(2, 'b')});
+  lineup.add({resent(1, 'a'), resent(2, 'b'), fresh(3, 'c')}, 3);
+  EXPECT_EQ(next_round(lineup, false), "aaabc");
 }
 
 TEST(Packets, AMessageMayNameSeveralSubscriptionsAndComeInPieces) {

@@ -172,6 +172,67 @@ TEST_F(BridgeFaults, AReadingThatExpiresDuringAnOutageIsNotStamped) {
   EXPECT_EQ(counts_at_exit(bridge)["stale"], 1);
 }
 
+TEST_F(BridgeFaults, AfterAPauseOnlyWhatHasExpiredIsLeftOut) {
+  launch(1);
+  start_broker();
+  Program& bridge = start_bridge(gate_in);
+  const auto expiring = [&](std::int64_t value, const char* seconds) {
+    publish_with_tool({"-t", "gates/north/charge", "-m", amount(value), "-D", "publish",
+                       "message-expiry-interval", seconds});
+  };
+  bridge.signal(SIGSTOP);
+  expiring(99, "2");
+  std::this_thread::sleep_for(21s);
+  expiring(1, "20");
+  bridge.signal(SIGCONT);
+  send(2, 2);
+  expect_booked(2);
+}
+
+TEST_F(BridgeFaults, APausedBrokerIsGivenNoCommand) {
+  launch(1);
+  start_broker();
+  Device device(port_, "brake");
+  Client client = connect();
+  const auto publisher = client.publisher();
+  start_bridge("[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '2s'\n");
+  ::kill(broker_.id(), SIGSTOP);
+  charge(*publisher, 1, 3);
+  std::this_thread::sleep_for(2100ms);
+  ::kill(broker_.id(), SIGCONT);
+  const auto& heard = device.listen([&](const auto& so_far) {
+    charge(*publisher, 4, 4);
+    return !so_far.empty();
+  });
+  EXPECT_EQ(json::parse(heard.front().payload).at("amount"), 4);
+}
+
+TEST_F(BridgeFaults, ALogThatCannotBeWrittenStopsNothing) {
+  launch(1);
+  start_broker();
+  next_wrapper_ = {"sh", "-c", "exec \"$@\" 2>/dev/full", "sh"};
+  Program& bridge = try_bridge(gate_in);
+  await("the subscription", [&] { return in_broker_log("gates/+/charge") > 0; });
+  Device(port_, "none").publish("gates/north/charge", "nonsense");
+  send(1, 2);
+  expect_booked(2);
+  EXPECT_EQ(counts_at_exit(bridge)["rejected"], 1);
+}
+
+TEST_F(BridgeFaults, AMessageThatWasOvertakenIsAGapAndASecondCopyIsNone) {
+  launch(1);
+  start_broker();
+  Program& bridge = start_bridge(meter_in);
+  Device device(port_, "none");
+  std::size_t sent = 0;
+  for (const int tag : {2, 2, 1}) {
+    device.publish("meter", reading(1ms * tag, tag));
+    ++sent;
+    await("the acknowledgement", [&] { return in_broker_log("Received PUBACK from quay-in") == sent; });
+  }
+  EXPECT_EQ(counts_at_exit(bridge)["gaps"], 1);
+}
+
 TEST_F(BridgeFaults, TaggedMessagesDoNotWaitWhereOthersCanOvertakeThem) {
   launch(1);
   start_broker();

@@ -1,0 +1,161 @@
+"""The bridge against a scripted broker, for what a real one does only by chance."""
+
+import json
+import os
+import select
+import signal
+import socket
+import struct
+import subprocess
+import threading
+import unittest
+from contextlib import suppress
+
+from local_cluster import BUILD, PATIENCE, cluster_of, first, wait_for
+
+MODULE = """
+import tagwarden as tw
+
+class Reader(tw.Federate):
+    number = tw.Input(int)
+
+    @tw.on(number)
+    def read(self): pass
+"""
+FEDERATION = """
+module = "reader.py"
+ingress.gate.tags = "%s"
+federate.reader.type = "Reader"
+connect = [{ from = "gate", to = "reader" }]
+"""
+CONNECT, PUBACK, SUBSCRIBE, UNSUBSCRIBE, PING = 1, 4, 8, 10, 12
+
+
+def packet(head, body):
+    return bytes([head, len(body)]) + body
+
+
+def message(number, value, *, resent=False, subscription=1):
+    """At QoS 0 if the number is 0."""
+    head, identifier = (0x32 | 8 * resent, struct.pack(">H", number)) if number else (0x30, b"")
+    properties = bytes([2, 0x0B, subscription])
+    return packet(head, b"\0\4gate" + identifier + properties + json.dumps(value).encode())
+
+
+def tagged(value):
+    return {"tag": f"{value}us", "value": value}
+
+
+class Connection:
+    def __init__(self, link, resumed, marked, greeting):
+        self.link = link
+        self.acknowledged = []
+        self.pings = 0
+        threading.Thread(target=self.serve, args=[resumed, marked, greeting], daemon=True).start()
+
+    def serve(self, resumed, marked, greeting):
+        with suppress(OSError), self.link, self.link.makefile("rb") as stream:
+            while head := stream.read(2):
+                kind, body = head[0] >> 4, stream.read(head[1])
+                if kind == CONNECT:
+                    self.link.sendall(packet(0x20, bytes([resumed, 0, 0])) + greeting)
+                elif kind == PUBACK:
+                    self.acknowledged += struct.unpack(">H", body[:2])
+                elif kind == SUBSCRIBE:
+                    self.link.sendall(packet(0x90, body[:2] + b"\0\1"))
+                elif kind == UNSUBSCRIBE:
+                    self.link.sendall(packet(0xB0, body[:2] + bytes([0, 0 if marked else 0x11])))
+                elif kind == PING:
+                    self.link.sendall(packet(0xD0, b""))
+                    self.pings += 1
+
+    def send(self, *messages):
+        """Returns once the bridge has read them, and has heard that they are stored."""
+        self.link.sendall(b"".join(messages))
+        pings = self.pings
+        wait_for("pings", lambda: self.pings > pings + 2)
+
+    def cut(self):
+        self.link.shutdown(socket.SHUT_RDWR)
+
+
+class OddBrokersTest(unittest.TestCase):
+    def start(self, tags):
+        self.cluster = self.enterContext(cluster_of(FEDERATION % tags))
+        (self.cluster.folder / "reader.py").write_text(MODULE)
+        self.client = self.enterContext(self.cluster.start("--nodes", "1"))
+        self.saved = self.enterContext(self.client.subscribe("gate"))
+        self.listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.listener.settimeout(PATIENCE)
+        file, self.log = self.cluster.folder / "bridge.toml", self.cluster.folder / "bridge.log"
+        file.write_text(f'[broker]\nhost = "127.0.0.1"\nport = {self.listener.getsockname()[1]}\n'
+                        'client_id = "quay"\nkeepalive = "5s"\n[[in]]\ntopic = "gate"\nport = "gate"\n'
+                        f'format = "{"envelope" if tags == "client" else "json"}"\n')
+        self.bridge = bridge = subprocess.Popen(
+            [BUILD / "bin/tagwarden", "mqtt", file, "--cluster", self.cluster.data / "cluster.toml"],
+            stderr=self.enterContext(self.log.open("w")))
+        self.addCleanup(bridge.wait)
+        self.addCleanup(bridge.kill)
+        connection = self.accept(resumed=False)
+        wait_for("the bridge", lambda: "is ready" in self.log.read_text())
+        return connection
+
+    def accept(self, *messages, resumed=True, marked=True):
+        return Connection(self.listener.accept()[0], resumed, marked, b"".join(messages))
+
+    def hold(self, connection, *messages):
+        """The bridge reads these while it waits for the node with the first round, and is then cut off."""
+        node = self.cluster.nodes()["node0"]
+        os.kill(node, signal.SIGSTOP)
+        connection.send(*messages)
+        connection.cut()
+        os.kill(node, signal.SIGCONT)
+
+    def expect(self, values):
+        got = []
+        while values[-1] not in got:
+            got.append(first(self.saved, 1)[0].value)
+        self.assertEqual(got, values)
+
+    def test_newer_messages_that_fill_the_window_do_not_overtake_the_resends(self):
+        """As RabbitMQ does when a connection takes another's place."""
+        self.start("client").cut()
+        newer = self.accept(*(message(value - 10, tagged(value)) for value in range(11, 21)))
+        older = [message(value, tagged(value), resent=True) for value in range(1, 11)]
+        older.append(message(11, tagged(21)))
+        wait_for("its next move", lambda: newer.acknowledged or select.select([self.listener], [], [], 0)[0])
+        if newer.acknowledged:
+            newer.send(*older)
+        else:
+            self.accept(*older)
+        self.expect(list(range(1, 22)))
+
+    def test_what_it_holds_is_saved_if_only_the_marker_shows_that_the_session_is_new(self):
+        self.hold(self.start("node"), *(message(value, value) for value in range(1, 301)))
+        self.accept(marked=False).send(message(1, 301))
+        self.expect(list(range(1, 302)))
+
+    def test_a_stop_while_the_broker_is_away_saves_what_it_holds(self):
+        connection = self.start("node")
+        self.listener.close()
+        connection.link.sendall(message(1, 1) + message(2, 2))
+        connection.cut()
+        wait_for("the break", lambda: "no connection" in self.log.read_text())
+        self.bridge.terminate()
+        self.expect([1, 2])
+
+    def test_a_copy_that_it_holds_is_no_second_message(self):
+        copies = [message(2 * value + copy, value, subscription=1 + copy) for value in range(1, 200)
+                  for copy in (0, 1)]
+        self.hold(self.start("node"), message(1, 0), *copies)
+        self.accept(resumed=False).send(message(1, 200))
+        self.expect(list(range(201)))
+
+    def test_what_it_holds_at_qos_0_comes_before_newer_messages_though_a_resend_waits(self):
+        self.hold(self.start("node"), *(message(0, value) for value in range(300)), message(1, 300))
+        self.accept(message(0, 301), message(1, 300, resent=True))
+        self.expect(list(range(302)))
+
+
+if __name__ == "__main__":
+    unittest.main()
