@@ -14,6 +14,8 @@ inline constexpr Duration open_ended_patience = std::chrono::seconds{10};
 inline constexpr Duration lasting = std::chrono::seconds{5};
 /// A second with at least this share on time is a let-up.
 inline constexpr double tolerable_share = 0.99;
+/// Misses that come in bouts are trouble under this share. A loaded host costs less.
+inline constexpr double tolerable_share_in_bouts = 0.9;
 /// Shares on time are over this much of the past.
 inline constexpr Duration recent_span = std::chrono::seconds{10};
 

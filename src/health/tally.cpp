@@ -53,7 +53,7 @@ void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_m
     if (past_budget || holds_too_long(owing, now))
       note_overdue(owing, past_budget.value_or(now - owing.since));
   }
-  for (Book& book : books_) turn_page(book, now);
+  turn_page(now);
   find_lasting_misses(now);
 }
 
@@ -68,7 +68,7 @@ std::optional<Duration> Tally::charge(const Owing& owing, Time now, const OnMiss
   Book& book = books_[debtor.book];
   const std::uint64_t missed = debtor.account.write_off(first, now);
   ++book.overdue;
-  book.open.owed += missed;
+  count(debtor, {missed, 0});
   on_missed(book.budget, missed);
   return deadline + grace < now ? std::optional{now - first} : std::nullopt;
 }
@@ -94,22 +94,27 @@ void Tally::note_overdue(const Owing& owing, Duration behind) {
           owing.awaited == none ? "" : shard_.channel_name(owing.awaited)};
 }
 
-void Tally::turn_page(Book& book, Time now) {
+void Tally::turn_page(Time now) {
   // A little under a second, since that is how often it is called. The clock may also have been set back.
-  if (std::chrono::abs(now - book.open.began) < std::chrono::milliseconds{900}) return;
-  const Second& second = book.past.emplace_back(std::exchange(book.open, {now}));
-  const bool tolerable =
-      static_cast<double>(second.on_time) >= tolerable_share * static_cast<double>(second.owed);
-  book.missing_since = tolerable ? forever : std::min(book.missing_since, second.began);
-  std::erase_if(book.past,
-                [&](const Second& old) { return std::chrono::abs(now - old.began) > recent_span; });
+  if (books_.empty() || std::chrono::abs(now - books_.front().open.began) < std::chrono::milliseconds{900})
+    return;
+  for (Debtor& debtor : debtors_) debtor.bouts.add(std::exchange(debtor.open, {}), now);
+  for (Book& book : books_) {
+    const Second& second = book.past.emplace_back(std::exchange(book.open, {now}));
+    book.missing_since =
+        second.work.is_under(tolerable_share) ? std::min(book.missing_since, second.began) : forever;
+    book.bouts.add(second.work, now);
+    std::erase_if(book.past,
+                  [&](const Second& old) { return std::chrono::abs(now - old.began) > recent_span; });
+  }
 }
 
 void Tally::find_lasting_misses(Time now) {
   std::vector<const Debtor*> worst(books_.size());
   const auto rank = [now](const Debtor& debtor) {
     const Account& account = debtor.account;
-    return std::tuple{account.keeps_missing(now), -account.missing_since(), account.missed_at()};
+    return std::tuple{account.keeps_missing(now) || debtor.bouts.keep_coming(), -account.missing_since(),
+                      account.missed_at()};
   };
   for (const Debtor& debtor : debtors_) {
     const Debtor*& kept = worst[debtor.book];
@@ -117,20 +122,18 @@ void Tally::find_lasting_misses(Time now) {
   }
   for (std::size_t place = 0; place < books_.size(); ++place) {
     Book& book = books_[place];
-    const bool lasts =
-        later_by(book.missing_since, lasting) <= book.open.began || worst[place]->account.keeps_missing(now);
+    const bool lasts = later_by(book.missing_since, lasting) <= book.open.began || book.bouts.keep_coming() ||
+                       std::get<bool>(rank(*worst[place]));
     book.keeps_missing = lasts ? worst[place]->federate : none;
   }
 }
 
 protocol::BudgetStanding Tally::standing_of(const Book& book) const {
   const Legend::NamedBudget& budget = legend_.budgets[book.budget];
-  protocol::BudgetStanding standing{book.budget,    budget.name,       budget.within,
-                                    book.open.owed, book.open.on_time, book.overdue};
-  for (const Second& second : book.past) {
-    standing.owed += second.owed;
-    standing.on_time += second.on_time;
-  }
+  Work work = book.open.work;
+  for (const Second& second : book.past) work.add(second.work);
+  protocol::BudgetStanding standing{book.budget, budget.name,  budget.within,
+                                    work.owed,   work.on_time, book.overdue};
   if (book.keeps_missing != none) standing.keeps_missing = shard_.federates[book.keeps_missing].name;
   return standing;
 }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "health/account.hpp"
+#include "health/bouts.hpp"
 #include "model/legend.hpp"
 #include "protocol/client_messages.hpp"
 
@@ -26,9 +27,7 @@ class Tally {
   bool released(std::uint32_t federate, Time tag, Duration lag) {
     Debtor& debtor = debtors_[debtor_of_[federate]];
     const bool fresh = debtor.account.release(tag, lag);
-    Second& second = books_[debtor.book].open;
-    second.owed += fresh ? 1 : 0;
-    second.on_time += fresh && lag <= debtor.account.within() ? 1 : 0;
+    if (fresh) count(debtor, {1, lag <= debtor.account.within() ? 1U : 0U});
     return fresh;
   }
 
@@ -41,8 +40,7 @@ class Tally {
  private:
   struct Second {
     Time began{};
-    std::uint64_t owed = 0;
-    std::uint64_t on_time = 0;
+    Work work;
   };
 
   /// One budget's.
@@ -52,6 +50,7 @@ class Tally {
     std::deque<Second> past;
     Second open;
     Time missing_since = forever;  // No second since then has been tolerable.
+    Bouts bouts;
     std::uint32_t overdue = 0;
     std::uint32_t keeps_missing = none;  // A federate.
   };
@@ -60,13 +59,20 @@ class Tally {
     Account account;
     std::uint32_t federate = 0;
     std::uint32_t book = 0;
+    Work open;
+    Bouts bouts;
   };
+
+  void count(Debtor& debtor, Work work) {
+    debtor.open.add(work);
+    books_[debtor.book].open.work.add(work);
+  }
 
   /// Returns how far it is behind, if that is more than its budget allows.
   std::optional<Duration> charge(const protocol::Owing& owing, Time now, const OnMissed& on_missed);
   [[nodiscard]] bool holds_too_long(const protocol::Owing& owing, Time now) const;
   void note_overdue(const protocol::Owing& owing, Duration behind);
-  static void turn_page(Book& book, Time now);
+  void turn_page(Time now);
   void find_lasting_misses(Time now);
   [[nodiscard]] protocol::BudgetStanding standing_of(const Book& book) const;
   std::vector<ShardId> long_unheard(const std::vector<ShardId>& unheard, Duration now);

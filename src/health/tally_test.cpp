@@ -127,6 +127,35 @@ TEST_F(TallyTest, MissesAreTroubleOnlyWhileTheyDoNotLetUp) {
   EXPECT_THAT(troubles(), IsEmpty());
 }
 
+TEST_F(TallyTest, MissesThatKeepComingBackAreTroubleUntilTheyStayAway) {
+  const auto three_in_five = [](Time tag) { return tag % 5s < 3s ? 1500ms : 5ms; };
+  release(timed, 0s, 10s, three_in_five);
+  EXPECT_THAT(troubles(), IsEmpty());
+  for (Time second = 10s; second < 30s; second += 1s) {
+    release(timed, second, second + 1s, three_in_five);
+    EXPECT_THAT(troubles(),
+                ElementsAre("BUDGET MISSED: avoid of 40ms had 400 of 1000 on time in the last 10s"));
+  }
+  release(timed, 30s, 33s, prompt);
+  EXPECT_THAT(troubles(), IsEmpty());
+}
+
+TEST_F(TallyTest, BoutsThatAreSlightOrFarApartAreNoTrouble) {
+  for (Time second = 0s; second < 100s; second += 1s) {
+    release(timed, second, second + 1s,
+            [](Time tag) { return (tag < 20s ? tag % 2s < 100ms : tag % 20s >= 17s) ? 50ms : 5ms; });
+    EXPECT_THAT(troubles(), IsEmpty());
+  }
+}
+
+TEST_F(TallyTest, OneFederateThatIsLateInBoutsIsNotHiddenByTheOthers) {
+  for (Time second = 0s; second < 12s; second += 1s) {
+    tally_.released(driven, second, second % 4s < 2s ? 50ms : 5ms);
+    release(timed, second, second + 1s, prompt);
+  }
+  EXPECT_EQ(status_.standing.budgets.at(0).keeps_missing, "driven");
+}
+
 TEST_F(TallyTest, OneFederateThatIsAlwaysLateIsNotHiddenByTheOthers) {
   for (Time second = 0s; second < 7s; second += 1s) {
     tally_.released(driven, second, 50ms);

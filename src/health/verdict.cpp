@@ -84,6 +84,12 @@ class Judge {
           "Mend the module or put the earlier one back, and restart. A State with other fields needs a new "
           "state_version and `tagwarden change`.");
     }
+    for (const protocol::DeviceFault& fault : status.standing.devices) {
+      add(copy, Kind::device, "DEVICE FAULT: " + fault.text,
+          fmt::format("Look at that device, and make sure that it is safe. The log of {} has each failure.",
+                      node),
+          fault.federate);
+    }
     add_clock(copy, status.clock);
   }
 
@@ -148,8 +154,11 @@ class Judge {
     std::ranges::stable_sort(overdue, std::greater{}, [](const auto& seen) {
       return std::pair{seen.sum.obstacle != protocol::Obstacle::input, seen.sum.behind};
     });
-    for (const auto& seen : overdue) add_seen(seen);
     Verdict verdict;
+    for (const auto& seen : overdue) {
+      add_seen(seen);
+      verdict.overdue[seen.sum.federate_class] += seen.sum.count;
+    }
     for (const auto& [id, seen] : budgets_) {
       add_seen(seen);
       verdict.budgets.push_back(seen.sum);
@@ -279,10 +288,10 @@ void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
 }  // namespace
 
 std::string_view to_text(Kind kind) {
-  constexpr std::array names{"unreachable", "silent_worker", "halted",       "code",       "no_leader",
-                             "quarantine",  "clock",         "log_ahead",    "port_ahead", "stopped",
-                             "no_room",     "commits",       "cut_off",      "overdue",    "budget_missed",
-                             "damaged_log", "copy_behind",   "earlier_code", "window_cut"};
+  constexpr std::array names{"unreachable",   "silent_worker", "halted",      "code",         "no_leader",
+                             "quarantine",    "device",        "clock",       "log_ahead",    "port_ahead",
+                             "stopped",       "no_room",       "commits",     "cut_off",      "overdue",
+                             "budget_missed", "damaged_log",   "copy_behind", "earlier_code", "window_cut"};
   static_assert(names.size() == static_cast<std::size_t>(Kind::window_cut) + 1);
   return names.at(static_cast<std::size_t>(kind));
 }

@@ -20,6 +20,7 @@ enum class Kind : std::uint8_t {
   code,
   no_leader,
   quarantine,
+  device,
   clock,
   log_ahead,
   port_ahead,
@@ -49,6 +50,7 @@ struct Trouble {
 struct Verdict {
   std::vector<Trouble> troubles;                  // In the order of their kinds.
   std::vector<protocol::BudgetStanding> budgets;  // Summed over the shards, in the order of their ids.
+  std::map<std::string, std::uint32_t> overdue;   // Federates, by class.
 
   [[nodiscard]] bool healthy() const { return troubles.empty(); }
   /// The shards that some trouble is about.

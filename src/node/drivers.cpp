@@ -17,6 +17,10 @@ constexpr Duration restart_delay = 1s;
 /// It doubles with each further crash, up to `long_run`, and a driver that lasts that long starts afresh.
 constexpr Duration pause_after_two_crashes = 10s;
 constexpr Duration long_run = 10min;
+/// A driver that throws twice within this keeps failing, until it has run for twice as long, and a little
+/// more.
+constexpr Duration between_failures = 1min;
+constexpr Duration proving_time = 2s;
 
 /// A driver that has failed may be unable to read those messages again.
 void save_what_is_left(Publisher& publisher, const std::stop_token& stop) {
@@ -70,12 +74,16 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
   if (crashes > 1) {
     // Each crash costs a restart of the whole node.
     const Duration pause = std::min(pause_after_two_crashes * (1 << std::min(crashes - 2, 10U)), long_run);
-    spdlog::error("the driver of {} has crashed {} times in a row, and is next tried in {}", port.name,
-                  crashes, to_text(pause));
+    const std::string text =
+        fmt::format("the driver of {} has crashed {} times in a row, and is next tried in {}", port.name,
+                    crashes, to_text(pause));
+    spdlog::error("{}", text);
+    overseer_.device_faults().raise(shard, federate, text, pause + proving_time);
     if (!os::rest(pause, stop_.get_token())) return;
   }
   legacy_.set_driver_crashes(port.id, 0);  // A restart for another reason owes it no pause.
   const auto began = std::chrono::steady_clock::now();
+  std::optional<Duration> failed_at;
   while (true) {
     const auto failure = order::attempt(port.id, [&] { run_once(shard, federate, type); });
     if (failure && failure->abandoned) {
@@ -87,6 +95,12 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
     }
     if (!failure || stop_.stop_requested()) return;
     spdlog::warn("the driver of {} failed, and starts again: {}", port.name, failure->reason);
+    const Duration now = boot_time();
+    if (const auto before = std::exchange(failed_at, now); before && now - *before < between_failures) {
+      overseer_.device_faults().raise(
+          shard, federate, fmt::format("the driver of {} keeps failing: {}", port.name, failure->reason),
+          2 * (now - *before) + proving_time);
+    }
     if (!os::rest(restart_delay, stop_.get_token())) return;
   }
 }

@@ -70,6 +70,7 @@ class FailSafes::LentSink final : public abi::Instance {
       }
     });
     if (failure) device_.delivery_abandoned = true;
+    if (!failure && !thrown && !delivery.stale) owner_.absolve(device_);
     // It has fed the watchdog, but the command that was owed has not come in time after all.
     if (!delivery.stale && device_.judge != nullptr && device_.judge->last_was_stale())
       device_.bank.watchdog->fire(device_.position);
@@ -170,7 +171,8 @@ void FailSafes::open_all(const std::stop_token& stop) {
       if (found == convictions && !have_opened(device, turn)) turn = later_turn;
       if (found < most_convictions || !device.why_closed.empty()) continue;
       device.why_closed = "it has crashed or hung twice";
-      spdlog::error("{} has no fail-safe until it is released: {}", device.spec().name, device.why_closed);
+      complain(device, fmt::format("{} has no fail-safe until it is released: {}", device.spec().name,
+                                   device.why_closed));
     }
   }
 }
@@ -220,13 +222,15 @@ void FailSafes::open(Watched& device) {
   if (!failure) {
     if (!device.why_closed.empty()) spdlog::info("{} is open, and has its fail-safe", spec.name);
     device.judge = dynamic_cast<const LateJudge*>(device.sink.get());
+    absolve(device);
     device.open = true;
     if (device.has_lapsed) device.bank.watchdog->fire(device.position);
   } else if (const std::optional<std::string> place = heed(device, *failure)) {
     spdlog::error("opening {} was stopped at {}: {}", spec.name, *place, failure->reason);
   } else if (std::exchange(device.why_closed, failure->reason) != failure->reason) {
-    spdlog::error("{} cannot be opened, so it has no fail-safe. It is tried again each second: {}", spec.name,
-                  failure->reason);
+    complain(device,
+             fmt::format("{} cannot be opened, so it has no fail-safe. It is tried again each second: {}",
+                         spec.name, failure->reason));
   }
 }
 
@@ -234,10 +238,20 @@ void FailSafes::fire(Watched& device) {
   device.has_lapsed = true;
   if (!device.open || device.abandoned) return;
   const auto failure = order::attempt(device.spec().id, [&] { device.sink->fail_safe(); });
-  if (!failure) return;
+  if (!failure) return absolve(device);
   const std::optional<std::string> place = heed(device, *failure);
-  spdlog::error("the fail-safe of {} failed{}: {}", device.spec().name, place ? " at " + *place : "",
-                failure->reason);
+  complain(device, fmt::format("the fail-safe of {} failed{}: {}", device.spec().name,
+                               place ? " at " + *place : "", failure->reason));
+}
+
+void FailSafes::complain(Watched& device, const std::string& text) {
+  spdlog::error("{}", text);
+  overseer_.device_faults().raise(device.shard, device.federate, text);
+  device.at_fault = true;
+}
+
+void FailSafes::absolve(Watched& device) {
+  if (device.at_fault.exchange(false)) overseer_.device_faults().clear(device.shard, device.federate);
 }
 
 bool FailSafes::stop_devices(Duration patience) {

@@ -5,6 +5,7 @@
 #include "folder/data_folder.hpp"
 #include "model/legend.hpp"
 #include "net/transport.hpp"
+#include "node/device_faults.hpp"
 #include "node/fault.hpp"
 #include "node/node.hpp"
 #include "skew/node_clock.hpp"
@@ -25,6 +26,11 @@ class Overseer {
   virtual void see_stop_through(Tag earliest, std::uint64_t number) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;
+
+  DeviceFaults& device_faults() { return device_faults_; }
+
+ private:
+  DeviceFaults device_faults_;
 };
 
 /// What all of a node's workers share. It outlives them.

@@ -208,7 +208,9 @@ void WorkerThread::loop() {
 }
 
 protocol::ShardStatus WorkerThread::status(ShardId shard, bool brief) {
-  return witness_.recorder().complete(shard, worker_->status(shard, brief), net::monotonic());
+  protocol::ShardStatus status = worker_->status(shard, brief);
+  status.standing.devices = around_.overseer.device_faults().in(shard);
+  return witness_.recorder().complete(shard, std::move(status), net::monotonic());
 }
 
 void WorkerThread::publish_counters() {

@@ -59,11 +59,18 @@ struct BudgetStanding {
   std::string keeps_missing;  // If the misses do not let up, the federate with the longest run of them.
 };
 
+/// A driver that keeps failing, or a sink that is left with no fail-safe that works.
+struct DeviceFault {
+  std::string federate;
+  std::string text;
+};
+
 /// A node fills it in. A copy that knows of no leader has the budgets alone, with nothing on time.
 struct Standing {
   std::vector<Overdue> overdue;
   std::vector<BudgetStanding> budgets;
-  std::vector<ShardId> cut_off;  // Senders' shards that have long been out of touch.
+  std::vector<ShardId> cut_off;      // Senders' shards that have long been out of touch.
+  std::vector<DeviceFault> devices;  // From the node that they are pinned to, whether it leads or not.
 };
 
 /// The quota keeps dropping entries that the replay window covers.

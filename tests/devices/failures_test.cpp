@@ -33,6 +33,17 @@ connect = [{{ from = "to_a", to = "a" }}, {{ from = "to_b", to = "b" }}])",
     });
   }
 
+  void await_trouble(const std::string& text) {
+    await(text, [&] {
+      Program& status = command({"status"});
+      return status.exit_code() == 2 && status.out().find("DEVICE FAULT: " + text) != std::string::npos;
+    });
+  }
+
+  void await_health() {
+    await("a healthy status", [&] { return command({"status"}).exit_code() == 0; });
+  }
+
   int terminate() {
     node().signal(SIGTERM);
     return node().exit_code();
@@ -94,6 +105,35 @@ TEST_F(Pumps, OneThatCannotBeOpenedIsWatchedOnceItCan) {
   fs::remove(folder_ / "a.open.throws");
   node().await_text("a stopped");
   order("a", 1);
+}
+
+TEST_F(Pumps, AFailSafeThatThrowsIsATroubleUntilItsDeviceIsUnderControl) {
+  write("a.fail_safe.throws", "");
+  run("1s", "1s");
+  await_trouble("the fail-safe of a failed: ");
+  fs::remove(folder_ / "a.fail_safe.throws");
+  std::int64_t number = 0;
+  await("a fresh command", [&] {
+    order("a", ++number);
+    return node().out().find("a fresh") != std::string::npos;
+  });
+  await_health();
+}
+
+TEST_F(Pumps, OneThatCannotBeOpenedIsATroubleUntilItCan) {
+  write("a.open.throws", "");
+  run();
+  await_trouble("a cannot be opened");
+  fs::remove(folder_ / "a.open.throws");
+  await_health();
+}
+
+TEST_F(Pumps, ADriverThatKeepsThrowingIsATroubleUntilItStops) {
+  write("gauge.throws", "");
+  run();
+  await_trouble("the driver of gauge keeps failing: ");
+  fs::remove(folder_ / "gauge.throws");
+  await_health();
 }
 
 class Offender : public Pumps, public testing::WithParamInterface<std::string> {};

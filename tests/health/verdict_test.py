@@ -177,6 +177,11 @@ class VerdictTest(Rig):
         self.assertEqual(self.command("status", "--copies").returncode, 2)  # They are only copies.
         self.assertTrue(self.status()["copies_current"])
 
+    def test_the_guards_stall_again_and_again(self):
+        self.launch(BRAKES, "--nodes=2",
+                    *(f"--fault=at={at}s,federates=guard,delay=1500ms,for=3s" for at in range(1, 300, 5)))
+        self.await_trouble("budget_missed", "avoid of 400ms")
+
     def test_a_disk_may_go_though_guards_stall(self):
         self.launch(BRAKES.replace("copies = 1", ""), "--nodes=3",
                     "--fault=at=1s,federates=guard[0..1],delay=1h")

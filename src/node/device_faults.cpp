@@ -1,0 +1,35 @@
+#include "node/device_faults.hpp"
+
+#include "tagwarden/client_age.hpp"
+
+namespace tw::node {
+namespace {
+
+constexpr std::size_t most_shown = 8;
+constexpr std::size_t most_text_bytes = 1000;
+
+}  // namespace
+
+void DeviceFaults::raise(const ShardSpec& shard, std::uint32_t federate, std::string text, Duration lasts) {
+  text.resize(std::min(text.size(), most_text_bytes));
+  const std::scoped_lock lock{mutex_};
+  raised_[{shard.id, federate}] = {{shard.federates[federate].name, std::move(text)},
+                                   later_by(boot_time(), lasts)};
+}
+
+void DeviceFaults::clear(const ShardSpec& shard, std::uint32_t federate) {
+  const std::scoped_lock lock{mutex_};
+  raised_.erase({shard.id, federate});
+}
+
+std::vector<protocol::DeviceFault> DeviceFaults::in(ShardId shard) const {
+  std::vector<protocol::DeviceFault> faults;
+  const std::scoped_lock lock{mutex_};
+  for (auto each = raised_.lower_bound({shard, 0});
+       each != raised_.end() && each->first.first == shard && faults.size() < most_shown; ++each) {
+    if (boot_time() < each->second.until) faults.push_back(each->second.fault);
+  }
+  return faults;
+}
+
+}  // namespace tw::node
