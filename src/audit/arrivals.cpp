@@ -5,6 +5,7 @@ namespace tw::audit {
 void Arrivals::forget_position() {
   position_.reset();
   unconfirmed_.clear();
+  ranges_.clear();
   lacking_ = true;  // It may be, until a checkpoint or its next Overtaken record.
 }
 
@@ -13,6 +14,8 @@ bool Arrivals::goes_back(const history::LinkPosition& to) const {
 }
 
 std::optional<std::uint64_t> Arrivals::reach(const history::LinkPosition& to, Index entry, Time clock) {
+  last_ = {.through = to.index, .entry = entry, .clock = clock};
+  last_committed_ = to.committed();
   repeating_ = to.repeating;
   if (repeating_) take_back_unconfirmed();
   if (waits_for_more()) return std::nullopt;
@@ -27,6 +30,13 @@ std::optional<std::uint64_t> Arrivals::reach(const history::LinkPosition& to, In
   position_ = to.index;
   confirm(to.committed());
   return known ? std::nullopt : std::optional{bundle.count};
+}
+
+void Arrivals::finish() {
+  if (ranges_.empty() || repeating_ || !position_ || *position_ > last_.through) return;
+  unconfirmed_.push_back(
+      {*position_, last_.through, std::exchange(bundle_, {}), last_.entry, last_.clock, ranges_});
+  confirm(last_committed_);
 }
 
 std::uint64_t Arrivals::unconfirmed() const {

@@ -14,8 +14,11 @@ class Arrivals {
   explicit Arrivals(LinkCheck* link) : link_(link) {}
 
   void add(std::uint64_t fingerprint) { bundle_.add({1, fingerprint}); }
-  /// A bundle is compared only once its overtaken messages have come too.
-  void set_lacking(bool lacking) { lacking_ = lacking; }
+  /// A bundle is compared once its overtaken messages have come too, or the history ends.
+  void set_lacking(history::Ranges ranges) {
+    lacking_ = !ranges.empty();
+    ranges_ = std::move(ranges);
+  }
   /// Entries were skipped.
   void forget_position();
   [[nodiscard]] std::optional<Index> position() const { return position_; }
@@ -23,6 +26,8 @@ class Arrivals {
 
   /// If it is not known where the bundle began, returns how many messages cannot be checked.
   std::optional<std::uint64_t> reach(const history::LinkPosition& to, Index entry, Time clock);
+  /// The history ends. What has come so far is compared, without waiting for what was overtaken.
+  void finish();
   /// The sender is known to have committed all its entries.
   void confirm_all() { confirm(std::numeric_limits<Index>::max()); }
 
@@ -42,6 +47,9 @@ class Arrivals {
   std::deque<LinkCheck::Arrivals> unconfirmed_;
   bool anchored_ = true;  // The position before the unconfirmed ones is committed.
   bool lacking_ = false;
+  history::Ranges ranges_;    // What it lacks, if that is known.
+  LinkCheck::Arrivals last_;  // The last position, and where it was logged.
+  Index last_committed_ = 0;
   bool repeating_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <limits>
 
 namespace tw::audit {
@@ -11,16 +12,17 @@ void LinkCheck::sender_starts_at(Index entry) {
   readable_from_ = entry;
 }
 
-void LinkCheck::sent(Index entry, const Bundle& bundle) {
+void LinkCheck::sent(Index entry, const Shipment& shipment) {
   const std::lock_guard lock{mutex_};
-  sent_.emplace_back(entry, bundle);
+  sent_.emplace_back(entry, shipment);
   read_through_ = entry;
   match();
 }
 
 void LinkCheck::received(const Arrivals& arrivals) {
   const std::lock_guard lock{mutex_};
-  if (arrivals.bundle.count == 0 && !received_.empty() && received_.back().through == arrivals.after) {
+  if (arrivals.bundle.count == 0 && arrivals.lacking.empty() && !received_.empty() &&
+      received_.back().through == arrivals.after) {
     received_.back().through = arrivals.through;  // An idle link takes no memory.
   } else {
     received_.push_back(arrivals);
@@ -33,7 +35,15 @@ void LinkCheck::match() {
     const Arrivals& arrivals = received_.front();
     Bundle sent;
     for (; !sent_.empty() && sent_.front().first <= arrivals.through; sent_.pop_front()) {
-      if (sent_.front().first > arrivals.after) sent.add(sent_.front().second);
+      const auto& [entry, shipment] = sent_.front();
+      if (entry <= arrivals.after) continue;
+      sent.add(shipment.in_order);
+      const auto range = std::ranges::lower_bound(arrivals.lacking, entry, {}, &history::Range::through);
+      if (range != arrivals.lacking.end() && range->after < entry) {
+        overtaken_ += shipment.overtakable.count;
+      } else {
+        sent.add(shipment.overtakable);
+      }
     }
     if (sent.count == arrivals.bundle.count && sent.sum == arrivals.bundle.sum) continue;
     if (arrivals.after + 1 < readable_from_ && sent.count < arrivals.bundle.count) {
@@ -66,9 +76,10 @@ std::uint64_t LinkCheck::finish(Findings& findings) {
   receiver.messages_unchecked += unmatched_;
   receiver.checked_after = std::max(receiver.checked_after, last_unmatched_);
 
-  Bundle on_the_way;
-  for (const auto& [entry, bundle] : sent_) on_the_way.add(bundle);
-  return on_the_way.count;
+  std::uint64_t on_the_way = overtaken_;
+  for (const auto& [entry, shipment] : sent_)
+    on_the_way += shipment.in_order.count + shipment.overtakable.count;
+  return on_the_way;
 }
 
 }  // namespace tw::audit

@@ -6,6 +6,25 @@
 #include "audit/fingerprint.hpp"
 
 namespace tw::audit {
+namespace {
+
+/// A channel may be overtaken if it is in no loop, and each of its readers goes on by a timer and a timeout.
+std::vector<bool> overtakable(const Wiring& wiring, const InboundLinkSpec& link) {
+  const auto goes_on = [&](const Receiver& to) {
+    const FederateSpec& reader = wiring.federate(to.federate);
+    return std::min(reader.maxwait.initial, reader.inputs[to.input].absent_after) != forever &&
+           std::ranges::any_of(reader.timers,
+                               [](const TimerSpec& timer) { return timer.period > Duration{}; });
+  };
+  std::vector<bool> channels;
+  channels.reserve(link.imports.size());
+  for (Channel channel = link.first_channel; const ImportSpec& import : link.imports)
+    channels.push_back(std::ranges::all_of(wiring.route(channel++).receivers, goes_on) &&
+                       import.loop == none);
+  return channels;
+}
+
+}  // namespace
 
 ShardCheck::ShardCheck(const ShardSpec& spec, const std::vector<LinkCheck*>& inbound,
                        const std::vector<LinkCheck*>& outbound, std::vector<bool> never_times_out)
@@ -13,7 +32,10 @@ ShardCheck::ShardCheck(const ShardSpec& spec, const std::vector<LinkCheck*>& inb
       never_times_out_(std::move(never_times_out)),
       quarantined_(spec.federates.size()),
       state_known_(spec.federates.size(), 1) {
-  for (LinkCheck* link : inbound) inbound_.emplace_back(link);
+  for (LinkCheck* link : inbound) {
+    link->set_overtakable(overtakable(scene_.wiring, spec.inbound[inbound_.size()]));
+    inbound_.emplace_back(link);
+  }
   for (LinkCheck* link : outbound) outbound_.push_back({link, {}});
 }
 
@@ -35,7 +57,8 @@ void ShardCheck::feed(const storage::Entry& entry) {
   if (coverage_.first == 0) coverage_.first = entry.index;
   coverage_.last = entry.index;
   for (Outbound& out : outbound_) {
-    if (out.bundle.count > 0) out.link->sent(entry.index, std::exchange(out.bundle, {}));
+    if (out.shipment.in_order.count + out.shipment.overtakable.count > 0)
+      out.link->sent(entry.index, std::exchange(out.shipment, {}));
   }
 }
 
@@ -109,8 +132,11 @@ void ShardCheck::on(const history::Emit& emit) {
   settle();
   content_.on(emit);
   undecided_ = {&scene_.wiring.route(emit.channel), emit.tag, fingerprint(emit.payload), scene_.clock};
-  for (const LinkSlot& slot : undecided_.route->links)
-    outbound_[slot.link].bundle.add({1, fingerprint(undecided_.fingerprint, emit.tag, slot.position)});
+  for (const LinkSlot& slot : undecided_.route->links) {
+    auto& [link, shipment] = outbound_[slot.link];
+    Bundle& bundle = link->is_overtakable(slot.position) ? shipment.overtakable : shipment.in_order;
+    bundle.add({1, fingerprint(undecided_.fingerprint, emit.tag, slot.position)});
+  }
 }
 
 void ShardCheck::on(const history::Arrive& arrive) {
@@ -185,7 +211,7 @@ void ShardCheck::on(const history::Release& release) {
 }
 
 void ShardCheck::on(const history::Overtaken& overtaken) {
-  inbound_[Wiring::known(overtaken.link, inbound_.size())].set_lacking(!overtaken.ranges.empty());
+  inbound_[Wiring::known(overtaken.link, inbound_.size())].set_lacking(overtaken.ranges);
   overtaken_arrive_ = overtaken.arriving;
 }
 
@@ -215,7 +241,7 @@ void ShardCheck::on(const history::Checkpoint& checkpoint) {
   if (checkpoint.inbound.size() != inbound_.size())
     throw DecodeError("a checkpoint has the wrong number of links");
   order_.restore(checkpoint);
-  for (Arrivals& in : inbound_) in.set_lacking(false);
+  for (Arrivals& in : inbound_) in.set_lacking({});
   for (const history::Overtaken& overtaken : checkpoint.overtaken) on(overtaken);
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
     if (!inbound_[link].position()) on(checkpoint.inbound[link]);
@@ -228,7 +254,7 @@ void ShardCheck::on(const history::Checkpoint& checkpoint) {
 void ShardCheck::finish(bool stop_completed, Findings& findings) {
   settle();
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {
-    if (stop_completed) inbound_[link].confirm_all();
+    stop_completed ? inbound_[link].confirm_all() : inbound_[link].finish();
     coverage_.messages_unchecked += inbound_[link].unconfirmed();
     if (inbound_[link].loose() == 0) continue;
     if (inbound_[link].waits_for_more()) {

@@ -33,7 +33,7 @@ class ShardCheck {
  private:
   struct Outbound {
     LinkCheck* link = nullptr;
-    Bundle bundle;
+    Shipment shipment;
   };
 
   /// A message, until the records that might call it tardy have been read.

@@ -59,12 +59,38 @@ TEST_F(Verify, SaysThatArrivalsFromUncommittedEntriesAreUncheckedUnlessAStopComp
   EXPECT_EQ(findings().shards[1].messages_unchecked, 1U);
 }
 
-TEST_F(Verify, DoesNotBlameTrimmingForAHistoryThatEndsWithMessagesOvertaken) {
-  receiver.insert_after<Arrive>(3, {history::Overtaken{0, {{3, 4}}}});
-  stopped = false;
+/// The scan for 10 ms is overtaken, and has not come when the history ends.
+class VerifyOvertaken : public Verify {
+ protected:
+  VerifyOvertaken() {
+    receiver.erase<Arrive>(1, 2);
+    receiver.insert_after<ClockReading>(2, {history::Overtaken{0, {{1, 2}}}});
+    stopped = false;
+  }
+};
+
+TEST_F(VerifyOvertaken, ChecksAllThatHasCome) {
+  for (const std::vector<ShardId>& order : {std::vector<ShardId>{0, 1}, {1, 0}}) {
+    shard_order = order;
+    EXPECT_EQ(to_text(findings()), "0 violations in 7 messages (the whole history); 1 still pending\n");
+  }
+}
+
+TEST_F(VerifyOvertaken, CatchesAMessageThatWasChangedOnTheWay) {
+  receiver.at<Arrive>(2).payload = byte(9);
+  expect_caught("P2", "are not the 2 that it emitted");
+}
+
+TEST_F(VerifyOvertaken, CatchesAMessageThatIsMissingOutsideTheRanges) {
+  receiver.at<history::Overtaken>().ranges = {{2, 3}};
+  expect_caught("P2", "are not the 2 that it emitted");
+}
+
+TEST_F(VerifyOvertaken, DoesNotBlameTrimmingIfAStopIsSaidToHaveCompleted) {
+  stopped = true;
   EXPECT_THAT(
       to_text(findings()),
-      HasSubstr("shard 1: its history ends while overtaken messages are still to come, so 1 arrivals"));
+      HasSubstr("shard 1: its history ends while overtaken messages are still to come, so 2 arrivals"));
 }
 
 TEST_F(Verify, CatchesATagProcessedTwice) {
