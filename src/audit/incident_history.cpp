@@ -37,6 +37,13 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
   if (damage.count == 0) std::ranges::copy(logs_.damage(), std::back_inserter(problems_));
   for (ShardId shard = 0; shard < kept_.size(); ++shard) {
     kept_[shard].finish(consumer_for(shard));
+    const std::uint64_t quota = logs_.plan().shards[shard].retention.incident_quota_bytes;
+    if (const std::optional<Time> oldest = kept_[shard].crowded_out_before(quota)) {
+      problems_.push_back(
+          fmt::format("the records of shard {} crowd retention.incident_quota, so those from before {} may "
+                      "have gone early",
+                      shard, to_text(*oldest)));
+    }
     for (const auto [from, until] : kept_[shard].holes()) {
       problems_.push_back(fmt::format("these folders lack some records of shard {} between {} and {}", shard,
                                       to_text(from), to_text(until)));

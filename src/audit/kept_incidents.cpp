@@ -2,14 +2,20 @@
 
 #include <limits>
 
+#include "storage/segment.hpp"
+
 namespace tw::audit {
 
 std::optional<std::string> KeptIncidents::add(storage::LogReader pages) {
   std::optional<std::string> damage;
+  std::uint64_t bytes = 0;
   for (Index index = pages.first(); index <= pages.last(); ++index) {
     try {
       if (pages.position() != index) pages.seek(index);
-      auto page = from_bytes<history::IncidentPage>(*pages.next().value().payload);
+      const SharedBytes payload = pages.next().value().payload;
+      auto page = from_bytes<history::IncidentPage>(*payload);
+      bytes += storage::record_bytes(payload->size());
+      oldest_page_ = std::min(oldest_page_, page.written);
       for (history::Excerpt& excerpt : page.excerpts) add(std::move(excerpt));
     } catch (const storage::Trimmed&) {
       index = std::max(index, pages.first() - 1);
@@ -17,7 +23,13 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages) {
       if (!damage) damage = error.what();
     }
   }
+  if (pages.first() > 1) fullest_pruned_ = std::max(fullest_pruned_, bytes);
   return damage;
+}
+
+std::optional<Time> KeptIncidents::crowded_out_before(std::uint64_t quota_bytes) const {
+  // Records go early at three quarters of the quota, some of which the files take for themselves.
+  return fullest_pruned_ > quota_bytes / 3 ? std::optional{oldest_page_} : std::nullopt;
 }
 
 void KeptIncidents::add(history::Excerpt excerpt) {

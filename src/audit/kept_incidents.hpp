@@ -28,6 +28,9 @@ class KeptIncidents {
   /// Passes on the excerpts past the log's end.
   void finish(const Consumer& consume);
 
+  /// When the oldest page that is left was written, if a copy has dropped earlier ones and is still so full
+  /// that it did so for lack of room. Another copy may have kept more.
+  [[nodiscard]] std::optional<Time> crowded_out_before(std::uint64_t quota_bytes) const;
   /// Those after the oldest record only: before that, records have expired.
   [[nodiscard]] const std::vector<Hole>& holes() const { return holes_; }
 
@@ -37,6 +40,8 @@ class KeptIncidents {
   void pass(const storage::Entry& entry, const Consumer& consume);
 
   std::map<Index, history::Excerpt> excerpts_;
+  Time oldest_page_ = forever;
+  std::uint64_t fullest_pruned_ = 0;  // The bytes of a copy that has dropped pages.
   Index passed_ = 0;
   Index noted_ = 0;  // The last noteworthy entry that was passed on or found missing.
   Time last_whole_{};

@@ -56,6 +56,7 @@ class Inquiry {
       if (Episode rest = blame_outages(episode); !rest.cells.empty()) unexplained.push_back(std::move(rest));
     }
     blame_by_verdicts(std::move(unexplained));
+    join_shared_outages();
     std::erase_if(incidents_, [](const Incident& incident) { return incident.cells.empty(); });
     for (Incident& incident : incidents_) {
       if (incident.cause.empty()) incident.cause = skew::to_text(commonest_verdict(incident.lateness));
@@ -131,6 +132,28 @@ class Inquiry {
       }
     }
     return rest;
+  }
+
+  /// Nodes that were away together, so that a shard had no majority, make one incident.
+  void join_shared_outages() {
+    for (std::size_t place = 0; place < outages_.size(); ++place) {
+      if (incidents_[place].other_nodes.empty()) continue;
+      for (std::size_t other = 0; other < outages_.size(); ++other) {
+        if (other == place || incidents_[other].cells.empty() ||
+            outages_[other].kind != outages_[place].kind ||
+            !incidents_[place].other_nodes.contains(incidents_[other].node) ||
+            !outages_[other].extent.overlaps(outages_[place].extent))
+          continue;
+        Incident& whole = incidents_[place];
+        Incident part = std::exchange(incidents_[other], {});
+        whole.lateness.add(part.lateness);
+        whole.direct_timeouts += part.direct_timeouts;
+        whole.cells.merge(part.cells);
+        whole.other_nodes.merge(part.other_nodes);
+        whole.other_nodes.insert(whole.node);
+        whole.node = whole.other_nodes.extract(whole.other_nodes.begin()).value();
+      }
+    }
   }
 
   void note_bad_links(const std::vector<Episode>& episodes) {

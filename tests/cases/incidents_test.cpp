@@ -4,6 +4,7 @@ namespace tw::cases {
 namespace {
 
 using testing::AllOf;
+using testing::AnyOf;
 using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
@@ -165,9 +166,9 @@ TEST_P(IncidentsOfCopies, TwoDeadNodesAreNamedAndTheLeadersThatTheyStoppedAreNot
       for (NodeId other = one + 1; other < 5; ++other) {
         SCOPED_TRACE(fmt::format("nodes {} and {}, floating: {}", one, other, floats));
         const auto blames_only_them = [&](const char* cause) {
-          return AllOf(
-              Not(IsEmpty()),
-              Each(MatchesRegex(fmt::format("node[{0}{1}]( and node[{0}{1}])?: {2}", one, other, cause))));
+          const auto alone = MatchesRegex(fmt::format("node[{}{}]: {}", one, other, cause));
+          return AnyOf(ElementsAre(fmt::format("node{} and node{}: {}", one, other, cause)),
+                       AllOf(Not(IsEmpty()), Each(alone)));
         };
         floating = floats;
         settle().lose_power(one);

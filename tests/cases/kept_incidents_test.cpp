@@ -1,3 +1,4 @@
+#include "audit/kept_incidents.hpp"
 #include "cases/lateness.hpp"
 
 namespace tw::cases {
@@ -109,11 +110,19 @@ TEST_P(KeptIncidents, AHostThatStartsWithAWrongDateDeletesNothing) {
 
 TEST_P(KeptIncidents, EndlessLatenessStaysWithinTheQuota) {
   start("retention.incident_quota = '1MiB'", "2ms");
+  const auto crowded_out_before = [&] {
+    audit::KeptIncidents kept;
+    kept.add(storage::LogReader{disk(1)});
+    return kept.crowded_out_before(1U << 20U);
+  };
   cluster_->set_lag("source", 50ms);
+  cluster_->run_for(1s);
+  EXPECT_EQ(crowded_out_before(), std::nullopt);
   for (int seconds = 0; seconds < 20; ++seconds) {
     cluster_->run_for(1s);
     ASSERT_LE(disk(1).used_bytes(), 1U << 20U);
   }
+  EXPECT_GT(crowded_out_before(), 2s);
   EXPECT_THAT(cluster_->happenings.warnings,
               Contains(Field(&sim::Happenings::Entry::text, HasSubstr("retention.incident_quota"))));
   EXPECT_GT(disk(1).used_bytes(), 1U << 19U);
