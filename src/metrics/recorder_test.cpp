@@ -74,7 +74,7 @@ TEST_F(RecorderTest, QuantilesAreInterpolated) {
   recorder_.released(shard_, 0, 0s, 1h);
   const BudgetCounts counts = read(1s, 1s).counts.budgets.at(0);
   EXPECT_EQ(quantile(counts, 0.4), 25ms);
-  EXPECT_EQ(quantile(counts, 0.999), 10s);
+  EXPECT_EQ(quantile(counts, 0.9), 45min);
 }
 
 TEST(Legend, ManyDeclarationsAreGroupedByType) {

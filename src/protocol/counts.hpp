@@ -13,7 +13,8 @@ namespace tw::protocol {
 inline constexpr auto lag_bounds = [] {
   using namespace std::chrono_literals;
   return std::to_array<Duration>({500us, 1ms,  2ms,  3ms,   4ms,   5ms,   7500us, 10ms, 15ms,   20ms, 30ms,
-                                  40ms,  50ms, 75ms, 100ms, 150ms, 250ms, 500ms,  1s,   2500ms, 10s});
+                                  40ms,  50ms, 75ms, 100ms, 150ms, 250ms, 500ms,  1s,   2500ms, 10s,  20s,
+                                  40s,   80s,  150s, 5min,  10min, 30min, 1h,     4h,   24h});
 }();
 
 inline constexpr std::size_t overrun_cause_count = 4;

@@ -1,6 +1,7 @@
 #include "web/live.hpp"
 
 #include "base/units.hpp"
+#include "health/bouts.hpp"
 #include "report/lags.hpp"
 #include "report/spans.hpp"
 
@@ -15,9 +16,12 @@ constexpr std::size_t budgets_shown = 12;
 /// Three decimals are all that the page shows, and they keep the answer short.
 double rounded(double number) { return std::round(number * 1000) / 1000; }
 
+/// Of all the work that is owed. Null if there is none, or if the share reaches into what is not released.
 Json lag_json(const metrics::BudgetCounts& counts, double share) {
-  const std::optional<Duration> lag = metrics::quantile(counts, share);
-  return lag ? Json(rounded(in_ms(*lag))) : Json();
+  const auto released = static_cast<double>(total(counts.lags));
+  const double rank = share * std::max(released, static_cast<double>(counts.owed));
+  if (released == 0 || rank > released) return {};
+  return rounded(in_ms(metrics::quantile(counts, rank / released).value_or(Duration{})));
 }
 
 std::uint64_t misses(const metrics::BudgetCounts& counts) {
@@ -76,10 +80,12 @@ Json budgets_json(const Trend& trend, const health::Verdict& verdict) {
     }
     const auto standing = std::ranges::find(verdict.budgets, counts.id, &protocol::BudgetStanding::id);
     const bool known = standing != verdict.budgets.end();
+    const bool slips =
+        !verdict.healthy() && health::Work{counts.owed, counts.on_time}.is_under(health::tolerable_share);
     all.push_back({{"id", counts.id},
                    {"owed", counts.owed},
                    {"overdue", known ? standing->overdue : 0},
-                   {"missed", known && !standing->keeps_missing.empty()},
+                   {"missed", slips || (known && !standing->keeps_missing.empty())},
                    {"released", total(counts.lags)},
                    {"on_time", counts.on_time},
                    {"per_second", per_second(total(counts.lags), recent)},

@@ -136,6 +136,7 @@ Json Watch::live() {
           {"troubles", health::troubles_json(verdict, survey_)},
           {"budgets", budgets_json(trend_, verdict)},
           {"classes", classes_json(trend_)},
+          {"overdue", verdict.overdue},
           {"nodes", nodes_json(survey_, trend_, verdict)},
           {"elsewhere", elsewhere()},
           {"incidents", archive_.incidents()},

@@ -5,8 +5,13 @@ import { duration, several, share, short } from "./format.js";
 
 const plot = { top: 8, bottom: 78, right: 92 };
 
-/** A percentile is only known to lie within a bucket. */
-const about = (ms) => (ms === null ? "–" : `≈ ${duration(Number(ms.toPrecision(2)))}`);
+const lastBucketMs = 24 * 3.6e6;
+
+/** A percentile is only known to lie within a bucket. It has no value if it falls on work that is not done. */
+function about(ms, owed) {
+  if (ms === null) return owed > 0 ? "overdue" : "–";
+  return ms < lastBucketMs ? `≈ ${duration(Number(ms.toPrecision(2)))}` : `over ${duration(ms)}`;
+}
 
 /** The scale is a square root, so that a median of 2 ms and a limit of 100 ms can both be read. */
 function draw(chart, budget, limit, live) {
@@ -61,7 +66,7 @@ function card(budget, { name, within_ms }, live) {
         html("span", { class: "quiet" }, `${short(budget.per_second)} a second, within ${duration(within_ms)}`),
         budget.overdue > 0 && html("b", { class: "bad" }, ` · ${several(budget.overdue, "federate")} overdue`)),
       html("div", { class: "figures" },
-        figure(about(budget.p50_ms), "median lag"), figure(about(budget.p999_ms), "p99.9"), onTime)),
+        figure(about(budget.p50_ms, owed), "median lag"), figure(about(budget.p999_ms, owed), "p99.9"), onTime)),
     svg("svg", { class: "chart", role: "img", "aria-label": `Lag of ${name}` }));
 }
 

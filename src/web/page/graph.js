@@ -90,11 +90,13 @@ export class Graph {
     svg("text", { class: "warn", x: 10, y: 47 }));
   }
 
-  showLateness(classes) {
-    const counts = new Map(classes.map((group) => [group.id, group]));
+  /** `overdue` counts federates by the name of their class. One that stands still makes no new records. */
+  showLateness(classes, overdue = {}) {
+    const recorded = new Map(classes.map((group) => [group.id, group]));
     this.boxes.forEach((element, id) => {
-      const late = ["timeouts", "tardy", "overruns"].filter((kind) => counts.get(id)?.[kind] > 0)
-        .map((kind) => `${short(counts.get(id)[kind])} ${kind}`).slice(0, 2).join(", ");
+      const counts = { ...recorded.get(id), overdue: overdue[this.outline.classes[id].name] };
+      const late = ["overdue", "timeouts", "tardy", "overruns"].filter((kind) => counts[kind] > 0)
+        .map((kind) => `${short(counts[kind])} ${kind}`).slice(0, 2).join(", ");
       element.classList.toggle("late", late !== "");
       element.lastChild.textContent = late;
     });

@@ -67,7 +67,7 @@ function show(live) {
   byId("clock").textContent =
     `${wallTime(outline, live.now_s)} · tag ${live.now_s.toFixed(0)} s · from ${outline.nodes[outline.served_by]}`;
   showBudgets(outline, live);
-  graph.showLateness(live.classes);
+  graph.showLateness(live.classes, live.overdue);
   incidents.show(live);
   nodes.show(live);
   refreshWhy();

@@ -1,0 +1,51 @@
+"""The page's figures in a real browser, while work is very late or is not done at all."""
+
+import re
+import unittest
+
+from browser import BrowserRig
+from rig import BUILD, eventually
+
+BRAKES = """
+federate.guard = { type = "Guard", count = 4, optional = ["seen"], pin = 0 }
+federate.drive = { type = "Drive", count = 4, pin = 1 }
+connect = [{ from = "guard", to = "drive" }]
+budget.avoid = { federates = "drive", within = "400ms" }
+"""
+
+
+class FiguresTest(BrowserRig):
+    def write_federation(self, name="trial"):
+        file = self.folder / "federation.toml"
+        file.write_text(f'module = "{BUILD / "lib" / "troubled.so"}"\n{BRAKES}')
+        return file
+
+    def launch(self, fault):
+        self.plan_nodes(3)
+        for node in range(3):
+            self.run_node(node, f"--fault={fault}")
+        for process in self.nodes.values():
+            eventually("a node", lambda: "ready on" in process.log.read_text())
+        self.sign_in(0)
+
+    def figures(self):
+        """The median lag, the p99.9 and the share on time."""
+        return self.texts("#budgets .figures b") or [""] * 3
+
+    def test_a_lag_of_over_ten_seconds_is_shown_as_such(self):
+        self.launch("at=0s,federates=guard,delay=21s")
+        eventually("a median of 20 to 40 s", lambda: re.fullmatch(r"≈ [23]\d s", self.figures()[0]))
+
+    def test_work_that_is_not_done_shows_in_the_percentiles_and_on_its_class(self):
+        self.launch("at=0s,federates=guard[0..0],delay=1h")
+        self.await_text("#graph .class.late", "1 overdue")
+        eventually("the percentiles",
+                   lambda: self.figures()[0].startswith("≈") and self.figures()[1] == "overdue")
+
+    def test_a_share_of_nothing_is_red_though_no_leader_says_so(self):
+        self.launch("at=0s,node=all,cut=1h")
+        eventually("a red share", lambda: self.texts("#budgets .figures b.bad") == ["0%"])
+
+
+if __name__ == "__main__":
+    unittest.main()
