@@ -108,6 +108,8 @@ class Engine {
   void set_bearing(const history::Bearing& bearing);
   /// How the messages that arrive from now on got here. Unset it after the last.
   void set_passage(const std::optional<history::Passage>& passage) { recorder_.set_passage(passage); }
+  /// The thread's latest stall that matters. What waited for it to end counts as held meanwhile.
+  void set_stall(history::Stall stall) { recorder_.set_stall(stall); }
   void set_lag(std::uint32_t federate, Duration lag);
   void quarantine(std::uint32_t federate, Tag tag, std::string reason) {
     dispatch_.quarantine(federate, tag, std::move(reason));

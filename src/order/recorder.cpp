@@ -24,6 +24,14 @@ void Recorder::state_bearing() {
   batch_.note(stated);
 }
 
+history::Stall Recorder::part_of_outage(Time tag) const {
+  // Only a shard says when its message was ready. Any other is taken to have been punctual.
+  const Time ready = passage_ ? std::max(tag, passage_->sent - passage_->offset.value) : tag;
+  if (passage_ && ready < started_ && stall_.until <= started_) return {ready, started_};
+  const history::Stall part{std::max(stall_.from, ready), std::min(stall_.until, now_)};
+  return now_ - stall_.until < stall_.length() && part.from < part.until ? part : history::Stall{};
+}
+
 void Recorder::note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway) {
   const history::Passage passage = this->passage();
   tardy.verdict = skew::judge({tardy.intended.time, wait, shift, leeway, started_}, passage);

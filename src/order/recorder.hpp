@@ -49,6 +49,13 @@ class Recorder {
   [[nodiscard]] history::Passage passage() const { return passage_.value_or(from_nearby(now_)); }
   /// For a message that was waiting when this leader began.
   [[nodiscard]] history::Passage inherited_passage() const { return from_nearby(started_); }
+  /// How long a message for `tag` that arrives now has waited for this shard's last stall or takeover, and
+  /// when that ended.
+  [[nodiscard]] history::Stall unheard(Time tag) const {
+    if (!passage_ && now_ - stall_.until >= stall_.length()) [[likely]]
+      return {};
+    return part_of_outage(tag);
+  }
   /// Adds the verdict and its evidence. `wait` is the input's before the `shift`.
   void note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway);
 
@@ -58,6 +65,7 @@ class Recorder {
     passage_ = passage;
     passage_stated_ = false;
   }
+  void set_stall(history::Stall stall) { stall_ = stall; }
   [[nodiscard]] const Mishaps& mishaps() const { return mishaps_; }
 
  private:
@@ -66,6 +74,7 @@ class Recorder {
   }
   /// Logs it, unless the batch has one that still holds.
   void state_bearing();
+  [[nodiscard]] history::Stall part_of_outage(Time tag) const;
 
   history::Writer& batch_;
   Time started_;
@@ -77,6 +86,7 @@ class Recorder {
   std::uint64_t stated_in_ = 0;  // The batch's run.
   std::optional<history::Passage> passage_;
   bool passage_stated_ = false;
+  history::Stall stall_;
   Mishaps mishaps_;
 };
 

@@ -27,17 +27,22 @@ void ClockLog::update() {
   }
   bearing.shift = shift_;
   parts_.engine.set_bearing(bearing);
+  parts_.engine.set_stall(stall());
+}
+
+history::Stall ClockLog::stall() const {
+  const history::Stall worst = watch_.worst_stall();
+  const bool catching_up = watch_.local() - worst.until < worst.length();
+  return catching_up ? worst : watch_.last_stall();
 }
 
 history::Passage ClockLog::passage(WorkerAddress from, Time sent) const {
-  const history::Stall worst = watch_.worst_stall();
-  const bool catching_up = watch_.local() - worst.until < worst.length();
   return {.sender = from.node,
           .sent = sent,
           .arrived = watch_.local(),
           .offset = watch_.offset_to(from),
           .crossing = parts_.spec.hop / 2,
-          .stall = catching_up ? worst : watch_.last_stall()};
+          .stall = stall()};
 }
 
 }  // namespace tw::shard

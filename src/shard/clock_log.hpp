@@ -19,6 +19,8 @@ class ClockLog {
 
  private:
   void log(history::Stall stall);
+  /// The latest that matters.
+  [[nodiscard]] history::Stall stall() const;
 
   LeaderParts parts_;
   HostClock& clock_;

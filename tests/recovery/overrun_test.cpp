@@ -45,6 +45,64 @@ federates = ["counter", "impatient"]
   EXPECT_EQ(cluster.verify(false).violations.count, 0U);
 }
 
+/// The adder has a maxwait and no timer. Its sender is on another node.
+class OverrunWithNoTimer : public testing::Test {
+ protected:
+  /// Of the tags after 500 ms.
+  std::map<Time, history::OverrunCause> overruns() {
+    relay_.run_until(3s);
+    EXPECT_EQ(relay_.verify(false).violations.count, 0U);
+    std::map<Time, history::OverrunCause> found;
+    for (const history::Overrun& overrun : relay_.records<history::Overrun>(relay_.find("adder").shard)) {
+      if (overrun.tag.time > 500ms) found[overrun.tag.time] = overrun.cause;
+    }
+    return found;
+  }
+
+  void expect_overruns_until(Time until, history::OverrunCause cause) {
+    std::map<Time, history::OverrunCause> found = overruns();
+    for (Time tag = 510ms; tag < until; tag += 10ms) {
+      ASSERT_TRUE(found.contains(tag)) << tag.count();
+      EXPECT_EQ(found[tag], cause);
+    }
+  }
+
+  Relay relay_{R"(
+    federate.counter = { type = "Counter", pin = 0 }
+    federate.adder = { type = "Adder", pin = 1, maxwait = "25ms" }
+    federate.recorder = { type = "Recorder", pin = 2 }
+    connect = [{ from = "counter.count", to = "adder" }, { from = "adder", to = "recorder" }])",
+               catalog_of<Counter, Adder, Recorder>(), 1};
+};
+
+TEST_F(OverrunWithNoTimer, IsRecordedForWhatWaitedThroughAPause) {
+  relay_.run_until(505ms);
+  relay_.host(1).pause();
+  relay_.run_until(1505ms);
+  relay_.host(1).resume();
+  expect_overruns_until(1470ms, history::OverrunCause::frozen);
+}
+
+TEST_F(OverrunWithNoTimer, IsRecordedForWhatWaitedThroughARestart) {
+  relay_.run_until(505ms);
+  relay_.kill(1);
+  relay_.run_until(1505ms);
+  relay_.start(1);
+  expect_overruns_until(1400ms, history::OverrunCause::recovering);
+}
+
+TEST_F(OverrunWithNoTimer, IsNotMadeOfASendersOwnPause) {
+  relay_.run_until(505ms);
+  relay_.host(0).pause();
+  relay_.run_until(1s);
+  relay_.host(1).pause();
+  relay_.run_until(1500ms);
+  relay_.host(1).resume();
+  relay_.run_until(1505ms);
+  relay_.host(0).resume();
+  EXPECT_TRUE(overruns().empty());
+}
+
 struct Fidget : Federate {
   struct State {
     std::int64_t ticks = 0;

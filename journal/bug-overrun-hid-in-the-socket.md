@@ -1,0 +1,20 @@
+# A federate with no timer was held for 2 s, and no overrun was recorded
+
+**Found by** a model testing the network from outside: `overrun-unrecorded-without-timer`. Its node was paused, or a neighbour's reaction took 400 ms.
+
+**Cause.** A hold counts from the event's arrival if that is late, so that a late sender is not the receiver's overrun. A message arrived when it was read, and a stalled thread reads nothing.
+
+| Option | Why not |
+|---|---|
+| Count every hold from the tag | Each late sender would be a `busy` receiver. |
+| The kernel's time of receipt | It does not cover what a sender kept while the link was down, or a restart. |
+
+**Fix.** A message's arrival is put back by the part of the thread's last stall, or of the time before a takeover, that came after it was ready. A shard says when that was. Any other message is taken to have been ready at its tag, and is put back only by a stall, since a client may fill in old tags after a stop. A stall counts only until as long again has passed.
+
+The first version did that however long after the outage the message came. In 4 of 600 seeds the simulator then found a `recovering` overrun seconds after the recovery, on a link that had stayed down. So the message must come within a maxwait of the outage's end, which is the grace that a federate with a timer gives it.
+
+**Cost.** After an outage such a federate logs an overrun for each tag, as one with a timer does. A client that is late just after a stall of the node can get an overrun no longer than that stall.
+
+**Left.** If a link takes longer than the maxwait to come back after a restart, its messages count as late events, and no overrun is recorded. `verify` has no evidence of when a message was ready, so it would not notice if these records went missing.
+
+**Tests.** `OverrunWithNoTimer.*`.
