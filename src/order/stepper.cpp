@@ -69,6 +69,8 @@ void Stepper::react() {
   if (!member_->instance) return;
   member_->instance->react(turn_, effects_);
   ++turns_;
+  if (member_->ended) [[unlikely]]
+    std::erase_if(effects_.writes, [](const abi::Effects::Write& write) { return !write.action; });
   for (const abi::Effects::Write& write : effects_.writes) {
     check(write);
     schedules_ |= write.action;
@@ -92,14 +94,22 @@ std::uint32_t Stepper::cost_of_round() const {
 }
 
 std::uint32_t Stepper::spun() const {
-  return (turn_.tag.time == member_->floor.time ? member_->spun : 0) + spin_;
+  const Duration gained = turn_.tag.time - member_->floor.time;
+  return (gained == Duration{} || (gained < instant && runs_by_itself()) ? member_->spun : 0) + spin_;
+}
+
+bool Stepper::runs_by_itself() const {
+  return present_.empty() && !actions_.empty() &&
+         std::ranges::none_of(member_->actions | std::views::take(actions_.size()),
+                              [](const auto& due) { return due.second.stamped; });
 }
 
 void Stepper::check_spin_and_actions() const {
   if (spin_ > 0 && spun() > spin_allowance) {
     throw Error(
-        "its microsteps do not end: at one time the limit is {} rounds by its own actions or {} through a "
-        "cycle, and fewer with large values",
+        "its microsteps do not end: the limit is {} rounds by its own actions, each under a microsecond "
+        "after the last, "
+        "or {} at one time through a cycle, and fewer with large values",
         spin_allowance / cost_of_own_round, spin_allowance / cost_of_cycle_round);
   }
   if (!schedules_) return;
@@ -146,7 +156,6 @@ void Stepper::check(const abi::Effects::Write& write) {
     if (write.delay < Duration{}) throw Error("it scheduled {} in the past", name());
     return;
   }
-  if (member_->ended) throw Error("it wrote {} after ending its stream", name());
   const Output& output = member_->outputs[write.port];
   if (write.slot >= output.width)
     throw Error("it wrote slot {} of {}, which has {}", write.slot, name(), output.width);

@@ -49,6 +49,9 @@ class Stepper {
   void check_actions(ActionLoad scheduled) const;
   [[nodiscard]] bool comes_back(const abi::Effects::Write& write) const;
   [[nodiscard]] std::uint32_t cost_of_round() const;
+  /// Nothing but actions that it has scheduled make this step. A burst from outside also creeps on by
+  /// nanoseconds, but ends when its sender does.
+  [[nodiscard]] bool runs_by_itself() const;
   /// The federate's `spun` once this step is done.
   [[nodiscard]] std::uint32_t spun() const;
 

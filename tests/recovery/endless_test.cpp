@@ -38,6 +38,12 @@ TEST(Endless, StepsOfANanosecondHoldNoReaderEither) {
   EXPECT_EQ(cluster.guard_trouble(), "");
 }
 
+TEST(Endless, AChainOfNanosecondsIsEndedLikeOneOfMicrosteps) {
+  Spinning cluster{{.path = Spin::its_ticks, .delay = 1ns}};
+  ASSERT_TRUE(cluster.run_until_quarantine());
+  EXPECT_THAT(cluster.quarantines(), ElementsAre(HasSubstr("its microsteps do not end")));
+}
+
 TEST(Endless, ActionsAreEndedAtTheSameMicrostepThroughAFailover) {
   Spinning cluster{{.path = Spin::its_ticks}, 3};
   cluster.run_until(Spinning::start + 150ms);
@@ -119,6 +125,7 @@ to = "hoarder.in"
 
 TEST(Endless, RoundsUpToTheLimitsAreNobodysFault) {
   for (const Spin& spin : {Spin{.path = Spin::its_ticks, .rounds = 100'000},
+                           Spin{.path = Spin::its_ticks, .rounds = 100'000, .delay = 1ns},
                            Spin{.kind = Spin::cycle, .path = Spin::its_ticks, .rounds = 10'000}}) {
     Spinning cluster{spin};
     ASSERT_TRUE(cluster.stop_at({200ms}, 30s));

@@ -55,6 +55,32 @@ TEST(Quarantine, AFederateThatReplaysDifferentlySendsNothingNew) {
   relay.expect_exact(2s, 201);
 }
 
+struct FirstTen : Federate {
+  struct State {
+    std::uint64_t sum = 0;
+  };
+  Input<std::uint64_t> count{this, "count"};
+  Output<std::uint64_t> sum{this, "sum"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).writes(sum).run(
+        [](State& state, Context self, Event<std::uint64_t> value, Writer<std::uint64_t> out) {
+          out.set(state.sum += *value);
+          if (*value == 10) self.end_stream();
+        });
+  }
+};
+
+TEST(Quarantine, AWriteAfterTheEndOfTheStreamIsDroppedAndIsNoOffence) {
+  std::string file = relay_file();
+  Relay relay{file.replace(file.find("Adder"), 5, "FirstTen"), catalog_of<Counter, FirstTen, Recorder>(), 3};
+  relay.run_until(155ms);
+  relay.kill(relay.home_of("adder"));
+  relay.run_until(1s);
+  EXPECT_TRUE(relay.status_of("adder").quarantined.empty());
+  relay.expect_exact(2s, 10);
+}
+
 TEST(Quarantine, ASinkThatThrowsGetsEveryMessageLater) {
   Relay relay{3, "retention.replay_window = \"200ms\"\n"};
   relay.run_until(305ms);
