@@ -5,7 +5,6 @@
 namespace tw::link {
 
 using history::append_varint;
-using history::put_varint;
 using history::take_varint;
 
 namespace {
@@ -15,7 +14,11 @@ constexpr std::uint64_t has_ranges = 1;
 constexpr std::uint64_t repays = 2;
 constexpr std::uint64_t rewound = 4;
 constexpr std::uint64_t one_report = 8;
-constexpr std::size_t least_report_bytes = 5;
+constexpr std::size_t least_report_bytes = 4;
+// And these with a report's count of messages received.
+constexpr std::uint64_t closed_for_good = 1;
+constexpr std::uint64_t closed_until = 2;
+constexpr std::uint64_t one_received = 4;
 
 void append_tag(Bytes& out, Tag tag) {
   append_varint(out, static_cast<std::uint64_t>(tag.time.count()));
@@ -29,20 +32,25 @@ Tag take_tag(ByteView& in) {
 void append_report(Bytes& out, const order::LoopReport& report) {
   append_varint(out, report.loop);
   append_tag(out, report.earliest);
-  std::uint8_t* end = grow(out, 2 * (1 + report.exchanges.size()) * history::max_varint_bytes);
-  for (const auto count : {&order::Exchange::sent, &order::Exchange::received}) {
-    end = put_varint(end, report.exchanges.size());
-    for (const order::Exchange& exchange : report.exchanges) end = put_varint(end, exchange.*count);
+  append_varint(out, report.exchanges.size());
+  for (const auto& [sent, received, closed] : report.exchanges) {
+    const std::uint64_t how = !closed ? 0 : *closed == Tag::never() ? closed_for_good : closed_until;
+    append_varint(out, sent);
+    append_varint(out, received * one_received + how);
+    if (how == closed_until) append_tag(out, *closed);
   }
-  out.resize(static_cast<std::size_t>(end - out.data()));
 }
 
 void take_report(ByteView& in, order::LoopReport& report) {
   report.loop = static_cast<std::uint32_t>(take_varint(in));
   report.earliest = take_tag(in);
-  for (std::uint64_t left = take_varint(in); left > 0; --left) report.exchanges.push_back({take_varint(in)});
-  if (take_varint(in) != report.exchanges.size()) throw DecodeError("a loop's report has uneven counts");
-  for (order::Exchange& exchange : report.exchanges) exchange.received = take_varint(in);
+  for (std::uint64_t left = take_varint(in); left > 0; --left) {
+    order::Exchange& exchange = report.exchanges.emplace_back(order::Exchange{take_varint(in)});
+    const std::uint64_t rest = take_varint(in);
+    exchange.received = rest / one_received;
+    if ((rest & closed_for_good) != 0) exchange.closed = Tag::never();
+    if ((rest & closed_until) != 0) exchange.closed = take_tag(in);
+  }
 }
 
 }  // namespace

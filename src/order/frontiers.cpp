@@ -31,12 +31,7 @@ Frontiers::Frontiers(State& state, Agenda& agenda)
     if ((triggers.timers() & abi::bit(timer)) != 0)
       unprompted = earlier(unprompted, Tag{member.timers[timer].next});
   }
-  if (triggers.actions() != 0) {
-    const auto action = std::find_if(
-        member.actions.begin(), member.actions.end(),
-        [&](const auto& scheduled) { return (triggers.actions() & abi::bit(scheduled.second.action)) != 0; });
-    if (action != member.actions.end()) unprompted = earlier(unprompted, action->first);
-  }
+  if (triggers.actions() != 0) unprompted = earlier(unprompted, member.next_action(triggers.actions()));
   Tag prompted = Tag::never();
   const std::uint32_t loop = member.outputs[output].loop;
   if (member.fan_in && loop == none && triggers.tardy_inputs == 0 &&
@@ -67,7 +62,7 @@ void Frontiers::refresh(Member& member) {
   for (std::size_t position = 0; position < member.outputs.size(); ++position) {
     Output& output = member.outputs[position];
     Tag frontier = outlook(member, position).earliest;
-    if (output.loop != none && !member.ended) {
+    if (output.loop != none && !member.ended && !member.quarantined) {
       const Loop& loop = loops_[output.loop];
       frontier = later(later(loop.bound(), member.first_writable(position)), earlier(frontier, loop.cap()));
     }
@@ -113,6 +108,23 @@ void Frontiers::hear(ShardId from, const LoopReport& report) {
   unsolved_loops_.set(position->second);
 }
 
+Tag Frontiers::first_impulse(Loop::Port port) const {
+  const Member& member = state_.members[port.federate];
+  const Tag own = outlook(member, port.output).unprompted;
+  if (!member.quarantined) [[likely]]
+    return own;
+  const Output& output = member.outputs[port.output];
+  Tag heeded = Tag::never();
+  for (const ChannelState& channel : std::span{state_.channels}.subspan(output.first_channel, output.width)) {
+    if (channel.exported) return own;
+    for (const Reader& reader : channel.readers) {
+      if (!state_.members[reader.federate].is_from_outside(*reader.input))
+        heeded = earlier(heeded, reader.input->known);
+    }
+  }
+  return later(own, heeded);
+}
+
 void Frontiers::solve_loops() {
   unsolved_loops_ |= stale_loops_;
   for (auto position = unsolved_loops_.find_first(); position != Agenda::npos;
@@ -120,8 +132,7 @@ void Frontiers::solve_loops() {
     Loop& loop = loops_[position];
     if (stale_loops_[position]) {
       Tag earliest = Tag::never();
-      for (const Loop::Port& port : loop.ports())
-        earliest = earlier(earliest, outlook(state_.members[port.federate], port.output).unprompted);
+      for (const Loop::Port& port : loop.ports()) earliest = earlier(earliest, first_impulse(port));
       if (loop.update_own_report(state_, earliest) && loop.is_shared()) unreported_loops_.set(position);
     }
     if (!loop.solve()) continue;

@@ -56,6 +56,9 @@ class Frontiers {
   };
 
   [[nodiscard]] static Outlook outlook(const Member& member, std::size_t output);
+  /// The first tag at which the port may set its loop going. What a federate in quarantine will send is tardy
+  /// as far as its readers have timed it out.
+  [[nodiscard]] Tag first_impulse(Loop::Port port) const;
   void raise(Output& output, Tag frontier);
   void mark_moved(Channel channel);
 

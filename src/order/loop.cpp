@@ -52,19 +52,32 @@ void Loop::write_own_report(LoopReport& report) const {
     report.exchanges.push_back(exchanges_[row_of(self_) + shard]);
 }
 
+std::optional<Tag> Loop::closed_to(const State& state, std::uint32_t shard) const {
+  Tag closed = Tag::never();
+  for (const Crossing& crossing : incoming_) {
+    if (crossing.shard != shard) continue;
+    for (const Reader& reader : state.channels[crossing.channel].readers) {
+      if (state.members[reader.federate].is_from_outside(*reader.input)) continue;
+      // With a frontier that still moves, two shards would raise each other's bounds without end.
+      if (!reader.input->is_silent_since_timeout()) return std::nullopt;
+      closed = std::min(closed, reader.input->known);
+    }
+  }
+  return closed;
+}
+
 bool Loop::update_own_report(const State& state, Tag earliest) {
-  const std::span<Exchange> own{&exchanges_[row_of(self_)], shards_.size()};
-  // Counts only grow, so they have changed exactly if their sum has.
-  std::uint64_t before = 0;
-  for (Exchange& exchange : own)
-    before += std::exchange(exchange.sent, 0) + std::exchange(exchange.received, 0);
+  Few<Exchange> own(shards_.size());
   for (const Crossing& crossing : outgoing_)
     own[crossing.shard].sent += state.channels[crossing.channel].messages;
   for (const Crossing& crossing : incoming_)
     own[crossing.shard].received += state.channels[crossing.channel].messages;
-  std::uint64_t after = 0;
-  for (const Exchange& exchange : own) after += exchange.sent + exchange.received;
-  return std::exchange(earliest_[self_], earliest) != earliest || after != before;
+  bool changed = std::exchange(earliest_[self_], earliest) != earliest;
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    own[shard].closed = closed_to(state, shard);
+    changed |= std::exchange(exchanges_[row_of(self_) + shard], own[shard]) != own[shard];
+  }
+  return changed;
 }
 
 void Loop::hear(ShardId from, const LoopReport& report) {
@@ -75,13 +88,22 @@ void Loop::hear(ShardId from, const LoopReport& report) {
 }
 
 bool Loop::solve() {
-  const Tag earliest = *std::min_element(earliest_.begin(), earliest_.end());
-  if (earliest <= bound_) return false;
-  for (std::size_t from = 0; from < shards_.size(); ++from) {
-    for (std::size_t to = 0; to < shards_.size(); ++to) {
-      if (exchanges_[row_of(from) + to].sent != exchanges_[row_of(to) + from].received) return false;
+  Tag earliest = Tag::never();
+  Few<std::uint32_t> awaited{self_};  // By this shard, or by one that it awaits.
+  for (std::size_t next = 0; next < awaited.size() && earliest > bound_; ++next) {
+    const std::uint32_t to = awaited[next];
+    earliest = std::min(earliest, earliest_[to]);
+    for (std::uint32_t from = 0; from < shards_.size(); ++from) {
+      const Exchange& exchange = exchanges_[row_of(to) + from];
+      if (exchange.closed) {
+        earliest = std::min(earliest, *exchange.closed);
+        continue;
+      }
+      if (exchanges_[row_of(from) + to].sent != exchange.received) return false;
+      if (std::ranges::find(awaited, from) == awaited.end()) awaited.push_back(from);
     }
   }
+  if (earliest <= bound_) return false;
   bound_ = earliest;
   return true;
 }

@@ -4,6 +4,9 @@
 // earliest tag at which something other than the loop itself can make a member emit. When every message that
 // a report counts as sent is counted as received by another, none is in flight, and the least of those tags
 // bounds everything the loop will ever emit. The reports need not be from the same moment.
+//
+// A shard that has timed another out does not wait for its reports. What that one may yet send is bounded by
+// the timeouts, like any input from outside the loop.
 
 #include <boost/container/small_vector.hpp>
 #include <vector>
@@ -20,6 +23,8 @@ using Few = boost::container::small_vector<T, 3>;
 struct Exchange {
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
+  /// If the shard that counts does not wait for the other: nothing from it can reach a member before this.
+  std::optional<Tag> closed;
   friend bool operator==(const Exchange&, const Exchange&) = default;
 };
 
@@ -36,7 +41,7 @@ class Loop {
   /// In the order of the shard's spec.
   static std::vector<Loop> all_of(const State& state);
 
-  /// No member emits before this.
+  /// No member in this shard emits before this, unless it is in quarantine.
   [[nodiscard]] Tag bound() const { return bound_; }
   /// Frontiers go no further than this until the bound moves.
   [[nodiscard]] Tag cap() const { return stride_.apply(bound_); }
@@ -65,6 +70,7 @@ class Loop {
   Loop(const LoopSpec& spec, ShardId own);
 
   [[nodiscard]] std::uint32_t position_of(ShardId shard) const;
+  [[nodiscard]] std::optional<Tag> closed_to(const State& state, std::uint32_t shard) const;
   /// Where that shard's exchanges start.
   [[nodiscard]] std::size_t row_of(std::size_t shard) const { return shard * shards_.size(); }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <queue>
 #include <span>
 
 #include "base/tags.hpp"
@@ -134,6 +135,8 @@ struct alignas(cache_line_bytes) Member {
   Time opened{};         // When the first event of the open tag arrived.
   ActionLoad own_actions;
   ActionLoad stamped_actions;  // The runtime chooses their pace, so they count against no limit of its own.
+  /// The tags in `actions`, for each of its type's actions.
+  std::vector<std::priority_queue<Tag, std::vector<Tag>, std::greater<>>> action_tags;
   Latecomers latecomers;
   Tag last_stamp;
   Tag timed_out_until;  // The furthest of its inputs.
@@ -156,12 +159,25 @@ struct alignas(cache_line_bytes) Member {
     if (action.stamped) last_stamp = std::max(last_stamp, tag);
     ++load_of(action).count;
     load_of(action).bytes += action.payload.size();
+    if (action.action >= action_tags.size()) action_tags.resize(action.action + 1U);
+    action_tags[action.action].push(tag);
     actions.emplace(tag, std::move(action));
+  }
+
+  /// The earliest tag at which one of those actions is scheduled.
+  [[nodiscard]] Tag next_action(abi::Mask which) const {
+    Tag next = Tag::never();
+    for (std::size_t action = 0; action < action_tags.size(); ++action) {
+      if ((which & abi::bit(action)) != 0 && !action_tags[action].empty())
+        next = earlier(next, action_tags[action].top());
+    }
+    return next;
   }
 
   void drop_actions_through(Tag tag) {
     for (; !actions.empty() && actions.begin()->first <= tag; actions.erase(actions.begin())) {
       const Action& action = actions.begin()->second;
+      action_tags[action.action].pop();
       --load_of(action).count;
       load_of(action).bytes -= action.payload.size();
     }

@@ -80,13 +80,11 @@ void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
 }
 
 void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
+  history::Cursor cursor{entry.index};
   const auto give = [&](const history::Effect& effect) {
-    if (retries_.contains(effect.federate) || deliver(effect)) return;
-    history::Cursor cursor{entry.index};
-    history::scan_batch(*entry.payload, [&](const history::Effect& other) {
-      if (other.federate == effect.federate && other.payload.data() < effect.payload.data()) ++cursor.taken;
-    });
-    retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
+    if (!retries_.contains(effect.federate) && !deliver(effect))
+      retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
+    ++cursor.taken;
   };
   Observer& observer = parts_.observer;
   history::scan_batch(
@@ -112,27 +110,59 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
           [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
 }
 
-Duration SinkFeed::feed_one(std::uint32_t sink, Retry& retry, Duration now) {
-  if (parts_.state.members[sink].quarantined) return forever;
-  for (std::size_t bytes = 0; now >= retry.at && retry.cursor.index < next_;) {
-    if (bytes >= bytes_per_poll) return now;
-    const std::optional<storage::Entry> entry = parts_.log.read(retry.cursor.index);
-    if (!entry) return forever;
-    bytes += entry->payload->size();
-    std::uint32_t seen = 0;
-    history::scan_batch(*entry->payload, [&](const history::Effect& effect) {
-      if (effect.federate != sink || seen++ != retry.cursor.taken) return;
-      if (deliver(effect)) {
-        ++retry.cursor.taken;
-        retry.failed_tag.reset();
-      } else {
-        retry.at = now + retry_delay;
-        retry.failed_tag = effect.tag.time;
-      }
-    });
-    if (now >= retry.at) retry.cursor = {entry->index + 1};
+std::size_t SinkFeed::feed_again(const storage::Entry& entry, Duration now) {
+  std::size_t failed = 0;
+  std::uint32_t seen = 0;
+  history::scan_batch(*entry.payload, [&](const history::Effect& effect) {
+    const history::Cursor cursor{entry.index, seen++};
+    const auto found = retries_.find(effect.federate);
+    if (found == retries_.end() || !found->second.in_pass || cursor < found->second.cursor) return;
+    if (deliver(effect)) return found->second.failed_tag.reset();
+    found->second = {cursor, now + retry_delay, effect.tag.time};
+    ++failed;
+  });
+  return failed;
+}
+
+bool SinkFeed::pass_over_log(std::span<Retry* const> due, Duration now) {
+  std::size_t bytes = 0;
+  auto joining = due.begin();
+  while (joining != due.end() && bytes < bytes_per_poll) {
+    const auto first = joining;
+    Index index = (*first)->cursor.index;
+    std::size_t in_pass = 0;
+    do {
+      for (; joining != due.end() && (*joining)->cursor.index == index; ++joining, ++in_pass)
+        (*joining)->in_pass = true;
+      const std::optional<storage::Entry> entry = parts_.log.read(index);
+      if (!entry) break;
+      bytes += entry->payload->size();
+      in_pass -= feed_again(*entry, now);
+    } while (++index < next_ && in_pass > 0 && bytes < bytes_per_poll);
+    for (Retry* retry : std::span{first, joining}) {
+      if (std::exchange(retry->in_pass, false)) retry->cursor = std::max(retry->cursor, {index});
+    }
   }
-  return retry.cursor.index < next_ ? retry.at : forever;
+  return bytes < bytes_per_poll;
+}
+
+Duration SinkFeed::feed_retries(Duration now) {
+  std::vector<Retry*> due;
+  for (auto& [sink, retry] : retries_) {
+    if (!parts_.state.members[sink].quarantined && retry.at <= now) due.push_back(&retry);
+  }
+  const auto index_of = [](const Retry* retry) { return retry->cursor.index; };
+  std::ranges::sort(due, {}, index_of);
+  // Those that are furthest behind go first, and take the others along as they reach them.
+  auto first = due.begin();
+  if (!due.empty() && nearest_share_.takes_turn(true))
+    first = std::ranges::lower_bound(due, index_of(due.back()), {}, index_of);
+  Duration wake = pass_over_log({first, due.end()}, now) && first == due.begin() ? forever : now;
+  std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
+  for (const auto& [sink, retry] : retries_) {
+    if (!parts_.state.members[sink].quarantined && retry.at > now) wake = std::min(wake, retry.at);
+  }
+  return wake;
 }
 
 Duration SinkFeed::poll(Duration now) {
@@ -147,8 +177,7 @@ Duration SinkFeed::poll(Duration now) {
     bytes += entry->payload->size();
     feed_all(*entry, now);
   }
-  for (auto& [sink, retry] : retries_) wake = std::min(wake, feed_one(sink, retry, now));
-  std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
+  if (!retries_.empty()) wake = std::min(wake, feed_retries(now));
   record_progress();
   return wake;
 }

@@ -7,12 +7,14 @@
 
 #include "base/clock.hpp"
 #include "shard/leader_parts.hpp"
+#include "shard/spare_time.hpp"
 
 namespace tw::shard {
 
 /// Gives committed messages to the shard's sinks, and tells the observer of other committed events.
-/// A sink that throws is tried again from the same message, on its own, so that it holds up no other.
-/// One that crashes or hangs is quarantined, and its messages wait in the log until it is released.
+/// A sink that throws is tried again from the same message, in a second pass over the log that all such sinks
+/// share, so that it holds up no other. One that crashes or hangs is quarantined, and its messages wait in
+/// the log until it is released.
 class SinkFeed {
  public:
   SinkFeed(const LeaderParts& parts, Clock& clock);
@@ -27,15 +29,20 @@ class SinkFeed {
 
  private:
   struct Retry {
-    history::Cursor cursor;  // Counting that sink's messages only.
+    history::Cursor cursor;  // Counting the messages of all sinks.
     Duration at{};
     std::optional<Time> failed_tag;
+    bool in_pass = false;
   };
 
   void report(const history::Overrun& overrun, bool goes_on);
   void feed_all(const storage::Entry& entry, Duration now);
   /// Returns when to try again.
-  Duration feed_one(std::uint32_t sink, Retry& retry, Duration now);
+  Duration feed_retries(Duration now);
+  /// `due` is in the order of the cursors. Returns false if it ran out of time.
+  bool pass_over_log(std::span<Retry* const> due, Duration now);
+  /// Returns how many sinks have failed, and so left the pass.
+  std::size_t feed_again(const storage::Entry& entry, Duration now);
   void prefetch_after(std::size_t sink) const;
   bool deliver(const history::Effect& effect);
   void record_progress();
@@ -49,6 +56,7 @@ class SinkFeed {
   Index next_;
   bool unrecorded_ = false;
   std::map<std::uint32_t, Retry> retries_;
+  LesserShare nearest_share_;  // Or one sink that is far behind would hold up all that fail after it.
 };
 
 }  // namespace tw::shard
