@@ -3,23 +3,13 @@
 #include "model/timing.hpp"
 
 namespace tw::health {
-namespace {
 
-/// So many equal gaps between tags come from a timer further upstream than a shard's spec shows.
-constexpr std::uint64_t gaps_that_show_a_beat = 8;
-
-}  // namespace
-
-Duration Account::beat() const {
-  if (period_ > Duration{}) return period_;
-  return even_gaps_ >= gaps_that_show_a_beat ? gap_ : Duration{};
-}
+Duration Account::beat() const { return period_ > Duration{} ? period_ : shown_.period(); }
 
 Time Account::first_owed(const protocol::Owing& owing, Time now) const {
   if (owing.certain) return owing.since;
-  if (even_gaps_ < gaps_that_show_a_beat)
-    return later_by(owing.since, silence_) < now ? owing.since : forever;
-  return Rhythm{Tag{last_tag_ + gap_}, gap_}.next_from(Tag{owing.since}).time;
+  if (shown_.period() == Duration{}) return later_by(owing.since, silence_) < now ? owing.since : forever;
+  return Rhythm{Tag{shown_.last + shown_.gap}, shown_.gap}.next_from(Tag{owing.since}).time;
 }
 
 std::uint64_t Account::write_off(Time first, Time now) {
@@ -27,7 +17,7 @@ std::uint64_t Account::write_off(Time first, Time now) {
   Duration pace = beat();
   // How much waits behind an event that no timer drives is not known, so it is taken to be the usual.
   if (pace == Duration{} && releases_ > 0)
-    pace = (std::max(first, last_tag_) - first_tag_) / static_cast<std::int64_t>(releases_);
+    pace = (std::max(first, shown_.last) - first_tag_) / static_cast<std::int64_t>(releases_);
   if (pace == Duration{}) pace = upstream_period_;
   if (pace == Duration{}) pace = forever;
   const auto ticks_through = [&](Time time) { return time < first ? 0 : (time - first) / pace + 1; };

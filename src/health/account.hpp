@@ -15,13 +15,8 @@ class Account {
 
   /// Returns false if that work was already written off.
   bool release(Time tag, Duration lag) {
-    if (tag > last_tag_) {
-      const Duration gap = releases_ == 0 ? Duration{} : tag - last_tag_;
-      even_gaps_ = gap == gap_ ? even_gaps_ + 1 : 0;
-      gap_ = gap;
-      last_tag_ = tag;
-      if (releases_++ == 0) first_tag_ = tag;
-    }
+    if (tag > shown_.last && releases_++ == 0) first_tag_ = tag;
+    shown_.add(tag);
     if (lag <= within_) [[likely]] {
       missing_since_ = forever;
     } else {
@@ -30,6 +25,10 @@ class Account {
     return tag > written_off_;
   }
 
+  /// Takes up what the log shows, which goes back further than this leader.
+  void learn(const history::Beat& logged) {
+    if (logged.period() > Duration{} && logged.last >= shown_.last) shown_ = logged;
+  }
   /// The first tag at which it owes work; `forever` if, for all that is known, it is only idle.
   [[nodiscard]] Time first_owed(const protocol::Owing& owing, Time now) const;
   /// Gives up on the work from `first` on that is past the budget. Returns how much of that is news.
@@ -55,9 +54,7 @@ class Account {
   Duration upstream_period_{};
   Duration silence_{};
   Time first_tag_{};
-  Time last_tag_ = Time::min();
-  Duration gap_{};
-  std::uint64_t even_gaps_ = 0;
+  history::Beat shown_;
   std::uint64_t releases_ = 0;
   Time written_off_ = Time::min();
   Time missing_since_ = forever;

@@ -60,13 +60,17 @@ void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_m
 std::optional<Duration> Tally::charge(const Owing& owing, Time now, const OnMissed& on_missed) {
   if (debtor_of_[owing.federate] == none) return std::nullopt;
   Debtor& debtor = debtors_[debtor_of_[owing.federate]];
-  Time first = debtor.account.first_owed(owing, now);
+  debtor.account.learn(owing.beat);
+  const Time owed_since = debtor.account.first_owed(owing, now);
+  // The leader before has counted the misses until then.
+  const Time uncounted =
+      owing.held_since == forever ? std::max(owed_since, began_.value_or(now)) : owed_since;
   // Frontiers are not logged, so a new leader may only not have heard yet how far a sender had got.
-  if (owing.held_since == forever) first = std::max(first, began_.value_or(now));
+  const Time first = owing.heard ? owed_since : uncounted;
   const Time deadline = later_by(first, debtor.account.within());
   if (deadline >= now) return std::nullopt;
   Book& book = books_[debtor.book];
-  const std::uint64_t missed = debtor.account.write_off(first, now);
+  const std::uint64_t missed = debtor.account.write_off(uncounted, now);
   ++book.overdue;
   count(debtor, {missed, 0});
   on_missed(book.budget, missed);

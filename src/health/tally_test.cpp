@@ -114,6 +114,17 @@ TEST_F(TallyTest, ANewLeaderDoesNotBlameASenderForWhatCameBeforeIt) {
   EXPECT_THAT(troubles(), IsEmpty());
 }
 
+TEST_F(TallyTest, ANewLeaderFindsADeadSensorAtOnceAndCountsNoMissTwice) {
+  Owing silent{.federate = driven, .obstacle = Obstacle::input, .since = 991ms, .awaited = 0, .heard = true};
+  for (Time tag = 0s; tag < 1s; tag += 10ms) silent.beat.add(tag);
+  tally_.begin();
+  review(100s, {silent});
+  EXPECT_THAT(troubles(), ElementsAre(testing::StartsWith("OVERDUE: driven is ")));
+  EXPECT_EQ(owed_, 0U);
+  review(101s, {silent});
+  EXPECT_EQ(owed_, 97U);
+}
+
 TEST_F(TallyTest, MissesAreTroubleOnlyWhileTheyDoNotLetUp) {
   const auto now_and_then = [](Time tag) { return tag % 100ms == 0ms ? 50ms : 5ms; };
   release(timed, 0s, 4s, now_and_then);

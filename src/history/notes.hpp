@@ -12,6 +12,7 @@
 
 #include "base/code_id.hpp"
 #include "base/ids.hpp"
+#include "history/beat.hpp"
 #include "history/clocks.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
@@ -339,8 +340,10 @@ struct Snapshot {
   Bytes state;
   std::uint32_t spun = 0;      // Of its allowance for microsteps at the time of `floor`.
   CodeId code = unknown_code;  // It makes the steps that follow.
+  std::optional<Beat> beat;    // If it has a budget.
 
   static constexpr std::size_t format_1_fields = 10;
+  static constexpr std::size_t format_2_fields = 12;
 };
 
 /// How far an outbound link's receiver has got.

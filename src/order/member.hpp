@@ -138,6 +138,7 @@ struct alignas(cache_line_bytes) Member {
   /// The tags in `actions`, for each of its type's actions.
   std::vector<std::priority_queue<Tag, std::vector<Tag>, std::greater<>>> action_tags;
   Latecomers latecomers;
+  history::Beat beat;  // If it gives results.
   Tag last_stamp;
   Tag timed_out_until;  // The furthest of its inputs.
 

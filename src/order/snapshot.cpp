@@ -35,6 +35,7 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
                              .state = std::move(spent.state),
                              .spun = member.spun,
                              .code = state.made_by[federate]};
+  if (state.spec.federates[federate].budget != none) snapshot.beat = member.beat;
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   for (const auto& [tag, action] : member.actions)
@@ -68,6 +69,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
   member.maxwait = snapshot.maxwait;
   member.ended = snapshot.ended;
   member.spun = snapshot.spun;
+  member.beat = snapshot.beat.value_or(history::Beat{});
   member.open = snapshot.open_tag.has_value();
   if (member.open) member.open_tag = *snapshot.open_tag;
   for (std::size_t i = 0; i < member.timers.size(); ++i) {

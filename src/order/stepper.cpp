@@ -186,6 +186,7 @@ void Stepper::finish(Time now) {
     if (!maxwait) maxwait = member.open_tag.maxwait;
   } else {
     member.floor = tag.next();
+    if (member.gives_results) member.beat.add(tag.time);
     for (Timer& timer : member.timers) {
       if (timer.next <= tag.time) state_.advance_timer(timer, tag.time + Duration{1});
     }

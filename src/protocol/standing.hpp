@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "history/beat.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::protocol {
@@ -34,6 +35,8 @@ struct Owing {
   Time held_since = forever;  // If it has an event, when that was first both due and there.
   Duration maxwait = forever;
   std::uint32_t awaited = none;  // A channel.
+  history::Beat beat;            // From the log, so every leader has the same.
+  bool heard = false;            // The leader is in touch with all its senders' shards.
 };
 
 /// Federates of one class that the same obstacle has held for longer than they may wait.

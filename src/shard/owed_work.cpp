@@ -11,6 +11,9 @@ constexpr Duration noticeable = std::chrono::milliseconds{250};
 /// No chain of microsteps that means to end is this long.
 constexpr std::uint32_t many_microsteps = 1'000;
 
+/// Nothing is owed for the time of a stop.
+Time last_start(const order::State& state) { return state.gaps.empty() ? Time{} : state.gaps.back().resumed; }
+
 /// A message that came late has been held only since it came.
 Time held_since(const order::Member& member, Tag event) {
   Time since = forever;
@@ -44,6 +47,8 @@ class Review {
     }
     if (!owing) return std::nullopt;
     owing->federate = federate;
+    owing->beat = member.beat;
+    owing->heard = status_.unheard.empty();
     if (status_.stop && Tag{owing->since} > *status_.stop) owing->obstacle = Obstacle::stop;
     if (member.quarantined) owing->obstacle = Obstacle::quarantine;
     return owing;
@@ -80,10 +85,11 @@ class Review {
     std::optional<Owing> worst;
     for (const order::Input& input : member.inputs) {
       if (input.known.time >= horizon_) continue;
-      const Owing owing{.obstacle = Obstacle::input,
-                        .since = input.rhythm->next_from(input.known).time,
-                        .certain = input.rhythm->period > Duration{},
-                        .awaited = input.channel};
+      const Owing owing{
+          .obstacle = Obstacle::input,
+          .since = input.rhythm->next_from(std::max(input.known, Tag{last_start(parts_.state)})).time,
+          .certain = input.rhythm->period > Duration{},
+          .awaited = input.channel};
       if (owing.since >= horizon_) continue;
       if (!worst || std::pair{!owing.certain, owing.since} < std::pair{!worst->certain, worst->since})
         worst = owing;
@@ -117,7 +123,7 @@ Time command_due(const order::State& state, std::uint32_t federate) {
   const order::Member& sink = state.members[federate];
   const auto has_ended = [](const order::Input& input) { return input.known == Tag::never(); };
   if (period == Duration{} || std::ranges::all_of(sink.inputs, has_ended)) return forever;
-  return later_by(std::max(sink.floor.time, state.gaps.empty() ? Time{} : state.gaps.back().resumed), period);
+  return later_by(std::max(sink.floor.time, last_start(state)), period);
 }
 
 void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol::ShardStatus& status) {

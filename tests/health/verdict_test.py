@@ -66,6 +66,13 @@ from = "vehicle"
 to = "billing"
 """
 
+SENSOR = """
+ingress.lidar = { tags = "client" }
+federate.relay = { type = "Relay" }
+connect = [{ from = "lidar", to = "relay" }]
+budget.avoid = { federates = "relay", within = "400ms" }
+"""
+
 # A reader of a port that seldom announces its silence, and one that nothing is sent to.
 BYSTANDERS = """
 [ingress.gate]
@@ -233,6 +240,26 @@ class VerdictTest(Rig):
         self.assertEqual(self.command("publish", text='{"port": "vehicle", "end": true}').returncode, 0)
         self.await_health()
         self.assertEqual([budget["owed"] for budget in self.status()["budgets"]], [0])
+
+    def test_a_dead_sensor_is_a_trouble_under_every_leader(self):
+        self.federation = SENSOR
+        self.plan_nodes(3)
+        for node in range(3):
+            self.run_node(node)
+        self.await_health()
+        readings = "".join(json.dumps({"port": "lidar", "tag": f"{ms}ms", "value": True}) + "\n"
+                           for ms in range(0, 2000, 100))
+        self.assertEqual(self.command("publish", "--timeout=90s", text=readings).returncode, 0)
+        self.await_trouble("budget_missed", "avoid")
+        # By then the last reading is before the snapshot from which a copy starts.
+        for node in range(3):
+            self.kill(node)
+        for node in range(3):
+            self.run_node(node)
+        self.await_trouble("overdue", "relay is .* behind, waiting for lidar")
+        self.await_trouble("budget_missed", "avoid")
+        self.assertEqual(self.command("publish", text='{"port": "lidar", "end": true}').returncode, 0)
+        self.await_health()
 
     def test_microsteps_do_not_end(self):
         self.launch('[federate.spinner]\ntype = "Spinner"\nmaxwait = "20ms"')
