@@ -8,7 +8,7 @@ void TardyCheck::restore(const history::Snapshot& snapshot) {
   // A snapshot does not say which of the tags behind it were timed out, so any of them may have been.
   for (std::uint32_t input = 0; input < scene_.wiring.federate(snapshot.federate).inputs.size(); ++input) {
     const Receiver& to = scene_.wiring.receiver(snapshot.federate, input);
-    inputs_[to.id] = {to.reply ? oldest_tag(snapshot) : snapshot.floor};
+    inputs_[to.id] = {.closed_until = to.reply ? oldest_tag(snapshot) : snapshot.floor, .guessed = true};
   }
   for (const history::InputSnapshot& saved : snapshot.inputs) {
     Input& input = inputs_[scene_.wiring.receiver(snapshot.federate, saved.input).id];
@@ -25,6 +25,7 @@ void TardyCheck::on(const history::Timeout& timeout) {
                 scene_.name(to), to_text(timeout.event));
   }
   input.closed_until = std::max(input.closed_until, timeout.until);
+  input.guessed = false;
 }
 
 void TardyCheck::on(const Receiver& to, Tag tag, bool tardy, bool overtaken) {

@@ -20,13 +20,16 @@ class TardyCheck {
 
   /// Whether it goes on from the end of the input's last timeout.
   [[nodiscard]] bool continues(const Receiver& to, const history::Timeout& timeout) const {
-    return timeout.from == inputs_[to.id].closed_until && inputs_[to.id].unheard_from <= timeout.from;
+    const Input& input = inputs_[to.id];
+    return input.unheard_from <= timeout.from &&
+           (input.guessed ? timeout.from <= input.closed_until : timeout.from == input.closed_until);
   }
 
  private:
   struct Input {
     Tag closed_until = earliest_tag;
     Tag unheard_from = earliest_tag;  // The tag after its last message.
+    bool guessed = false;             // From a snapshot, so the last timeout may have ended earlier.
   };
 
   Scene& scene_;

@@ -37,7 +37,9 @@ struct Legacy::Record {
 };
 
 Legacy::Legacy(std::optional<int> status_fd)
-    : file_(::memfd_create("tagwarden-legacy", MFD_CLOEXEC)), first_folder_(::open(".", O_PATH | O_CLOEXEC)), status_fd_(status_fd) {
+    : file_(::memfd_create("tagwarden-legacy", MFD_CLOEXEC)),
+      first_folder_(::open(".", O_PATH | O_CLOEXEC)),
+      status_fd_(status_fd) {
   if (!file_ || ::fcntl(file_.get(), F_SETFL, O_APPEND) != 0)
     throw Error("cannot make a file in memory: {}", std::generic_category().message(errno));
   if (const char* number = std::getenv(variable)) {

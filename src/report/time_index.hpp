@@ -15,6 +15,10 @@ class TimeIndex {
  public:
   void add(Span time, std::size_t place) {
     spans_[place] += Spans::interval_type{time.first.count(), time.last.count() + 1};
+    if (time.length() > longest_by_second) {
+      lasting_.insert(place);
+      return;
+    }
     for (auto second = second_of(time.first); second <= second_of(time.last); ++second)
       candidates_[second].insert(place);
   }
@@ -27,12 +31,14 @@ class TimeIndex {
   /// The highest that covers the time and passes the test.
   template <class Test>
   [[nodiscard]] std::optional<std::size_t> last_at(Time time, const Test& test) const {
+    const auto last_of = [&](const std::set<std::size_t>& places) -> std::optional<std::size_t> {
+      for (const std::size_t place : places | std::views::reverse) {
+        if (covers(place, time) && test(place)) return place;
+      }
+      return std::nullopt;
+    };
     const auto found = candidates_.find(second_of(time));
-    if (found == candidates_.end()) return std::nullopt;
-    for (const std::size_t place : found->second | std::views::reverse) {
-      if (covers(place, time) && test(place)) return place;
-    }
-    return std::nullopt;
+    return std::max(last_of(lasting_), found == candidates_.end() ? std::nullopt : last_of(found->second));
   }
 
   [[nodiscard]] std::size_t count_at(Time time) const {
@@ -41,10 +47,13 @@ class TimeIndex {
   }
 
  private:
+  static constexpr std::chrono::minutes longest_by_second{1};
+
   static std::chrono::seconds second_of(Time time) { return std::chrono::floor<std::chrono::seconds>(time); }
 
   std::map<std::size_t, Spans> spans_;
   std::map<std::chrono::seconds, std::set<std::size_t>> candidates_;
+  std::set<std::size_t> lasting_;  // Candidates at any time, since a stop may last for years.
 };
 
 }  // namespace tw::report

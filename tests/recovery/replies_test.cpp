@@ -93,5 +93,77 @@ TEST(Replies, AMaxwaitThatIsSetWhileAskingIsForLaterTagsEvenAfterARestart) {
   }
 }
 
+struct Beacon : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.offset = 7ms, .period = 100ms}};
+  Output<Duration> out{this, "out"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).writes(out).run([](Tag now, Writer<Duration> beam) { beam.set(now.time); });
+  }
+};
+
+/// Never ticks at a tag of the beacon's.
+struct Lookout : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.period = 20ms}};
+  ReplyInput<Duration> beam{this, "beam"};
+
+  static inline std::set<Time> in_order;
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([] {});
+    react.after_replies(beam).run([](Tag now, Reading<Duration> seen) {
+      if (seen.present()) in_order.insert(now.time);
+    });
+  }
+};
+
+class Coast : public sim::Cluster {
+ public:
+  Coast()
+      : sim::Cluster(R"(
+federate.lookout = { type = "Lookout", maxwait = "400ms", pin = 0 }
+federate.beacon = { type = "Beacon", pin = 1 }
+retention.replay_window = "1s"
+connect = [{ from = "beacon", to = "lookout.beam" }]
+)",
+                     catalog_of<Beacon, Lookout>(), 2, 1) {
+    Lookout::in_order.clear();
+    options.snapshot_interval = 20ms;
+    host(0).log_options.min_segment_bytes = host(0).log_options.max_segment_bytes = 16'384;
+  }
+
+  void expect_sound() {
+    for (const audit::Violation& violation : verify(false).violations.first) ADD_FAILURE() << violation.text;
+  }
+};
+
+TEST(Replies, ASenderWithItsOwnTimerIsInOrderAgainAfterATimeout) {
+  Coast coast;
+  coast.start_all();
+  coast.run_until(500ms);
+  coast.set_lag("beacon", 200ms);
+  coast.run_until(1s);
+  coast.host(1).pause();
+  coast.run_until(2s);
+  coast.host(1).resume();
+  coast.run_until(5s);
+  for (Time tag = 3007ms; tag < 4500ms; tag += 100ms) EXPECT_TRUE(Lookout::in_order.contains(tag));
+  coast.expect_sound();
+}
+
+TEST(Replies, VerifyAllowsForADeadReplierWhereverTheLogBegins) {
+  Coast coast;
+  coast.start_all();
+  coast.run_until(1s);
+  coast.set_lag("beacon", 1h);
+  for (Time end = 20s; end < 30s; end += 130ms) {
+    coast.run_until(end);
+    ASSERT_GT(coast.history(coast.find("lookout").shard).front().index, 1U);
+    coast.expect_sound();
+  }
+}
+
 }  // namespace
 }  // namespace tw::recovery
