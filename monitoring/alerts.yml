@@ -41,11 +41,13 @@ groups:
           summary: "Shard {{ $labels.shard }} has overdue work. `tagwarden status` says what holds it."
 
       - alert: TagwardenShardLeaderless
-        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="no_leader"})
+        expr: >-
+          max by (federation, shard, kind) (tagwarden_trouble{kind="no_leader"})
+          unless on (federation, shard) tagwarden_shard_leader == 1
         for: 5s
         labels: {severity: critical}
         annotations:
-          summary: "A copy of shard {{ $labels.shard }} knows of no leader."
+          summary: "Shard {{ $labels.shard }} has no leader."
 
       - alert: TagwardenCopyBehind
         expr: max by (federation, shard, kind) (tagwarden_trouble{kind=~"copy_behind|earlier_code"})

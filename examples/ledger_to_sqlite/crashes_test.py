@@ -1,6 +1,8 @@
 """Kills the copier and the nodes, and compares the database with totals worked out from the port's seed."""
 
+import os
 import random
+import select
 import signal
 import sqlite3
 import subprocess
@@ -36,7 +38,7 @@ class CrashesTest(unittest.TestCase):
         self.logs += 1
         log = self.folder / f"{self.logs}.log"
         with log.open("w") as out:
-            process = subprocess.Popen(list(map(str, command)), stdout=out, stderr=subprocess.DEVNULL)
+            process = subprocess.Popen(list(map(str, command)), stdout=out)
         self.addCleanup(crash, process)
         return process, log
 
@@ -69,10 +71,11 @@ class CrashesTest(unittest.TestCase):
         database.execute("BEGIN IMMEDIATE")
         booked = database.execute("SELECT count(*) FROM statements").fetchone()[0]
         self.wait_for("a statement in hand", lambda: log.read_text().count("@") > booked)
-        nodes = [Path("/proc", pid) for task in Path(f"/proc/{up.pid}/task").iterdir()
+        nodes = [os.pidfd_open(int(pid)) for task in Path(f"/proc/{up.pid}/task").iterdir()
                  for pid in (task / "children").read_text().split()]
         crash(up)
-        self.wait_for("the nodes to die with it", lambda: not any((node / "cwd").exists() for node in nodes))
+        # A node's lock and port are free only once its last thread has ended.
+        self.wait_for("the nodes to die with it", lambda: select.select(nodes, [], [], 0)[0] == nodes)
         database.execute("ROLLBACK")
         self.wait_for("its commit", lambda: log.read_text().count("booked") > booked)
         crash(copier)

@@ -88,7 +88,7 @@ class Laggards : public testing::Test {
   }
 
   /// The copies, as if that federate's shard alone had paused in that stretch.
-  void add_gap(std::vector<change::SavedShard>& copies, const std::string& name, history::Gap gap) {
+  void add_gap(std::vector<change::SavedShard>& copies, const std::string& name, const history::Gap& gap) {
     for (change::SavedShard& copy : copies) {
       if (copy.id == cluster_->find(name).shard) copy.tables.gaps.push_back(gap);
     }
@@ -172,7 +172,7 @@ TEST_F(Laggards, OwedTicksBehindPausesThatDifferAreALoss) {
       truck + account("rent", "complete = true\npin = 0") + account("other", "complete = true\npin = 1");
   start(file);
   ASSERT_FALSE(cluster_->stop_at({1s}, 1s));
-  const auto losses = [&](history::Gap rents, history::Gap others) {
+  const auto losses = [&](const history::Gap& rents, const history::Gap& others) {
     std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
     add_gap(copies, "rent", rents);
     add_gap(copies, "other", others);

@@ -26,6 +26,16 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 20m
         exp_samples: []
+  - name: a shard is not leaderless because a follower has yet to hear of its leader
+    interval: 5s
+    input_series:
+      - {series: 'tagwarden_shard_leader{federation="f", node="n", shard="0"}', values: 1x12}
+      - {series: 'tagwarden_shard_leader{federation="f", node="m", shard="0"}', values: 0x12}
+      - {series: 'tagwarden_trouble{federation="f", node="m", shard="0", kind="no_leader"}', values: 1x12}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TagwardenShardLeaderless"}
+        eval_time: 1m
+        exp_samples: []
   - name: lasting trouble raises an alert for each kind, and every warning
     interval: 5s
     input_series:

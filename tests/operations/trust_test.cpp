@@ -122,6 +122,12 @@ TEST_F(Trust, NoGoAheadIsGivenForTheDiskOfAnOnlyCopy) {
   }
 }
 
+TEST_F(Trust, NoGoAheadIsGivenOnceARunningNodesFolderIsGone) {
+  launch(3);
+  fs::rename(data("node2"), folder_ / "cleared");
+  EXPECT_EQ(command({"status", "--copies"}).exit_code(), 2);
+}
+
 TEST_F(Trust, ANodeIsNotRestartedIfAnotherDiedDuringItsTrial) {
   launch(3);
   Program& restart = command({"restart", "--node=node0", "--trial=15s", "--wait=10s"});
