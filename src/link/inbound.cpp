@@ -115,7 +115,7 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
   if (!messages.empty()) {
     const auto arrive = [&](const history::Arrive& message) {
       const Tag tag{message.tag.time, message.tag.microstep};  // Field by field: see base/tags.hpp.
-      if (parcel.repays || repeats_.admit(message.channel, tag))
+      if (repeats_.admit(message.channel, tag, parcel.repays))
         engine_.arrive(spec_.first_channel + message.channel, tag, message.payload);
     };
     const auto backdate = [&, sent = passage.sent](const history::ClockReading& ready) {

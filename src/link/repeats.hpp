@@ -18,9 +18,9 @@ class Repeats {
   /// Some channel has yet to get past what it had sent.
   [[nodiscard]] bool expected() const { return behind_.any(); }
 
-  /// Returns false for a repeat.
-  bool admit(std::uint32_t channel, Tag tag) {
-    if (behind_[channel] && tag < next_tags_[channel]) [[unlikely]]
+  /// Returns false for a repeat. One that was overtaken and is `repaid` is none, whatever its tag.
+  bool admit(std::uint32_t channel, Tag tag, bool repaid) {
+    if (behind_[channel] && !repaid && tag < next_tags_[channel]) [[unlikely]]
       return false;
     next_tags_[channel] = later(next_tags_[channel], tag.next());
     return true;

@@ -43,7 +43,10 @@ struct Input {
   /// timed out cannot, but has nothing between its ticks. That does not raise `known`, which also bounds what
   /// a tardy handler may yet cause.
   [[nodiscard]] bool settled_before(Tag tag) const {
-    return known >= tag || (timed_out_until > Tag{} && rhythm->next_from(known) >= tag);
+    if (known >= tag) return true;
+    // The second phase is a replier's one chance to get past an early closing.
+    if (reply && is_silent_since_timeout() && tag == known.next()) return false;
+    return timed_out_until > Tag{} && rhythm->next_from(known) >= tag;
   }
 };
 

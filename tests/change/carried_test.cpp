@@ -326,6 +326,28 @@ TEST_F(Carried, MessagesThatWereOvertakenAreTardyOnce) {
   EXPECT_EQ(total, 502 * 503 / 2);
 }
 
+TEST_F(Carried, MessagesThatWereOvertakenAndRepaidJustBeforeAStopAreNotTardyAgain) {
+  const std::string file = R"(
+    federate.counter = { type = "Counter", pin = 1, timers.tick.period = "300ms" }
+    federate.till = { type = "Till", pin = 0, maxwait = "5ms" }
+    connect = [{ from = "counter.count", to = "till" }])";
+  start(file);
+  const ShardId shard = cluster_->find("till").shard;
+  cluster_->run_until(1s);
+  cluster_->attend_stops();
+  cluster_->propose_stop({2'095ms});
+  cluster_->run_for(200ms);
+  cluster_->out_of_reach = shard;
+  cluster_->run_until(4s);
+  cluster_->out_of_reach.reset();
+  expect_clean_stop(*cluster_, 2'095ms);
+  ASSERT_FALSE(cluster_->records<history::Overtaken>(shard).empty());
+
+  change_to(file, 10s);
+  expect_clean_stop(*cluster_, 10'500ms);
+  EXPECT_EQ(cluster_->records<history::Tardy>(cluster_->find("till").shard).size(), 0U);
+}
+
 TEST_F(Carried, NothingIsDroppedUnlessItIsNamed) {
   start(tills());
   cluster_->run_until(1s);
