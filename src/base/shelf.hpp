@@ -21,7 +21,10 @@ class Shelf {
   virtual void prefetch(Ticket ticket) = 0;
   /// Throws Error if the disk has lost it.
   virtual Bytes read(Ticket ticket) = 0;
-  virtual void drop(Ticket ticket) = 0;
+  /// Returns its size.
+  virtual std::size_t drop(Ticket ticket) = 0;
+  /// Much of what was put is still on its way out of memory, so whoever can should wait before putting more.
+  [[nodiscard]] virtual bool is_behind() const { return false; }
 };
 
 }  // namespace tw

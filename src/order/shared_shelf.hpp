@@ -19,7 +19,7 @@ class SharedShelf final : public Shelf {
   Ticket put(Bytes bytes) override { return shelf_.put(std::move(bytes)); }
   void prefetch(Ticket ticket) override { shelf_.prefetch(ticket); }
   Bytes read(Ticket ticket) override { return shelf_.read(ticket); }
-  void drop(Ticket ticket) override { shelf_.drop(ticket); }
+  std::size_t drop(Ticket ticket) override { return shelf_.drop(ticket); }
 
  private:
   /// With the message that goes past it, this usually fits one page.

@@ -78,6 +78,8 @@ class Consensus {
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.
   [[nodiscard]] virtual bool accepts_proposals() const = 0;
+  /// For a leader: what is left on the emptiest disk of the followers that it hears. A commit needs no other.
+  [[nodiscard]] virtual std::optional<std::uint64_t> followers_free_bytes() const { return std::nullopt; }
   virtual Index propose(SharedBytes payload, Index needed_from) = 0;
 
   /// Whether this copy could start work at once if it led. Leadership is handed only to one that can.

@@ -47,7 +47,9 @@ bool Intake::reach(const Append& append) {
   if (holds(append.previous)) return true;
   if (!may_drop_from(append.previous.index, append) || !append.skip) return false;
   // One restart at a time, or a stuck disk would queue a window of entries behind each.
-  if (!local_.log().settled() || !local_.has_room() || !local_.settings().may_drop_log()) return false;
+  if (!local_.log().settled() || !local_.settings().may_drop_log()) return false;
+  // On a full disk, this is what makes room.
+  if (!local_.has_room() && !local_.log().disk_full()) return false;
   local_.restart_after(append.previous);
   return true;
 }
@@ -118,7 +120,8 @@ void Intake::poll(Standing standing) {
                 .can_lead = standing.can_lead,
                 .ready = standing.ready,
                 .cold = standing.cold,
-                .hurried = standing.hurried};
+                .hurried = standing.hurried,
+                .free_bytes = log.free_bytes()};
   const bool new_request = ack.resend_after && (!last_ack_.resend_after || ack.pass > last_ack_.pass);
   const bool news = ack.synced > last_ack_.synced || ack.counts != last_ack_.counts ||
                     ack.has_room != last_ack_.has_room || new_request;

@@ -150,6 +150,15 @@ void Leadership::hand_over(bool retiring) {
 
 bool Leadership::accepts_proposals() const { return !handover_ && !overloaded(); }
 
+std::optional<std::uint64_t> Leadership::followers_free_bytes() const {
+  std::optional<std::uint64_t> most;
+  for (const Follower& peer : followers_) {
+    if (peer.latest.counts && peer.feeder.responsive())
+      most = std::max(most.value_or(0), peer.latest.free_bytes);
+  }
+  return most;
+}
+
 Status Leadership::status() const {
   Status status{Role::leader, 1, {}};
   for (const Follower& peer : followers_) {

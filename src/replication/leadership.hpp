@@ -18,6 +18,7 @@ class Leadership {
   bool poll(bool retiring, bool hurried);
 
   [[nodiscard]] bool accepts_proposals() const;
+  [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const;
   [[nodiscard]] Status status() const;
 
  private:

@@ -57,6 +57,7 @@ struct Ack {
   bool ready = false;
   bool cold = false;
   bool hurried = false;
+  std::uint64_t free_bytes = 0;  // On its disk.
   StartNumber start = 0;
 };
 

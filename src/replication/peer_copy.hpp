@@ -28,6 +28,9 @@ class PeerCopy final : public Consensus {
   [[nodiscard]] Status status() const override;
 
   [[nodiscard]] bool accepts_proposals() const override;
+  [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const override {
+    return leadership_ ? leadership_->followers_free_bytes() : std::nullopt;
+  }
   Index propose(SharedBytes payload, Index needed_from) override;
 
   void set_ready_to_lead(bool ready) override { ready_ = ready; }

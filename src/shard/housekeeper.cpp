@@ -13,9 +13,8 @@ void Housekeeper::inspect(Duration now, Index committed) {
   trim_as_of_ = std::min(committed, log_.synced());
   if (!std::exchange(disk_full_, log_.disk_full()) && disk_full_)
     observer_.warn(spec_, "its disk is full, so this copy saves nothing more until there is room");
-  if (!std::exchange(at_quota_, trimmer_.at_quota()) && at_quota_)
-    observer_.warn(spec_,
-                   trimmer_.describe_quota() + ", so new ingress is refused; nothing saved is dropped");
+  if (!std::exchange(at_quota_, room_.at_quota()) && at_quota_)
+    observer_.warn(spec_, room_.describe_quota() + ", so new ingress is refused; nothing saved is dropped");
 }
 
 void Housekeeper::trim(const IncidentKeeper& incidents, Rebuilder& rebuilder) {

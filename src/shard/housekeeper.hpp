@@ -11,9 +11,14 @@ namespace tw::shard {
 /// Looks after the size of a copy's log a few times a second, and warns when it runs out of room.
 class Housekeeper {
  public:
-  Housekeeper(const ShardSpec& spec, storage::Log& log, const history::Bookmarks* bookmarks, HostClock& clock,
-              Observer& observer)
-      : spec_(spec), log_(log), clock_(clock), observer_(observer), trimmer_(spec, log, bookmarks) {}
+  Housekeeper(const ShardSpec& spec, storage::Log& log, Room& room, const history::Bookmarks* bookmarks,
+              HostClock& clock, Observer& observer)
+      : spec_(spec),
+        log_(log),
+        room_(room),
+        clock_(clock),
+        observer_(observer),
+        trimmer_(spec, log, room, bookmarks) {}
 
   [[nodiscard]] Duration due_at() const { return due_at_; }
   void inspect(Duration now, Index committed);
@@ -26,6 +31,7 @@ class Housekeeper {
  private:
   const ShardSpec& spec_;
   storage::Log& log_;
+  const Room& room_;
   HostClock& clock_;
   Observer& observer_;
   Trimmer trimmer_;

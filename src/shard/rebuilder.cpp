@@ -75,7 +75,8 @@ bool Rebuilder::begin() {
 bool Rebuilder::replay_portion(Index last) {
   const Duration began = clock_.monotonic();
   for (std::size_t bytes = 0; replayer_->next() <= last;) {
-    if (bytes >= portion_bytes || clock_.monotonic() - began >= portion_time) return true;
+    if (bytes >= portion_bytes || clock_.monotonic() - began >= portion_time || shelf_.is_behind())
+      return true;
     const std::optional<storage::Entry> entry = log_.read(replayer_->next());
     if (!entry) return false;
     if (!replayer_->can_use(*entry)) {

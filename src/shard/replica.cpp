@@ -35,9 +35,11 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       observer_(observer),
       consensus_(make_consensus()),
       roll_(spec, self, options.codes, network),
-      rebuilder_(spec, catalog, options.codes, shelf, log, clock.source(), observer),
+      shelf_(shelf),
+      room_(spec.retention, log, shelf_, *consensus_),
+      rebuilder_(spec, catalog, options.codes, shelf_, log, clock.source(), observer),
       standby_(spec, self, log, *consensus_, rebuilder_, monotonic()),
-      housekeeper_(spec, log, options.bookmarks, clock, observer),
+      housekeeper_(spec, log, room_, options.bookmarks, clock, observer),
       mender_(spec, self, log, network, observer),
       incidents_(spec, self, options.incidents, log, clock, network, observer) {}
 
@@ -347,14 +349,14 @@ protocol::ShardStatus Replica::status(bool brief) const {
                                .term = consensus_->term(),
                                .committed = consensus_->committed(),
                                .current_copies = copy.current_copies,
-                               .stored_bytes = log_.stored_bytes()};
+                               .stored_bytes = room_.used()};
   status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
   if (clock_check_.is_waiting())
     status.detail = "its clock is far ahead of its log, and no peer bears that out";
   status.code = {roll_.own(), lacking_code()};
   if (status.code.lacking && !halted_) status.detail = describe_lack(*status.code.lacking);
   status.serving = leader_ && leader_->serving();
-  status.quota_bytes = housekeeper_.trimmer().quota();
+  status.quota_bytes = room_.quota();
   status.disk_full = log_.disk_full();
   status.damage = mender_.describe_damage();
   status.borrows_incidents = incidents_.is_borrowing();

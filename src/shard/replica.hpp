@@ -94,6 +94,8 @@ class Replica {
   Bytes frame_;
   std::unique_ptr<replication::Consensus> consensus_;
   CodeRoll roll_;
+  CountedShelf shelf_;
+  Room room_;
   Rebuilder rebuilder_;
   Standby standby_;
   Housekeeper housekeeper_;

@@ -33,6 +33,9 @@ class RoundFinder {
   Term looked_at_term_ = 0;
 };
 
+/// The stretches of entries whose records something needed at the earlier round and needs no more, in order.
+std::vector<history::Range> passed_between(const ShardSpec& spec, const Round& earlier, const Round& later);
+
 /// Keeps, of the entries before the round, only what its stragglers and its stalled receivers still need. A
 /// thin batch's header names that round.
 storage::Thinner make_thinner(const ShardSpec& spec, const Round& round);

@@ -12,7 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A federate with more waiting than this is left out of most rounds. Its old entries are kept instead.
-constexpr std::size_t usual_backlog = 256 * std::size_t{1024};
+constexpr std::uint64_t usual_backlog = 256 * std::uint64_t{1024};
+/// Less, but at least this, where all of them together would take over an eighth of the quota in each round.
+constexpr std::uint64_t least_usual_backlog = 4 * std::uint64_t{1024};
 /// A backlog is copied in one go, and no tag runs meanwhile.
 constexpr std::size_t most_backlog_with_deadlines = std::size_t{1} << 20U;
 constexpr std::size_t most_backlog = std::size_t{16} << 20U;
@@ -49,7 +51,8 @@ bool Snapshotter::short_of_room() const {
 bool Snapshotter::is_worth_saving(std::uint32_t federate) const {
   const order::Member& member = parts_.state.members[federate];
   const std::size_t backlog = order::backlog_bytes(member);
-  if (backlog <= usual_backlog) return true;
+  const std::uint64_t share = parts_.spec.retention.quota_bytes / 8 / parts_.state.members.size();
+  if (backlog <= std::clamp(share, least_usual_backlog, usual_backlog)) return true;
   const Saved& last = saved_[federate];
   return member.floor > last.floor && logged_ - last.logged >= logged_per_saved_byte * backlog &&
          backlog <= (parts_.spec.realtime && !short_of_room() ? most_backlog_with_deadlines : most_backlog);

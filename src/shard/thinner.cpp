@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/icl/interval_set.hpp>
 #include <limits>
 
 #include "history/batch.hpp"
@@ -73,6 +74,25 @@ class Sieve {
 };
 
 }  // namespace
+
+std::vector<history::Range> passed_between(const ShardSpec& spec, const Round& earlier, const Round& later) {
+  const Needs before = needs_of(spec, earlier);
+  const Needs after = needs_of(spec, later);
+  boost::icl::interval_set<Index> passed;
+  const auto compare = [&](Index from, Index to) {
+    to = std::min(to, later.done.checkpoint);
+    from = std::max<Index>(from, 1);
+    if (from < to) passed += boost::icl::interval<Index>::right_open(from, to);
+  };
+  compare(before.sinks, after.sinks);
+  for (std::size_t at = 0; at < before.federates.size(); ++at)
+    compare(before.federates[at], after.federates[at]);
+  for (std::size_t at = 0; at < before.channels.size(); ++at)
+    compare(before.channels[at], after.channels[at]);
+  std::vector<history::Range> ranges;
+  for (const auto& stretch : passed) ranges.push_back({stretch.lower() - 1, stretch.upper() - 1});
+  return ranges;
+}
 
 storage::Thinner make_thinner(const ShardSpec& spec, const Round& round) {
   return [needs = std::make_shared<const Needs>(needs_of(spec, round))](const storage::Entry& entry) {

@@ -1,7 +1,5 @@
 #include "shard/trimmer.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "history/batch.hpp"
@@ -9,11 +7,6 @@
 namespace tw::shard {
 namespace {
 
-/// So one log leaves a ninth of its disk free.
-constexpr std::uint64_t most_per_free_byte = 8;
-/// What may still be written once a shard has been told to wait: its uncommitted work and its senders'
-/// windows.
-constexpr std::uint64_t work_in_flight = std::uint64_t{128} << 20U;
 /// About five seconds, which a disk that is only slow does not take over a page of incidents.
 constexpr std::uint64_t most_trims_held_up = 20;
 /// At most, in a shard that has work.
@@ -48,20 +41,13 @@ Index Trimmer::window_start(Time now) {
   return aged_ + 1;
 }
 
-std::uint64_t Trimmer::room(std::uint64_t reserved) const {
-  const std::uint64_t quota = spec_.retention.quota_bytes;
-  const std::uint64_t free = log_.free_bytes() - std::min(log_.free_bytes(), reserved);
-  return free > quota / most_per_free_byte ? quota : free * most_per_free_byte;
-}
-
-std::uint64_t Trimmer::quota() const {
-  return has_backlog_ ? room(work_in_flight) : spec_.retention.quota_bytes;
-}
-
-std::string Trimmer::describe_quota() const {
-  return fmt::format(
-      "its log is at its quota of {} bytes{}", quota(),
-      quota() < spec_.retention.quota_bytes ? ", lowered because the disk is nearly full" : "");
+// The oldest of the window gives way before anything is refused. A backlog does not get the newest part: that
+// would gain it little, and cost every plain subscriber its place.
+std::optional<Index> Trimmer::affordable_from() const {
+  if (log_.disk_full()) return log_.last();
+  const std::uint64_t limit = std::min(room_.quota(), room_.disk_limit(0));
+  if (room_.used() < limit / 4 * 3) return std::nullopt;
+  return log_.start_of_newest(limit / (room_.has_backlog() ? 8 : 2));
 }
 
 void Trimmer::watch_window(bool pressed, Index unwanted_before, Time now) {
@@ -80,24 +66,36 @@ void Trimmer::watch_window(bool pressed, Index unwanted_before, Time now) {
 
 void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
   if (round.done.checkpoint != checkpoint_)
-    has_backlog_ = round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint);
-  // The window is a convenience, and gives way before anything is refused.
-  const bool pressed = log_.disk_full() || log_.stored_bytes() >= std::min(quota(), room(0)) / 4 * 3;
+    room_.set_pinned(round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint));
+  const std::optional<Index> affordable = affordable_from();
   const Index aged =
       std::min(window_start(now), bookmarks_ != nullptr ? bookmarks_->of(spec_.id) : log_.last() + 1);
   // Incidents are kept within moments. A keeper that is stuck must not hold the log at its quota.
   const bool stands_still =
       std::exchange(unkept_from_, unkept_from) == unkept_from && unkept_from < round.done.checkpoint;
   trims_held_up_ = stands_still ? trims_held_up_ + 1 : 0;
-  const bool stuck = trims_held_up_ >= most_trims_held_up && at_quota();
-  const Index unwanted_before =
-      std::min({round.done.checkpoint, pressed ? log_.last() : aged, stuck ? log_.last() : unkept_from});
-  watch_window(pressed, unwanted_before, now);
+  const bool stuck = trims_held_up_ >= most_trims_held_up && room_.at_quota();
+  const Index unwanted_before = std::min(
+      {round.done.checkpoint, std::max(aged, affordable.value_or(0)), stuck ? log_.last() : unkept_from});
+  watch_window(affordable.has_value(), unwanted_before, now);
   log_.trim_before(std::min(round.needed_from(), unwanted_before));
   // What still pins old entries keeps its own records, not the whole stream.
-  if (unwanted_before <= std::max(round.needed_from(), thinned_before_)) return;
-  thinned_before_ = unwanted_before;
-  log_.thin_before(unwanted_before, make_thinner(spec_, round));
+  if (unwanted_before > round.needed_from()) thin(round, unwanted_before);
+}
+
+void Trimmer::thin(const Round& round, Index unwanted_before) {
+  const bool is_new = !thinned_for_ || thinned_for_->index != round.index;
+  if (!is_new && unwanted_before <= thinned_before_) return;
+  const storage::Thinner thinner = make_thinner(spec_, round);
+  thinned_before_ = std::max(thinned_before_, unwanted_before);
+  log_.thin_before(unwanted_before, thinner);
+  if (!is_new) return;
+  // Nothing tells for which readers an earlier process has thinned.
+  const std::vector<history::Range> passed = thinned_for_
+                                                 ? passed_between(spec_, *thinned_for_, round)
+                                                 : std::vector{history::Range{0, round.done.checkpoint - 1}};
+  for (const auto [after, through] : passed) log_.thin_again(after + 1, through + 1, thinner);
+  thinned_for_ = round;
 }
 
 }  // namespace tw::shard

@@ -4,6 +4,7 @@
 
 #include "history/bookmarks.hpp"
 #include "protocol/standing.hpp"
+#include "shard/room.hpp"
 #include "shard/round.hpp"
 
 namespace tw::shard {
@@ -11,16 +12,13 @@ namespace tw::shard {
 /// Lets go of the entries of one copy's log that nobody needs and the replay window has passed.
 class Trimmer {
  public:
-  Trimmer(const ShardSpec& spec, storage::Log& log, const history::Bookmarks* bookmarks = nullptr)
-      : spec_(spec), log_(log), bookmarks_(bookmarks) {}
+  Trimmer(const ShardSpec& spec, storage::Log& log, Room& room, const history::Bookmarks* bookmarks = nullptr)
+      : spec_(spec), log_(log), room_(room), bookmarks_(bookmarks) {}
 
   /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
   void trim(const Round& round, Index unkept_from, Time now);
-  /// What the log may hold. For a backlog that is less than the file allows if the disk is nearly full: a
-  /// full disk could not even record that the backlog has been delivered, and other shards commit to it too.
-  [[nodiscard]] std::uint64_t quota() const;
-  [[nodiscard]] bool at_quota() const { return log_.stored_bytes() >= quota(); }
-  [[nodiscard]] std::string describe_quota() const;
+  [[nodiscard]] bool at_quota() const { return room_.at_quota(); }
+  [[nodiscard]] std::string describe_quota() const { return room_.describe_quota(); }
   /// If not, the log may lack entries that the replay window still covers.
   [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
   /// This copy has itself given up the part that it lacks, for lack of room.
@@ -37,11 +35,14 @@ class Trimmer {
   /// The first entry that the replay window still covers.
   Index window_start(Time now);
   std::optional<Time> sealed_at(Index index);
-  [[nodiscard]] std::uint64_t room(std::uint64_t reserved) const;
+  /// The first entry of the window that there is room for, if that is short.
+  [[nodiscard]] std::optional<Index> affordable_from() const;
+  void thin(const Round& round, Index unwanted_before);
   void watch_window(bool pressed, Index unwanted_before, Time now);
 
   const ShardSpec& spec_;
   storage::Log& log_;
+  Room& room_;
   const history::Bookmarks* bookmarks_;
   std::deque<Mark> marks_;
   Index aged_ = 0;
@@ -52,7 +53,7 @@ class Trimmer {
   Index cut_before_ = 0;
   std::optional<Time> whole_since_;  // The last cut, or else the first trim.
   std::optional<protocol::WindowCut> window_cut_;
-  bool has_backlog_ = false;  // Something still needs entries from before the previous round.
+  std::optional<Round> thinned_for_;
 };
 
 }  // namespace tw::shard

@@ -1,5 +1,6 @@
 #include "storage/catalog.hpp"
 
+#include <ranges>
 #include <utility>
 
 namespace tw::storage {
@@ -12,6 +13,19 @@ std::optional<Place> Catalog::locate(Index index) const {
   const std::lock_guard lock{mutex_};
   const Segment* segment = segment_holding(segments_, index);
   return segment ? std::optional{Place::of(*segment, index)} : std::nullopt;
+}
+
+Index Catalog::start_of_newest(std::uint64_t bytes) const {
+  const std::lock_guard lock{mutex_};
+  for (const Segment& segment : segments_ | std::views::reverse) {
+    if (segment.bytes > bytes) {
+      const auto point =
+          std::ranges::lower_bound(segment.seek_points, segment.bytes - bytes, {}, &SeekPoint::offset);
+      return point == segment.seek_points.end() ? segment.last + 1 : point->index;
+    }
+    bytes -= segment.bytes;
+  }
+  return 1;
 }
 
 void Catalog::add(SegmentFile file, std::uint64_t records_at, std::span<const Entry> entries) {

@@ -8,12 +8,14 @@
 namespace tw::storage {
 
 /// The synced entries, by segment. The sync lane alone changes it, and may look at it freely; other lanes
-/// only `locate`.
+/// only search it.
 class Catalog {
  public:
   explicit Catalog(Segments segments);
 
   [[nodiscard]] std::optional<Place> locate(Index index) const;
+  /// The entries from this one on take at most that many bytes.
+  [[nodiscard]] Index start_of_newest(std::uint64_t bytes) const;
 
   [[nodiscard]] const Segments& segments() const { return segments_; }
   [[nodiscard]] std::uint64_t stored_bytes() const { return stored_bytes_; }

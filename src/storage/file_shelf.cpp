@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
+#include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <mutex>
@@ -16,6 +17,7 @@ namespace tw::storage {
 namespace {
 
 constexpr std::uint64_t page_bytes = 4096;
+constexpr std::size_t most_queued_bytes = std::size_t{16} << 20U;
 
 Descriptor open_nameless(const std::filesystem::path& directory) {
   std::string name = directory / "backlog-XXXXXX";
@@ -43,7 +45,11 @@ class FileShelf final : public Shelf {
     if (portions_.empty()) end_ = 0;
     const Ticket ticket = std::exchange(end_, end_ + whole_pages(shared->size()));
     portions_[ticket] = {shared, shared->size()};
-    boost::asio::post(writer_, [this, ticket, shared] { write(ticket, shared); });
+    queued_bytes_ += shared->size();
+    boost::asio::post(writer_, [this, ticket, shared] {
+      write(ticket, shared);
+      queued_bytes_ -= shared->size();
+    });
     return ticket;
   }
 
@@ -66,13 +72,17 @@ class FileShelf final : public Shelf {
     return bytes;
   }
 
-  void drop(Ticket ticket) override {
+  std::size_t drop(Ticket ticket) override {
     const std::lock_guard lock{mutex_};
-    const auto size = static_cast<off_t>(whole_pages(portions_.extract(ticket).mapped().size));
-    boost::asio::post(writer_, [this, ticket, size] {
+    const std::size_t bytes = portions_.extract(ticket).mapped().size;
+    boost::asio::post(writer_, [this, ticket, size = static_cast<off_t>(whole_pages(bytes))] {
       ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(ticket), size);
     });
+    return bytes;
   }
+
+  // A write that has failed does not count, or a node with a full disk could never replay.
+  [[nodiscard]] bool is_behind() const override { return queued_bytes_ > most_queued_bytes; }
 
  private:
   struct Portion {
@@ -102,6 +112,7 @@ class FileShelf final : public Shelf {
   std::mutex mutex_;  // Never held during I/O.
   std::unordered_map<Ticket, Portion> portions_;
   std::uint64_t end_ = 0;
+  std::atomic<std::size_t> queued_bytes_ = 0;
   boost::asio::thread_pool writer_{1};
 };
 

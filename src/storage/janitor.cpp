@@ -61,30 +61,31 @@ void Janitor::keep_at_most(std::size_t keep) {
   for (; retired_.size() > keep; retired_.pop_front()) disk_.remove(retired_.front().name());
 }
 
-Segment Janitor::thin(const Segment& segment, const Thinner& thinner) {
+std::optional<Segment> Janitor::thin(const Segment& segment, const Thinner& thinner, bool again) {
   SegmentReader reader{disk_, log_id_, segment.file, thin_chunk_blocks * disk_.block_bytes()};
   auto header = reader.read_header();
   if (!header) throw reader.damage_at(segment.first);
   reader.set_limit(segment.bytes);
 
-  const SegmentFile file{segment.file.number, true};
+  const SegmentFile file = segment.file.thinner();
   const std::uint64_t seed = file.seed(log_id_);
   Summary summary = Summary::starting_at(file, segment.first);
   Bytes records;
   for (Index index = segment.first; index <= segment.last; ++index) {
     Entry entry = reader.read(index).to_entry();
-    if (!entry.thin) entry.payload = std::make_shared<const Bytes>(thinner(entry));
+    if (!entry.thin || again) entry.payload = std::make_shared<const Bytes>(thinner(entry));
     entry.thin = true;
     put_record(entry, 0, seed, [&](ByteView piece) { append(records, piece); });
     summary.add(entry);
   }
+  if (segment.file.thin && summary.bytes > segment.bytes - segment.bytes / 8) return std::nullopt;
 
   header->own = summary;
   Bytes content = header->to_file(seed);
   const std::uint64_t records_at = content.size();
   append(content, records);
   write_atomically(disk_, file.name(), content);
-  return {std::move(summary), records_at};
+  return Segment{std::move(summary), records_at};
 }
 
 }  // namespace tw::storage

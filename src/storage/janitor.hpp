@@ -28,8 +28,9 @@ class Janitor {
   void retire(SegmentFile file, std::size_t keep);
   void keep_at_most(std::size_t keep);
 
-  /// Writes the segment's thin file, durably. Throws DiskFull.
-  Segment thin(const Segment& segment, const Thinner& thinner);
+  /// Writes the segment's next thin file, durably, unless it has one that is nearly as small. Entries that
+  /// are thin already are thinned only with `again`. Throws DiskFull.
+  std::optional<Segment> thin(const Segment& segment, const Thinner& thinner, bool again);
 
  private:
   Disk& disk_;

@@ -1,5 +1,6 @@
 #include "storage/layout.hpp"
 
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -51,7 +52,7 @@ class Finder {
 
   Segments synced(Index since) {
     if (synced_.last < state_.first) return {};
-    SegmentReader reader = open_either(synced_.segment);
+    SegmentReader reader = open_thinnest(synced_.segment);
     const SegmentHeader header = header_of(reader, synced_.last);
     const Summary marked{
         reader.file(), header.first, synced_.last, synced_.bytes, {{synced_.last, synced_.term}}};
@@ -73,10 +74,16 @@ class Finder {
     return {disk_, state_.log_id, file, scan_chunk_blocks * disk_.block_bytes()};
   }
 
-  /// A thin file is whole once it has its name, and the other may have been recycled by then.
-  SegmentReader open_either(SegmentNumber number) {
-    const SegmentFile thin{number, true};
-    return open(disk_.open(thin.name(), Access::read, Caching::cached) ? thin : SegmentFile{number});
+  /// A thin file is whole once it has its name, and the one before may have been recycled by then.
+  SegmentReader open_thinnest(SegmentNumber number) {
+    const auto listed = thinnest_.find(number);
+    if (listed != thinnest_.end() && disk_.open(listed->second.name(), Access::read, Caching::cached))
+      return open(listed->second);
+    for (const std::string& name : disk_.list()) {
+      if (const auto file = SegmentFile::parse(name))
+        thinnest_[file->number] = std::max(thinnest_[file->number], *file);
+    }
+    return open(std::max(thinnest_[number], SegmentFile{number}));
   }
 
   static SegmentHeader header_of(SegmentReader& reader, Index last) {
@@ -133,7 +140,7 @@ class Finder {
   }
 
   void add_closed_tail() {
-    SegmentReader reader = open_either(state_.tail.segment);
+    SegmentReader reader = open_thinnest(state_.tail.segment);
     const SegmentHeader header = header_of(reader, state_.tail.last);
     if (header.own) return add(reader, header, *header.own, state_.tail.last);
     scan(reader, header, state_.tail, state_.tail.last);
@@ -160,7 +167,7 @@ class Finder {
         throw Damaged("{} does not match the segments: none holds entry {}", disk_.describe(StateFile::name),
                       first_ - 1);
       }
-      SegmentReader reader = open_either(previous_->file.number);
+      SegmentReader reader = open_thinnest(previous_->file.number);
       const SegmentHeader header = header_of(reader, previous_->last);
       add(reader, header, header.own.value_or(*previous_), previous_->last);
     }
@@ -172,6 +179,7 @@ class Finder {
   const Tail& synced_;
   bool has_mark_;
   std::vector<Flaw>* flaws_;
+  std::map<SegmentNumber, SegmentFile> thinnest_;  // At the last listing.
   Segments segments_;
   Index first_ = 0;                  // Of the oldest segment found so far,
   std::optional<Summary> previous_;  // and what its header says of the one before.

@@ -77,6 +77,9 @@ class Log {
   virtual void trim_before(Index index) = 0;
   /// Allows entries before `index` to be replaced, once, by what `thinner` keeps of them.
   virtual void thin_before(Index index, Thinner thinner) = 0;
+  /// `thinner` may keep less of the entries in [from, before) than an earlier one did. It is given thin
+  /// entries too, of any segment that ends among those.
+  virtual void thin_again(Index /*from*/, Index /*before*/, const Thinner& /*thinner*/) {}
 
   [[nodiscard]] virtual const Ballot& ballot() const = 0;
   virtual void save_ballot(const Ballot& ballot) = 0;
@@ -85,6 +88,8 @@ class Log {
 
   /// Bytes that the entries take on disk.
   [[nodiscard]] virtual std::uint64_t stored_bytes() const = 0;
+  /// The entries from this one on take at most that many of them.
+  [[nodiscard]] virtual Index start_of_newest(std::uint64_t /*bytes*/) const { return last() + 1; }
   /// What was left on the disk at a recent write.
   [[nodiscard]] virtual std::uint64_t free_bytes() const { return std::numeric_limits<std::uint64_t>::max(); }
   /// The disk has no room. Nothing is lost: `synced` stands still until there is.

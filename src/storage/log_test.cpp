@@ -222,6 +222,66 @@ TEST_F(SimulatedLog, ThinningKeepsEveryIndexAndTermFreesSpaceAndHappensOnce) {
   }
 }
 
+TEST_F(SimulatedLog, ThinningAgainFreesWhatIsNoLongerNeededAndSurvivesAKillAtAnyStep) {
+  const auto twice = [](const Entry& whole) {
+    Entry entry = sample_thinned(whole);
+    entry.payload = std::make_shared<const Bytes>(sample_thinner(entry));
+    return entry;
+  };
+  for (std::uint64_t steps = 0; steps <= 60; ++steps) {
+    LogRig rig;
+    for (Index index = 1; index <= 40; ++index) rig.log->append(sample_entry(index, 1, 1000)), rig.settle();
+    rig.log->thin_before(35, sample_thinner);
+    rig.settle();
+    const std::uint64_t stored = rig.log->stored_bytes();
+    rig.log->thin_again(1, 20, sample_thinner);
+    if (steps < 60) rig.disk.stop_after(steps);
+    rig.runner.run_all();
+    rig.lose_power(steps);
+    for (Index index = 1; index < 25; ++index) {
+      const Entry whole = sample_entry(index, 1, 1000);
+      const Entry found = rig.fetch(index).value();
+      ASSERT_TRUE(same(found, sample_thinned(whole)) || (index < 20 && same(found, twice(whole)))) << index;
+    }
+    EXPECT_LE(rig.log->stored_bytes(), steps < 60 ? stored : stored - 1000);
+  }
+}
+
+TEST_F(SimulatedLog, ASegmentBegunInABurstDoesNotKeepItsBytes) {
+  options = {.min_segment_bytes = 4096, .max_segment_bytes = 1U << 20U};
+  reopen();
+  for (int burst = 0; burst < 8; ++burst) {
+    for (int left = 300 + 50 * burst; left > 0; --left)
+      log->append(sample_entry(log->last() + 1, 1, 10'000)), settle();
+    for (int rounds = 0; rounds < 3; ++rounds) {
+      commit_through(log->last() + 1);
+      log->trim_before(log->last());
+      settle();
+    }
+    ASSERT_LT(log->stored_bytes(), 200'000) << burst;
+  }
+}
+
+TEST_F(SimulatedLog, WhereAFullDiskCannotOverwriteTheStateIsSavedOnceThereIsRoom) {
+  commit_through(100);
+  disk.copy_on_write();
+  disk.set_capacity(0);
+  log->save_ballot({8, 2, 3});
+  log->truncate_after(90);
+  commit_through(95, 8);
+  ASSERT_EQ(log->failure(), std::nullopt);
+  EXPECT_TRUE(log->disk_full());
+  EXPECT_FALSE(log->settled());
+
+  disk.set_capacity(SimDisk::unlimited);
+  settle();
+  EXPECT_TRUE(log->settled());
+  lose_power(0);
+  EXPECT_EQ(log->ballot().term, 8);
+  expect_samples(1, 90);
+  expect_samples(91, 95, 8);
+}
+
 TEST_F(SimulatedLog, AFullDiskLosesNothingAndResumesByItself) {
   commit_through(100);
   fill_the_disk();

@@ -1,7 +1,6 @@
 #include "storage/log_writer.hpp"
 
 #include <bit>
-#include <set>
 
 #include "base/overloaded.hpp"
 #include "storage/blocks.hpp"
@@ -136,14 +135,16 @@ void LogWriter::obey_orders() {
     std::visit(Overloaded{[&](const Ballot& ballot) {
                             state_.ballot = ballot;
                             state_changed_ = true;
-                            ++progress_.ballots;
+                            ++ballots_;
                           },
                           [&](const Cut& order) { cut(order, next.entries_before); },
                           [&](const Trim& order) { trim_before_ = std::max(trim_before_, order.before); },
-                          [&](Thin& order) { thin_ = std::move(order); }},
+                          [&](Thin& order) { thin_ = std::move(order); },
+                          [&](ThinAgain& order) { note_stale(order); }},
                next.order);
   }
   trim();
+  end_outworn_segment();
   save_state();
 }
 
@@ -165,7 +166,7 @@ void LogWriter::cut(const Cut& cut, std::uint64_t entries_before) {
   trim_before_ = std::min(trim_before_, last_kept + 1);
   thin_.before = std::min(thin_.before, last_kept + 1);
   close_segment();
-  ++progress_.cuts;
+  ++cuts_;
 }
 
 void LogWriter::close_segment() {
@@ -195,6 +196,16 @@ void LogWriter::trim() {
   }
 }
 
+// A segment that was begun during a burst could otherwise keep the burst's bytes for as long as it takes to
+// fill.
+void LogWriter::end_outworn_segment() {
+  if (!segment_.active() || !segment_.has_entries()) return;
+  const SeekPoint wanted = catalog_.segments().back().seek_point(std::max(trim_before_, thin_.before));
+  if (wanted.offset >=
+      std::max(options_.min_segment_bytes, catalog_.stored_bytes() / (2 * segments_in_a_log)))
+    segment_capacity_ = 0;
+}
+
 Tail LogWriter::tail() const {
   if (catalog_.segments().empty()) return {.last = state_.first - 1, .term = state_.term_before};
   const Segment& newest = catalog_.segments().back();
@@ -202,9 +213,17 @@ Tail LogWriter::tail() const {
 }
 
 void LogWriter::save_state() {
-  if (std::exchange(state_changed_, false)) {
+  if (state_changed_) {
     state_.tail = tail();
-    state_file_.save(state_);
+    try {
+      state_file_.save(state_);
+    } catch (const DiskFull&) {  // Only on a file system that copies on write.
+      on_disk_full();
+      return report();
+    }
+    state_changed_ = false;
+    progress_.ballots = ballots_;
+    progress_.cuts = cuts_;
   }
   for (const SegmentFile file : std::exchange(dropped_, {})) retire(file);
   if (entries_.empty()) progress_.disk_full = false;
@@ -264,7 +283,7 @@ void LogWriter::make_room_for(std::uint64_t bytes) {
 
 void LogWriter::on_disk_full() {
   progress_.disk_full = true;
-  waiting_for_room_ = true;
+  if (std::exchange(waiting_for_room_, true)) return;
   group_limit_ = options_.min_segment_bytes;
   if (spare_) segment_capacity_ = 0;  // Its space is already ours.
   background_.post(Lane::tidy, [this] { janitor_.keep_at_most(0); });
@@ -305,34 +324,57 @@ void LogWriter::ask_for_spare() {
   });
 }
 
-void LogWriter::thin_next() {
-  if (thinning_) return;
+void LogWriter::note_stale(ThinAgain& order) {
   const Segments& segments = catalog_.segments();
-  const auto next =
+  auto segment = std::ranges::lower_bound(segments, order.from, {}, &Segment::last);
+  for (; segment != segments.end() && segment->last < order.before; ++segment)
+    stale_.insert(segment->file.number);
+  thin_.thinner = std::move(order.thinner);
+}
+
+const Segment* LogWriter::next_to_thin() {
+  const Segments& segments = catalog_.segments();
+  const auto whole =
       std::ranges::partition_point(segments, [](const Segment& each) { return each.file.thin; });
-  if (next == segments.end() || next->last >= thin_.before || !is_closed(*next)) return;
+  if (whole != segments.end() && whole->last < thin_.before && is_closed(*whole)) return &*whole;
+  for (; !stale_.empty(); stale_.erase(stale_.begin())) {
+    const auto stale = std::ranges::lower_bound(segments, *stale_.begin(), {},
+                                                [](const Segment& each) { return each.file.number; });
+    if (stale == segments.end() || stale->file.number != *stale_.begin()) continue;
+    return stale->file.thin ? &*stale : nullptr;
+  }
+  return nullptr;
+}
+
+void LogWriter::thin_next() {
+  // A thin file must not show a cut that is not saved.
+  const Segment* next = thinning_ || state_changed_ ? nullptr : next_to_thin();
+  if (next == nullptr) return;
 
   thinning_ = true;
-  const auto go_on = [this] {
+  const bool again = stale_.erase(next->file.number) > 0;
+  const auto finish = [this](std::optional<Segment> thin) {
+    if (thin) retire(catalog_.replace_by_thin(std::move(*thin)));
+    report();
     thinning_ = false;
     thin_next();
   };
-  background_.post(
-      Lane::tidy, [this, go_on, segment = *next, thinner = thin_.thinner, log_id = state_.log_id] {
-        try {
-          background_.post(Lane::sync, [this, go_on, thin = janitor_.thin(segment, thinner)]() mutable {
-            retire(catalog_.replace_by_thin(std::move(thin)));
-            report();
-            go_on();
-          });
-        } catch (const DiskFull&) {
-          janitor_.keep_at_most(0);
-          background_.post_later(Lane::sync, go_on);
-        } catch (const Damaged&) {
-          report_flaws(segment, log_id);
-          background_.post_later(Lane::sync, go_on);
-        }
-      });
+  const auto retry = [this, finish, again, number = next->file.number] {
+    if (again) stale_.insert(number);
+    finish(std::nullopt);
+  };
+  background_.post(Lane::tidy, [this, finish, retry, again, segment = *next, thinner = thin_.thinner,
+                                log_id = state_.log_id] {
+    try {
+      background_.post(Lane::sync, std::bind_front(finish, janitor_.thin(segment, thinner, again)));
+    } catch (const DiskFull&) {
+      janitor_.keep_at_most(0);
+      background_.post_later(Lane::sync, retry);
+    } catch (const Damaged&) {
+      report_flaws(segment, log_id);
+      background_.post_later(Lane::sync, retry);
+    }
+  });
 }
 
 void LogWriter::report_flaws(const Segment& segment, std::uint64_t log_id) {
@@ -345,14 +387,21 @@ void LogWriter::report_flaws(const Segment& segment, std::uint64_t log_id) {
 
 void LogWriter::retire(SegmentFile file) {
   const std::size_t like_the_log = catalog_.stored_bytes() / wanted_segment_bytes() + 1;
-  const std::size_t keep = progress_.disk_full ? 0 : std::min(like_the_log, max_retired_files);
+  const std::size_t keep = may_keep_retired() ? std::min(like_the_log, max_retired_files) : 0;
   background_.post(Lane::tidy, [this, file, keep] { janitor_.retire(file, keep); });
+}
+
+// No quota counts them, so they must not be what makes a disk look full.
+bool LogWriter::may_keep_retired() const {
+  return !progress_.disk_full && progress_.free_bytes >= max_retired_files * options_.max_segment_bytes;
 }
 
 // It comes after the report that commits wait for, and is left out of most steps while there is plenty.
 void LogWriter::measure_room() {
   if (progress_.free_bytes >= plenty_of_room && ++steps_ % steps_between_measures != 0) return;
+  const bool kept_retired = may_keep_retired();
   const std::uint64_t before = std::exchange(progress_.free_bytes, disk_.free_bytes());
+  if (kept_retired && !may_keep_retired()) background_.post(Lane::tidy, [this] { janitor_.keep_at_most(0); });
   // An owner that waits for room may write nothing more, and so get no other report.
   if (before < plenty_of_room && progress_.free_bytes > before) report();
 }

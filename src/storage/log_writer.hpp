@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <mutex>
+#include <set>
 #include <variant>
 
 #include "storage/background.hpp"
@@ -30,7 +31,12 @@ class LogWriter {
     Index before = 0;
     Thinner thinner;
   };
-  using Order = std::variant<Ballot, Cut, Trim, Thin>;
+  struct ThinAgain {
+    Index from = 0;
+    Index before = 0;
+    Thinner thinner;
+  };
+  using Order = std::variant<Ballot, Cut, Trim, Thin, ThinAgain>;
 
   /// Recovers the log and syncs what it finds. Throws Damaged or Error.
   LogWriter(Disk& disk, Background& background, const LogOptions& options);
@@ -43,6 +49,7 @@ class LogWriter {
 
   /// These are for any thread.
   [[nodiscard]] Catalog& catalog() { return catalog_; }
+  [[nodiscard]] const Catalog& catalog() const { return catalog_; }
   void submit(Entry entry);
   void submit(Order order);
 
@@ -62,6 +69,7 @@ class LogWriter {
   void cut(const Cut& cut, std::uint64_t entries_before);
   void close_segment();
   void trim();
+  void end_outworn_segment();
   void save_state();
   [[nodiscard]] bool is_closed(const Segment& segment) const;
   [[nodiscard]] Tail tail() const;
@@ -74,9 +82,12 @@ class LogWriter {
   [[nodiscard]] std::uint64_t wanted_segment_bytes() const;
   [[nodiscard]] bool prewriting_pays() const;
   void ask_for_spare();
+  void note_stale(ThinAgain& order);
+  [[nodiscard]] const Segment* next_to_thin();
   void thin_next();
   void report_flaws(const Segment& segment, std::uint64_t log_id);
   void retire(SegmentFile file);
+  [[nodiscard]] bool may_keep_retired() const;
   void measure_room();
   void report();
 
@@ -97,6 +108,8 @@ class LogWriter {
   StateFile state_file_;
   State state_;
   bool state_changed_ = false;
+  std::uint64_t ballots_ = 0;  // These two count what has been obeyed, whether or not it is saved.
+  std::uint64_t cuts_ = 0;
   std::vector<SegmentFile> dropped_;  // To retire once the state is saved.
   std::vector<Flaw> flaws_;
   Catalog catalog_;
@@ -117,6 +130,7 @@ class LogWriter {
   bool spare_asked_ = false;
   Index trim_before_ = 0;
   Thin thin_;
+  std::set<SegmentNumber> stale_;  // Their thin entries may hold more than is needed.
   bool thinning_ = false;
 };
 

@@ -114,6 +114,10 @@ class DiskLog final : public Log {
       writer_.submit(LogWriter::Thin{index, std::move(thinner)});
   }
 
+  void thin_again(Index from, Index before, const Thinner& thinner) override {
+    writer_.submit(LogWriter::ThinAgain{from, before, thinner});
+  }
+
   [[nodiscard]] const Ballot& ballot() const override { return ballot_; }
 
   void save_ballot(const Ballot& ballot) override {
@@ -126,6 +130,9 @@ class DiskLog final : public Log {
     return durable_.ballots == ballots_ && durable_.cuts == cuts_;
   }
   [[nodiscard]] std::uint64_t stored_bytes() const override { return durable_.stored_bytes; }
+  [[nodiscard]] Index start_of_newest(std::uint64_t bytes) const override {
+    return writer_.catalog().start_of_newest(bytes);
+  }
   [[nodiscard]] std::uint64_t free_bytes() const override { return durable_.free_bytes; }
   [[nodiscard]] bool disk_full() const override { return durable_.disk_full; }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return failure_; }

@@ -17,15 +17,24 @@ std::uint64_t checksum_of(const RecordHeader& header, std::uint64_t seed) {
 
 }  // namespace
 
-std::string SegmentFile::name() const { return fmt::format("{:012}.{}", number, thin ? "thin" : "segment"); }
+std::string SegmentFile::name() const {
+  if (thinned_again > 0) return fmt::format("{:012}.{}.thin", number, thinned_again);
+  return fmt::format("{:012}.{}", number, thin ? "thin" : "segment");
+}
 
 std::optional<SegmentFile> SegmentFile::parse(const std::string& name) {
   SegmentFile file{.thin = name.ends_with(".thin")};
-  std::from_chars(name.data(), name.data() + name.size(), file.number);
+  const char* const end = name.data() + name.size();
+  const char* const dot = std::from_chars(name.data(), end, file.number).ptr;
+  if (file.thin) std::from_chars(dot + 1, end, file.thinned_again);
   return file.name() == name ? std::optional{file} : std::nullopt;
 }
 
-std::uint64_t SegmentFile::seed(std::uint64_t log_id) const { return checksum(to_bytes(*this), log_id); }
+std::uint64_t SegmentFile::seed(std::uint64_t log_id) const {
+  Bytes own = to_bytes(number);
+  encode(own, thin);
+  return checksum(own, log_id + thinned_again);
+}
 
 RecordHeader RecordHeader::of(const Entry& entry, std::size_t place_in_write, std::uint64_t seed) {
   RecordHeader header{.index = entry.index,

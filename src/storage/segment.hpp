@@ -28,12 +28,16 @@ constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t unit) {
   return round_down(value + unit - 1, unit);
 }
 
-/// Which file holds a segment. Thinning writes a second file with the same number, then drops the first.
+/// Which file holds a segment. Each thinning writes another file with the same number, then drops the last.
 struct SegmentFile {
   SegmentNumber number = 0;
   bool thin = false;
-  friend bool operator==(SegmentFile, SegmentFile) = default;
+  std::uint32_t thinned_again = 0;  // How often.
+  friend auto operator<=>(SegmentFile, SegmentFile) = default;
 
+  static constexpr std::size_t format_2_fields = 2;
+
+  [[nodiscard]] SegmentFile thinner() const { return {number, true, thin ? thinned_again + 1 : 0}; }
   [[nodiscard]] std::string name() const;
   static std::optional<SegmentFile> parse(const std::string& name);
   [[nodiscard]] std::uint64_t seed(std::uint64_t log_id) const;

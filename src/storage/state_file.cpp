@@ -67,6 +67,7 @@ void StateFile::save(const State& state) {
   for (const std::size_t slot : {1 - durable_slot_, durable_slot_}) {
     write_slot(slot, sealed);
     file_->sync();
+    durable_slot_ = slot;
   }
 }
 

@@ -58,7 +58,7 @@ class StateFile {
   [[nodiscard]] const Tail& synced() const { return synced_; }
   [[nodiscard]] bool mark_was_readable() const { return mark_was_readable_; }
 
-  /// Waits until it is durable.
+  /// Waits until it is durable. After DiskFull it may be called again.
   void save(const State& state);
   void mark(const Tail& tail);
 

@@ -132,7 +132,8 @@ TEST(Quota, AFullReceiverTakesOneMoreWindowAndThenItsSenderWaitsToo) {
   relay.run_until(540s);
   const std::uint64_t sent_meanwhile = std::uint64_t{4000} * 500;
   EXPECT_LT(relay.status_of("adder").stored_bytes, receiver + sent_meanwhile / 10);
-  EXPECT_LT(relay.status_of("adder").stored_bytes, (quota + (std::uint64_t{16} << 20U)) * 5 / 4);
+  const storage::Log* log = relay.host(relay.home_of("adder")).log(relay.find("adder").shard);
+  EXPECT_LT(log->stored_bytes(), (quota + (std::uint64_t{16} << 20U)) * 5 / 4);
   EXPECT_LT(relay.status_of("counter").stored_bytes, quota * 5 / 4);
   EXPECT_LT(relay.status_of("counter").furthest.time, 500s);
   relay.start_all();
@@ -169,6 +170,135 @@ TEST(Quota, AFederateWhoseQueueIsAlwaysLongDoesNotFillTheLog) {
     relay.start_all();
     relay.run_until(205s);
     relay.expect_exact(206s, 20'601);
+  }
+}
+
+TEST(Quota, WhatOneReaderHasPassedIsFreedWhileAnotherIsAway) {
+  const std::string file = bulk_file(short_window) + R"(
+[[connect]]
+from = "counter.chatter"
+to = "adder.aside"
+[subscriber.audit]
+from = "counter.count"
+)";
+  for (const bool restarts : {false, true}) {
+    Relay relay{file, catalog_of<Counter, PatientAdder, Recorder>(), 1};
+    relay.run_until(1s);
+    relay.kill(relay.home_of("adder"));
+    relay.run_until(30s);
+    const std::uint64_t both = relay.status_of("counter").stored_bytes;
+    if (restarts) relay.lose_power(relay.home_of("counter"));
+    relay.start_all();
+    relay.run_until(35s);
+    EXPECT_LT(relay.status_of("counter").stored_bytes, both / 2);
+    relay.lose_power(relay.home_of("counter"));
+    relay.start_all();
+    relay.expect_exact(36s, 3601);
+  }
+}
+
+/// The counter's shard has all its copies, and its chatter waits for a subscriber.
+struct Unread : Relay {
+  Unread()
+      : Relay{short_window + R"(
+[federate.counter]
+type = "Counter"
+[subscriber.books]
+from = "counter.chatter"
+)",
+              catalog_of<Counter>(), 3} {}
+
+  storage::SimDisk& disk(std::size_t copy) {
+    return disk_of(*this, plan().shards[0].copies[copy].node, "counter");
+  }
+
+  void read_on() {
+    const auto client = std::make_shared<shard::ClientId>();
+    *client = connect(0, leader_of(0).value(), [this, client](const std::optional<protocol::Reply>& reply) {
+      if (const auto* got = reply ? std::get_if<protocol::Messages>(&*reply) : nullptr)
+        request(*client, protocol::Acknowledge{got->after});
+    });
+    request(*client,
+            protocol::Subscribe{.channels = {plan().shards[0].subscribers[0].channel}, .durable = "books"});
+  }
+};
+
+TEST(Quota, ABacklogLeavesRoomOnTheFollowersDisks) {
+  Unread relay;
+  const std::uint64_t reserved = 128 * quota;
+  for (const std::size_t follower : {1, 2}) relay.disk(follower).set_capacity(reserved + quota);
+  relay.run_until(40s);
+  EXPECT_EQ(relay.status_of("counter").hold, protocol::Hold::quota);
+  EXPECT_LT(relay.status_of("counter").stored_bytes, quota * 5 / 4);
+}
+
+TEST(Quota, OneSmallDiskHoldsNothingUpAndItsCopyComesBackOnceTheBacklogHasGone) {
+  Unread relay;
+  relay.disk(2).set_capacity(quota / 2);
+  relay.run_until(20s + 5ms);
+  EXPECT_EQ(relay.status_of("counter").furthest.time, 20s);
+  EXPECT_EQ(relay.status_of("counter").current_copies, 2U);
+  relay.read_on();
+  relay.run_until(30s);
+  EXPECT_EQ(relay.status_of("counter").current_copies, 3U);
+}
+
+const std::string waiting_bank = R"(
+[federate.counter]
+type = "Counter"
+[federate.adder]
+type = "Adder"
+count = 20
+[ingress.door]
+tags = "client"
+[[connect]]
+from = "counter.count"
+to = "adder.count"
+[[connect]]
+from = "door"
+to = "adder.aside"
+)";
+
+TEST(Quota, TheShelfCounts) {
+  sim::Cluster cluster{short_window + waiting_bank, catalog_of<Counter, PatientAdder>(), 1, 1};
+  cluster.start_all();
+  cluster.run_until(20s);
+  const auto status = std::get<protocol::ShardStatus>(cluster.ask(0, protocol::GetStatus{}).value());
+  const storage::SimShelf& shelf = cluster.host(0).shelf;
+  ASSERT_GT(shelf.portions(), 1000U);
+  EXPECT_GE(status.stored_bytes,
+            cluster.host(0).log(0)->stored_bytes() + shelf.portions() * shelf.portion_bytes() * 9 / 10);
+}
+
+TEST(Resources, AReplayWaitsForTheShelf) {
+  sim::Cluster cluster{small_quota + waiting_bank, catalog_of<Counter, PatientAdder>(), 1, 1};
+  cluster.start_all();
+  cluster.run_until(10s);
+  storage::SimShelf& shelf = cluster.host(0).shelf;
+  const std::size_t whole = shelf.portions();
+  cluster.kill(0);
+  shelf.stalled = true;
+  cluster.start(0);
+  cluster.run_for(200ms);
+  EXPECT_LT(shelf.portions(), whole / 2);
+  shelf.stalled = false;
+  cluster.run_for(200ms);
+  EXPECT_GE(shelf.portions(), whole);
+  EXPECT_TRUE(cluster.leader_of(0));
+}
+
+TEST(Quota, OnlyTheOldestOfTheReplayWindowGivesWay) {
+  for (const std::string subscriber : {"", "[subscriber.books]\nfrom = \"counter.chatter\"\n"}) {
+    Relay relay{
+        "retention = { replay_window = \"forever\", quota = \"1MiB\" }\n[federate.counter]\ntype = "
+        "\"Counter\"\n" +
+            subscriber,
+        catalog_of<Counter>(), 1};
+    for (relay.run_until(5s); relay.now() < 30s; relay.run_for(250ms)) {
+      const std::vector<storage::Entry> entries = relay.history(0);
+      ASSERT_GT(std::ranges::count(entries, false, &storage::Entry::thin), 100);
+    }
+    EXPECT_TRUE(relay.status_of("counter").window_cut);
   }
 }
 

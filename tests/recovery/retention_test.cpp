@@ -72,7 +72,11 @@ TEST(Retention, ALogAtItsQuotaWaitsForASlowIncidentKeeperButNotForAStuckOne) {
   spec.retention.quota_bytes = 1024;
   storage::LogRig rig;
   rig.commit_through(500);
-  shard::Trimmer trimmer{spec, *rig.log};
+  storage::SimShelf shelf;
+  const shard::CountedShelf counted{shelf};
+  const auto consensus = replication::make_consensus({}, *rig.log, {}, {});
+  shard::Room room{spec.retention, *rig.log, counted, *consensus};
+  shard::Trimmer trimmer{spec, *rig.log, room};
   const Index unkept = 100;
   const auto trim = [&](Index checkpoint, int times) {
     shard::Round round{.index = checkpoint, .done = {.checkpoint = checkpoint}};

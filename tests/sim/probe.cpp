@@ -37,6 +37,9 @@ class ProbedLog final : public storage::Log {
 
   void trim_before(Index index) override { log_->trim_before(index); }
   void thin_before(Index index, storage::Thinner thinner) override { log_->thin_before(index, thinner); }
+  void thin_again(Index from, Index before, const storage::Thinner& thinner) override {
+    log_->thin_again(from, before, thinner);
+  }
   void save_ballot(const storage::Ballot& ballot) override { log_->save_ballot(ballot); }
   [[nodiscard]] Index first() const override { return log_->first(); }
   [[nodiscard]] Index last() const override { return log_->last(); }
@@ -46,6 +49,9 @@ class ProbedLog final : public storage::Log {
   [[nodiscard]] const storage::Ballot& ballot() const override { return log_->ballot(); }
   [[nodiscard]] bool settled() const override { return log_->settled(); }
   [[nodiscard]] std::uint64_t stored_bytes() const override { return log_->stored_bytes(); }
+  [[nodiscard]] Index start_of_newest(std::uint64_t bytes) const override {
+    return log_->start_of_newest(bytes);
+  }
   [[nodiscard]] std::uint64_t free_bytes() const override { return log_->free_bytes(); }
   [[nodiscard]] bool disk_full() const override { return log_->disk_full(); }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return log_->failure(); }

@@ -92,7 +92,8 @@ class SimDisk::Handle final : public File {
   /// Like a real one, it may write what fits before it finds the disk full.
   void write(std::uint64_t offset, ByteView bytes) override {
     check_alignment(offset, bytes.size());
-    const std::uint64_t end = claim(offset + bytes.size());
+    const bool cannot_copy = disk_.copies_on_write_ && disk_.free_bytes() == 0;
+    const std::uint64_t end = claim(cannot_copy ? offset : offset + bytes.size());
     if (end > offset) content_->write(offset, bytes.first(end - offset), disk_.block_bytes_);
     if (end < offset + bytes.size()) throw DiskFull("the simulated disk is full");
   }

@@ -44,6 +44,8 @@ class SimDisk final : public Disk {
   [[nodiscard]] bool stopped() const { return operations_left_ == 0; }
   /// Files cannot grow while they would take more than this in all.
   void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
+  /// As on btrfs, a full disk cannot overwrite either.
+  void copy_on_write() { copies_on_write_ = true; }
   /// As in Linux, what a failed sync was to write can still be read, but no later sync writes it.
   void fail_syncs(bool fail) { fail_syncs_ = fail; }
   /// Inverts one byte, as decay would.
@@ -78,6 +80,7 @@ class SimDisk final : public Disk {
   std::vector<NameChange> unsynced_names_;
   std::optional<std::uint64_t> operations_left_;
   std::uint64_t capacity_ = unlimited;
+  bool copies_on_write_ = false;
   bool fail_syncs_ = false;
   std::uint64_t syncs_ = 0;
 };
