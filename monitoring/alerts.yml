@@ -43,7 +43,7 @@ groups:
       - alert: TagwardenShardLeaderless
         expr: >-
           max by (federation, shard, kind) (tagwarden_trouble{kind="no_leader"})
-          unless on (federation, shard) tagwarden_shard_leader == 1
+          unless on (federation, shard) max_over_time(tagwarden_shard_leader[12s]) == 1
         for: 5s
         labels: {severity: critical}
         annotations:

@@ -26,10 +26,10 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 20m
         exp_samples: []
-  - name: a shard is not leaderless because a follower has yet to hear of its leader
+  - name: a shard is not leaderless because a follower has yet to hear of its leader, or scrapes meet two handovers
     interval: 5s
     input_series:
-      - {series: 'tagwarden_shard_leader{federation="f", node="n", shard="0"}', values: 1x12}
+      - {series: 'tagwarden_shard_leader{federation="f", node="n", shard="0"}', values: 1x10 0x1}
       - {series: 'tagwarden_shard_leader{federation="f", node="m", shard="0"}', values: 0x12}
       - {series: 'tagwarden_trouble{federation="f", node="m", shard="0", kind="no_leader"}', values: 1x12}
     promql_expr_test:
