@@ -14,7 +14,7 @@ They are now saved at once if the session is gone, and otherwise as soon as no r
 
 To hang up during an outage would make later messages count, but not those that were already out. A timed save has a window of its period.
 
-**Left.** What dies with the broker before the bridge has read it leaves no trace. With a frozen bridge that is a whole window. What it has read while still subscribing, or holds when it is itself ended, is lost too.
+**Left.** What dies with the broker before the bridge has read it leaves no trace. With a frozen bridge that was a whole window, [until later](bug-mqtt-broker-dies-with-frozen-bridge.md). What it has read while still subscribing, or holds when it is itself ended, is lost too.
 
 One device sent about 330 a second for 30 s, on a badly overloaded host, with a fault every half second. Nothing was saved twice in these or four longer runs.
 

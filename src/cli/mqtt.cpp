@@ -36,6 +36,7 @@ void bridge(const MqttOptions& options) {
       options.connect.addresses(),
       {.timeout = options.connect.timeout(), .on_trouble = remark, .identity = options.connect.identity()});
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { signalled = true; });
+  std::signal(SIGPIPE, SIG_IGN);  // The reader of its log may go.
   mqtt::Counts counts;
   std::stop_source stop;
   std::future<void> running =

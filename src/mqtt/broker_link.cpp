@@ -40,14 +40,14 @@ void BrokerLink::await(const char* what, Done done) {
   }
 }
 
-BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_id, std::uint16_t window)
+BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_id, Session session)
     : socket_(broker),
       keepalive_(broker.keepalive),
       heard_at_(boot_time()),
       pinged_at_(heard_at_),
       awake_at_(heard_at_) {
   socket_.send(connect_packet(
-      {client_id, broker.username, broker.password, static_cast<std::uint16_t>(keepalive_ / 1s), window}));
+      {client_id, broker.username, broker.password, static_cast<std::uint16_t>(keepalive_ / 1s), session}));
   await("the connection", [&] { return welcomed_; });
 }
 

@@ -16,9 +16,8 @@ void expect_accepted(Reason reason, std::string_view what);
 /// thread.
 class BrokerLink {
  public:
-  /// Waits for the broker's answer. With a `window` for incoming messages, the broker is asked to keep the
-  /// session for good.
-  BrokerLink(const BrokerSettings& broker, const std::string& client_id, std::uint16_t window = 0);
+  /// Waits for the broker's answer.
+  BrokerLink(const BrokerSettings& broker, const std::string& client_id, Session session = {});
 
   [[nodiscard]] bool resumed_session() const { return terms_.resumed; }
   /// How long the broker keeps the session without a connection, if it will not do so for good.

@@ -16,6 +16,7 @@
 #include "mqtt/payload.hpp"
 #include "mqtt/recent_tags.hpp"
 #include "mqtt/repeats.hpp"
+#include "mqtt/spare.hpp"
 #include "os/rest.hpp"
 
 namespace tw::mqtt {
@@ -66,7 +67,10 @@ class Inbound final : public Leg {
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
+    // A broker that is out of reach is called only once for each try.
+    const bool has_spare = std::exchange(was_in_reach_, false) && spare_.set_up();
     std::unique_ptr<BrokerLink> link = connect();
+    was_in_reach_ = true;
     bool same_session = subscribe(*link);
     const bool looks_ahead = same_session && any_tagged_;
     if (looks_ahead) {
@@ -74,6 +78,7 @@ class Inbound final : public Leg {
       same_session = subscribe(*link);
     }
     Inbox inbox(*link, own_topic("none"), shared_.counts);
+    const std::jthread keeper{[&](const std::stop_token& lost) { spare_.keep_up(lost, has_spare); }};
     // An empty promise leaves a trace in the federation, by which a later bridge knows to expect a session.
     if (!std::exchange(subscribed_before_, true) || !repeats_.has_bookmarks())
       publisher_->wait_saved(close_round());
@@ -134,7 +139,7 @@ class Inbound final : public Leg {
 
   [[nodiscard]] std::unique_ptr<BrokerLink> connect() const {
     return std::make_unique<BrokerLink>(shared_.broker, shared_.broker.client_id + "-in",
-                                        any_tagged_ ? window_if_tagged : window_if_stamped);
+                                        Session{.resumes = true, .expiry = never_expires, .window = any_tagged_ ? window_if_tagged : window_if_stamped});
   }
 
   /// RabbitMQ fills a new connection's window before it takes back what the last one had. To acknowledge
@@ -263,6 +268,7 @@ class Inbound final : public Leg {
       if (!round.empty() || is_first) {
         save_fresh(sift(round, is_first));
         inbox.acknowledge(round);
+        for (const Message& message : round) spare_.note_saved(message);
         is_open = true;
         is_closed = is_closed && round.empty();
       } else if (inbox.is_spent()) {
@@ -458,6 +464,7 @@ class Inbound final : public Leg {
   RecentTags recent_tags_;
   std::size_t overtaken_ = 0;  // In this round.
   std::set<std::string> filters_;
+  Spare spare_{shared_, filters_};
   std::unordered_map<std::string, Target> by_topic_;
   std::vector<std::pair<std::string, Target>> by_filter_;
   RawPort last_port_;  // That has a bookmark of the latest round.
@@ -465,6 +472,7 @@ class Inbound final : public Leg {
   std::set<std::string> unknown_fields_;
   std::unordered_map<std::uint32_t, Range> ranges_;  // By handle.
   std::string dropped_;                              // Lines that are not yet in the file.
+  bool was_in_reach_ = true;
   bool marker_was_missing_ = false;
   bool subscribed_before_ = false;
   std::chrono::seconds complained_in_{};

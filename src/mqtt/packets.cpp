@@ -194,14 +194,16 @@ Bytes connect_packet(const Greeting& greeting) {
   put_text(body, PROTOCOL_NAME);
   put_number<1>(body, PROTOCOL_VERSION_v5);
   put_number<1>(body, (greeting.username ? has_username : 0) | (greeting.password ? has_password : 0) |
-                          (greeting.window == 0 ? starts_clean : 0));
+                          (greeting.session.resumes ? 0 : starts_clean));
   put_number<2>(body, greeting.keepalive);
   Bytes properties;
-  if (greeting.window > 0) {
+  if (greeting.session.expiry > 0) {
     put_variable(properties, MQTT_PROP_SESSION_EXPIRY_INTERVAL);
-    put_number<4>(properties, never_expires);
+    put_number<4>(properties, greeting.session.expiry);
+  }
+  if (greeting.session.window > 0) {
     put_variable(properties, MQTT_PROP_RECEIVE_MAXIMUM);
-    put_number<2>(properties, greeting.window);
+    put_number<2>(properties, greeting.session.window);
   }
   put_sized(body, properties);
   put_text(body, greeting.client_id);

@@ -66,12 +66,18 @@ using Packet = std::variant<Welcome, Message, Answer, Pong, Farewell>;
 /// Takes nothing unless a whole packet is there. Throws DecodeError.
 std::optional<Packet> take_packet(ByteView& in);
 
+struct Session {
+  bool resumes = false;
+  std::uint32_t expiry = 0;  // Seconds from the end of the connection.
+  std::uint16_t window = 0;  // Unacknowledged messages that it takes. Zero: unsaid.
+};
+
 struct Greeting {
   std::string client_id;
   std::optional<std::string> username;
   std::optional<std::string> password;
   std::uint16_t keepalive = 0;
-  std::uint16_t window = 0;  // Unacknowledged messages that it takes. With one, the session is kept for good.
+  Session session;
 };
 
 struct Publication {

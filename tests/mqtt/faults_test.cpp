@@ -125,6 +125,39 @@ TEST_F(BridgeFaults, WhatIsInFlightDuringAnOutageOutlivesTheBrokerAndTheBridge) 
   expect_booked(51);
 }
 
+TEST_F(BridgeFaults, WhatWasSentToAFrozenBridgeOutlivesTheBrokerAndTheBridge) {
+  launch(1);
+  start_broker(advised_settings());
+  Program& bridge = start_bridge(gate_in);
+  bridge.signal(SIGSTOP);
+  Device device(port_, "none");
+  for (int value = 1; value <= 50; ++value) device.publish("gates/north/charge", amount(value));
+  device.publish("elsewhere", "It confirms this once it is done with the last.");
+  broker_.terminate();
+  crash(bridge);
+  start_broker(advised_settings());
+  start_bridge(gate_in);
+  send(51, 51);
+  expect_booked(51);
+}
+
+TEST_F(BridgeFaults, ABrokerThatNamesSessionsByTheLoginLosesNothingToASpare) {
+  launch(1);
+  start_broker("allow_anonymous true\nuse_username_as_clientid true");
+  const auto start = [&]() -> Program& { return start_bridge(gate_in, "username = 'quay'\nkeepalive = '5s'"); };
+  const auto publish = [&](int value) {
+    publish_with_tool({"-u", "gate", "-t", "gates/north/charge", "-m", amount(value)});
+  };
+  Program& first = start();
+  first.await_text("there is no spare session");
+  first.await_text("connected to the broker");
+  EXPECT_EQ(counts_at_exit(first)["gaps"], 0);
+  publish(1);
+  start();
+  publish(2);
+  expect_booked(2);
+}
+
 TEST_F(BridgeFaults, WhatItHasReadOutlivesABrokerThatKeepsNothing) {
   restart_broker_while_bridge_holds_fifty();
   nodes_[0]->signal(SIGCONT);
@@ -212,7 +245,7 @@ TEST_F(BridgeFaults, ALogThatCannotBeWrittenStopsNothing) {
   start_broker();
   next_wrapper_ = {"sh", "-c", "exec \"$@\" 2>/dev/full", "sh"};
   Program& bridge = try_bridge(gate_in);
-  await("the subscription", [&] { return in_broker_log("gates/+/charge") > 0; });
+  await("the subscription", [&] { return in_broker_log("quay-in 1 gates/+/charge") > 0; });
   Device(port_, "none").publish("gates/north/charge", "nonsense");
   send(1, 2);
   expect_booked(2);

@@ -2,7 +2,7 @@
 
 import json
 import os
-import select
+import queue
 import signal
 import socket
 import struct
@@ -86,7 +86,8 @@ class OddBrokersTest(unittest.TestCase):
         self.client = self.enterContext(self.cluster.start("--nodes", "1"))
         self.saved = self.enterContext(self.client.subscribe("gate"))
         self.listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        self.listener.settimeout(PATIENCE)
+        self.callers = queue.Queue()
+        threading.Thread(target=self.listen, daemon=True).start()
         file, self.log = self.cluster.folder / "bridge.toml", self.cluster.folder / "bridge.log"
         file.write_text(f'[broker]\nhost = "127.0.0.1"\nport = {self.listener.getsockname()[1]}\n'
                         'client_id = "quay"\nkeepalive = "5s"\n[[in]]\ntopic = "gate"\nport = "gate"\n'
@@ -100,8 +101,17 @@ class OddBrokersTest(unittest.TestCase):
         wait_for("the bridge", lambda: "is ready" in self.log.read_text())
         return connection
 
+    def listen(self):
+        """Only the bridge's own session is served."""
+        with suppress(OSError):
+            while link := self.listener.accept()[0]:
+                if b"quay-in" in link.recv(100, socket.MSG_PEEK):
+                    self.callers.put(link)
+                else:
+                    link.close()
+
     def accept(self, *messages, resumed=True, marked=True):
-        return Connection(self.listener.accept()[0], resumed, marked, b"".join(messages))
+        return Connection(self.callers.get(timeout=PATIENCE), resumed, marked, b"".join(messages))
 
     def hold(self, connection, *messages):
         """The bridge reads these while it waits for the node with the first round, and is then cut off."""
@@ -123,7 +133,7 @@ class OddBrokersTest(unittest.TestCase):
         newer = self.accept(*(message(value - 10, tagged(value)) for value in range(11, 21)))
         older = [message(value, tagged(value), resent=True) for value in range(1, 11)]
         older.append(message(11, tagged(21)))
-        wait_for("its next move", lambda: newer.acknowledged or select.select([self.listener], [], [], 0)[0])
+        wait_for("its next move", lambda: newer.acknowledged or self.callers.qsize())
         if newer.acknowledged:
             newer.send(*older)
         else:
@@ -137,7 +147,7 @@ class OddBrokersTest(unittest.TestCase):
 
     def test_a_stop_while_the_broker_is_away_saves_what_it_holds(self):
         connection = self.start("node")
-        self.listener.close()
+        self.listener.shutdown(socket.SHUT_RDWR)
         connection.link.sendall(message(1, 1) + message(2, 2))
         connection.cut()
         wait_for("the break", lambda: "no connection" in self.log.read_text())

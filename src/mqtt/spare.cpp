@@ -1,0 +1,77 @@
+#include "mqtt/spare.hpp"
+
+#include "base/random.hpp"
+#include "os/rest.hpp"
+#include "tagwarden/client_age.hpp"
+
+namespace tw::mqtt {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Mosquitto writes all that it holds at each save.
+constexpr std::size_t most_spent_bytes = std::size_t{64} << 10U;
+constexpr Duration between_looks = 1s;
+constexpr Duration longest_wait = 1h;
+constexpr std::string_view one_session = "the broker gives one session to all of the bridge's connections";
+
+}  // namespace
+
+/// A broker hangs up on a silent bridge after one and a half keepalives, and from then on queues for it.
+std::uint32_t Spare::lifetime() const { return static_cast<std::uint32_t>(4 * shared_.broker.keepalive / 1s); }
+
+/// A broker may name sessions by the login alone. To start a spare afresh would then erase the bridge's own.
+void Spare::probe() {
+  const std::string name = fmt::format("{}-{:06x}", shared_.broker.client_id, random_number() >> 40U);
+  if (!BrokerLink{shared_.broker, name, {.resumes = true, .expiry = lifetime()}}.resumed_session()) return;
+  is_possible_ = false;
+  const BrokerLink for_good{shared_.broker, name, {.resumes = true, .expiry = never_expires}};
+  throw Error("{}", one_session);
+}
+
+void Spare::renew() {
+  spent_bytes_ = 0;
+  BrokerLink link{shared_.broker, shared_.broker.client_id + (is_second_ ? "-spare1" : "-spare0"),
+                  {.expiry = lifetime()}};
+  for (const std::string& filter : filters_) expect_accepted(link.subscribe(filter), "the subscription to " + filter);
+  is_second_ = !is_second_;
+}
+
+bool Spare::set_up() {
+  if (!is_possible_) return false;
+  try {
+    probe();
+    renew();
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+void Spare::keep_up(const std::stop_token& stop, bool is_set_up) {
+  const auto complain = [&](std::string_view cause) {
+    if (std::exchange(has_complained_, true)) return;
+    shared_.say(fmt::format("there is no spare session, so a crash of Mosquitto may cost more: {}", cause));
+  };
+  // The first probe may have come before the bridge had a session.
+  bool is_probed = false;
+  Duration due = boot_time() + (is_set_up ? shared_.broker.keepalive : Duration{});
+  for (Duration wait = between_looks; is_possible_ && os::rest(wait, stop);) {
+    if (spent_bytes_ < most_spent_bytes && boot_time() < due) continue;
+    try {
+      if (!is_probed) probe();
+      is_probed = true;
+      renew();
+      due = boot_time() + shared_.broker.keepalive;
+      wait = between_looks;
+    } catch (const std::exception& error) {
+      // One failure may only mean that the broker has gone.
+      if (wait > between_looks && is_possible_) complain(error.what());
+      due = {};
+      wait = std::min(2 * wait, longest_wait);
+    }
+  }
+  if (!is_possible_) complain(one_session);
+}
+
+}  // namespace tw::mqtt
