@@ -26,4 +26,4 @@ Two markers in turn would avoid a false gap after a cut between the end and the 
 `links-takeover-drops-tagged-messages` was [mended later](bug-mqtt-takeover-drops-tagged-messages.md). It then still showed, though its messages are now in the file. After a takeover RabbitMQ sends newer messages before its resends, which MQTT forbids. I held a connection's first round for 250 ms and sorted it by tag.
 Against the mock of that broker 207 of 3,280 were still dropped: its window of ten is full of newer ones, so the older come only once those are acknowledged, and so saved. I took the sort out again. To connect, hang up cleanly and connect again might mend the real broker's order; I did not try it.
 
-Past 65,535 waiting messages a tagged one can still be overtaken, and is then only in the file. An outage that begins between the node's answer and the save lets one round of expired readings through. To close that, the shard would have to check a "not after" with each message.
+Past 65,535 waiting messages a tagged one can still be overtaken, and is then only in the file. An outage that begins between the node's answer and the save lets one round of expired readings through. To close that, the shard [now checks](bug-mqtt-expired-on-its-way.md) a "not after" with each message.

@@ -9,8 +9,11 @@ namespace tw::client {
 class BookmarkingPublisher : public Publisher {
  public:
   /// A named session without `replays` keeps the bookmark for that port, if and only if the message is saved.
+  /// One that would be stamped after `last_stamp` is left out, but counts as saved.
   virtual std::uint64_t send_with(const std::optional<history::Bookmark>& bookmark, const RawPort& port,
-                                  const Outgoing& message) = 0;
+                                  const Outgoing& message, std::optional<Time> last_stamp) = 0;
+  /// How many were left out since the last call. It misses those whose answer was lost with a connection.
+  virtual std::uint64_t take_expired() = 0;
   /// The last that earlier publishers of the session saved there.
   virtual std::optional<history::Bookmark> bookmark_on(const RawPort& port) = 0;
 };

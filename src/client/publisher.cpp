@@ -151,19 +151,21 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   std::uint64_t send(const RawPort& port, const Outgoing& message) override {
-    return send_with(std::nullopt, port, message);
+    return send_with(std::nullopt, port, message, std::nullopt);
   }
 
   std::optional<history::Bookmark> bookmark_on(const RawPort& port) override {
     return count_earlier(port).bookmark;
   }
 
+  std::uint64_t take_expired() override { return expired_.exchange(0); }
+
   std::uint64_t send_with(const std::optional<history::Bookmark>& bookmark, const RawPort& port,
-                          const Outgoing& message) override {
+                          const Outgoing& message, std::optional<Time> last_stamp) override {
     check(port, message);
     std::unique_lock lock = enter();
     wait_for_room(lock, *route_of(port).lane);
-    return add(port, message, bookmark);
+    return add(port, message, bookmark, last_stamp);
   }
 
   std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override {
@@ -367,11 +369,12 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   std::uint64_t add(const RawPort& port, const Outgoing& message,
-                    const std::optional<history::Bookmark>& bookmark = std::nullopt) {
+                    const std::optional<history::Bookmark>& bookmark = std::nullopt,
+                    std::optional<Time> last_stamp = std::nullopt) {
     if (failure_) std::rethrow_exception(failure_);
     const Route& route = route_of(port);
     route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress,
-                                         std::nullopt, bookmark});
+                                         std::nullopt, bookmark, last_stamp});
     check_replay(*route.lane);
     if (replaying_) check_turns();
     if (gathering_ == 0) {
@@ -630,7 +633,10 @@ class SessionPublisher final : public BookmarkingPublisher {
                               greet(lane);
                             },
                             [&](const protocol::ShardsListed& listed) { on_home_answered(listed); },
-                            [&](const protocol::Saved& saved) { lane.outbox.saved(saved.through); },
+                            [&](const protocol::Saved& saved) {
+                              expired_ += saved.expired;
+                              lane.outbox.saved(saved.through);
+                            },
                             [&](const protocol::PortProgress& told) { on_progress(lane, told); },
                             [&](const protocol::SessionClosed&) { on_closed(lane); }, [](const auto&) {}},
                  reply);
@@ -773,6 +779,7 @@ class SessionPublisher final : public BookmarkingPublisher {
   std::deque<std::vector<Lane*>> awaiting_home_;  // What each ListShards under way will vouch for.
   std::vector<Route> routes_;                     // By handle.
   std::map<std::string, std::uint32_t> handles_;
+  std::atomic<std::uint64_t> expired_ = 0;
   std::uint64_t numbered_ = 0;
   int gathering_ = 0;  // Calls of `together` that are under way.
   std::vector<Lane*> gathered_;

@@ -45,7 +45,8 @@ std::string quoted(const std::string& text) {
 class Inbound final : public Leg {
  public:
   Inbound(Client& client, const std::vector<InRoute>& routes, const Shared& shared)
-      : shared_(shared),
+      : client_(client),
+        shared_(shared),
         publisher_(client.publisher({.session = "mqtt-" + shared.broker.client_id})),
         bookmarks_(dynamic_cast<client::BookmarkingPublisher&>(*publisher_)) {
     std::vector<RawPort> ports;
@@ -138,8 +139,11 @@ class Inbound final : public Leg {
   }
 
   [[nodiscard]] std::unique_ptr<BrokerLink> connect() const {
-    return std::make_unique<BrokerLink>(shared_.broker, shared_.broker.client_id + "-in",
-                                        Session{.resumes = true, .expiry = never_expires, .window = any_tagged_ ? window_if_tagged : window_if_stamped});
+    return std::make_unique<BrokerLink>(
+        shared_.broker, shared_.broker.client_id + "-in",
+        Session{.resumes = true,
+                .expiry = never_expires,
+                .window = any_tagged_ ? window_if_tagged : window_if_stamped});
   }
 
   /// RabbitMQ fills a new connection's window before it takes back what the last one had. To acknowledge
@@ -282,7 +286,8 @@ class Inbound final : public Leg {
   }
 
   std::uint64_t close_round() {
-    return bookmarks_.send_with(repeats_.close(last_port_.handle), last_port_, {.progress = Tag{}});
+    return bookmarks_.send_with(repeats_.close(last_port_.handle), last_port_, {.progress = Tag{}},
+                                std::nullopt);
   }
 
   /// Reads those that are neither saved nor copies.
@@ -317,7 +322,7 @@ class Inbound final : public Leg {
   }
 
   void save_fresh(const std::vector<Item>& items) {
-    // A node would stamp these whenever it got them, so it must first show that it is there.
+    // The node judges these too, by its own time, so it must first say what that is.
     std::vector<RawPort> perishable;
     const auto is_perishable = [](const Item& item) {
       return item.message->expiry && !item.port->client_tags;
@@ -325,7 +330,13 @@ class Inbound final : public Leg {
     for (const Item& item : items) {
       if (is_perishable(item)) perishable.push_back(*item.port);
     }
-    if (!perishable.empty()) publisher_->progress(perishable);
+    Time node_time{};
+    Duration as_of{};
+    if (!perishable.empty()) {
+      node_time = std::ranges::max(publisher_->progress(perishable)).time;
+      as_of = boot_time();
+      node_time = std::max(node_time, Time{} + client_.age(Tag{}));
+    }
 
     std::uint64_t sent = 0;
     for (const Item& item : items) {
@@ -337,7 +348,9 @@ class Inbound final : public Leg {
       if (port->client_tags && !move_progress(*message, *port, reading)) continue;
       // Tags tell a repeat by themselves, whatever the broker does.
       const auto bookmark = port->client_tags ? std::nullopt : repeats_.mark(port->handle, *message);
-      bookmarks_.send_with(bookmark, *port, {reading.value, reading.tag, reading.progress});
+      std::optional<Time> last_stamp;
+      if (is_perishable(item)) last_stamp = later_by(node_time, *message->expiry - as_of);
+      bookmarks_.send_with(bookmark, *port, {reading.value, reading.tag, reading.progress}, last_stamp);
       if (bookmark && port->handle != last_port_.handle) last_port_ = *port;
       ++sent;
     }
@@ -348,7 +361,9 @@ class Inbound final : public Leg {
           fmt::format("there is a gap: {} messages came after their ports had passed their tags", count));
     }
     if (sent > 0) publisher_->flush();
-    shared_.counts.saved += sent;
+    const std::uint64_t expired = bookmarks_.take_expired();
+    shared_.counts.stale += expired;
+    shared_.counts.saved += sent - expired;
   }
 
   void add(const InRoute& route, std::vector<RawPort>& all) {
@@ -456,6 +471,7 @@ class Inbound final : public Leg {
     if (++complaints_ <= complaints_a_second) shared_.say(text);
   }
 
+  Client& client_;
   const Shared& shared_;
   std::unique_ptr<Publisher> publisher_;
   client::BookmarkingPublisher& bookmarks_;

@@ -18,7 +18,9 @@ constexpr std::string_view one_session = "the broker gives one session to all of
 }  // namespace
 
 /// A broker hangs up on a silent bridge after one and a half keepalives, and from then on queues for it.
-std::uint32_t Spare::lifetime() const { return static_cast<std::uint32_t>(4 * shared_.broker.keepalive / 1s); }
+std::uint32_t Spare::lifetime() const {
+  return static_cast<std::uint32_t>(4 * shared_.broker.keepalive / 1s);
+}
 
 /// A broker may name sessions by the login alone. To start a spare afresh would then erase the bridge's own.
 void Spare::probe() {
@@ -31,9 +33,11 @@ void Spare::probe() {
 
 void Spare::renew() {
   spent_bytes_ = 0;
-  BrokerLink link{shared_.broker, shared_.broker.client_id + (is_second_ ? "-spare1" : "-spare0"),
+  BrokerLink link{shared_.broker,
+                  shared_.broker.client_id + (is_second_ ? "-spare1" : "-spare0"),
                   {.expiry = lifetime()}};
-  for (const std::string& filter : filters_) expect_accepted(link.subscribe(filter), "the subscription to " + filter);
+  for (const std::string& filter : filters_)
+    expect_accepted(link.subscribe(filter), "the subscription to " + filter);
   is_second_ = !is_second_;
 }
 

@@ -28,6 +28,7 @@ struct ItemView {
   std::optional<Tag> progress;
   std::optional<Mark> mark;
   std::optional<history::Bookmark> bookmark;
+  std::optional<Time> last_stamp;
 };
 
 inline void put_item(Bytes& out, const ItemView& item) {
@@ -38,6 +39,7 @@ inline void put_item(Bytes& out, const ItemView& item) {
   encode(out, item.progress);
   ItemMark mark;
   if (item.bookmark) mark = *item.bookmark;
+  if (item.last_stamp) mark = Perishable{*item.last_stamp, item.bookmark};
   if (item.mark) mark = *item.mark;
   encode(out, mark);
 }
@@ -55,6 +57,10 @@ inline ItemView take_item(ByteView& in) {
   decode(in, mark);
   if (const auto* replayed = std::get_if<Mark>(&mark)) item.mark = *replayed;
   if (const auto* bookmark = std::get_if<history::Bookmark>(&mark)) item.bookmark = *bookmark;
+  if (const auto* perishable = std::get_if<Perishable>(&mark)) {
+    item.bookmark = perishable->bookmark;
+    item.last_stamp = perishable->last_stamp;
+  }
   return item;
 }
 

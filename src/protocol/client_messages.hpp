@@ -47,8 +47,14 @@ struct Mark {
   std::uint64_t number = 0;  // The publisher's, which counts across shards.
 };
 
+/// For a stamped port. A message that would get a later stamp is left out, and keeps its place.
+struct Perishable {
+  Time last_stamp{};
+  std::optional<history::Bookmark> bookmark;
+};
+
 struct Unmarked {};
-using ItemMark = std::variant<Unmarked, Mark, history::Bookmark>;
+using ItemMark = std::variant<Unmarked, Mark, history::Bookmark, Perishable>;
 
 /// One with no payload and no progress keeps the place of a refused item, and has a tag if that was a
 /// message.
@@ -154,7 +160,8 @@ struct ShardsListed {
 
 struct Saved {
   std::uint64_t through = 0;
-  Tag last_tag;  // Of the last message that this Publish added, if it added one.
+  Tag last_tag;               // Of the last message that this Publish added, if it added one.
+  std::uint32_t expired = 0;  // The perishable ones that it left out.
 };
 
 struct SessionClosed {};

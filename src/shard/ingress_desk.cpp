@@ -261,7 +261,10 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
     } else {
-      if (item.payload) {
+      if (item.payload && item.last_stamp &&
+          parts_.engine.next_ingress_tag(item.federate).time > *item.last_stamp) {
+        ++saved.expired;
+      } else if (item.payload) {
         saved.last_tag = item.tag ? *item.tag : parts_.engine.next_ingress_tag(item.federate);
         parts_.engine.publish(item.federate, saved.last_tag, *item.payload);
       }

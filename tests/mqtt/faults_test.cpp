@@ -1,5 +1,6 @@
 // Whatever stops, each message that the broker has confirmed is saved once, or accounted for.
 
+#include "client/bookmarks.hpp"
 #include "mqtt/bridge_fixture.hpp"
 
 namespace tw::test {
@@ -144,7 +145,9 @@ TEST_F(BridgeFaults, WhatWasSentToAFrozenBridgeOutlivesTheBrokerAndTheBridge) {
 TEST_F(BridgeFaults, ABrokerThatNamesSessionsByTheLoginLosesNothingToASpare) {
   launch(1);
   start_broker("allow_anonymous true\nuse_username_as_clientid true");
-  const auto start = [&]() -> Program& { return start_bridge(gate_in, "username = 'quay'\nkeepalive = '5s'"); };
+  const auto start = [&]() -> Program& {
+    return start_bridge(gate_in, "username = 'quay'\nkeepalive = '5s'");
+  };
   const auto publish = [&](int value) {
     publish_with_tool({"-u", "gate", "-t", "gates/north/charge", "-m", amount(value)});
   };
@@ -203,6 +206,25 @@ TEST_F(BridgeFaults, AReadingThatExpiresDuringAnOutageIsNotStamped) {
   run_node(0);
   expect_booked(1);
   EXPECT_EQ(counts_at_exit(bridge)["stale"], 1);
+}
+
+TEST_F(BridgeFaults, AReadingThatExpiresOnItsWayToTheNodeIsNotStamped) {
+  launch(1);
+  Client client = connect();
+  const auto publisher = client.publisher({.session = "relay"});
+  auto& relay = dynamic_cast<client::BookmarkingPublisher&>(*publisher);
+  const RawPort gate = relay.raw_ports("gate").front();
+  const Time now = relay.progress({&gate, 1}).front().time;
+  nodes_[0]->signal(SIGSTOP);
+  for (const auto& [value, life] : {std::pair<std::int64_t, Duration>{99, 1s}, {1, 1h}}) {
+    Bytes payload;
+    encode(payload, Charge{value});
+    relay.send_with(history::Bookmark{}, gate, {payload}, now + life);
+  }
+  std::this_thread::sleep_for(1100ms);
+  nodes_[0]->signal(SIGCONT);
+  relay.flush();
+  expect_booked(1);
 }
 
 TEST_F(BridgeFaults, AfterAPauseOnlyWhatHasExpiredIsLeftOut) {
