@@ -2,14 +2,14 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
 
 #include "base/error.hpp"
+#include "client/fork_guard.hpp"
+#include "framing/dial.hpp"
 #include "framing/inlet.hpp"
 #include "trust/local_user.hpp"
-#include "trust/loopback.hpp"
 
 namespace tw::client {
 namespace {
@@ -27,28 +27,33 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
  public:
   Socket(boost::asio::io_context& io, std::shared_ptr<trust::Credentials> credentials,
          const Topology* expected, Handlers handlers)
-      : resolver_(io),
-        socket_(io),
+      : socket_(io),
         credentials_(std::move(credentials)),
         expected_(expected),
         handlers_(std::move(handlers)) {}
 
-  void connect(const Address& address) {
-    resolver_.async_resolve(
-        address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-        [self = shared_from_this()](error_code error, const tcp::resolver::results_type& found) {
-          if (self->failed(error)) return;
-          if (!self->credentials_ && !trust::all_loopback(found)) return self->refuse(trust::beyond_loopback);
-          boost::asio::async_connect(self->socket_, found, [self](error_code outcome, const tcp::endpoint&) {
-            self->begin(outcome);
-          });
-        });
+  ~Socket() {
+    const auto no_fork = hold_off_forks();
+    session_.reset();
+  }
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+
+  void connect(boost::asio::io_context& io, const Address& address) {
+    // A handler may destroy the Connection, and nothing else keeps this alive yet.
+    const auto connected = [this](tcp::socket socket) { shared_from_this()->begin(std::move(socket)); };
+    const auto failed = [this](framing::Dial::Failure failure, const std::string& cause) {
+      refused = failure == framing::Dial::Failure::beyond_loopback;
+      shared_from_this()->fail(cause);
+    };
+    dial_.emplace(io, framing::Dial::Target{address.host, address.port, !credentials_},
+                  framing::Dial::Handlers{connected, failed});
   }
 
   void close() {
     closed_ = true;
     error_code ignored;
-    resolver_.cancel();
+    dial_.reset();
     socket_.shutdown(tcp::socket::shutdown_send, ignored);  // A child of `fork` may hold it open.
     socket_.close(ignored);
   }
@@ -57,6 +62,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   void flush() {
     if (!connected_ || closed_ || !writing_.empty()) return;
     if (session_ && session_->peer() && !session_->lapsed() && !outgoing.empty()) {
+      const auto no_fork = hold_off_forks();
       session_->seal(outgoing);
       outgoing.clear();
     }
@@ -101,14 +107,18 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   std::optional<protocol::Welcome> welcome;
 
  private:
-  void begin(error_code error) {
-    if (!error) socket_.set_option(tcp::no_delay(true), error);
+  void begin(tcp::socket socket) {
+    socket_ = std::move(socket);
+    error_code error;
+    socket_.set_option(tcp::no_delay(true), error);
     if (failed(error)) return;
     connected_ = true;
+    heard_at = steady_now();
     if (credentials_) {
+      const auto no_fork = hold_off_forks();
       session_.emplace(credentials_, trust::Session::Side::caller);
-      decrypt(0);
     }
+    if (session_) decrypt(0);
     flush();
     read();
   }
@@ -116,6 +126,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   void decrypt(std::size_t bytes) {
     if (session_->lapsed()) return fail("its certificate has expired or been withdrawn");
     try {
+      const auto no_fork = hold_off_forks();
       inlet_.pour(bytes, *session_, reader_);
     } catch (const Error& error) {
       return refuse(error.what());
@@ -183,7 +194,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     handlers_.closed(cause);
   }
 
-  tcp::resolver resolver_;
+  std::optional<framing::Dial> dial_;
   tcp::socket socket_;
   std::shared_ptr<trust::Credentials> credentials_;
   std::optional<trust::Session> session_;
@@ -204,7 +215,7 @@ Connection::Connection(boost::asio::io_context& io, const Address& address, Purp
   if (expected != nullptr) hello.federation = expected->federation;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);
-  socket_->connect(address);
+  socket_->connect(io, address);
 }
 
 Connection::~Connection() { socket_->close(); }

@@ -60,4 +60,23 @@ class Connection {
   std::shared_ptr<Socket> socket_;
 };
 
+/// How long to wait for a node's answer before calling afresh, since TCP's own retries back off for minutes.
+/// A far node would never be in time for a fixed limit, so it grows with each call that was taken in vain.
+class AnswerLimit {
+ public:
+  /// If this says so, the caller is to hang up.
+  bool gives_up_on(const Connection& connection, Duration silence) {
+    if (silence <= (connection.reached() ? limit_ : to_reach)) return false;
+    if (connection.reached()) expect(2 * limit_);
+    return true;
+  }
+  void expect(Duration answer_time) { limit_ = std::clamp(answer_time, least, 4 * least); }
+
+ private:
+  static constexpr Duration least = std::chrono::seconds{2};
+  static constexpr Duration to_reach = std::chrono::seconds{4};
+
+  Duration limit_ = least;
+};
+
 }  // namespace tw::client

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration between_calls = 50ms;
 constexpr Duration overdue = 1s;
-constexpr Duration stuck = 2s;
 constexpr std::size_t failures_shown = 3;
 
 void check(const protocol::Overview& overview) {
@@ -61,7 +60,11 @@ std::string DirectoryLink::trouble() const {
 void DirectoryLink::tick() {
   if (chosen_ && pending_.empty()) return;
   const Duration waited = steady_now() - waiting_since_;
-  if (chosen_ && std::min(waited, candidates_[*chosen_].connection->silence()) > stuck) drop(*chosen_, "");
+  if (chosen_) {
+    Candidate& asked = candidates_[*chosen_];
+    if (asked.limit.gives_up_on(*asked.connection, std::min(waited, asked.connection->silence())))
+      drop(*chosen_, "");
+  }
   if (!chosen_) call((first_ + calls_++) % candidates_.size());
   if (waited > overdue && (!topology_ || !pending_.empty())) handlers_.troubled(trouble());
   // A node that has taken the call may be loading a large plan, and each further call sets another doing so.
@@ -72,7 +75,7 @@ void DirectoryLink::tick() {
 
 void DirectoryLink::call(std::size_t candidate) {
   std::unique_ptr<Connection>& connection = candidates_[candidate].connection;
-  if (connection && connection->silence() < stuck) return;
+  if (connection && !candidates_[candidate].limit.gives_up_on(*connection, connection->silence())) return;
   candidates_[candidate].called_at = boot_time();
   connection = std::make_unique<Connection>(
       io_, candidates_[candidate].address, protocol::DirectoryPurpose{}, credentials_,
@@ -103,6 +106,7 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
     throw DecodeError("the nodes have changed");
   chosen_ = candidate;
   candidates_[candidate].failure.clear();
+  candidates_[candidate].limit.expect(boot_time() - candidates_[candidate].called_at);
   std::set<Address> known;
   for (std::size_t other = 0; other < candidates_.size(); ++other) {
     if (other != candidate) candidates_[other].connection.reset();

@@ -42,6 +42,7 @@ class DirectoryLink {
     std::unique_ptr<Connection> connection;
     std::string failure;
     bool refused = false;
+    AnswerLimit limit;
     Duration called_at{};  // A boot time.
   };
 

@@ -2,6 +2,8 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "client/fork_guard.hpp"
+#include "trust/thread_state.hpp"
 
 namespace tw::client {
 namespace {
@@ -17,8 +19,17 @@ std::vector<Address> parse_all(const std::vector<std::string>& addresses) {
 }
 
 std::shared_ptr<trust::Credentials> load_credentials(const std::filesystem::path& identity) {
+  if (identity.empty()) return nullptr;
+  auto destroy = [](trust::Credentials* credentials) {
+    const auto no_fork = hold_off_forks();
+    delete credentials;
+    trust::release_thread();
+  };
   try {
-    return identity.empty() ? nullptr : std::make_shared<trust::Credentials>(identity);
+    const auto no_fork = hold_off_forks();
+    std::unique_ptr<trust::Credentials, decltype(destroy)> loaded{new trust::Credentials{identity}};
+    trust::release_thread();
+    return loaded;
   } catch (const Error& error) {
     throw ClientError(error.what());
   }
@@ -52,7 +63,11 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const
   }
   const std::future<void> ready = ready_.get_future();
   if (credentials_) refresh_.set(1s);
-  thread_ = std::thread([this] { io_.run(); });
+  thread_ = std::thread([this] {
+    io_.run();
+    const auto no_fork = hold_off_forks();
+    trust::release_thread();
+  });
   const Instant deadline = instant_in(options_.timeout);
   while (ready.wait_for(10ms) != std::future_status::ready) {
     if (steady_now() < deadline && !give_up.stop_requested() && !shut_out_) continue;
@@ -71,6 +86,7 @@ void Hub::finish() {
 
 void Hub::refresh_credentials() {
   try {
+    const auto no_fork = hold_off_forks();
     credentials_->refresh();
   } catch (const Error& error) {
     report(fmt::format("keeping the earlier certificates: {}", error.what()));

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 
 /// After this much silence a socket is replaced, since TCP's own retries back off for minutes.
 constexpr Duration stuck_leader = 10s;
-constexpr Duration stuck_probe = 2s;
 /// A search that lasts longer is an outage and not a failover, and any deposed leader has stepped down.
 constexpr Duration long_search = 1s;
 constexpr Duration slow_retry = 100ms;
@@ -67,12 +66,23 @@ std::string LeaderLink::trouble() const {
   return fmt::format("shard {} has no leader within reach ({})", shard_, text);
 }
 
+// It counts from when it is first seen, since this thread may itself have been held up.
+void LeaderLink::note_silence() {
+  if (!leader_) return;
+  const Instant now = steady_now();
+  const Instant seen = std::min(silent_since(), now - options_.patience);
+  silent_since_ = searching() ? std::max(seen, now - leader_silence()) : Instant::max();
+}
+
 void LeaderLink::tick() {
   if (topology_.outdated && !std::exchange(told_outdated_, true)) {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
     handlers_.reply(refusal);
   }
-  if (leader_ && leader_silence() > stuck_leader + options_.patience) drop(*leader_, "");
+  note_silence();
+  // On a slow line the pings wait behind a large message, and only TCP shows that it is getting through.
+  if (leader_ && std::min(leader_silence(), leader()->dead_air()) > stuck_leader + options_.patience)
+    drop(*leader_, "");
   if (leader_ && options_.pings &&
       (leader()->silence() >= options_.patience / 2 || steady_now() >= clock_due_))
     ask(*leader_);
@@ -88,7 +98,8 @@ void LeaderLink::tick() {
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
     keep_spare(copy);
     if (copy == leader_) continue;
-    if (copies_[copy].connection && copies_[copy].connection->silence() > stuck_probe) drop(copy, "");
+    const Connection* const probe = copies_[copy].connection.get();
+    if (probe != nullptr && copies_[copy].limit.gives_up_on(*probe, probe->silence())) drop(copy, "");
     ask(copy);
   }
   const bool outage = steady_now() - content_at_ > long_search;
@@ -103,6 +114,8 @@ std::unique_ptr<Connection> LeaderLink::dial(std::size_t copy) {
     Copy& target = copies_[copy];
     const bool takes_over = is_spare();
     std::unique_ptr<Connection> spare = std::move(target.spare);
+    // A slow line stalls now and then, and changing over would begin a large message again.
+    if (takes_over && copy == leader_ && target.connection->dead_air() < dead_line) return;
     if (takes_over) {
       drop(copy, "");
       target.connection = std::move(spare);
@@ -126,7 +139,10 @@ void LeaderLink::keep_spare(std::size_t copy) {
   if (!target.connection || !target.asked ||
       target.connection->dead_air() < (target.connection->reached() ? dead_line : redial))
     return;
-  if (target.spare && target.spare->silence() < (target.spare->reached() ? stuck_probe : redial)) return;
+  if (const Connection* const spare = target.spare.get()) {
+    if (spare->reached() ? !target.limit.gives_up_on(*spare, spare->silence()) : spare->silence() < redial)
+      return;
+  }
   target.spare = dial(copy);
   target.spare->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
 }
@@ -172,6 +188,7 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   if (leader_) drop(*leader_, "");
   leader_ = copy;
   term_ = status.term;
+  silent_since_ = Instant::max();
   copies_[copy].state.clear();
   content_at_ = steady_now();
   hang_up_on_others();

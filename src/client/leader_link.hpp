@@ -8,6 +8,7 @@
 // After a break in the network TCP would go on backing off for seconds. So beside a connection that has gone
 // dead the link keeps dialling a spare, and takes that if it is answered first.
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -57,6 +58,8 @@ class LeaderLink {
 
   /// Whether there is no leader, or a silent one.
   [[nodiscard]] bool searching() const;
+  /// Since when the last leader has been silent, or Instant::max(). Any thread may ask.
+  [[nodiscard]] Instant silent_since() const { return silent_since_; }
   /// What each copy last said, or why it could not be reached.
   [[nodiscard]] std::string trouble() const;
 
@@ -68,9 +71,11 @@ class LeaderLink {
     bool asked = false;   // The link's own GetStatus has no answer yet.
     Duration asked_at{};  // A boot time. A spare may have asked later.
     std::string state;
+    AnswerLimit limit;
   };
 
   [[nodiscard]] Duration leader_silence() const;
+  void note_silence();
   void tick();
   void ask(std::size_t copy);
   std::unique_ptr<Connection> dial(std::size_t copy);
@@ -92,6 +97,7 @@ class LeaderLink {
   bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};
+  std::atomic<Instant> silent_since_ = Instant::max();
   Instant clock_due_{};
   std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
   Alarm alarm_;

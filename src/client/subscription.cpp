@@ -31,6 +31,7 @@ struct Lane {
   std::unique_ptr<LeaderLink> link;                                 // For the hub's thread alone.
   std::optional<Cursor> received;                                   // Where a new connection resumes.
   std::optional<Instant> lost_at = steady_now();
+  Instant given_up_at{};
   std::optional<Tag> at_stop;  // The leader's last word was that it has sent everything up to this stop.
   bool begun = false;
   bool ended = false;
@@ -231,8 +232,9 @@ class ShardSubscription final : public Subscription {
   void check_leaders(std::unique_lock<std::mutex>& lock, Instant now) {
     next_check_ = now + 100ms;
     for (Lane& lane : lanes_) {
-      if (lane.ended || !lane.lost_at || now - *lane.lost_at < hub_->options().timeout) continue;
-      lane.lost_at = now;
+      const Instant since = std::min(lane.lost_at.value_or(now), lane.link->silent_since());
+      if (lane.ended || now - std::max(since, lane.given_up_at) < hub_->options().timeout) continue;
+      lane.given_up_at = now;
       give_up(lock, lane);
     }
   }

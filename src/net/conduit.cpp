@@ -13,6 +13,7 @@ constexpr std::size_t ethernet_datagram_bytes = 1472;
 constexpr std::size_t max_packet_bytes = 65'535;
 constexpr std::size_t tag_bytes = trust::PacketCipher::tag_bytes;
 constexpr Duration wait_for_room = 200us;
+constexpr Duration between_reviews = 1s;
 /// A peer that takes nothing keeps its connection while less than this waits for it. It may only be paused.
 constexpr std::uint64_t patient_bytes = std::uint64_t{8} << 20U;
 
@@ -43,6 +44,7 @@ void Conduit::start(ByteView secret, trust::Session::Side side) {
   connection_->set_limit(max_packet_bytes);
   exchange_.conduits.push_back(this);
   review_limit();
+  strict_until_ = monotonic() + 2 * silence_;
   if (socket_.is_open()) loop_.resume_next_round(shared_from_this());
 }
 
@@ -50,8 +52,22 @@ void Conduit::review_limit() {
   std::size_t limit = socket_.largest();
   if (exchange_.impairment.loss > 0) limit = std::min(limit, ethernet_datagram_bytes);
   limit = limit < small_packet_bytes + tag_bytes ? 0 : limit - tag_bytes;
+  best_limit_ = std::max(best_limit_, limit);
   if (std::exchange(limit_, limit) != limit) courier_.set_datagram_limit(limit, monotonic());
   due_ = Duration::min();
+}
+
+void Conduit::review_settings(Duration now) {
+  // The kernel applies that limit to keepalives too, and would end the link for one that was lost.
+  if (strict_until_ && now >= *strict_until_) {
+    strict_until_.reset();
+    connection_->give_up_after({});
+  }
+  if (now < review_at_) return;
+  review_at_ = now + between_reviews;
+  if (!socket_.is_open() || (limit_ > 0 && limit_ == best_limit_)) return;
+  socket_.refresh_route();
+  review_limit();
 }
 
 void Conduit::close() {
@@ -145,13 +161,15 @@ Duration Conduit::pump(Duration now) {
   if ((limit_ == 0 || courier_.route().is_obstructed()) && handlers_.obstructed)
     std::exchange(handlers_.obstructed, nullptr)(limit_ > 0);
 
+  review_settings(now);
   release_held(now);
   if (!socket_full_) {
     courier_.expire(heard);
     write_packets(now);
   }
   if (socket_full_) return due_ = now + wait_for_room;
-  return due_ = std::min({courier_.due(), give_up_at, held_.empty() ? forever : held_.front().due});
+  return due_ = std::min({courier_.due(), give_up_at, strict_until_.value_or(forever),
+                          held_.empty() ? forever : held_.front().due});
 }
 
 /// Datagrams of one size go to the kernel together, with a shorter one at their end.
@@ -202,6 +220,7 @@ void Conduit::release_held(Duration now) {
 /// False if it has to be tried again.
 bool Conduit::transmit(Route route, ByteView burst, std::size_t each) {
   if (route == Route::stream) {
+    if (!std::exchange(strict_until_, monotonic() + 2 * silence_)) connection_->give_up_after(silence_);
     connection_->send(burst);
     return true;
   }

@@ -75,6 +75,7 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
   void receive(ByteView packet, Route route, Duration now, Duration unread);
   void end(const std::string& reason, bool fault);
 
+  void review_settings(Duration now);
   void write_packets(Duration now);
   void dispatch(Route route, ByteView burst, std::size_t each, Duration now);
   bool transmit(Route route, ByteView burst, std::size_t each);
@@ -91,6 +92,9 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
   Courier courier_;
   std::deque<Held> held_;
   std::size_t limit_ = 0;
+  std::size_t best_limit_ = 0;
+  Duration review_at_{};
+  std::optional<Duration> strict_until_;  // While TCP is to give up after `silence_`.
   Duration due_ = Duration::min();
   std::uint64_t round_ = 0;
   int reads_in_round_ = 0;

@@ -53,6 +53,9 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   Connection(EventLoop& loop, Stream stream, Handlers handlers);
   static std::shared_ptr<Connection> open(EventLoop& loop, Stream stream, Handlers handlers);
 
+  /// Zero leaves that to TCP.
+  void give_up_after(Duration silence) { net::give_up_after(stream_.socket, silence); }
+
   /// Queues a frame for the end of the round. False if too much is waiting already.
   bool send(ByteView head, const SharedBytes& body = nullptr);
   [[nodiscard]] std::size_t unsent() const { return queue_.size() + sealed_bytes(); }

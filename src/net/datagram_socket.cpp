@@ -99,6 +99,12 @@ std::size_t DatagramSocket::largest() {
   return std::min(max_burst_bytes, mtu - (v6_ ? v6_header_bytes : v4_header_bytes));
 }
 
+void DatagramSocket::refresh_route() {
+  ErrorCode error;
+  const Udp::endpoint peer = socket_.remote_endpoint(error);
+  if (!error) socket_.connect(peer, error);
+}
+
 /// Asio reports half of the kernel's figure, which leaves the other half for its bookkeeping.
 std::size_t DatagramSocket::capacity() const {
   Udp::socket::receive_buffer_size size{wanted_buffer_bytes};

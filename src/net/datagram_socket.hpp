@@ -35,6 +35,8 @@ class DatagramSocket {
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   /// The largest datagram that the route takes whole, as far as the kernel knows. Zero if it is closed.
   [[nodiscard]] std::size_t largest();
+  /// The kernel otherwise looks the route up again only when something is sent.
+  void refresh_route();
   /// How many bytes of datagrams it holds while nobody reads.
   [[nodiscard]] std::size_t capacity() const;
 

@@ -12,4 +12,12 @@ inline Flow flow_of(ByteView head) {
   return Flow{static_cast<std::uint8_t>(envelope.kind)} << 56U ^ Flow { envelope.to } << 28U ^ envelope.from;
 }
 
+/// Copies of one shard get round a broken path by electing, which its neighbours cannot.
+inline bool may_take_detour(Flow flow) {
+  using Kind = shard::Envelope::Kind;
+  const auto kind = static_cast<Kind>(flow >> 56U);
+  return kind == Kind::link_control || kind == Kind::parcel || kind == Kind::stop_question ||
+         kind == Kind::stop_answer;
+}
+
 }  // namespace tw::net

@@ -2,11 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <boost/asio/connect.hpp>
-
 #include "base/text.hpp"
 #include "base/units.hpp"
-#include "trust/loopback.hpp"
 
 namespace tw::net {
 namespace {
@@ -20,6 +17,8 @@ constexpr Duration between_renewal_checks = 500ms;
 constexpr Duration quiet_failures = 1500ms;
 /// Beyond the declared skew. A clock that has merely stepped costs time; one that is off by more is wrong.
 constexpr Duration most_clock_error = 5s;
+/// TCP is what a link falls back on when a path drops large packets in silence, so it sends none.
+constexpr int segment_bytes = 1200;
 
 }  // namespace
 
@@ -31,8 +30,6 @@ PeerLink::PeerLink(EventLoop& loop, Exchange& exchange, const Station& station, 
       receiver_(receiver),
       self_(self),
       peer_(peer),
-      resolver_(loop.io()),
-      socket_(loop.io()),
       timer_(loop.io()) {}
 
 PeerLink::~PeerLink() {
@@ -76,27 +73,19 @@ void PeerLink::call() {
   const NodeSpec& node = station_.cluster.nodes.at(peer_.node);
   host_ = node.host;
   port_ = node.port;
-  resolver_.async_resolve(
-      node.host, std::to_string(node.port), Tcp::resolver::numeric_service,
-      [this, number = attempt_number_](ErrorCode error, const Tcp::resolver::results_type& endpoints) {
-        if (number != attempt_number_) return;
-        if (error) return fail_attempt(error.message(), true);
-        if (!station_.credentials && !trust::all_loopback(endpoints))
-          return fail_attempt(trust::beyond_loopback, true);
-        connect(endpoints);
-      });
-}
-
-void PeerLink::connect(const Tcp::resolver::results_type& endpoints) {
-  after(patience(), [this] { fail_attempt("its host does not answer", false); });
-  asio::async_connect(socket_, endpoints,
-                      [this, number = attempt_number_](ErrorCode error, const Tcp::endpoint& /*reached*/) {
-                        if (number != attempt_number_) return;
-                        if (error) return fail_attempt(error.message(), false);
-                        phase_ = Phase::greeting;
-                        if (station_.dialer) return secure(std::move(socket_));
-                        greet({std::move(socket_), framing::FrameReader{protocol::max_handshake_bytes}});
-                      });
+  const auto connected = [this](Tcp::socket socket) {
+    phase_ = Phase::greeting;
+    if (station_.dialer) return secure(std::move(socket));
+    greet({std::move(socket), framing::FrameReader{protocol::max_handshake_bytes}});
+  };
+  const auto failed = [this](framing::Dial::Failure failure, const std::string& reason) {
+    fail_attempt(reason, failure != framing::Dial::Failure::unreached);
+  };
+  const auto looked_up = [this] {
+    after(patience(), [this] { fail_attempt("its host does not answer", false); });
+  };
+  dial_.emplace(loop_.io(), framing::Dial::Target{node.host, node.port, !station_.credentials, segment_bytes},
+                framing::Dial::Handlers{connected, failed, looked_up});
 }
 
 void PeerLink::secure(Tcp::socket socket) {
@@ -261,8 +250,7 @@ void PeerLink::end_attempt() {
   phase_ = Phase::idle;
   turned_away_ = false;
   if (attempt_) std::exchange(attempt_, nullptr)->close();
-  ErrorCode ignored;
-  socket_.close(ignored);
+  dial_.reset();
   timer_.cancel();
 }
 
@@ -272,6 +260,7 @@ void PeerLink::fail_attempt(const std::string& reason, bool refusal) {
   if (connection_) return watch_certificates();
   if (!take_waiting().empty()) wanted_ = true;
   if (ours) {
+    refused_ = refusal;
     failing_since_ = failing_since_.value_or(called_at_);
     const bool lasting = std::chrono::steady_clock::now() - *failing_since_ > quiet_failures;
     if ((refusal || lasting) && std::exchange(last_failure_, reason) != reason) {

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <random>
 
+#include "framing/dial.hpp"
 #include "net/conduit.hpp"
 #include "net/dialer.hpp"
 #include "net/station.hpp"
@@ -32,6 +33,12 @@ class PeerLink {
   /// Takes a call from the peer, whose Hello has been checked.
   void answer(const protocol::PeerPurpose& caller, Stream stream);
 
+  [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
+  /// A call has failed since it was last connected.
+  [[nodiscard]] bool is_failing() const { return failing_since_.has_value(); }
+  /// The same, and not because either node turns the other down.
+  [[nodiscard]] bool is_cut_off() const { return is_failing() && !refused_; }
+
  private:
   enum class Phase : std::uint8_t { idle, connecting, greeting, answering, resting };
 
@@ -48,7 +55,6 @@ class PeerLink {
   };
 
   void call();
-  void connect(const Tcp::resolver::results_type& endpoints);
   void secure(Tcp::socket socket);
   void on_secured(Dialer::Outcome outcome);
   void greet(Stream stream);
@@ -89,12 +95,12 @@ class PeerLink {
   std::uint64_t attempt_number_ = 0;  // Handlers of an earlier attempt find it changed, and do nothing.
   std::shared_ptr<Conduit> attempt_;
   std::shared_ptr<Lifeline> lifeline_ = std::make_shared<Lifeline>();
-  Tcp::resolver resolver_;
-  Tcp::socket socket_;
+  std::optional<framing::Dial> dial_;
   asio::steady_timer timer_;
   Time greeted_at_{};
   bool turned_away_ = false;
   bool lacked_socket_ = false;
+  bool refused_ = false;
   Duration backoff_{};
   std::chrono::steady_clock::time_point called_at_;
   std::optional<std::chrono::steady_clock::time_point> failing_since_;

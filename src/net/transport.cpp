@@ -1,5 +1,7 @@
 #include "net/transport.hpp"
 
+#include "net/flow.hpp"
+
 namespace tw::net {
 
 Transport::Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver,
@@ -9,7 +11,8 @@ Transport::Transport(EventLoop& loop, const Station& station, std::uint32_t work
       self_{station.node, worker},
       receiver_(receiver),
       flow_of_(flow_of),
-      clients_(loop, station) {}
+      clients_(loop, station),
+      detours_(station, receiver, links_, std::bind_front(&Transport::link_to, this), flow_of) {}
 
 void Transport::add_neighbour(Transport& neighbour) {
   neighbours_[neighbour.self_.worker].transport = &neighbour;
@@ -37,7 +40,11 @@ void Transport::answer_client(ShardId shard, Stream stream, std::shared_ptr<cons
 
 void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
   if (to.node != self_.node) {
-    if (to.node < station_.cluster.nodes.size()) link_to(to).send(flow_of_(head), head, body);
+    if (to.node >= station_.cluster.nodes.size()) return;
+    const Flow flow = flow_of_(head);
+    PeerLink& link = link_to(to);
+    link.send(flow, head, body);
+    if (link.is_cut_off() && may_take_detour(flow)) detours_.send(to, flow, head, body);
     return;
   }
   const auto neighbour = neighbours_.find(to.worker);
@@ -66,7 +73,7 @@ void Transport::impair(const Impairment& impairment) {
 }
 
 PeerLink& Transport::link_to(WorkerAddress peer) {
-  return links_.try_emplace(peer, loop_, exchange_, station_, receiver_, self_, peer).first->second;
+  return links_.try_emplace(peer, loop_, exchange_, station_, detours_, self_, peer).first->second;
 }
 
 void Transport::post_frames(WorkerAddress from, Bytes frames) {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "net/client_table.hpp"
-#include "net/peer_link.hpp"
+#include "net/detours.hpp"
 #include "shard/environment.hpp"
 
 namespace tw::net {
@@ -13,7 +13,7 @@ namespace tw::net {
 class Transport final : public shard::Network {
  public:
   /// Says which frames to another node must keep their order, from a frame's head.
-  using FlowOf = Flow (*)(ByteView head);
+  using FlowOf = Detours::FlowOf;
 
   Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver,
             FlowOf flow_of);
@@ -53,6 +53,7 @@ class Transport final : public shard::Network {
   Exchange exchange_;
   ClientTable clients_;
   std::map<WorkerAddress, PeerLink> links_;
+  Detours detours_;
   std::map<std::uint32_t, Neighbour> neighbours_;
   std::atomic<std::size_t> posted_bytes_ = 0;  // From neighbours, and not yet delivered.
 };

@@ -1,13 +1,18 @@
 #include "net/transport.hpp"
 
 #include <gmock/gmock.h>
+#include <net/if.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/write.hpp>
+#include <fstream>
 #include <thread>
 
 #include "base/error.hpp"
 #include "base/scratch_directory.hpp"
 #include "net/listener.hpp"
+#include "shard/envelope.hpp"
 #include "trust/authority.hpp"
 
 namespace tw::net {
@@ -24,7 +29,29 @@ ByteView view(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }
 
-Flow one_flow(ByteView /*head*/) { return 0; }
+/// A frame that begins with "parcel" is one between shards.
+Flow one_flow(ByteView head) {
+  const bool is_parcel =
+      std::ranges::equal(head.first(std::min<std::size_t>(head.size(), 6)), view("parcel"));
+  return is_parcel ? Flow{static_cast<std::uint8_t>(shard::Envelope::Kind::parcel)} << 56U : 0;
+}
+
+/// That option of each of this process's TCP connections to or from the port.
+std::vector<int> tcp_options(std::uint16_t port, int option) {
+  std::vector<int> values;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    std::array<sockaddr_in, 2> ends{};
+    socklen_t size = sizeof(sockaddr_in);
+    int value = 0;
+    socklen_t value_size = sizeof value;
+    if (::getsockname(descriptor, reinterpret_cast<sockaddr*>(ends.data()), &size) == 0 &&
+        ::getpeername(descriptor, reinterpret_cast<sockaddr*>(&ends[1]), &size) == 0 &&
+        std::ranges::count(ends, htons(port), &sockaddr_in::sin_port) > 0 &&
+        ::getsockopt(descriptor, IPPROTO_TCP, option, &value, &value_size) == 0)
+      values.push_back(value);
+  }
+  return values;
+}
 
 /// A node with one worker, which writes down what happens to it.
 struct TestNode : Receiver {
@@ -206,6 +233,110 @@ TEST_F(Network, OneRoundReadsAllThatHasArrived) {
   std::this_thread::sleep_for(100ms);
   node(1).loop.receive();
   EXPECT_EQ(node(1).frames.size(), 2000);
+}
+
+TEST_F(Network, FramesBetweenShardsGoRoundABrokenPath) {
+  const Tcp::acceptor silent{io_, {asio::ip::address_v4::loopback(), 0}};
+  node(0).station.cluster.nodes[1].port = node(1).station.cluster.nodes[0].port =
+      silent.local_endpoint().port();
+  connect(0, 2);
+  connect(1, 2);
+  run_until([&] {
+    for (const NodeId from : {0, 1}) {
+      node(from).send(1 - from, "vote");
+      node(from).send(1 - from, "parcel");
+    }
+    return !node(0).frames.empty() && !node(1).frames.empty();
+  });
+  EXPECT_THAT(node(0).frames, testing::Each("1.0: parcel"));
+  EXPECT_THAT(node(1).frames, testing::Each("0.0: parcel"));
+  EXPECT_THAT(node(2).frames, IsEmpty());
+}
+
+TEST_F(Network, NoFrameGoesRoundARefusal) {
+  connect(0, 2);
+  connect(1, 2);
+  node(1).clock = 2h;
+  node(0).send(1, "parcel");
+  run_until([&] { return !node(0).warnings.empty(); });
+  node(0).send(1, "parcel");
+  node(0).send(2, "after");
+  run_until([&] { return !node(2).frames.empty(); });
+  node(2).send(1, "after");
+  run_until([&] { return !node(1).frames.empty(); });
+  EXPECT_THAT(node(1).frames, ElementsAre("2.0: after"));
+}
+
+TEST_F(Network, ALinksTcpSendsNoLargePacketsAndOnceQuietOutlastsALostKeepalive) {
+  connect(0, 1);
+  const std::uint16_t port = node(1).listener.port();
+  EXPECT_THAT(tcp_options(port, TCP_MAXSEG), ElementsAre(testing::Le(1200), testing::Le(1200)));
+  EXPECT_THAT(tcp_options(port, TCP_USER_TIMEOUT), testing::Contains(testing::Gt(0)));
+  run_until([&] { return tcp_options(port, TCP_USER_TIMEOUT) == std::vector{0, 0}; });
+}
+
+/// Moves this thread to a network of its own for a while, if it may.
+class OwnLoopback {
+ public:
+  OwnLoopback() {
+    if (granted_) change(SIOCSIFFLAGS, {.ifr_ifru = {.ifru_flags = IFF_UP}});
+  }
+  ~OwnLoopback() {
+    ::setns(before_, CLONE_NEWNET);
+    ::close(before_);
+  }
+  OwnLoopback(const OwnLoopback&) = delete;
+  OwnLoopback& operator=(const OwnLoopback&) = delete;
+
+ protected:
+  static void set_mtu(int bytes) { change(SIOCSIFMTU, {.ifr_ifru = {.ifru_mtu = bytes}}); }
+
+  static std::uint64_t datagrams_received() {
+    std::ifstream counters{"/proc/thread-self/net/snmp"};
+    std::string word;
+    for (int headings = 0; headings < 2 && counters >> word;) headings += word == "Udp:" ? 1 : 0;
+    std::uint64_t count = 0;
+    counters >> count;
+    return count;
+  }
+
+  int before_ = ::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC);
+  bool granted_ = ::unshare(CLONE_NEWNET) == 0;
+
+ private:
+  static void change(unsigned long what, ifreq request) {
+    std::ranges::copy("lo", request.ifr_name);
+    const int any = ::socket(AF_INET, SOCK_DGRAM, 0);
+    EXPECT_EQ(::ioctl(any, what, &request), 0);
+    ::close(any);
+  }
+};
+
+class OwnNetwork : public OwnLoopback, public Network {};
+
+TEST_F(OwnNetwork, ALinkReturnsToDatagramsWhenTheMtuIsMended) {
+  if (!granted_) GTEST_SKIP() << "it needs root";
+  const auto exchange = [&] {
+    node(1).frames.clear();
+    node(0).send(1, std::string(3000, 'x'));
+    run_until([&] { return !node(1).frames.empty(); });
+  };
+  const auto await_datagrams = [&] {
+    run_until([&, enough = datagrams_received() + 200] {
+      exchange();
+      return datagrams_received() > enough;
+    });
+  };
+  await_datagrams();
+  set_mtu(1200);
+  run_until([&] {
+    exchange();
+    return !node(0).warnings.empty();
+  });
+  set_mtu(1500);
+  const std::size_t before = node(0).events.size();
+  await_datagrams();
+  EXPECT_EQ(node(0).events.size(), before);
 }
 
 TEST_F(Network, ASilentProgramIsNamed) {

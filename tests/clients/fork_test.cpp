@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "clients/fixture.hpp"
 
 namespace tw::test {
@@ -40,6 +42,27 @@ TEST_F(Fork, WhatAChildInheritsThrowsAtOnceAndLeavesTheParentAlone) {
   }));
   charge(*publisher, 2, 2);
   expect_balances(*books, 1, 2);
+}
+
+TEST_F(Fork, AChildsOwnClientWorksWhateverOtherThreadsWereDoing) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "a sanitizer's own locks do not survive such a fork";
+#endif
+  create(1);
+  ASSERT_EQ(command({"certify"}).exit_code(), 0);
+  run_all();
+  const auto call = [&] {
+    const Client client{addresses_,
+                        {.timeout = long_enough, .identity = folder_ / "keys/operator-admin.pem"}};
+  };
+  call();
+  std::array<std::jthread, 3> callers;
+  for (std::jthread& caller : callers) {
+    caller = std::jthread{[&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) call();
+    }};
+  }
+  for (int child = 0; child < 150; ++child) ASSERT_TRUE(in_child(call));
 }
 
 TEST_F(Fork, AnInheritedWatchdogDoesNotPretendToWatch) {
