@@ -16,6 +16,15 @@
 My first version merged held messages and resends once, at the start of a connection, and passed every test and every find. Under load, 52 clean stops of the broker then saved 14,567 messages twice, out of 4,650.
 I had taken it that a broker resends all at once. With a backlog it waits for acknowledgements, so a message is now lost only once a later one has come. The same version saved all that it held at a stop, and doubled 3,517.
 
+A model that tested the fix found four more faults.
+
+| Find | Fault | Repair |
+|---|---|---|
+| `fixa-stop-doubles-large-messages` | A stop saved more than the 16 MiB of a round. | Bytes count too. |
+| `fixa-stop-amid-resends-doubles` | It saved resends of an earlier bridge's round, whose bookmarked message had not yet come. | Those go to the file. Only the finder's script tests this. |
+| `fixa-stop-beside-silent-broker-loses-held` | A silent broker outlasted the stop's 3 s. | After a stop it gets 700 ms. |
+| `fixa-pause-hangup-loses-qos0` | Half a second passed before the new connection after a pause. | It is made at once. What comes at QoS 0 in that moment is still lost. |
+
 One device, 45 s, on a badly overloaded host:
 
 | Faults | Port | Confirmed | Lost | Twice |

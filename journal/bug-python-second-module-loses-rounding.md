@@ -14,6 +14,8 @@ Reading that code showed a second way: a module whose bytes were the same in two
 | Run each import in a fresh context, to see what it sets | A file that computes constants would no longer see its importer's precision. |
 | Share nothing | Sinks of two modules may share a bus through a global. |
 
+My first version still shared what such a file imports, so its second run added a surcharge to the first module's table: 110 for 105 (`fixa-shared-file-runs-twice`, found by a model testing the fix). All that imports tie to it is now private too.
+
 **Cost.** Two modules no longer share the globals and classes of such a file. Steps that the second made with the wrong rounding replay differently.
 
 **Left.** An installed package cannot be run twice, so what it sets on import still reaches one module.

@@ -14,4 +14,4 @@ For the enum, refusing at the port would need the members in the schema, which i
 
 **Cost.** New code that drops a member no longer fails to load a state that holds it.
 
-**Not fixed.** `links-python-repeated-key-dropped`: a message with one key twice loses the earlier entry in a `dict`. The port cannot refuse it without a mark in the schema, and raising would stop the federate for good.
+**Not fixed then**, but [later](bug-python-repeated-key-dropped.md). `links-python-repeated-key-dropped`: a message with one key twice loses the earlier entry in a `dict`. The port cannot refuse it without a mark in the schema, and raising would stop the federate for good.

@@ -6,6 +6,8 @@
 
 **Fix.** `close` stops the devices at once. On the thread of a command it does not wait for the last calls: `supervise` does, once the command has ended and its device has been stopped again.
 
+At first every command waited so, and deadlocked if its caller held a lock that `on_lapse` needs (`fixa-watchdog-close-deadlocks-on-lock`). Now only the one that closed does, for a second at most.
+
 **Cost.** Such a `close` takes a second, for which it waits in vain for the command.
 
 **Test.** `test_closing_during_a_command_stops_the_device_at_once_and_after_it`, which failed before.

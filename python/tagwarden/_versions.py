@@ -86,10 +86,13 @@ def name_of(companion: Path) -> str:
 
 
 def context_users(companions: Files) -> set[str]:
-    """The names whose import may change the importer's context, such as `decimal`'s rounding."""
+    """The names whose import may change the context, as of `decimal`, and all that imports tie to them."""
     names = {name_of(path) for path, source in companions.items() if USES_CONTEXT.search(source)}
-    while names and (more := {name_of(path) for path, source in companions.items()
-                              if name_of(path) not in names and not names.isdisjoint(imported_by(source))}):
+    if not names:
+        return names
+    own = set(map(name_of, companions))
+    ties = [{name_of(path), *own.intersection(imported_by(source))} for path, source in companions.items()]
+    while more := {name for tie in ties if tie & names for name in tie} - names:
         names |= more
     return names
 

@@ -12,6 +12,7 @@ from . import _core
 from ._scope import Scoped
 from .time import Tag
 
+LAST_CALLS = 1  # Seconds that a command waits for them. Its caller may hold a lock that they need.
 TURN = 0.005  # The seconds for which one device's `on_lapse` may hold up the next.
 log = logging.getLogger("tagwarden")
 
@@ -82,7 +83,7 @@ class Watchdog(Scoped):
                                      for device in devices], wake)
         self._callers: list[_Caller] = []
         self._commanding: list[int] = []  # The threads that are in `supervise`.
-        self._closed = False
+        self._closers: set[int] = set()  # Those of them that have called `close` there.
         self._reader = threading.Thread(target=self._read, args=[woken], name="lapses", daemon=True)
         self._reader.start()
 
@@ -98,19 +99,15 @@ class Watchdog(Scoped):
             self._core.supervise(tag, lag, lag.as_of if isinstance(lag, Age) else None, act, device)
         finally:
             self._commanding.remove(threading.get_ident())
-            if self._closed:
-                self._await_last_calls()
+            if threading.get_ident() in self._closers:
+                self._reader.join(LAST_CALLS)
 
     def close(self) -> None:
         """Stops watching. Nobody will command the devices any more, so each gets its fail-safe."""
-        self._closed = True
         self._core.close()
-        self._await_last_calls()
-
-    def _await_last_calls(self) -> None:
-        """They come after any command, so one that is under way on this thread must end first."""
-        thread = threading.current_thread()
-        if not isinstance(thread, _Caller) and thread.ident not in self._commanding:
+        if threading.get_ident() in self._commanding:
+            self._closers.add(threading.get_ident())  # The last calls come after its command.
+        elif not isinstance(threading.current_thread(), _Caller):
             self._reader.join()
 
     def _read(self, woken: int) -> None:

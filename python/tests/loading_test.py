@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 from local_cluster import cluster_of, first, tagwarden
+from tagwarden import MessageRefused
 from tagwarden._versions import Version
 
 MODULE = """
@@ -153,6 +154,14 @@ class LoadingTest(unittest.TestCase):
                          ["(Decimal('0.13'), 9)", "(Decimal('0.13'), 28)"])
         self.expect_replay()
 
+    def test_a_companion_that_runs_for_each_module_changes_no_shared_one(self):
+        answer, top = "sum(tariff.SURCHARGES)", "import fuel, tariff"
+        self.create({"road.py": module(answer, top=top), "rail.py": module(answer, "Rail", top),
+                     "fuel.py": "import decimal, tariff\ndecimal.getcontext()\ntariff.SURCHARGES.append(5)",
+                     "tariff.py": "SURCHARGES = []"}, ["Road", "Rail"], ["road.py", "rail.py"])
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["5", "5"])
+
     def test_a_module_that_two_kept_versions_have_gets_that_rounding_in_both(self):
         companions = {Path("money.py"): b"import decimal; decimal.getcontext().rounding = 'ROUND_UP'"}
         for folder in Path("monday"), Path("tuesday"):
@@ -184,6 +193,15 @@ class LoadingTest(unittest.TestCase):
             self.client.stop()
             self.cluster.wait()
         self.expect_replay()
+
+    def test_a_port_for_a_dict_refuses_a_key_that_comes_twice(self):
+        self.create({"road.py": module("sum(number.values())").replace("(int)", "(dict[str, int])")})
+        self.start()
+        charges = [{"key": "lift", "value": 1000}, {"key": "lift", "value": 5}]
+        with self.assertRaisesRegex(MessageRefused, "one key twice"):
+            self.ask(number=charges)
+        charges[1]["key"] = "wash"
+        self.assertEqual(self.ask(number=charges), "1005")
 
     def test_every_nan_hashes_alike(self):
         before = "nans = [float('nan'), float('nan')]"

@@ -84,7 +84,25 @@ class WatchdogTest(unittest.TestCase):
         commander = threading.Thread(target=dog.supervise, args=[tw.Tag(1), 0, act], daemon=True)
         commander.start()
         commander.join(PATIENCE)
-        self.assertEqual((seen, list(events.queue)), (["stopped"], ["stopped"]))
+        self.assertEqual([*seen, events.get(timeout=PATIENCE)], ["stopped", "stopped"])
+
+    def test_a_command_does_not_wait_for_an_on_lapse_that_needs_its_callers_lock(self):
+        bus, acting, closing, braked = threading.Lock(), *(threading.Event() for _ in range(3))
+
+        def brake():
+            closing.set()
+            with bus:
+                braked.set()
+
+        def obey():
+            with bus:
+                dog.supervise(tw.Tag(1), 0, lambda _: (acting.set(), closing.wait(PATIENCE)))
+
+        dog = tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, on_lapse=brake))
+        threading.Thread(target=obey, daemon=True).start()
+        acting.wait(PATIENCE)
+        threading.Thread(target=dog.close, daemon=True).start()
+        self.assertTrue(braked.wait(PATIENCE))
 
     def test_a_child_does_not_hold_up_closing(self):
         watchdog = tw.Watchdog(tw.Device(period=HOUR, deadline=1, on_lapse=lambda: None))

@@ -1,5 +1,7 @@
 #include "module/conform.hpp"
 
+#include <set>
+
 #include "module/shape.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -83,6 +85,21 @@ struct Checker {
 }  // namespace
 
 std::size_t plain_size(const Schema& schema) { return schema.nodes.empty() ? 0 : plain_size_at(schema, 0); }
+
+bool repeats_a_key(const Schema& schema, ByteView bytes) {
+  if (!schema.name.starts_with("dict[") || schema.nodes.at(0).kind != Kind::list) return false;
+  constexpr std::size_t key = 2;  // After the list and its record.
+  std::uint32_t count = 0;
+  decode(bytes, count);
+  std::set<std::string_view> keys;
+  for (Checker checker{schema, bytes}; keys.size() < count; checker.value(end_of(schema, key))) {
+    const ByteView from = checker.rest;
+    checker.value(key);
+    if (!keys.emplace(reinterpret_cast<const char*>(from.data()), from.size() - checker.rest.size()).second)
+      return true;
+  }
+  return false;
+}
 
 bool conforms(const Schema& schema, ByteView bytes) {
   Checker checker{schema, bytes};

@@ -1,10 +1,10 @@
 #include "mqtt/bridge.hpp"
 
 #include <future>
-#include <thread>
 
 #include "mqtt/inbound.hpp"
 #include "mqtt/outbound.hpp"
+#include "os/rest.hpp"
 
 namespace tw::mqtt {
 namespace {
@@ -24,12 +24,14 @@ void keep_running(Leg& leg, const Shared& shared, const std::stop_token& stop,
   while (!stop.stop_requested()) {
     try {
       leg.run(stop, ready);
+    } catch (const Redial& cause) {
+      shared.say(cause.what());
     } catch (const BrokerLost& lost) {
       if (std::exchange(trouble, lost.what()) != lost.what()) {
         shared.say(fmt::format("no connection to the broker at {}:{}, so trying again: {}",
                                shared.broker.host, shared.broker.port, trouble));
       }
-      std::this_thread::sleep_for(reconnect_delay);
+      os::rest(reconnect_delay, stop);
     }
   }
   leg.finish();

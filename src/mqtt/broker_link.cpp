@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t most_held = std::size_t{256} << 20U;
 /// MQTT counts expiry in whole seconds.
 constexpr Duration shortest_pause = 1s;
+constexpr Duration patience_at_stop = 700ms;
 
 const char* text_of(Reason reason) { return mosquitto_reason_string(static_cast<int>(reason)); }
 
@@ -40,8 +41,10 @@ void BrokerLink::await(const char* what, Done done) {
   }
 }
 
-BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_id, Session session)
-    : socket_(broker),
+BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_id, Session session,
+                       std::stop_token stop)
+    : socket_(broker, stop),
+      stop_(std::move(stop)),
       keepalive_(broker.keepalive),
       heard_at_(boot_time()),
       pinged_at_(heard_at_),
@@ -56,7 +59,10 @@ std::optional<std::chrono::seconds> BrokerLink::session_limit() const {
   return std::chrono::seconds{terms_.session_expiry};
 }
 
-std::uint16_t BrokerLink::next_packet() { return last_packet_ = last_packet_ % 65'535 + 1; }
+std::uint16_t BrokerLink::next_packet() {
+  asked_at_ = boot_time();
+  return last_packet_ = last_packet_ % 65'535 + 1;
+}
 
 Reason BrokerLink::subscribe(const std::string& filter) {
   std::optional<std::uint32_t> number;
@@ -128,6 +134,9 @@ void BrokerLink::exchange(Duration wait) {
   if (socket_.all_written()) {
     for (const std::uint16_t number : std::exchange(unwritten_, {})) answers_[number] = false;
   }
+  if (stop_.stop_requested() && (!welcomed_ || !answered()) &&
+      now - std::max(heard_at_, asked_at_) > patience_at_stop)
+    throw BrokerLost("it did not answer before the stop");
   if (!welcomed_) return;
   if (pings_ > pongs_ && socket_.last_empty() - std::max(expecting_since_, heard_at_) > keepalive_)
     throw BrokerLost("it fell silent");

@@ -16,8 +16,9 @@ void expect_accepted(Reason reason, std::string_view what);
 /// thread.
 class BrokerLink {
  public:
-  /// Waits for the broker's answer.
-  BrokerLink(const BrokerSettings& broker, const std::string& client_id, Session session = {});
+  /// Waits for the broker's answer. After a `stop` it soon gives up on a silent broker.
+  BrokerLink(const BrokerSettings& broker, const std::string& client_id, Session session = {},
+             std::stop_token stop = {});
 
   [[nodiscard]] bool resumed_session() const { return terms_.resumed; }
   /// How long the broker keeps the session without a connection, if it will not do so for good.
@@ -67,6 +68,7 @@ class BrokerLink {
   void take(Answer answer);
 
   BrokerSocket socket_;
+  std::stop_token stop_;
   Duration keepalive_;
   Welcome terms_;
   bool welcomed_ = false;
@@ -74,6 +76,7 @@ class BrokerLink {
   Duration heard_at_;
   Duration pinged_at_;
   Duration awake_at_;
+  Duration asked_at_{};
   Duration pause_ended_{};
   bool has_had_resend_ = false;
   Duration expecting_since_{};

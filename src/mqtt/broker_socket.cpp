@@ -62,10 +62,13 @@ struct BrokerSocket::Parts {
   }
 
   template <class Start>
-  void await(Start start) {
+  void await(const std::stop_token& stop, Start start) {
     error_code outcome = asio::error::timed_out;
     start([&](const error_code& error, const auto&... /*more*/) { outcome = error; });
-    io.run_for(answer_timeout);
+    {
+      const std::stop_callback give_up{stop, [this] { io.stop(); }};
+      io.run_for(answer_timeout);
+    }
     io.restart();
     check(outcome);
   }
@@ -106,17 +109,18 @@ struct BrokerSocket::Parts {
   Duration last_empty = boot_time();
 };
 
-BrokerSocket::BrokerSocket(const BrokerSettings& broker) : parts_(std::make_unique<Parts>(broker)) {
+BrokerSocket::BrokerSocket(const BrokerSettings& broker, const std::stop_token& stop)
+    : parts_(std::make_unique<Parts>(broker)) {
   Parts& my = *parts_;
   error_code error;
   const auto addresses = tcp::resolver{my.io}.resolve(broker.host, std::to_string(broker.port),
                                                       tcp::resolver::numeric_service, error);
   my.check(error);
-  my.await([&](auto done) { asio::async_connect(my.stream.next_layer(), addresses, done); });
+  my.await(stop, [&](auto done) { asio::async_connect(my.stream.next_layer(), addresses, done); });
   my.check(my.stream.next_layer().set_option(tcp::no_delay{true}, error));
   if (!broker.tls) return;
   expect_host(my.stream.native_handle(), broker.host);
-  my.await([&](auto done) { my.stream.async_handshake(asio::ssl::stream_base::client, done); });
+  my.await(stop, [&](auto done) { my.stream.async_handshake(asio::ssl::stream_base::client, done); });
 }
 
 BrokerSocket::~BrokerSocket() = default;

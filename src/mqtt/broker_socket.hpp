@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 
 #include "base/error.hpp"
 #include "mqtt/settings.hpp"
@@ -18,7 +19,7 @@ inline constexpr Duration answer_timeout = std::chrono::seconds{10};
 /// Bytes to and from the broker, with TLS if the settings ask for it. Only `wake` is for another thread.
 class BrokerSocket {
  public:
-  explicit BrokerSocket(const BrokerSettings& broker);
+  BrokerSocket(const BrokerSettings& broker, const std::stop_token& stop);
   BrokerSocket(const BrokerSocket&) = delete;
   BrokerSocket& operator=(const BrokerSocket&) = delete;
   ~BrokerSocket();

@@ -10,6 +10,7 @@
 #include "base/text.hpp"
 #include "client/bookmarks.hpp"
 #include "client/federation_clock.hpp"
+#include "module/conform.hpp"
 #include "mqtt/inbox.hpp"
 #include "mqtt/lineup.hpp"
 #include "mqtt/oversized.hpp"
@@ -17,7 +18,6 @@
 #include "mqtt/recent_tags.hpp"
 #include "mqtt/repeats.hpp"
 #include "mqtt/spare.hpp"
-#include "os/rest.hpp"
 
 namespace tw::mqtt {
 namespace {
@@ -69,8 +69,8 @@ class Inbound final : public Leg {
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
     // A broker that is out of reach is called only once for each try.
-    const bool has_spare = std::exchange(was_in_reach_, false) && spare_.set_up();
-    std::unique_ptr<BrokerLink> link = connect();
+    const bool has_spare = std::exchange(was_in_reach_, false) && spare_.set_up(stop);
+    std::unique_ptr<BrokerLink> link = connect(stop);
     was_in_reach_ = true;
     bool same_session = subscribe(*link);
     const bool looks_ahead = same_session && any_tagged_;
@@ -100,7 +100,8 @@ class Inbound final : public Leg {
   void finish() override {
     if (!lineup_.holds_only_copy()) return;
     sort_by_tag();
-    const bool fits = lineup_.fits_last_round();
+    // Before a first round, some may be of an earlier bridge's last round.
+    const bool fits = (has_had_round_ || !repeats_.in_doubt()) && lineup_.fits_last_round();
     std::vector<Message> round;
     for (auto& [message, need, is_of_last_round] : lineup_.take_all()) {
       if (need == Lineup::Need::none) continue;
@@ -138,12 +139,12 @@ class Inbound final : public Leg {
     return fmt::format("tagwarden/{}/{}", shared_.broker.client_id, name);
   }
 
-  [[nodiscard]] std::unique_ptr<BrokerLink> connect() const {
-    return std::make_unique<BrokerLink>(
-        shared_.broker, shared_.broker.client_id + "-in",
-        Session{.resumes = true,
-                .expiry = never_expires,
-                .window = any_tagged_ ? window_if_tagged : window_if_stamped});
+  [[nodiscard]] std::unique_ptr<BrokerLink> connect(const std::stop_token& stop) const {
+    return std::make_unique<BrokerLink>(shared_.broker, shared_.broker.client_id + "-in",
+                                        Session{.resumes = true,
+                                                .expiry = never_expires,
+                                                .window = any_tagged_ ? window_if_tagged : window_if_stamped},
+                                        stop);
   }
 
   /// RabbitMQ fills a new connection's window before it takes back what the last one had. To acknowledge
@@ -152,9 +153,10 @@ class Inbound final : public Leg {
   std::unique_ptr<BrokerLink> look_ahead(BrokerLink& first, const std::stop_token& stop) {
     Inbox inbox(first, own_topic("none"), shared_.counts);
     try {
-      os::rest(time_to_resend, stop);
+      // A stop does not cut this short, or the newer ones would be saved alone.
+      std::this_thread::sleep_for(time_to_resend);
       inbox.gather(0ms, stop);
-      std::unique_ptr<BrokerLink> second = connect();
+      std::unique_ptr<BrokerLink> second = connect({});
       keep(inbox.close());
       return second;
     } catch (const BrokerLost&) {
@@ -273,7 +275,7 @@ class Inbound final : public Leg {
         save_fresh(sift(round, is_first));
         inbox.acknowledge(round);
         for (const Message& message : round) spare_.note_saved(message);
-        is_open = true;
+        is_open = has_had_round_ = true;
         is_closed = is_closed && round.empty();
       } else if (inbox.is_spent()) {
         throw BrokerLost("it sent more than the bridge holds at once");
@@ -402,6 +404,8 @@ class Inbound final : public Leg {
   static void check(const RawPort& port, const Reading& reading) {
     if (reading.value && reading.value->size() > max_payload_bytes)
       throw Error("its value has {} bytes, and the limit is {}", reading.value->size(), max_payload_bytes);
+    if (reading.value && module::repeats_a_key(*port.schema, *reading.value))
+      throw Error("it has one key twice");
     if (!port.client_tags) return;
     if (reading.value.has_value() != reading.tag.has_value() || (!reading.value && !reading.progress))
       throw Error("it needs a tag and a value, or progress, or both");
@@ -488,6 +492,7 @@ class Inbound final : public Leg {
   std::set<std::string> unknown_fields_;
   std::unordered_map<std::uint32_t, Range> ranges_;  // By handle.
   std::string dropped_;                              // Lines that are not yet in the file.
+  bool has_had_round_ = false;
   bool was_in_reach_ = true;
   bool marker_was_missing_ = false;
   bool subscribed_before_ = false;

@@ -89,7 +89,7 @@ std::deque<Message> Inbox::take(Duration wait) {
     return message.waited_unread && message.expiry && message.packet != 0;
   };
   if (std::any_of(messages_.begin(), end, is_of_unknown_age))
-    throw BrokerLost("the bridge was paused, and must ask again for messages that expire");
+    throw Redial("the bridge was paused, and must ask again for messages that expire");
   std::deque<Message> stored(std::move_iterator{messages_.begin()}, std::move_iterator{end});
   messages_.erase(messages_.begin(), end);
   taken_ = stored_.received;

@@ -8,6 +8,11 @@
 
 namespace tw::mqtt {
 
+/// The bridge itself has ended a sound connection, so there is nothing to wait for.
+struct Redial : BrokerLost {
+  using BrokerLost::BrokerLost;
+};
+
 struct Counts {
   std::atomic<std::uint64_t> saved = 0;
   std::atomic<std::uint64_t> repeated = 0;  // Resent and saved, or behind their port's progress.

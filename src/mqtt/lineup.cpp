@@ -78,9 +78,12 @@ std::vector<Message> Lineup::take_round(bool all_resent) {
     if (message.is_stray && need != Need::save) continue;
     bytes += round.emplace_back(std::move(message)).payload.size();
   }
-  if (!round.empty()) last_round_.clear();
+  if (round.empty()) return round;
+  last_round_.clear();
+  last_round_bytes_ = 0;
   for (const Message& message : round) {
     if (message.packet != 0) last_round_.push_back(identity_of(message));
+    last_round_bytes_ += message.payload.size();
   }
   return round;
 }
@@ -119,6 +122,12 @@ bool Lineup::holds_unacknowledged() const { return std::ranges::any_of(entries_,
 bool Lineup::holds_only_copy() const {
   return std::ranges::any_of(
       entries_, [](const Entry& entry) { return entry.message.is_stray && entry.need == Need::save; });
+}
+
+bool Lineup::fits_last_round() const {
+  std::size_t bytes = last_round_bytes_;
+  for (const Entry& entry : entries_) bytes += entry.message.payload.size();
+  return last_round_.size() + entries_.size() <= round_size && bytes < round_bytes;
 }
 
 std::list<Lineup::Entry> Lineup::take_all() {

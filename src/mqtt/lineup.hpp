@@ -53,7 +53,7 @@ class Lineup {
   /// Whether there is a stray that perhaps nobody else has.
   [[nodiscard]] bool holds_only_copy() const;
   /// Whether all of them could be saved as part of the last round.
-  [[nodiscard]] bool fits_last_round() const { return last_round_.size() + entries_.size() <= round_size; }
+  [[nodiscard]] bool fits_last_round() const;
   std::list<Entry> take_all();
 
  private:
@@ -66,6 +66,7 @@ class Lineup {
   std::list<Entry> entries_;
   std::map<Identity, Entry*> awaited_;
   std::vector<Identity> last_round_;  // The broker may resend these, which came before all strays.
+  std::size_t last_round_bytes_ = 0;
 };
 
 }  // namespace tw::mqtt

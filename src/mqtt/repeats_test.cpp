@@ -92,6 +92,16 @@ TEST(Lineup, WhatABrokerNeitherStoredNorResendsIsDueBeforeItsNextMessage) {
   EXPECT_TRUE(lineup.empty());
 }
 
+TEST(Lineup, ARoundIsLimitedInBytesToo) {
+  Lineup lineup;
+  Message large = fresh(1, 'a');
+  large.payload.resize(std::size_t{9} << 20U);
+  read_and_break(lineup, {large});
+  EXPECT_TRUE(lineup.fits_last_round());
+  read_and_break(lineup, {large});
+  EXPECT_FALSE(lineup.fits_last_round());
+}
+
 TEST(Lineup, AResendMayWaitForRoom) {
   Lineup lineup;
   read_and_break(lineup, {fresh(1, 'a'), fresh(2, 'b'), fresh(3, 'c')});

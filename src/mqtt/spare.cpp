@@ -23,29 +23,31 @@ std::uint32_t Spare::lifetime() const {
 }
 
 /// A broker may name sessions by the login alone. To start a spare afresh would then erase the bridge's own.
-void Spare::probe() {
+void Spare::probe(const std::stop_token& stop) {
   const std::string name = fmt::format("{}-{:06x}", shared_.broker.client_id, random_number() >> 40U);
-  if (!BrokerLink{shared_.broker, name, {.resumes = true, .expiry = lifetime()}}.resumed_session()) return;
+  if (!BrokerLink{shared_.broker, name, {.resumes = true, .expiry = lifetime()}, stop}.resumed_session())
+    return;
   is_possible_ = false;
   const BrokerLink for_good{shared_.broker, name, {.resumes = true, .expiry = never_expires}};
   throw Error("{}", one_session);
 }
 
-void Spare::renew() {
+void Spare::renew(const std::stop_token& stop) {
   spent_bytes_ = 0;
   BrokerLink link{shared_.broker,
                   shared_.broker.client_id + (is_second_ ? "-spare1" : "-spare0"),
-                  {.expiry = lifetime()}};
+                  {.expiry = lifetime()},
+                  stop};
   for (const std::string& filter : filters_)
     expect_accepted(link.subscribe(filter), "the subscription to " + filter);
   is_second_ = !is_second_;
 }
 
-bool Spare::set_up() {
+bool Spare::set_up(const std::stop_token& stop) {
   if (!is_possible_) return false;
   try {
-    probe();
-    renew();
+    probe(stop);
+    renew(stop);
     return true;
   } catch (const std::exception&) {
     return false;
@@ -63,9 +65,9 @@ void Spare::keep_up(const std::stop_token& stop, bool is_set_up) {
   for (Duration wait = between_looks; is_possible_ && os::rest(wait, stop);) {
     if (spent_bytes_ < most_spent_bytes && boot_time() < due) continue;
     try {
-      if (!is_probed) probe();
+      if (!is_probed) probe(stop);
       is_probed = true;
-      renew();
+      renew(stop);
       due = boot_time() + shared_.broker.keepalive;
       wait = between_looks;
     } catch (const std::exception& error) {

@@ -15,7 +15,7 @@ class Spare {
   Spare(const Shared& shared, const std::set<std::string>& filters) : shared_(shared), filters_(filters) {}
 
   /// Comes before the bridge's own connection. Returns whether it has succeeded.
-  bool set_up();
+  bool set_up(const std::stop_token& stop);
   /// Goes on while that connection lasts.
   void keep_up(const std::stop_token& stop, bool is_set_up);
   /// Any thread may call it, for a message that the spare need no longer hold.
@@ -23,8 +23,8 @@ class Spare {
 
  private:
   [[nodiscard]] std::uint32_t lifetime() const;
-  void probe();
-  void renew();
+  void probe(const std::stop_token& stop);
+  void renew(const std::stop_token& stop);
 
   const Shared& shared_;
   const std::set<std::string>& filters_;

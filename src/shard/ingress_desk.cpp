@@ -215,6 +215,8 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   }
   if (plain_size != 0 ? item.payload->size() != plain_size : !module::conforms(*schema, *item.payload))
     return fmt::format("{} takes a {}, and this is not one", port.name, schema->name);
+  if (plain_size == 0 && module::repeats_a_key(*schema, *item.payload))
+    return fmt::format("{} takes a {}, and this has one key twice", port.name, schema->name);
   const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
   if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
   if (!client_tags) return std::nullopt;

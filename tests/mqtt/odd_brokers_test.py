@@ -154,6 +154,14 @@ class OddBrokersTest(unittest.TestCase):
         self.bridge.terminate()
         self.expect([1, 2])
 
+    def test_so_does_a_stop_while_the_broker_is_silent(self):
+        connection = self.start("node")
+        connection.link.sendall(message(1, 1) + message(2, 2))
+        connection.cut()
+        wait_for("the next call", self.callers.qsize)
+        self.bridge.terminate()
+        self.expect([1, 2])
+
     def test_a_copy_that_it_holds_is_no_second_message(self):
         copies = [message(2 * value + copy, value, subscription=1 + copy) for value in range(1, 200)
                   for copy in (0, 1)]
