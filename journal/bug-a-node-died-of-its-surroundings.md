@@ -2,7 +2,7 @@
 
 Models testing the reports and the guards from outside found four causes, none of which needs a fault. A model testing the fixes to stops found the fifth.
 Closes `reports-helper-process-keeps-node-port`, `reports-sink-changes-folder-kills-node`, `reports-closed-output-quarantines-at-restart`, `guards-broken-key-files-taken-up` and `stop-exits-0-and-drops-printed`.
-None of the fixes has a cost that can be measured. Each test below was seen to fail without its fix.
+None of the fixes costs time that can be measured. Each test below was seen to fail without its fix.
 
 ## A program that a sink starts kept the node's ports
 
@@ -15,12 +15,16 @@ Asio opens and accepts sockets without close-on-exec. A horn that a sink started
 | `pthread_atfork` | `system` and `popen` use `posix_spawn`, which runs no such handler. |
 | The linker wraps `socket` and `accept` in the program | Taken: one place, and no gap. The web server's two calls are gone. It cannot serve the client library, which is linked into users' programs. |
 
+A child that forks and runs no other program still holds the sockets and the folder's lock. That is the known issue `forked-worker-keeps-node-down`.
+
 Test: `Surroundings.AProgramThatASinkStartsInheritsNoSocket`. It first failed with the fix too, for the sockets that the node had inherited from the test.
 
 ## A sink's `chdir` took the data folder away
 
 Paths were kept as typed. They are now made absolute before any module is loaded, and a node returns to its first folder before it replaces itself, since it passes on its own arguments.
 Holding each log's folder open would have left out the keys, the kept code and the federation file. A working folder for each thread (`unshare`) does not help: a sink runs on a thread that opens files.
+
+**Cost.** Renaming a folder above a running node's data now ends the node also with a relative `--data`, as it did with an absolute one (`renamed-folder-kills-node`). Nothing is lost.
 
 Test: `Surroundings.ASinkMayChangeTheWorkingFolder`.
 
@@ -29,7 +33,10 @@ Test: `Surroundings.ASinkMayChangeTheWorkingFolder`.
 With descriptors 1 and 2 closed, the file that carries verdicts over a restart got one of their numbers, and the log was read back as verdicts. `main` now fills each closed one with /dev/null.
 A checksum on the records was proposed too. It would hide this one symptom, while the event loop's descriptors still took the prints.
 
-Test: `Surroundings.ClosedOutputGoesNowhere`.
+The first form of this fix lost data. `tail --durable` with closed output wrote to /dev/null, and acknowledged it all (`closed-tail-acknowledges-unread`, found by a model testing the fix).
+Now a closed input or output is filled with a descriptor that can be neither read nor written, and only `node` and `up` discard their output.
+
+Tests: `Surroundings.ClosedOutputGoesNowhere`, `Surroundings.ATailWithClosedOutputAcknowledgesNothing`.
 
 ## Broken key files were taken up
 
@@ -43,6 +50,9 @@ Tests: `Trust.AListThatIsCutInsideABlockIsNotTakenUp`, `Trust.AWithdrawnCertific
 
 ## An exit without a stuck driver dropped what sinks had printed
 
-That way out used `_Exit` without flushing. It had exited with 1, until a fix to stops made it 0, since a driver that waits for a quiet device loses nothing. Both ways out now flush, and fail if they cannot.
+That way out used `_Exit` without flushing. It had exited with 1, until a fix to stops made it 0, since a driver that waits for a quiet device loses nothing. Both ways out now flush, and fail if nobody reads. A write that fails, as on a full disk, is still the sink's to notice (`exit-0-though-prints-fail`).
 
 Test: `Surroundings.WhatSinksPrintedOutlastsAnExitWithoutADriver`, whose output ended in "be".
+
+The thread sanitizer reports the threads that such an exit does not join, so `./dev` turns that one report off. A model that reviewed this would have it off only in the tests of such exits.
+But every thread here is a `std::thread` or a future, which cannot leak in any other way, and any test can meet such an exit on a starved host.

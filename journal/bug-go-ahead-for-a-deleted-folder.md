@@ -4,7 +4,8 @@ A model testing the operator's tools from outside found it. Closes `admin-copies
 
 A copy goes on writing and syncing the file that it has open, so it stayed current until the scrub missed a file, up to 10 s later. A script that clears one disk after another could take the next meanwhile.
 
-A node now looks for each copy's folder whenever it is asked for its status, and reports the copy as damaged if that is gone. That costs one `stat` for each copy.
+A node now looks for each copy's folder whenever it is asked for its status, and reports the copy as damaged if that is gone or empty. That costs one look into a folder for each copy.
+The first form missed a folder whose files alone were deleted (`go-ahead-for-deleted-files`). If only some are, it is still the scrub that notices.
 Checking the link count at each sync would also end the acknowledgements at once, but would put a call on every commit, for what is the loss of one disk.
 
-Test: `Trust.NoGoAheadIsGivenOnceARunningNodesFolderIsGone`, seen to fail without the fix.
+Test: `Trust.NoGoAheadIsGivenOnceARunningNodesFolderIsGone` and `...FilesAreGone`, each seen to fail without the fix.

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <initializer_list>
 #include <tuple>
 
@@ -11,8 +12,13 @@ namespace tw::cli {
 
 void fill_standard_streams() {
   for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (::fcntl(standard, F_GETFD) < 0) std::ignore = ::open("/dev/null", O_RDWR);
+    if (::fcntl(standard, F_GETFD) < 0)
+      std::ignore = ::open("/dev/null", standard == STDERR_FILENO ? O_WRONLY : O_PATH);
   }
+}
+
+void discard_closed_output() {
+  if ((::fcntl(STDOUT_FILENO, F_GETFL) & O_PATH) != 0) std::ignore = std::freopen("/dev/null", "w", stdout);
 }
 
 }  // namespace tw::cli

@@ -2,8 +2,11 @@
 
 namespace tw::cli {
 
-/// Opens /dev/null in place of any standard stream that is closed. Another file would get its number, and
-/// with it all that is printed.
+/// Another file would get the number of a standard stream that is closed, and with it all that is printed.
+/// Using closed input or output still fails afterwards, and a closed log goes nowhere.
 void fill_standard_streams();
+
+/// For a command whose work does not depend on its output.
+void discard_closed_output();
 
 }  // namespace tw::cli

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "cli/arithmetic.hpp"
+#include "cli/descriptors.hpp"
 #include "cli/run_options.hpp"
 #include "gather/usage.hpp"
 
@@ -61,6 +62,7 @@ void add_node(CLI::App& app) {
 Exit codes: 0 after a stop, SIGTERM or Ctrl-C; 1 it could not start, or a shard halted;
 3 as 1, but the federation has stopped, so it must not be restarted.)");
   command.callback([options] {
+    discard_closed_output();
     compute_as_in(options->data / options->name);
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";
     if (options->measure) options->releases = gather::releases_in(options->data / options->name);

@@ -1,6 +1,7 @@
 #include "launch/up.hpp"
 
 #include "cli/arithmetic.hpp"
+#include "cli/descriptors.hpp"
 #include "cli/run_options.hpp"
 
 namespace tw::cli {
@@ -37,6 +38,7 @@ void add_up(CLI::App& app) {
 Exit codes: 0 stopped cleanly; 1 it could not start, a node failed, or --verify found a violation;
 2 suspended, and the next run goes on.)");
   command.callback([options] {
+    discard_closed_output();
     compute_as_in(options->data);
     if (const int code = launch::up(*options)) throw CLI::RuntimeError(code);
   });

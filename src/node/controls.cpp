@@ -62,8 +62,9 @@ protocol::NodeStatus Controls::status(const protocol::GetNode& asked) const {
     protocol::CopyStatus& copy = status.copies.emplace_back(protocol::CopyStatus{.shard = shard});
     if (const auto found = told.find(shard); found != told.end()) copy.status = std::move(found->second);
     // A copy goes on writing and syncing the file that it has open.
-    if (std::error_code gone; copy.status && !std::filesystem::exists(folder_.log_path(shard), gone))
-      copy.status->damage = "its folder is gone";
+    if (std::error_code gone;
+        copy.status && (std::filesystem::is_empty(folder_.log_path(shard), gone) || gone))
+      copy.status->damage = "its files are gone";
   }
   return status;
 }

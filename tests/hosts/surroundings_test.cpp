@@ -60,6 +60,15 @@ TEST_F(Surroundings, ClosedOutputGoesNowhere) {
   await_health();
 }
 
+TEST_F(Surroundings, ATailWithClosedOutputAcknowledgesNothing) {
+  module_ = BOOKS_MODULE;
+  launch(1);
+  charge(*connect().publisher(), 1, 3);
+  next_wrapper_ = {"sh", "-c", "exec $0 $@ >&-"};
+  ASSERT_EQ(command({"tail", "--durable=books", "--count=3"}).exit_code(), 1);
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 3);
+}
+
 TEST_F(Surroundings, WhatSinksPrintedOutlastsAnExitWithoutADriver) {
   launch(1, horn("flushes = false, runs = 'touch sounded'") +
                 "ingress.sensor = { driver = 'Deaf', pin = 'node0' }\n");

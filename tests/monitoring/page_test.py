@@ -30,6 +30,7 @@ class PageTest(BrowserRig):
         self.assertEqual(outermost["incident"], 1)
         # The federation runs, so a busy host may have added to the incident since it was listed.
         since = self.incidents()[0]
+        self.assertEqual(since["node_name"], incident["node_name"])
         for kind, count in (("timeout", "timeouts"), ("tardy", "tardy")):
             self.assertIn(outermost[kind], range(incident[count], since[count] + 1))
 

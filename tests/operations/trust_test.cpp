@@ -128,6 +128,13 @@ TEST_F(Trust, NoGoAheadIsGivenOnceARunningNodesFolderIsGone) {
   EXPECT_EQ(command({"status", "--copies"}).exit_code(), 2);
 }
 
+TEST_F(Trust, NoGoAheadIsGivenOnceARunningNodesFilesAreGone) {
+  launch(3);
+  for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{data("node2") / "shard-0"}, {}})
+    fs::remove(file);
+  EXPECT_EQ(command({"status", "--copies"}).exit_code(), 2);
+}
+
 TEST_F(Trust, ANodeIsNotRestartedIfAnotherDiedDuringItsTrial) {
   launch(3);
   Program& restart = command({"restart", "--node=node0", "--trial=15s", "--wait=10s"});
