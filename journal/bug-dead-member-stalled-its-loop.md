@@ -13,6 +13,9 @@
 
 **Cost.** A report grows by one tag for each shard that is timed out (protocol 3).
 
-**Left.** A member in quarantine still holds the bound if it is read from another shard that also reads a sound member beside it.
+**Left.** Reports are of whole shards, and two cases need them for each member.
+
+- A second member in the dispatcher's shard reads the dead one too, and is idle, so it never times it out. The edge stays open, and the stall is as before. A model that tested this fix found that. It is not safe to close the edge regardless: the idle member may still be prompted at an old tag, so the bound must not apply to it, nor to what it feeds.
+- A member in quarantine still holds the bound if it is read from another shard that also reads a sound member beside it.
 
 **Tests.** `Loop/DeadMember.*`, with a delay and with a microstep.
