@@ -17,6 +17,9 @@ About 2,600 unclosed sessions on 3,000 ports made a checkpoint of over 256 MiB, 
 Only a request that would add to the first two is refused, with the way out. The first design refused the opening. But a close opens the session on other shards, so a client at its limit could not have closed any.
 An empty item for a federate that is no ingress port is no longer counted.
 
+A model testing that from outside (`fixc-old-sessions-shut-all-out`) upgraded with 530 sessions of 2,000 ports. They had no owner and filled the whole room, so every new named session was refused. They now count as one full share at most.
+Capping every owner so would let two certificates hand each other more without end. What is left: opening a million ports' worth of old sessions, and closing none, makes them count in full.
+
 **Cost.** The owner's name in each opening and checkpoint. One certificate can still make a checkpoint of about 16 MB (worked out from 31 bytes a port), and 3,000 ports allow 174 unclosed sessions. All callers of a node without keys are one owner.
 `publish` cannot close a session; the library can.
 

@@ -55,8 +55,11 @@ SessionShares::Share SessionShares::held_by(const std::string& owner) const {
 
 SessionShares::Share SessionShares::room_for(const std::string& owner) const {
   const Share held = held_by(owner);
+  // Earlier releases had no owners and no such limit. What they left counts as one full share at most.
+  const std::size_t ownerless = held_by("").places;
+  const std::size_t places = all_.places - (ownerless - std::min(ownerless, max_places));
   return {room(held.fleeting, all_.fleeting, max_sessions), room(held.lasting, all_.lasting, max_sessions),
-          room(held.places, all_.places, max_places)};
+          room(held.places, places, max_places)};
 }
 
 const std::set<std::string>& SessionShares::fleeting_of(const std::string& owner) const {

@@ -111,5 +111,12 @@ TEST_F(SessionRoom, ForPorts) {
   expect_only_the_hoarder_to_be_refused();
 }
 
+TEST(SessionShares, WhatAnEarlierReleaseLeftBeyondTheLimitShutsNobodyOut) {
+  SessionShares shares;
+  const history::Session old{.name = "old", .ports = std::vector<history::PortCount>(meters)};
+  for (std::size_t each = 0; each < 3 * SessionShares::max_places / meters; ++each) shares.add(old);
+  EXPECT_EQ(shares.room_for("client-new").places, SessionShares::max_places / 2);
+}
+
 }  // namespace
 }  // namespace tw::recovery
