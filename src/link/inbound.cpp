@@ -74,13 +74,15 @@ void Inbound::start_over(Duration now) {
 void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView messages,
                       const history::Passage& passage, Duration now) {
   if (parcel.session != session_ || parcel.sender < sender_epoch_) return;
-  if (sender_ && parcel.sender == sender_epoch_ && parcel.serial <= serial_) return;
-  if (parcel.serial != serial_ + 1 || (sender_ && parcel.sender != sender_epoch_)) return start_over(now);
+  if (sender_ && (from != *sender_ || parcel.sender != sender_epoch_)) return start_over(now);
+  if (parcel.serial <= serial_) return;
+  if (parcel.serial != serial_ + 1) return start_over(now);
   check(parcel, messages);
   sender_ = from;
   sender_epoch_ = parcel.sender;
   serial_ = parcel.serial;
   heard_at_ = now;
+  silent_ = false;
   accept(parcel, messages, passage);
 }
 
@@ -201,6 +203,17 @@ Duration Inbound::subscribe(Duration now) {
   return subscribe_at_;
 }
 
+// A large parcel may be on its way over a slow line, and a new session would begin it again. So the session
+// stays: a loss or another sender shows in the parcel that answers the Subscribe.
+Duration Inbound::watch_silence(Duration now) {
+  if (now < heard_at_ + silence_limit) return heard_at_ + silence_limit;
+  if (!std::exchange(silent_, true)) {
+    subscribe_at_ = now;
+    retry_ = first_retry;
+  }
+  return subscribe(now);
+}
+
 Duration Inbound::poll(Index committed, bool stopping, Duration now) {
   const bool company = std::exchange(company_, false);
   if (company) company_at_ = now;
@@ -211,9 +224,9 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
   Ack ack = committed_;
   if (overtaken_.empty()) ack.full_at = full_at_;
   if (ack.full_at) ack.bytes = acknowledged_.session == session_ ? acknowledged_.bytes : 0;
-  if (sender_ && now >= heard_at_ + silence_limit) start_over(now);
   if (!sender_) return subscribe(now);
-  if (committed_.session != session_) return heard_at_ + silence_limit;
+  const Duration watch_at = watch_silence(now);
+  if (committed_.session != session_) return watch_at;
   const auto due = [&] {
     if (acknowledged_.session != session_ || ack.bytes - acknowledged_.bytes >= ack_bytes ||
         repayment_ == Repayment::invited)
@@ -231,7 +244,7 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
     acknowledged_ = ack;
     acknowledged_at_ = now;
   }
-  return std::min(due(), heard_at_ + silence_limit);
+  return std::min(due(), watch_at);
 }
 
 }  // namespace tw::link

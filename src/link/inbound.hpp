@@ -30,7 +30,7 @@ class Inbound {
   void hold_back(std::optional<Time> full_at) { full_at_ = full_at; }
 
   /// The sender has answered, and has not been silent for long since.
-  [[nodiscard]] bool in_touch() const { return sender_.has_value(); }
+  [[nodiscard]] bool in_touch() const { return sender_ && !silent_; }
 
   /// A parcel is about to leave for the sender's shard.
   void offer_company() { company_ = true; }
@@ -59,6 +59,7 @@ class Inbound {
   [[nodiscard]] Time closed_before() const;
   void start_over(Duration now);
   Duration subscribe(Duration now);
+  Duration watch_silence(Duration now);
 
   const InboundLinkSpec& spec_;
   std::uint32_t link_;
@@ -77,6 +78,7 @@ class Inbound {
   Index seen_;
   std::uint64_t bytes_ = 0;
   bool unsealed_ = false;
+  bool silent_ = false;
   std::optional<Time> full_at_;
   /// How far the last portion of overtaken messages has got.
   enum class Repayment : std::uint8_t { none, accepted, committed, invited } repayment_ = Repayment::none;

@@ -68,6 +68,8 @@ void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::L
       subscribe.session.receiver < session_.receiver) {
     return wire_.send(from, spec_.to, Ahead{receipt_, session_.receiver, tenure_.term});
   }
+  // The receiver hears nothing. The next parcel's serial will show it whether any was lost.
+  if (subscribe.session == session_) speak_at_ = std::min(speak_at_, now);
   if (subscribe.session <= session_) return;
   receiver_ = from;
   session_ = subscribe.session;
