@@ -218,6 +218,18 @@ TEST_F(Handover, ARetiringLeaderHandsOverAndNeverLeadsAgain) {
   EXPECT_EQ(group.leader(), 1);
 }
 
+TEST_F(Handover, ALeaderThatWritesNothingHandsOverToACopyWithALongerLog) {
+  found();
+  group.isolate(0);
+  group.run(10ms);
+  group.proposals_per_step = 0;
+  group.member(1).proposed_in = 2;
+  ASSERT_TRUE(group.run_until([&] { return group.leader() == 1; }));
+  ASSERT_GT(log(0).last(), log(1).last());
+  group.heal();
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 0; }));
+}
+
 TEST_F(Handover, WaitsForAColdHeirToWarmUp) {
   found();
   group[1].set_cold(true);

@@ -5,6 +5,15 @@
 #include "tagwarden/codec.hpp"
 
 namespace tw::replication {
+namespace {
+
+// A leader that cannot work writes no entry, so it never cuts off what an earlier term has left here.
+bool has_all_of(const storage::Log& log, const Append& leaders) {
+  const Position end = end_of(log);
+  return end == leaders.end || (end > leaders.end && end.term < leaders.term);
+}
+
+}  // namespace
 
 PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now)
     : local_(settings, log, std::move(send), now), disk_(disk_state_at_start(settings.origin, log)) {
@@ -103,7 +112,7 @@ void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
   intake_->on_append(append, body);
   if (intake_->contradicted()) {
     halt("the leader's log contradicts committed entries, so more than one disk was old at once");
-  } else if (append.take_over && can_lead() && end_of(local_.log()) == append.end) {
+  } else if (append.take_over && can_lead() && has_all_of(local_.log(), append)) {
     intake_.reset();
     election_.stand();
   }
