@@ -401,7 +401,8 @@ Tag Engine::oldest_event() const {
 
 bool Engine::reached_stop() const {
   if (!state_.stop || now() <= state_.stop->time) return false;
-  if (std::exchange(stop_checked_at_, activity_) == activity_) return reached_stop_;
+  // A no is quickly found again, and can turn without any activity, as when ticks are skipped.
+  if (std::exchange(stop_checked_at_, activity_) == activity_ && reached_stop_) return true;
   const auto all = static_cast<std::uint32_t>(state_.members.size());
   for (std::uint32_t left = all; left > 0; --left, short_of_stop_ = (short_of_stop_ + 1) % all) {
     if (!is_past_stop(state_.members[short_of_stop_].next_event()) ||

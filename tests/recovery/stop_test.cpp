@@ -4,6 +4,40 @@
 namespace tw::recovery {
 namespace {
 
+struct Sentry : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.period = 20ms}};
+  Input<int> sensor{this, "sensor"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([] {});
+    react.on(sensor).run([](Event<int> /*reading*/) {});
+  }
+};
+
+TEST(Stop, IsReachedWhenTheLastTicksAreSkipped) {
+  sim::Cluster site{R"(
+ingress.sensor = { tags = "client", pin = 0 }
+federate.sentry = { type = "Sentry", maxwait = "2s", timers.tick.skip = true, pin = 0 }
+connect = [{ from = "sensor", to = "sentry.sensor" }]
+)",
+                    catalog_of<Sentry>(), 1, 1};
+  site.start_all();
+  site.run_until(400ms);
+  site.attend_stops();
+  const auto is_done = [&] {
+    return std::ranges::all_of(site.propose_stop({510ms}), &protocol::ShardStatus::drained);
+  };
+  ASSERT_FALSE(is_done());
+  site.run_until(1s);
+  ASSERT_FALSE(is_done());
+  site.host(0).pause();
+  site.run_for(200ms);
+  site.host(0).resume();
+  site.run_until(5s);
+  EXPECT_TRUE(is_done());
+}
+
 TEST(Stop, AShardsActivityChangesWithItsWorkAndNotWithItsLeader) {
   Relay relay{3};
   ASSERT_TRUE(relay.stop_at({500ms}));
