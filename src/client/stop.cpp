@@ -27,6 +27,8 @@ constexpr Duration between_exit_calls = 250ms;
 /// For a status that was slow to come, and for nodes' clocks that differ.
 constexpr Duration clock_margin = 100ms;
 constexpr Duration holding_interval = 500ms;
+/// For the shards in reach to halt before a stop is suspended. That takes a few commits.
+constexpr Duration halting_wait = 5s;
 /// For the decider to log a suspended stop. It may be between leaders.
 constexpr Duration recording_wait = 1s;
 constexpr std::size_t most_requests = 64;
@@ -74,7 +76,8 @@ class Coordinator {
 
   struct Suspension {
     std::vector<std::string> obstacles;
-    Instant recorded_by;
+    Instant halted_by;
+    std::optional<Instant> recorded_by;
   };
 
   void call(ShardId shard) {
@@ -177,7 +180,7 @@ class Coordinator {
       if (suspension_ || now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
           options_.give_up.stop_requested())
         suspend();
-      if (suspension_ && now >= suspension_->recorded_by)
+      if (suspension_ && suspension_->recorded_by && now >= *suspension_->recorded_by)
         return finish({tally_->tag().value_or(Tag{})}, false);
       for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
     }
@@ -210,8 +213,21 @@ class Coordinator {
   }
 
   void suspend() {
-    if (!suspension_) suspension_ = {obstacles(), instant_in(recording_wait)};
+    if (!suspension_) suspension_ = {obstacles(), instant_in(halting_wait)};
+    if (!suspension_->recorded_by) {
+      if (can_halt_more() && steady_now() < suspension_->halted_by) return tally_->hurry();
+      suspension_->recorded_by = instant_in(recording_wait);
+    }
     tally_->suspend();
+  }
+
+  /// One that has not halted would tick into the gap until its node exits.
+  [[nodiscard]] bool can_halt_more() const {
+    if (shards_[decider_].link->leader() == nullptr) return false;
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      if (shards_[shard].link->leader() != nullptr && !tally_->has_halted(shard)) return true;
+    }
+    return false;
   }
 
   bool finish_if_decided() {

@@ -97,6 +97,11 @@ void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
   observe(shards_[shard], status);
 }
 
+void StopTally::hurry() {
+  at_once_ = true;
+  if (std::exchange(waiting_, false)) tag_ = Tag{};
+}
+
 void StopTally::suspend() {
   suspended_ = true;
   if (decided_.has_taken_place) return;

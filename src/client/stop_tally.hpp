@@ -37,6 +37,11 @@ class StopTally {
   protocol::Request ask(ShardId shard);
   void answered(ShardId shard, const protocol::ShardStatus& status);
 
+  /// Before `suspend`: has each shard halt where it is, if it is past the tag.
+  void hurry();
+  [[nodiscard]] bool has_halted(ShardId shard) const {
+    return shards_[shard].status.stop && shards_[shard].status.stop_number == decided_.number;
+  }
   /// Waits no longer for the shards to drain, but only for the decider to log that. Call it at each poll.
   void suspend();
 

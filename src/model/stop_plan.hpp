@@ -13,7 +13,8 @@ namespace tw {
 struct StopPlan {
   ShardId decider = 0;
   std::vector<WorkerAddress> copies;  // The decider's.
-  /// In order: the federates with timers that are `complete`, or upstream of one that is.
+  /// In order: the federates whose timers wait for the decider however long it takes. They feed a `complete`
+  /// federate, or they would make up a pause's ticks and feed no deadline.
   std::vector<FederateId> feeders;
 };
 

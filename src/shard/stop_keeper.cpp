@@ -11,14 +11,14 @@ namespace {
 using namespace std::chrono_literals;
 
 // In reviews.
-constexpr int patience = 12;  // Three seconds: enough for a coordinator to find a new leader.
+constexpr int patience = 12;               // Three seconds: enough for a coordinator to find a new leader.
 constexpr int patience_before_asking = 5;  // A coordinator of 5,000 shards comes by once a second.
-constexpr int time_to_exit = 6;  // A coordinator repeats itself twice a second.
+constexpr int time_to_exit = 6;            // A coordinator repeats itself twice a second.
 
 constexpr Duration overdue_after = 500ms;
 /// A failover takes less, and must not wait for another shard.
 constexpr Duration long_outage = 1s;
-// Timers that feed no `complete` federate wait for one answer, or for the nodes that start with this one.
+// Timers that are not the plan's feeders wait for one answer, or for the nodes that start with this one.
 constexpr Duration wait_for_answer = 500ms;
 constexpr Duration wait_after_start = 1500ms;
 
@@ -48,6 +48,8 @@ StopKeeper::StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, 
       line_(line),
       started_(started),
       planned_(options.stop_at.value_or(Tag::never())),
+      has_timers_(std::ranges::any_of(parts.spec.federates,
+                                      [](const FederateSpec& each) { return !each.timers.empty(); })),
       least_serial_(line.next_serial()) {
   if (stops_.number == 0) number_first_stop();
   const Duration outage = parts.engine.now() - std::max(last_sealed, Time{});
@@ -125,7 +127,9 @@ void StopKeeper::conclude(const protocol::ConcludeStop& stop) {
 }
 
 void StopKeeper::on_question(WorkerAddress from, const StopQuestion& question) {
-  if (!decides()) return;
+  if (!decides() || (question.only_in_a_stop && !parts_.state.stop)) return;
+  if (parts_.state.stop && !stops_.has_taken_place() && question.late.number == stops_.number)
+    halt_from(question.late.tag);
   if (question.started && stops_.has_taken_place() && exiting_ == 0)
     end(question.resume_at.value_or(parts_.engine.now()));
   StopAnswer answer{question.serial, stops_, parts_.state.stop};
@@ -174,8 +178,9 @@ void StopKeeper::on_answer(const StopAnswer& answer) {
   if (state.stop && (decided.number != stops_.number || !(answer.stop || still_requested || is_planned())))
     parts_.engine.resume({state.stop->time, state.stop->time});
   if (still_requested && !state.stop) parts_.engine.request_stop(own.value());
-  if (answer.stop && (decided.has_taken_place() || *answer.stop >= parts_.engine.furthest()))
-    halt_from(*answer.stop);
+  if (answer.stop) halt_from(*answer.stop);
+  if (answer.stop && state.stop > answer.stop && !decided.has_taken_place())
+    line_.ask({decided.number, state.stop.value()});
 
   if (!stops_.in_doubt && decided.number == stops_.number) return;
   stops_.number = decided.number;
@@ -243,6 +248,7 @@ bool StopKeeper::review() {
 
   unattended_ = parts_.state.stop ? unattended_ + 1 : 0;
   if (unattended_ > patience_before_asking) ask();
+  if (has_timers_ && !decides() && !parts_.state.stop) line_.listen();
   if (must_be_seen_through()) {
     // Every shard has the planned stop, and one coordinator is enough. So they take turns, in growing groups.
     const int turn = is_planned() ? static_cast<int>(std::bit_width(parts_.spec.id)) : 0;

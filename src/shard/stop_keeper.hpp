@@ -2,7 +2,8 @@
 
 // A leader's part in stops. One shard, the decider, numbers them. Only it logs that one has taken place, and
 // only it ends one: with a gap once a process has started after that, or with none if the coordinator went
-// away first. Any other shard halts when it is told to, and then copies what the decider has committed.
+// away first. Any other shard halts when the coordinator or the decider tells it to, and then copies what the
+// decider has committed.
 //
 // A stop that a federate asked for, or that the node was started with, is never given up. It is handed to the
 // node, and so is one that has taken place if nobody has had the nodes exit.
@@ -72,6 +73,7 @@ class StopKeeper {
   StopLine& line_;
   Time started_;
   Tag planned_;
+  bool has_timers_;
   protocol::DecidedStop sealed_;
   protocol::DecidedStop committed_;
   std::uint64_t least_serial_;     // An earlier answer may be older than what this shard knows.

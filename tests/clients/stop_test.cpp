@@ -4,6 +4,7 @@
 #include <future>
 
 #include "client/canvass.hpp"
+#include "client/stop.hpp"
 #include "clients/fixture.hpp"
 
 namespace tw::test {
@@ -45,6 +46,27 @@ TEST_F(Stops, TailDoesNotTakeAnEarlierStopForTheOneAtWhichTheNodesExit) {
   ask_first_node(protocol::DirectoryPurpose{}, protocol::Question{protocol::Exit{{Tag{1h}, true}}});
   EXPECT_EQ(tail.exit_code(), 1);
   EXPECT_THAT(tail.err(), HasSubstr("before this subscriber had everything"));
+}
+
+TEST_F(Stops, OneThatIsSuspendedAtOnceOnSlowDisksLetsNoShardTickIntoTheGap) {
+  module_ = COUNTING_MODULE;
+  create(3, R"(
+federate.a = { type = "Counter", pin = 0 }
+federate.b = { type = "Counter", pin = 1 }
+federate.c = { type = "Counter", pin = 2 }
+)");
+  for (NodeId node = 0; node < 3; ++node) {
+    nodes_[node] = &command({"node", "books.toml", fmt::format("--name=node{}", node), "--no-realtime",
+                             "--fault=at=0s,node=all,sync=150ms"});
+  }
+  await("every copy", [&] { return command({"status", "--copies"}).exit_code() == 0; });
+  const client::StopResult result =
+      client::stop_federation(addresses_, {.timeout = long_enough, .limit = 1ms});
+  ASSERT_FALSE(result.complete);
+  for (Program* node : nodes_) node->exit_code();
+  run_all();
+  EXPECT_EQ(command({"stop"}).exit_code(), 0);
+  for (const Program* node : nodes_) EXPECT_THAT(node->err(), testing::Not(HasSubstr("went on ticking")));
 }
 
 TEST_F(Stops, ANodeThatMayStillBeRunningMeansExitCodeTwo) {

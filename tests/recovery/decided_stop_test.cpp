@@ -68,12 +68,12 @@ class Site : public Relay {
   }
 
   /// Runs the shipped coordinator's logic for a second at most, and then suspends.
-  std::optional<protocol::StopOutcome> coordinate(client::StopTally tally) {
+  std::optional<protocol::StopOutcome> coordinate(client::StopTally tally, ShardId out_of_reach = none) {
     std::vector<bool> connected(plan().shards.size());
     for (const Time limit = now() + 1s; !tally.outcome() && now() < limit + 100ms; run_for(5ms)) {
       if (now() > limit) tally.suspend();
       for (ShardId shard = 0; shard < connected.size(); ++shard) {
-        const std::optional<NodeId> leader = leader_of(shard);
+        const std::optional<NodeId> leader = shard == out_of_reach ? std::nullopt : leader_of(shard);
         const protocol::Request request = connected[shard] ? tally.ask(shard) : protocol::GetStatus{};
         const auto reply = leader ? ask(shard, *leader, request, 50ms) : std::nullopt;
         const auto* status = reply ? std::get_if<protocol::ShardStatus>(&*reply) : nullptr;
@@ -168,8 +168,11 @@ TEST(DecidedStop, AShardThatWasDeadThroughoutTakesTheSameGap) {
   }
 }
 
-TEST(DecidedStop, AFeederWaitsForTheDeciderHoweverLongAndSaysSo) {
-  Site site;
+class DecidedStopFor : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Complete, DecidedStopFor, testing::Bool());
+
+TEST_P(DecidedStopFor, AFeederWaitsForTheDeciderHoweverLongAndSaysSo) {
+  Site site{"", GetParam()};
   site.run_until(300ms);
   site.kill(2);
   site.run_until(2s);
@@ -185,8 +188,8 @@ TEST(DecidedStop, AFeederWaitsForTheDeciderHoweverLongAndSaysSo) {
   site.expect_bills(44s, {2500ms, 42s});
 }
 
-TEST(DecidedStop, AnyOtherTimerGoesOnWithoutItAndItsShardReportsTheStrayTicks) {
-  Site site{"", false};
+TEST(DecidedStop, ATimerWithADeadlineGoesOnWithoutItAndItsShardReportsTheStrayTicks) {
+  Site site{"[budget.metering]\nfederates = 'c'\nwithin = '2s'\n", false};
   site.run_until(300ms);
   site.kill(2);
   site.run_until(2s);
@@ -222,6 +225,21 @@ TEST(DecidedStop, ANodeThatWasFrozenThroughTheStopOrItsEndRunsNoTickOfThePause) 
     site.run_until(12500ms);
     site.expect_bills(13s, {500ms, 12s});
   }
+}
+
+TEST(DecidedStop, AShardThatOnlyTheCoordinatorCannotReachHaltsAndMovesTheTag) {
+  Site site;
+  site.run_until(2s);
+  const protocol::StopOutcome outcome =
+      site.coordinate({site.plan().shards.size(), site.decider(), Tag{2050ms}, 50ms}, site.find("c").shard)
+          .value();
+  site.run_for(1s);
+  site.kill_all();
+  site.run_until(9s);
+  site.options.resume_at = 11s;
+  site.start_all();
+  site.run_until(12s);
+  site.expect_bills(13s, {outcome.tag.time, 11s});
 }
 
 TEST(DecidedStop, ANodeThatStartsWhileTheOthersAreBeingToldToExitDoesNotEndIt) {

@@ -263,8 +263,9 @@ std::optional<protocol::ShardStatus> Cluster::status_after(ShardId shard, const 
   return status == nullptr ? std::nullopt : std::optional{*status};
 }
 
-std::vector<protocol::ShardStatus> Cluster::propose_stop(Tag tag) {
+std::vector<protocol::ShardStatus> Cluster::propose_stop(Tag tag) {  // NOLINT(misc-no-recursion)
   protocol::StopAt stop{tag};
+  const bool is_guess = is_first_stop_;
   if (!is_first_stop_) {
     const auto decided = status_after(decider(), protocol::GetStatus{.brief = true});
     if (!decided) return {};
@@ -276,7 +277,7 @@ std::vector<protocol::ShardStatus> Cluster::propose_stop(Tag tag) {
     if (status && status->stop_number == stop.number) answers.push_back(*status);
     if (status && status->stop_number > 1) is_first_stop_ = false;
   }
-  return answers;
+  return is_guess && !is_first_stop_ ? propose_stop(tag) : answers;
 }
 
 bool Cluster::conclude_stop() {
