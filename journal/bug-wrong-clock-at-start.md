@@ -31,4 +31,4 @@ Closes the finds `guards-one-wrong-clock-leaps-all`, `guards-wrong-clock-erases-
 
 After an outage of over 5 s, a sole copy with no neighbour elsewhere now waits like the others: until a peer is heard, or for 1 to 30 s. A node that is behind works until the second refusal, for some milliseconds.
 
-A node whose peers are all down, or a lone one, still believes a clock that is ahead after that wait. It cannot tell that from a long outage, and waiting for ever would let dead peers stop a pinned guard.
+For a node whose peers are all down, see [bug-a-lone-clock-led-all.md](bug-a-lone-clock-led-all.md).

@@ -3,6 +3,7 @@
 #include "folder/data_folder.hpp"
 #include "folder/kept_code.hpp"
 #include "net/station.hpp"
+#include "node/clock_record.hpp"
 #include "node/fault.hpp"
 #include "node/node.hpp"
 #include "os/system_clock.hpp"
@@ -37,6 +38,7 @@ struct Setup {
   Legend legend;
   StopPlan stops;
   std::vector<Fault> faults;
+  std::optional<ClockRecord> clock_record;  // If it has peers.
 };
 
 /// Throws Error if the cluster has no node of that name.

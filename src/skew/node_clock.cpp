@@ -130,7 +130,11 @@ Duration NodeClock::next_setting(Duration now, Duration wall) {
   const Duration setting = setting_;
   const Duration elapsed = std::max(now - steered_at_, Duration{});
   const bool idle = led_at_.load() < now - idle_after;
-  if (peers_.empty()) return idle ? wall : std::max(wall, setting - slew_in(elapsed));
+  if (peers_.empty()) {
+    if (idle) return wall;
+    if (has_peers_ && wall > setting + far_off && !bears_out_(wall)) return setting;
+    return std::max(wall, setting - slew_in(elapsed));
+  }
 
   const Duration target = goal(wall);
   Duration next = setting - slew_in(elapsed);
@@ -190,7 +194,7 @@ bool NodeClock::is_trusted(Duration leap, Duration waited, Duration now) {
       ++(peer.wall.value + peer.wall.bound < wall - far_off ? behind : others);
   }
   if (behind + others > 0) return others >= behind;
-  return waited >= std::clamp(leap / 100, least_wait, longest_wait);
+  return waited >= std::clamp(leap / 100, least_wait, longest_wait) && bears_out_(wall);
 }
 
 }  // namespace tw::skew

@@ -11,6 +11,7 @@
 // All that is called a setting here is a clock less the steady clock.
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -54,6 +55,9 @@ struct Dissent {
 class NodeClock {
  public:
   void declare(Duration max_skew, bool has_peers);
+  /// Before any worker starts. While no peer is heard, a wall clock whose setting leaps far ahead is believed
+  /// only if `bears_out` says so.
+  void set_witness(std::function<bool(Duration wall)> bears_out) { bears_out_ = std::move(bears_out); }
   void hear(std::span<const Sighting> sightings);
   /// A peer could not be talked to, because its wall clock is far from ours.
   void hear_of_far_clock(const Sighting& refused);
@@ -70,6 +74,7 @@ class NodeClock {
   [[nodiscard]] bool is_trusted(Duration leap, Duration waited, Duration now);
 
   [[nodiscard]] bool has_peers() const { return has_peers_; }
+  [[nodiscard]] bool has_led_since(Duration time) const { return led_at_.load() >= time; }
   [[nodiscard]] bool has_started() const { return started_.load() != Duration::min(); }
   /// As of the last steering.
   [[nodiscard]] Duration correction() const { return correction_; }
@@ -87,6 +92,7 @@ class NodeClock {
   [[nodiscard]] Duration lead_to_follow(Duration goal, Duration now);
   [[nodiscard]] Duration next_setting(Duration now, Duration wall);
 
+  std::function<bool(Duration wall)> bears_out_ = [](Duration) { return true; };
   std::atomic<Duration> setting_{};
   std::atomic<Duration> correction_{};
   std::atomic<Duration> started_{Duration::min()};

@@ -34,6 +34,17 @@ TEST_F(Alone, ItGoesOnFromALogHoweverFarAheadThatIs) {
   EXPECT_GT(clock.started(), 1000h);
 }
 
+TEST_F(WithPeers, WhileTheyAreSilentItLeapsOnlyIfItsHostBearsThatOut) {
+  bool borne_out = false;
+  clock.declare(5ms, true);
+  clock.set_witness([&](Duration /*wall*/) { return borne_out; });
+  EXPECT_FALSE(clock.is_trusted(1h, 1h, 1s));
+  EXPECT_EQ(clock.steer(1s, 1h, true), -1h);
+  borne_out = true;
+  EXPECT_TRUE(clock.is_trusted(1h, 1h, 1s));
+  EXPECT_EQ(clock.steer(2s, 1h, true), 0s);
+}
+
 TEST_F(WithPeers, ItIsOutvotedByMostOfThemIfTheyRefuseItsClockAlike) {
   const auto outvoted = [this](Duration now, Duration wall = 0s) {
     return clock.dissent(now, wall).value().outvoted;

@@ -1,0 +1,69 @@
+// A node that starts while its peers are down believes its clock only if its host bears that out.
+
+#include "clients/fixture.hpp"
+#include "folder/packed_file.hpp"
+#include "node/clock_record.hpp"
+
+namespace tw::test {
+namespace {
+
+class LoneClock : public BooksTest {
+ protected:
+  LoneClock() {
+    module_ = COUNTING_MODULE;
+    copies_ = 1;
+    launch(2, R"(
+federate.counter = { type = "Counter", pin = 0 }
+federate.adder = { type = "Adder", pin = 0 }
+federate.printer = { type = "Printer", pin = 0 }
+federate.far = { type = "Adder", pin = 1 }
+connect = [{ from = "counter", to = "adder" }, { from = "adder", to = "printer" },
+           { from = "counter", to = "far" }]
+)");
+    await_sums();
+    await("a record of the clock", [this] { return exists(record_); });
+    kill_node(1);
+    kill_node(0);
+  }
+
+  void await_sums() {
+    await("more sums", [this, enough = sums_printed() + 30] { return sums_printed() > enough; });
+  }
+
+  /// Far enough ahead for a doubt, and near enough for the shortest wait for peers.
+  Program& start_ahead() {
+    return *(nodes_[0] = &command(
+                 {"node", "books.toml", "--name=node0", "--no-realtime", "--fault=at=0s,node=0,skew=100s"}));
+  }
+
+  fs::path record_ = folder_ / "tagwarden-data/node0/clock";
+};
+
+TEST_F(LoneClock, OneThatWasSetAheadMakesNoTag) {
+  Program& ahead = start_ahead();
+  await("a verdict",
+        [&] { return !ahead.out().empty() || ahead.err().find("set ahead") != std::string::npos; });
+  kill_node(0);
+  EXPECT_EQ(ahead.out(), "");
+  run_all();
+  await_sums();
+}
+
+TEST_F(LoneClock, OneThatRanOnIsBelievedAfterAnOutage) {
+  std::this_thread::sleep_for(skew::far_off + 1s);
+  run_node(0);
+  await_sums();
+}
+
+TEST_F(LoneClock, AfterABootItTakesAnOperatorsWord) {
+  folder::store(record_, node::LastClock{"an earlier boot", forever}, 0);
+  start_ahead().await_text("the host has booted");
+  kill_node(0);
+  EXPECT_EQ(nodes_[0]->out(), "");
+  fs::remove(record_);
+  start_ahead();
+  await_sums();
+}
+
+}  // namespace
+}  // namespace tw::test
