@@ -18,4 +18,4 @@ Closes `leads-different-types-are-wired`. Found by a model following up leads fr
 
 **Cost.** Loading a module constructs each type's prototype once more.
 
-**Left.** A module must be rebuilt to be checked. Nothing is stored, so a client's `port<T>` and `change` still compare only schemas. The order of an enum's values cannot be seen at all in C++20.
+**Left.** A module must be rebuilt to be checked. A client's `port<T>` still compares only schemas. For `change`, see [bug-units-and-enums-change-unseen.md](bug-units-and-enums-change-unseen.md).

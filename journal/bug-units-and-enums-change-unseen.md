@@ -1,17 +1,36 @@
-# A saved message is read in another unit of time, or as another enum
+# New code read saved bytes as something else
 
-**Open.** Found by a model testing the operator's tools from outside (`tools-change-misreads-units-and-enums`). A queued stay of 60,000 ms was billed as 60,000 s after the field's type changed, and `change` saw no difference.
+Closes `change-misreads-units-and-enums` and `restart-swaps-state-fields`. Found by a model testing the operator's tools from outside.
 
-**Cause.** A schema describes an enum, and any duration but `tw::Duration`, as its bare integer. So `same_shape` and `same_interface` see nothing, at a change or at a plain start.
+**How it showed.** A queued stay of 60,000 ms was billed as 60,000 s after its field's type changed, and `change` saw no difference. A ledger whose `State` listed its two fields in the other order went from 900 to -900, and `restart` succeeded.
 
-## The design, not built
+**Cause.** A schema describes an enum, and any duration but `tw::Duration`, as its bare integer. A `State` had no description at all: only `state_version` spoke for it.
 
-A module now gives its ports' enum names and units (`module::meanings_of`), but no plan stores them.
+## Fix
+
+Each type gives *facts*: pairs of a subject and a sense, such as `.span unit` and `1/1000 s`. Two versions disagree only if they give one subject two senses.
+So an enum may gain a value and lose it again, and a module that gives no facts passes. Each enumerator is two facts, one by its name and one by its number.
+
+| Where | Compared with |
+|---|---|
+| A start | The plan's facts, for ports and actions. Sinks take new code at once, so that cannot wait for a handover. |
+| A federate's move to new code, or a stand-in | The earlier code's, or the plan's if that is gone. The federate keeps its code. |
+| `change` | The same. Such messages and states are listed as losses. |
 
 | Option | Verdict |
 |---|---|
 | Put them in the schema | Changes the modules' interface and every stored plan's types, and kept code must still load. |
-| Ask the kept code | Stores nothing, but a replaced disk has none, and a start would have to load the earlier module. |
-| Store them beside each shard's types, outside the fingerprint | The one to build. A port whose meanings differ is then a changed type, so a start refuses it and `change` lists its messages as lost. An earlier plan has none, and passes. Actions and params need them too. |
+| Only ask the kept code | A replaced disk has none, and sinks' code is not kept. |
+| Only the plan | A plan of format 2 has none, so every existing federation would stay exposed until its next change. |
+| A digest in each snapshot | Nine bytes for each federate and round, and a digest cannot let an enum grow. |
+| The enum's name | It misses a value put in at the front, and refuses a harmless renaming. It is used only if no enumerator is seen. |
 
-An enum that keeps its name and gains a value at the front would still pass, unless the enumerators' names are taken as well.
+An earlier entry said that C++20 cannot see enumerators. It can: `__PRETTY_FUNCTION__` spells a template argument by its name if it has one. 272 numbers are tried for each enum.
+Clang refuses a `static_cast` outside the range of an enum with no base, even in a `requires`, but takes `std::bit_cast`.
+The object whose fields' addresses give their names is now never built: a `State` of 16 MB had put 16 MB into the module's file.
+
+**Tests.** `tests/code/facts_test.cpp`, in both languages, and `tests/sdk/facts_test.cpp`.
+
+**Cost.** Format 3: `ShardSpec::facts`, which the fingerprint leaves out, and `SavedShard::facts`. To rename a field of a `State` or an enumerator now takes a change, since that cannot be told from replacing it. `change` loads the kept code of every federate.
+
+**Left.** A C++ module must be rebuilt to give facts, so its first version after the upgrade is compared with nothing. Under a plan of format 2, a sink's inputs are not compared until the first change. A field that keeps its name and type and means something else cannot be seen.

@@ -36,8 +36,17 @@ std::string type_name() {
   return std::string{scope == std::string_view::npos ? name : name.substr(scope + 2)};
 }
 
+/// Only its fields' addresses are used. It is never built, since a State may be huge or have effects.
 template <class T>
-inline const T specimen{};
+union Unbuilt {
+  constexpr Unbuilt() : nothing{} {}
+  constexpr ~Unbuilt() {}  // NOLINT(modernize-use-equals-default): that would be deleted.
+  char nothing;
+  T value;
+};
+
+template <class T>
+inline constinit Unbuilt<T> specimen;
 
 /// Clang accepts a field's address as a template argument only inside a class.
 template <class Field>
@@ -53,10 +62,15 @@ const char* spell_address() {
 template <class T, std::size_t Position>
 std::string field_name() {
   using Field = FieldType<Position, T>;
-  std::string_view name = spell_address<Address<Field>{&field_at<Position>(specimen<T>)}>();
+  std::string_view name = spell_address<Address<Field>{&field_at<Position>(specimen<T>.value)}>();
   name = name.substr(0, name.find_last_not_of(")}]") + 1);
   return std::string{name.substr(name.find_last_of(".:") + 1)};
 }
+
+/// The last two are signed on x86 and unsigned on ARM, and both must arrive at one schema.
+template <class T>
+inline constexpr bool is_signed_everywhere =
+    std::is_signed_v<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t>;
 
 template <class T>
 constexpr Schema::Kind number_kind() {
@@ -65,10 +79,8 @@ constexpr Schema::Kind number_kind() {
   if constexpr (std::is_floating_point_v<T>) {
     return sizeof(T) == 4 ? f32 : f64;
   } else {
-    // These two are signed on x86 and unsigned on ARM, and both must arrive at one schema.
-    constexpr bool is_signed = std::is_signed_v<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t>;
     constexpr std::array kinds{u8, u16, u32, u64, i8, i16, i32, i64};
-    return kinds[std::countr_zero(sizeof(T)) + (is_signed ? 4 : 0)];
+    return kinds[std::countr_zero(sizeof(T)) + (is_signed_everywhere<T> ? 4 : 0)];
   }
 }
 

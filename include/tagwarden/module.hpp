@@ -42,6 +42,25 @@ PortMeanings meanings_of(const std::string& type) {
   return meanings;
 }
 
+template <class T>
+void find_facts(const std::string& type, Facts& facts) {
+  if (type != name_of<T>()) return;
+  if constexpr (IsDriver<T>) {
+    add_facts<typename T::Value>(facts, "out");
+  } else {
+    const T prototype{};
+    Registry::add_port_facts(prototype, facts);
+    if constexpr (std::is_base_of_v<Federate, T>) add_facts<typename FederateType<T>::State>(facts, {});
+  }
+}
+
+template <class... Types>
+Facts facts_of(const std::string& type) {
+  Facts facts;
+  (find_facts<Types>(type, facts), ...);
+  return facts;
+}
+
 }  // namespace detail
 
 /// The given types, each under its class name or its `static constexpr auto type_name`.
@@ -71,6 +90,10 @@ extern "C" [[gnu::weak, gnu::visibility("default")]] void tagwarden_module_mappe
   extern "C" [[gnu::visibility("default")]] void tagwarden_meanings(const std::string& type,      \
                                                                     tw::PortMeanings& meanings) { \
     meanings = tw::detail::meanings_of<__VA_ARGS__>(type);                                        \
+  }                                                                                               \
+  extern "C" [[gnu::visibility("default")]] void tagwarden_facts(const std::string& type,         \
+                                                                 tw::Facts& facts) {              \
+    facts = tw::detail::facts_of<__VA_ARGS__>(type);                                              \
   }                                                                                               \
   extern "C" [[gnu::visibility("default")]] void tagwarden_catalog(tw::abi::Catalog& catalog) {   \
     catalog = tw::catalog_of<__VA_ARGS__>();                                                      \

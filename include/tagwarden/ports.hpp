@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "tagwarden/abi.hpp"
-#include "tagwarden/describe.hpp"
+#include "tagwarden/facts.hpp"
 
 namespace tw {
 
@@ -35,6 +35,7 @@ class Owner {
   friend struct Registry;
   abi::TypeInfo declared_;
   PortMeanings meanings_;
+  std::map<std::string, void (*)(Facts&, const std::string&)> fact_finders_;  // By port.
 };
 
 /// Keeps the bookkeeping out of the names that users inherit.
@@ -43,9 +44,14 @@ struct Registry {
 
   static const PortMeanings& meanings(const Owner& owner) { return owner.meanings_; }
 
+  static void add_port_facts(const Owner& owner, Facts& facts) {
+    for (const auto& [port, find] : owner.fact_finders_) find(facts, port);
+  }
+
   template <class T>
   static std::uint16_t add(Owner& owner, Role role, abi::PortInfo port) {
     add_meanings<T>(owner.meanings_[port.name]);
+    owner.fact_finders_[port.name] = add_facts<T>;
     return add(owner, role, std::move(port));
   }
 

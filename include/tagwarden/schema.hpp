@@ -46,4 +46,16 @@ struct Schema {
 /// stored, so moving a type to another namespace changes no plan.
 using PortMeanings = std::map<std::string, std::vector<std::string>>;
 
+/// Something that saved bytes do not say and that their reader must agree on: the fields of a State, the unit
+/// of a duration, the name of an enum's value.
+struct Fact {
+  std::string port;     // Or action. Empty for the State.
+  std::string subject;  // Such as ".stay unit",
+  std::string sense;    // and "1/1000 s".
+  friend auto operator<=>(const Fact&, const Fact&) = default;
+};
+
+/// Of one type of federate, sink or driver.
+using Facts = std::vector<Fact>;
+
 }  // namespace tw

@@ -1,5 +1,6 @@
 #include "native/declaration.hpp"
 
+#include "base/facts.hpp"
 #include "native/calls.hpp"
 
 namespace tw::python {
@@ -9,11 +10,12 @@ using detail::Cause;
 using detail::Registry;
 using detail::Role;
 
-class PythonType final : public abi::Type {
+class PythonType final : public abi::Type, public FactSource {
  public:
   explicit PythonType(const Declaration& declared) : declared_(declared) {}
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return declared_.info; }
+  [[nodiscard]] const Facts& facts() const override { return declared_.facts; }
 
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
     const auto make = info().kind == abi::Kind::sink ? make_sink : make_federate;
@@ -116,6 +118,10 @@ void bind_declaration(py::module_& core) {
       .def("add_port", &Declaration::add_port)
       .def("add_timer", &Declaration::add_timer)
       .def("add_reaction", &Declaration::add_reaction)
+      .def("add_fact",
+           [](Declaration& self, std::string port, std::string subject, std::string sense) {
+             self.facts.push_back({std::move(port), std::move(subject), std::move(sense)});
+           })
       .def("add_to", [](Declaration& self, const py::capsule& catalog) {
         self.finish();
         catalog.get_pointer<abi::Catalog>()->types.push_back(std::make_shared<PythonType>(self));

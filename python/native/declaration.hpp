@@ -36,6 +36,7 @@ class Declaration {
   std::vector<SharedCodec> actions;
   std::vector<Handler> handlers;
   abi::TypeInfo info;
+  Facts facts;
   detail::Dispatch dispatch;
 
  private:

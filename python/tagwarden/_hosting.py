@@ -11,6 +11,7 @@ from types import TracebackType
 from typing import Any
 
 from ._core import Cause, Declaration, Role
+from ._facts import facts_of
 from ._shapes import codec_of, hints_of
 from ._versions import Version
 from .errors import DeclarationError
@@ -94,6 +95,7 @@ def declare(given: Any, context: contextvars.Context) -> Declaration:
                               params and codec_of(params), params and defaults_of(params),
                               state and codec_of(state), 1 if is_sink else given.state_version)
 
+    facts = list(facts_of(state))
     members = {value: name for name, value in attributes.items() if isinstance(value, Member)}
     for member, name in members.items():
         if name in RESERVED:
@@ -102,6 +104,9 @@ def declare(given: Any, context: contextvars.Context) -> Declaration:
             declaration.add_timer(name, member.offset, member.period)
         elif isinstance(member, TypedMember):
             declaration.add_port(member.role, name, codec_of(member.of), member.wide)
+            facts += facts_of(member.of, name)
+    for fact in facts:
+        declaration.add_fact(*fact)
 
     reactions = [(method, reaction) for name, method in attributes.items() if inspect.isfunction(method)
                  for reaction in nearest_marks(given, name)]

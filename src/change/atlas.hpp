@@ -28,6 +28,7 @@ class Atlas : public audit::Graph {
   [[nodiscard]] const abi::PortInfo& port(Outlet outlet) const {
     return type(outlet.federate).outputs[outlet.output];
   }
+  [[nodiscard]] const Facts& facts(FederateId id) const { return shard(id).planned_facts(federate(id).type); }
   /// Where one of a federate's connections comes from, and where it ends.
   [[nodiscard]] Outlet origin(FederateId receiver, std::uint32_t input) const {
     return outlet(shard(receiver).id, federate(receiver).inputs[input].channel);
@@ -59,11 +60,6 @@ template <class Item>
 std::uint32_t position_named(const std::vector<Item>& items, std::string_view name) {
   const auto found = std::ranges::find(items, name, &Item::name);
   return found == items.end() ? none : static_cast<std::uint32_t>(found - items.begin());
-}
-
-/// A type may be renamed, but its fields may not.
-inline bool same_shape(const abi::PortInfo& a, const abi::PortInfo& b) {
-  return a.schema.nodes == b.schema.nodes;
 }
 
 }  // namespace tw::change

@@ -32,10 +32,23 @@ std::set<std::string> expand(const Atlas& before, const std::vector<std::string>
   return names;
 }
 
+/// The plan's own may be from before new code, or from a release that had none.
+Plan with_facts_of_last_code(Plan plan, const std::vector<SavedShard>& copies) {
+  for (const SavedShard& copy : copies) {
+    ShardSpec& shard = plan.shards.at(copy.id);
+    shard.facts.resize(shard.types.size());
+    for (std::size_t type = 0; type < copy.facts.size(); ++type) {
+      if (!copy.facts[type].empty()) shard.facts.at(type) = copy.facts[type];
+    }
+  }
+  return plan;
+}
+
 }  // namespace
 
-Carried carry(const Plan& before, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
+Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf) {
+  const Plan before = with_facts_of_last_code(stored, copies);
   const Atlas old_atlas{before};
   const Atlas new_atlas{after};
   const std::set<std::string> states = expand(old_atlas, drops.state, false);
@@ -44,8 +57,9 @@ Carried carry(const Plan& before, std::vector<SavedShard> copies, const Plan& af
   Review& review = carried.review;
   const Lineage lineage{old_atlas, new_atlas};
   review.obstacles = find_moved_rows(lineage);
-  if (review.refused() || folder::fingerprint(before) == folder::fingerprint(after)) return carried;
+  if (review.refused()) return carried;
   review.edits = compare(lineage, Purpose::change);
+  if (review.edits.empty() && folder::fingerprint(before) == folder::fingerprint(after)) return carried;
   if (review.edits.empty())
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});
 

@@ -20,9 +20,9 @@ struct Carried {
   std::vector<Seed> seeds;  // By new shard. There are none if it is refused, or changes nothing.
 };
 
-/// `copies` are of the shards of `before`, and `code` is the module of `after`. Throws Error if a drop names
+/// `copies` are of the shards of `stored`, and `code` is the module of `after`. Throws Error if a drop names
 /// nothing.
-Carried carry(const Plan& before, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
+Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf);
 
 }  // namespace tw::change

@@ -76,7 +76,7 @@ bool same_output(const Crossing& crossing, Outlet was, Outlet is) {
   const abi::PortInfo& port = crossing.after.port(is);
   return crossing.successor(was.federate) == is.federate && !crossing.lineage.renamed(was.federate) &&
          old_port.name == port.name && was.slot == is.slot && old_port.wide == port.wide &&
-         same_shape(old_port, port);
+         crossing.reads_alike(was.federate, old_port, is.federate, port);
 }
 
 void carry_subscribers(const Crossing& crossing) {

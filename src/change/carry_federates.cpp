@@ -121,6 +121,10 @@ class Survivor {
           same_names(old_type_.timers, type_.timers) && same_names(old_type_.actions, type_.actions)))
       return "it is in the middle of a tag, and its ports have changed";
     const bool migrates = old_type_.state_version != type_.state_version;
+    const auto misread = contradiction(about_state(crossing_.before.facts(old_spec_.id)),
+                                       about_state(crossing_.after.facts(spec_.id)));
+    if (misread && !migrates && saved_.state_version != never_ran && !saved_.state.empty())
+      return fmt::format("the new code cannot load it: {}. Raise its state_version, and migrate", *misread);
     // A migration sees no actions.
     const bool holds = (!saved_.state.empty() && !migrates) || !saved_.actions.empty() || saved_.open_tag;
     if (crossing_.lineage.shifted_slots(spec_.id) > 0 && holds &&
@@ -187,7 +191,7 @@ class Survivor {
     for (history::ScheduledAction& action : saved_.actions) {
       const abi::PortInfo& old = old_type_.actions[action.action];
       const std::uint32_t position = position_named(type_.actions, old.name);
-      if (position == none || !same_shape(old, type_.actions[position])) {
+      if (position == none || !crossing_.reads_alike(old_spec_.id, old, spec_.id, type_.actions[position])) {
         ++lost[old.name];
         continue;
       }

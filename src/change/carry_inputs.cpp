@@ -41,7 +41,8 @@ void fill_new_input(const Crossing& crossing, const Ahead& ahead, FederateId is,
   const audit::Source& source = crossing.after.sources(is)[input];
   const auto found = ahead.find(crossing.lineage.predecessor(source.sender));
   if (found == ahead.end() || crossing.after.type(source.sender).kind != abi::Kind::ingress ||
-      !same_shape(crossing.before.type(found->first).outputs[0], crossing.after.input_port(is, input)))
+      !crossing.reads_alike(found->first, crossing.before.type(found->first).outputs[0], is,
+                            crossing.after.input_port(is, input)))
     return;
   Queue& queue = queue_of(crossing.heir(is), input);
   for (const auto& [tag, payload] : found->second) queue.push_back({source.delay.apply(tag), payload});
@@ -68,7 +69,7 @@ std::vector<std::uint32_t> carry_queues(const Crossing& crossing, const Ahead& a
       is == none ? std::vector<std::uint32_t>{} : lineage.old_inputs(is);
   for (std::uint32_t input = 0; input < matches.size(); ++input) {
     if (matches[input] != none &&
-        same_shape(before.input_port(was, matches[input]), after.input_port(is, input)))
+        crossing.reads_alike(was, before.input_port(was, matches[input]), is, after.input_port(is, input)))
       successors[matches[input]] = input;
   }
   for (history::InputSnapshot& saved : still.snapshot(before, was).inputs) {

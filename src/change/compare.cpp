@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/facts.hpp"
 #include "change/fields.hpp"
 
 // A field that is not named here is compared all the same. One that the planner chooses must be left out, or
@@ -48,7 +49,7 @@ Words compare_shards(const ShardSpec& before, const ShardSpec& after) {
                                  .leave_out(&S::copies, &S::types, &S::federates, &S::subscribers,
                                             &S::retention, &S::hop, &S::max_skew)
                                  .leave_out(&S::id, &S::realtime, &S::outbound, &S::inbound, &S::loops,
-                                            &S::edges, &S::commit_spacing, &S::lease);
+                                            &S::edges, &S::commit_spacing, &S::lease, &S::facts);
   Words words = fields.differing(before, after);
   if (before.copies.size() != after.copies.size()) words.emplace_back("copies");
   return words;
@@ -130,6 +131,10 @@ void compare_federates(const Lineage& lineage, Purpose purpose, std::vector<Edit
       edits.push_back({"federate retyped", name, fmt::format("from {} to {}", before.type(was).name, type)});
     } else if (types.insert(type).second) {
       add(edits, compare(before.type(was), after.type(is)));
+      add(edits, compare(type, before.facts(was), after.facts(is)));
+      // At a start, its federates just keep their code.
+      const auto state = contradiction(about_state(before.facts(was)), about_state(after.facts(is)));
+      if (state && purpose == Purpose::change) edits.push_back({"type changed", type, *state});
     }
     compare_settings(lineage, was, is, purpose, edits);
     if (before.home(was) != after.home(is))
@@ -253,6 +258,11 @@ std::vector<Edit> compare(const abi::TypeInfo& before, const abi::TypeInfo& afte
   }
   report(edits, "type changed", after.name, fields.differing(before, after));
   return edits;
+}
+
+std::vector<Edit> compare(const std::string& type, const Facts& before, const Facts& after) {
+  const std::optional<std::string> found = contradiction_in_ports(before, after);
+  return found ? std::vector<Edit>{{"type changed", type, *found}} : std::vector<Edit>{};
 }
 
 std::vector<Edit> compare(const Lineage& lineage, Purpose purpose) {

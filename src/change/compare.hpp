@@ -17,5 +17,7 @@ enum class Purpose : std::uint8_t { change, start };
 std::vector<Edit> compare(const Lineage& lineage, Purpose purpose);
 std::vector<Edit> compare(const Cluster& before, const Cluster& after);
 std::vector<Edit> compare(const abi::TypeInfo& before, const abi::TypeInfo& after);
+/// Of the ports of a type with that name.
+std::vector<Edit> compare(const std::string& type, const Facts& before, const Facts& after);
 
 }  // namespace tw::change

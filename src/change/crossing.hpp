@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/facts.hpp"
 #include "change/carry.hpp"
 #include "change/lineage.hpp"
 
@@ -16,6 +17,13 @@ struct Crossing {
   Review& review;
   const Lineage& lineage;
   std::set<std::string> may_shift;  // Federates, as they were, whose states do not depend on their slots.
+
+  /// A type may be renamed, but its fields may not, nor may their values mean anything else.
+  [[nodiscard]] bool reads_alike(FederateId was, const abi::PortInfo& old_port, FederateId is,
+                                 const abi::PortInfo& port) const {
+    return old_port.schema.nodes == port.schema.nodes &&
+           !contradiction(about(before.facts(was), old_port.name), about(after.facts(is), port.name));
+  }
 
   void lose_state(const std::string& name, std::string reason) const {
     review.losses.push_back({Saved::state, name, 0, std::move(reason)});

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/facts.hpp"
 #include "change/compare.hpp"
 #include "change/moved_rows.hpp"
 #include "change/successor.hpp"
@@ -62,11 +63,14 @@ std::vector<std::string> misfits(std::span<const ShardSpec> stored, const abi::C
   std::vector<std::string> lines;
   std::set<std::string_view> compared;
   for (const ShardSpec& shard : stored) {
-    for (const abi::TypeInfo& before : shard.types) {
+    for (std::uint32_t type = 0; type < shard.types.size(); ++type) {
+      const abi::TypeInfo& before = shard.types[type];
       // A port without a driver has a type of its own making.
       if (before.name.starts_with("ingress ") || !compared.insert(before.name).second) continue;
       if (const abi::Type* now = code.find(before.name)) {
         std::ranges::move(in_words(compare(before, now->info())), std::back_inserter(lines));
+        std::ranges::move(in_words(compare(before.name, shard.planned_facts(type), facts_of(*now))),
+                          std::back_inserter(lines));
       } else {
         lines.push_back(fmt::format("the type {} is gone", before.name));
       }

@@ -3,6 +3,7 @@
 #include <limits>
 #include <set>
 
+#include "base/facts.hpp"
 #include "base/overloaded.hpp"
 #include "change/stand_in.hpp"
 #include "order/overtaking.hpp"
@@ -105,6 +106,20 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard:
   }
 }
 
+void read_facts(const ShardSpec& spec, CodeStore& kept, SavedShard& saved) {
+  saved.facts.resize(spec.types.size());
+  std::set<std::pair<std::uint32_t, CodeId>> asked;
+  for (const history::Snapshot& snapshot : saved.federates) {
+    const std::uint32_t type = spec.federates[snapshot.federate].type;
+    if (snapshot.code == unknown_code || !saved.facts[type].empty() ||
+        !asked.emplace(type, snapshot.code).second)
+      continue;
+    const abi::Catalog* catalog = kept.find(snapshot.code);
+    if (const abi::Type* found = catalog == nullptr ? nullptr : catalog->find(spec.types[type].name))
+      saved.facts[type] = facts_of(*found);
+  }
+}
+
 /// Collects what links, durable subscribers and sinks have not confirmed.
 void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& saved) {
   const history::Checkpoint& tables = saved.tables;
@@ -175,6 +190,7 @@ SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCo
     if (!saved.tables.stop) return saved;  // The change is refused anyway.
     if (!saved.unreadable.empty() && kept != nullptr) rerun(spec, log, round, {}, kept, shelf, saved);
     if (!saved.unreadable.empty() && code) rerun(spec, log, round, code(), nullptr, shelf, saved);
+    if (kept != nullptr) read_facts(spec, *kept, saved);
     read_messages(spec, log, saved);
   } catch (const std::exception& error) {
     return {spec.id, saved.term, saved.last, error.what()};

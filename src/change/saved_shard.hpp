@@ -54,6 +54,9 @@ struct SavedShard {
   std::vector<Channel> overtakable;  // In order; only if a link lacks anything.
   std::vector<std::vector<history::QueuedMessage>> unacknowledged;  // For each durable subscriber.
   std::vector<Owed> owed;
+  std::vector<Facts> facts;  // For each type, by the code that ran last, as far as that is kept.
+
+  static constexpr std::size_t format_2_fields = 11;
 };
 
 /// Gives the code that ran, on the word of an operator, if there is one. It is asked only if a federate has

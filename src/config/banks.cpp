@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/facts.hpp"
 #include "config/draft.hpp"
 #include "config/limits.hpp"
 #include "config/suggest.hpp"
@@ -21,8 +22,10 @@ class TypeNumbers {
 
   std::uint32_t operator()(const std::string& name) {
     if (const auto known = numbers_.find(name); known != numbers_.end()) return known->second;
-    if (const abi::Type* type = draft_.catalog.find(name))
+    if (const abi::Type* type = draft_.catalog.find(name)) {
+      draft_.federation.facts[name] = facts_of(*type);
       return numbers_[name] = add_type(draft_, type->info());
+    }
     std::vector<std::string> names;
     names.reserve(draft_.catalog.types.size());
     for (const auto& type : draft_.catalog.types) names.push_back(type->info().name);

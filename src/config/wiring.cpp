@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/facts.hpp"
 #include "config/limits.hpp"
 #include "config/pairing.hpp"
 #include "config/ports.hpp"
@@ -107,7 +108,12 @@ class Wiring {
     const Bank& sender = *from.end.bank;
     abi::PortInfo& output = draft_.type_of(sender).outputs[from.port];
     const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
-    if (sender.ingress && !typed(sender)) output.schema = input.schema;
+    if (sender.ingress && !typed(sender)) {
+      output.schema = input.schema;
+      std::map<std::string, Facts>& facts = draft_.federation.facts;
+      for (const Fact& fact : about(facts[draft_.type_of(*to.end.bank).name], input.name))
+        facts[draft_.type_of(sender).name].push_back({output.name, fact.subject, fact.sense});
+    }
     if (output.schema == input.schema) return match_meanings(sender, output, *to.end.bank, input);
     // The two languages have their own names for numbers and lists.
     const bool python =

@@ -29,7 +29,10 @@ std::uint64_t fingerprint(const Plan& plan) {
       federate.time_limit = {};
       federate.row = {};
     }
-    cover(shard);
+    // The facts are left out, since they may grow with new code.
+    Bytes covered;
+    for_each_stored_field(shard, 2, [&](const auto& field) { encode(covered, field); });
+    sum = storage::checksum(covered, sum);
   }
   cover(plan.placements);
   cover(budgets);

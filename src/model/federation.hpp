@@ -3,6 +3,7 @@
 // A federation as its file describes it, with banks expanded and names resolved.
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -119,6 +120,7 @@ struct Federation {
   std::vector<Grouping> apart;     // On different nodes, as far as there are nodes.
   std::vector<Subscriber> subscribers;
   Retention retention;
+  std::map<std::string, Facts> facts;  // By type.
 };
 
 }  // namespace tw

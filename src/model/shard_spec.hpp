@@ -123,8 +123,15 @@ struct ShardSpec {
   Duration max_skew{};
   /// The federates whose steps no lease covers; see edges.hpp. Format 1 lacks it, so loading works it out.
   std::optional<std::vector<std::uint32_t>> edges;
+  std::vector<Facts> facts;  // Of `types`, by the code that it was planned with. Earlier formats have none.
 
   static constexpr std::size_t format_1_fields = 15;
+  static constexpr std::size_t format_2_fields = 16;
+
+  [[nodiscard]] const Facts& planned_facts(std::uint32_t type) const {
+    static const Facts unknown;
+    return type < facts.size() ? facts[type] : unknown;
+  }
 
   [[nodiscard]] bool runs_python() const { return std::ranges::any_of(types, &abi::TypeInfo::python); }
   /// Between a leader's messages to a follower that has nothing to save.

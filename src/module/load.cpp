@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "base/error.hpp"
+#include "base/facts.hpp"
 #include "base/installation.hpp"
 #include "module/beside.hpp"
 #include "module/detach.hpp"
@@ -22,23 +23,30 @@ thread_local std::size_t threads_before_load = 0;
 
 namespace fs = std::filesystem;
 
-class LoadedType final : public abi::Type {
+class LoadedType final : public abi::Type, public FactSource {
  public:
   LoadedType(std::shared_ptr<const abi::Type> type, std::shared_ptr<const Source> source,
-             PortMeanings meanings)
-      : type_(std::move(type)), source_(std::move(source)), meanings_(std::move(meanings)) {}
+             PortMeanings meanings, Facts facts)
+      : type_(std::move(type)),
+        source_(std::move(source)),
+        meanings_(std::move(meanings)),
+        facts_(std::move(facts)) {
+    std::ranges::sort(facts_);
+  }
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return type_->info(); }
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
     return type_->create(identity);
   }
-  [[nodiscard]] const Source& source() const { return *source_; }
+  [[nodiscard]] const Facts& facts() const override { return facts_; }
+  [[nodiscard]] const Source* source() const { return source_.get(); }
   [[nodiscard]] const PortMeanings& meanings() const { return meanings_; }
 
  private:
   std::shared_ptr<const abi::Type> type_;
   std::shared_ptr<const Source> source_;
   PortMeanings meanings_;
+  Facts facts_;
 };
 
 void ask(const fs::path& module, const std::function<void()>& question) {
@@ -116,6 +124,30 @@ abi::Catalog library_types(void* library, const fs::path& path) {
   return catalog;
 }
 
+/// Nothing if the module was built before it had to answer that.
+template <class Answer>
+Answer ask_about(const abi::Type& type, void* library, const char* question, const fs::path& path) {
+  Answer answer;
+  if (const auto find = reinterpret_cast<void (*)(const std::string&, Answer&)>(dlsym(library, question)))
+    ask(path, [&] { find(type.info().name, answer); });
+  return answer;
+}
+
+/// `library` is null for Python, and `source` for a kept version.
+abi::Catalog with_details(abi::Catalog catalog, void* library, const fs::path& path,
+                          const std::shared_ptr<const Source>& source) {
+  for (std::shared_ptr<const abi::Type>& type : catalog.types) {
+    if (library == nullptr) {
+      type = std::make_shared<LoadedType>(type, source, PortMeanings{}, facts_of(*type));
+    } else {
+      type = std::make_shared<LoadedType>(type, source,
+                                          ask_about<PortMeanings>(*type, library, "tagwarden_meanings", path),
+                                          ask_about<Facts>(*type, library, "tagwarden_facts", path));
+    }
+  }
+  return catalog;
+}
+
 }  // namespace
 
 abi::Catalog load(const fs::path& path) {
@@ -123,31 +155,25 @@ abi::Catalog load(const fs::path& path) {
   const auto written = fs::last_write_time(path, missing);
   abi::Catalog catalog;
   std::shared_ptr<const Source> source;
-  void (*find_meanings)(const std::string&, PortMeanings&) = nullptr;
+  void* library = nullptr;
   if (is_python(path)) {
     catalog = python_types(path);
     source = std::make_shared<const Source>(python_source(path));
   } else {
-    void* const library = open_library(path);
+    library = open_library(path);
     catalog = library_types(library, path);
-    find_meanings = reinterpret_cast<decltype(find_meanings)>(dlsym(library, "tagwarden_meanings"));
     Files files = libraries_of(path);
     files.emplace(library_name, fs::absolute(path));
     source = std::make_shared<const Source>(std::move(files));
   }
   if (fs::last_write_time(path, missing) != written)
     throw Error("the module {} changed while it was being loaded: try again", path.string());
-  for (std::shared_ptr<const abi::Type>& type : catalog.types) {
-    PortMeanings meanings;
-    if (find_meanings != nullptr) ask(path, [&] { find_meanings(type->info().name, meanings); });
-    type = std::make_shared<LoadedType>(type, source, std::move(meanings));
-  }
-  return catalog;
+  return with_details(std::move(catalog), library, path, source);
 }
 
 const Source* source_of(const abi::Type& type) {
   const auto* loaded = dynamic_cast<const LoadedType*>(&type);
-  return loaded == nullptr ? nullptr : &loaded->source();
+  return loaded == nullptr ? nullptr : loaded->source();
 }
 
 const std::vector<std::string>* meanings_of(const abi::Type& type, const std::string& port) {
@@ -158,10 +184,13 @@ const std::vector<std::string>* meanings_of(const abi::Type& type, const std::st
 }
 
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded) {
-  if (!kept.is_python()) return library_types(open_beside(kept, loaded), kept.main());
+  if (!kept.is_python()) {
+    void* const library = open_beside(kept, loaded);
+    return with_details(library_types(library, kept.main()), library, kept.main(), nullptr);
+  }
   const auto present = std::ranges::find_if(loaded, &Source::is_python);
-  return python_types(kept.main(),
-                      fs::absolute((present == loaded.end() ? kept : **present).main()).parent_path());
+  const fs::path home = fs::absolute((present == loaded.end() ? kept : **present).main()).parent_path();
+  return with_details(python_types(kept.main(), home), nullptr, kept.main(), nullptr);
 }
 
 abi::Catalog load_all(std::span<const std::filesystem::path> paths) {

@@ -1,5 +1,6 @@
 #include "order/code.hpp"
 
+#include "base/facts.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -37,6 +38,36 @@ bool runs_code(const Member& member) {
   return member.type->kind == abi::Kind::federate && member.health != Health::broken;
 }
 
+const Facts& facts_in(const State& state, CodeId code, std::uint32_t federate) {
+  const abi::Catalog* catalog = state.codes->find(code);
+  const FederateSpec& spec = state.spec.federates[federate];
+  const abi::Type* type = catalog == nullptr ? nullptr : catalog->find(state.spec.types[spec.type].name);
+  return type == nullptr || facts_of(*type).empty() ? state.spec.planned_facts(spec.type) : facts_of(*type);
+}
+
+/// How the own code would misread what the code that the log names has saved, if it would.
+std::optional<std::string> misreading(const State& state, std::uint32_t federate) {
+  const CodeId code = state.made_by[federate];
+  if (state.codes == nullptr || code == own_code(state, federate)) return std::nullopt;
+  const Facts& own = facts_of(*state.members[federate].type->code);
+  const Facts& earlier = std::ranges::count(state.codes->stood_in_for(), code) > 0
+                             ? state.spec.planned_facts(state.spec.federates[federate].type)
+                             : facts_in(state, code, federate);
+  if (const auto found = contradiction(about_state(earlier), about_state(own)))
+    return fmt::format("{}{}. That takes a higher state_version, and a change", load_failure, *found);
+  if (const auto found = contradiction_in_ports(earlier, own))
+    return fmt::format("it would misread messages: {}. That takes a change", *found);
+  return std::nullopt;
+}
+
+/// As `start`, with the own code.
+std::optional<std::string> start_own(State& state, std::uint32_t federate,
+                                     const std::optional<SavedState>& saved,
+                                     std::unique_ptr<abi::Instance>& instance) {
+  if (auto objection = saved ? misreading(state, federate) : std::nullopt) return objection;
+  return start(state, federate, *state.members[federate].type->code, saved, instance);
+}
+
 }  // namespace
 
 bool blames_state(const history::Quarantine& quarantine) {
@@ -50,16 +81,20 @@ void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<Sa
   state.parked.erase(federate);
   if (!runs_code(member)) return;
   if (state.codes == nullptr || state.written_off.contains(federate) || code == own_code(state, federate)) {
-    if (auto failure = start(state, federate, *member.type->code, saved, member.instance))
+    if (auto failure = start_own(state, federate, saved, member.instance))
       state.mark_broken(federate, member.floor, std::move(*failure));
     return;
   }
   std::optional<std::string> failure;
   if (const abi::Catalog* catalog = state.codes->find(code)) {
     const abi::Type* type = catalog->find(member.type->info->name);
-    failure = type != nullptr && same_interface(type->info(), *member.type->info)
-                  ? start(state, federate, *type, saved, member.instance)
-                  : "it has no such type";
+    if (type == nullptr || !same_interface(type->info(), *member.type->info)) {
+      failure = "it has no such type";
+    } else if (std::ranges::count(state.codes->stood_in_for(), code) > 0) {
+      failure = start_own(state, federate, saved, member.instance);
+    } else {
+      failure = start(state, federate, *type, saved, member.instance);
+    }
     if (!failure) return;
     destroy(member.id, member.instance);
   }
@@ -107,7 +142,7 @@ Handover hand_to_own_code(State& state, std::uint32_t federate) {
     const std::optional<SavedState> saved = state_of(state, federate);
     std::unique_ptr<abi::Instance> instance;
     handover.note.afresh = !saved;
-    handover.refusal = start(state, federate, *member.type->code, saved, instance);
+    handover.refusal = start_own(state, federate, saved, instance);
     if (!handover.refusal) instance.swap(member.instance);
     destroy(member.id, instance);
     if (handover.refusal) return handover;

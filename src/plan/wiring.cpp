@@ -124,7 +124,11 @@ class Wiring {
     for (FederateSpec& spec : shard.federates) {
       const auto& federate = topology_.federate(spec.id);
       const auto [type, is_new] = local_types.try_emplace(federate.type, shard.types.size());
-      if (is_new) shard.types.push_back(topology_.type(spec.id));
+      if (is_new) {
+        shard.types.push_back(topology_.type(spec.id));
+        const auto facts = topology_.federation.facts.find(shard.types.back().name);
+        shard.facts.push_back(facts == topology_.federation.facts.end() ? Facts{} : facts->second);
+      }
       spec.type = type->second;
       for (std::size_t output = 0; output < federate.output_widths.size(); ++output) {
         first_channel_[topology_.port(spec.id, output)] = next;

@@ -1,0 +1,33 @@
+"""What a type's saved bytes mean. See Fact in tagwarden/schema.hpp."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from ._core import Form, Kind
+from ._shapes import Shape, name_of, shape_of
+
+
+def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
+    """With no `port`, the hint is a state's."""
+    for path, shape in parts_of(shape_of(hint, name_of(hint), ()), ""):
+        if not port:
+            yield port, path, layout_of(shape)
+        members: Any = shape.python_type if shape.form == Form.member else ()
+        for member in members:
+            # In lower case, as C++ mostly has them.
+            yield port, f"{path} value {member.value}", member.name.lower()
+            yield port, f"{path} name {member.name.lower()}", str(member.value)
+
+
+def parts_of(shape: Shape, path: str) -> Iterator[tuple[str, Shape]]:
+    yield path, shape
+    for child in shape.children:
+        yield from parts_of(child, f"{path}.{child.field}" if shape.kind == Kind.record else f"{path}[]")
+
+
+def layout_of(shape: Shape) -> str:
+    if shape.kind == Kind.record:
+        kind = "{" + ", ".join(child.field for child in shape.children) + "}"
+    else:
+        kind = f"an array of {shape.count}" if shape.kind == Kind.array else shape.kind.name
+    return kind if shape.form in (Form.plain, Form.member, Form.dataclass) else f"{kind} ({shape.form.name})"

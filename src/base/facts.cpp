@@ -1,0 +1,38 @@
+#include "base/facts.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tw {
+
+const Facts& facts_of(const abi::Type& type) {
+  static const Facts unknown;
+  const auto* source = dynamic_cast<const FactSource*>(&type);
+  return source == nullptr ? unknown : source->facts();
+}
+
+std::span<const Fact> about(const Facts& facts, std::string_view port) {
+  return std::ranges::equal_range(facts, port, std::less{}, &Fact::port);
+}
+
+std::optional<std::string> contradiction(std::span<const Fact> before, std::span<const Fact> after) {
+  for (const Fact& old : before) {
+    const auto now = std::ranges::lower_bound(after, old.subject, {}, &Fact::subject);
+    if (now == after.end() || now->subject != old.subject || now->sense == old.sense) continue;
+    return fmt::format("{}{} was {}, and is now {}", old.port.empty() ? "State" : old.port, old.subject,
+                       old.sense, now->sense);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> contradiction_in_ports(const Facts& before, const Facts& after) {
+  for (std::size_t next = about_state(before).size(); next < before.size();) {
+    const std::span<const Fact> port = about(before, before[next].port);
+    if (auto found = contradiction(port, about(after, before[next].port))) return found;
+    next += port.size();
+  }
+  return std::nullopt;
+}
+
+}  // namespace tw

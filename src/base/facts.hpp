@@ -1,0 +1,33 @@
+#pragma once
+
+// Whether other code would read saved bytes as they were meant.
+
+#include <optional>
+#include <span>
+
+#include "tagwarden/abi.hpp"
+
+namespace tw {
+
+/// The types that are loaded from modules have this too.
+class FactSource {
+ public:
+  virtual ~FactSource() = default;
+  [[nodiscard]] virtual const Facts& facts() const = 0;
+};
+
+/// Sorted. None if its module was built before there were any.
+const Facts& facts_of(const abi::Type& type);
+
+/// Those of one port or action, out of sorted ones.
+std::span<const Fact> about(const Facts& facts, std::string_view port);
+inline std::span<const Fact> about_state(const Facts& facts) { return about(facts, {}); }
+
+/// Both are `about` one value. Gives the first subject on which they disagree, in words. One that only either
+/// knows of does not count, so an enum may gain values.
+std::optional<std::string> contradiction(std::span<const Fact> before, std::span<const Fact> after);
+
+/// The same for all of two types' ports and actions.
+std::optional<std::string> contradiction_in_ports(const Facts& before, const Facts& after);
+
+}  // namespace tw

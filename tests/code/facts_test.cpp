@@ -1,0 +1,136 @@
+// New code that would read saved bytes as something else.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+using testing::AllOf;
+
+constexpr std::string_view billing = R"(
+ingress.stays = { tags = "client", max_ahead = "2h" }
+federate.ledger.type = "Ledger"
+connect = [{ from = "stays", to = "ledger" }]
+)";
+
+constexpr std::string_view python_ledger = R"(
+import enum
+from dataclasses import dataclass
+import tagwarden as tw
+
+Kind = enum.IntEnum("Kind", "{}", start=0)
+
+@dataclass
+class Stay:
+    span: int
+    kind: Kind
+
+class Ledger(tw.Federate):
+    @dataclass
+    class State:
+        {}: int = 0
+        {}: int = 0
+    stays = tw.Input(Stay)
+    balance = tw.Output(int)
+
+    @tw.on(stays, writes=[balance])
+    def book(self, stay):
+        self.state.owed += stay.span // 1000
+        self.balance.set(self.state.owed - self.state.credit)
+)";
+
+class SameBytes : public BooksTest, public testing::WithParamInterface<std::string> {
+ protected:
+  SameBytes() {
+    module_ = GetParam() == "python" ? "stays.py" : "stays.so";
+    put(1);
+    launch(1, billing);
+    EXPECT_EQ(balance_after("0s", 60'000), 60);
+  }
+
+  /// The versions are those of module/stays.cpp.
+  void put(int version) const {
+    if (GetParam() != "python") {
+      fs::copy_file(fmt::format(VERSIONS "/stays_{}.so", version), folder_ / module_,
+                    fs::copy_options::overwrite_existing);
+      return;
+    }
+    const char* const kinds = version == 3   ? "REFUND CHARGE"
+                              : version == 5 ? "CHARGE REFUND GIFT"
+                                             : "CHARGE REFUND";
+    write(module_, fmt::format(python_ledger, kinds, version == 4 ? "credit" : "owed",
+                               version == 4 ? "owed" : "credit"));
+  }
+
+  void send(std::string_view tag, int span) {
+    write("lines",
+          fmt::format(R"({{"port": "stays", "tag": "{}", "value": {{"span": {}, "kind": 0}}}})", tag, span));
+    next_wrapper_ = {"sh", "-c", R"(exec "$0" "$@" <lines)"};
+    Program& publish = command({"publish"});
+    EXPECT_EQ(publish.exit_code(), 0) << publish.err();
+  }
+
+  std::int64_t balance_after(std::string_view tag, int span) {
+    Client client = connect();
+    const auto balances = client.subscribe<std::int64_t>({.ports = {"ledger.balance"}});
+    send(tag, span);
+    return balances->next(long_enough).value().as<std::int64_t>();
+  }
+
+  void stop_with_a_message_queued() {
+    send("1h", 1000);
+    EXPECT_EQ(command({"stop"}).exit_code(), 0);
+    nodes_[0]->exit_code();
+  }
+
+  std::string change_to(int version, int exit_code) {
+    put(version);
+    Program& change = command({"change", "books.toml"});
+    EXPECT_EQ(change.exit_code(), exit_code) << change.out() << change.err();
+    return change.out() + change.err();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Languages, SameBytes, testing::Values("cpp", "python"),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(SameBytes, AFederateKeepsItsCodeIfTheNewOneHasItsFieldsInAnotherOrder) {
+  put(4);
+  Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
+  EXPECT_EQ(restart.exit_code(), 2);
+  EXPECT_THAT(restart.out(), HasSubstr("State was {owed, credit}, and is now {credit, owed}"));
+  EXPECT_EQ(balance_after("1ms", 1000), 61);
+}
+
+TEST_P(SameBytes, TheyAreRefusedAlsoWhereTheEarlierCodeIsGone) {
+  stop_with_a_message_queued();
+  fs::remove_all(folder_ / "tagwarden-data/node0/code");
+  EXPECT_THAT(change_to(4, 2), HasSubstr("State was {owed, credit}"));
+  run_node(0);
+  nodes_[0]->await_text("State was {owed, credit}");
+}
+
+TEST_P(SameBytes, NeitherAStartNorAChangeGivesSavedMessagesAnotherMeaning) {
+  stop_with_a_message_queued();
+  if (GetParam() != "python") {
+    EXPECT_THAT(change_to(2, 2),
+                AllOf(HasSubstr("stays.span unit was 1/1000 s"), HasSubstr("--drop-messages")));
+  }
+  EXPECT_THAT(change_to(3, 2),
+              AllOf(HasSubstr("stays.kind name charge was 0"), HasSubstr("--drop-messages")));
+  run_node(0);
+  EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("stays.kind name charge was 0, and is now 1"));
+}
+
+TEST_P(SameBytes, AnEnumMayGainValuesAndLoseThemAgain) {
+  for (const int version : {5, 1}) {
+    put(version);
+    Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
+    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
+  }
+  EXPECT_EQ(balance_after("1ms", 1000), 61);
+}
+
+}  // namespace
+}  // namespace tw::test

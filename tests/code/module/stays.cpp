@@ -1,0 +1,44 @@
+// Versions of a ledger whose bytes are the same, and mean something else. Version 2 has another unit of time,
+// 3 its enum in another order, and 4 its State's fields. Version 5 only renames types and adds to the enum.
+
+#include <tagwarden/module.hpp>
+
+using Span = std::conditional_t<VERSION == 2, std::chrono::seconds, std::chrono::milliseconds>;
+
+#if VERSION == 3
+enum class Kind : std::uint8_t { refund, charge };
+#elif VERSION == 5
+enum class Booking : std::uint8_t { charge, refund, gift };
+using Kind = Booking;
+#else
+enum class Kind : std::uint8_t { charge, refund };
+#endif
+
+struct Stay {
+  Span span;
+  Kind kind;
+};
+
+struct Ledger : tw::Federate {
+  struct State {
+#if VERSION == 4
+    std::int64_t credit = 0;
+    std::int64_t owed = 0;
+#else
+    std::int64_t owed = 0;
+    std::int64_t credit = 0;
+#endif
+  };
+
+  tw::Input<Stay> stays{this, "stays"};
+  tw::Output<std::int64_t> balance{this, "balance"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(stays).writes(balance).run([](State& state, tw::Event<Stay> stay, tw::Writer<std::int64_t> out) {
+      (stay->kind == Kind::charge ? state.owed : state.credit) += stay->span / std::chrono::seconds{1};
+      out.set(state.owed - state.credit);
+    });
+  }
+};
+
+TAGWARDEN_MODULE(Ledger)
