@@ -120,6 +120,12 @@ void read_facts(const ShardSpec& spec, CodeStore& kept, SavedShard& saved) {
   }
 }
 
+history::Cursor place_of(std::uint32_t sink, const history::SinkPlaces& places) {
+  const auto found = std::ranges::lower_bound(places.behind, sink, {}, &history::SinkPlace::sink);
+  return found != places.behind.end() && found->sink == sink ? found->cursor
+                                                             : history::Cursor{places.through + 1};
+}
+
 /// Collects what links, durable subscribers and sinks have not confirmed.
 void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& saved) {
   const history::Checkpoint& tables = saved.tables;
@@ -154,8 +160,10 @@ void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& s
         }
       }
     };
+    std::uint32_t effects = 0;
     const auto caused = [&](const history::Effect& effect) {
-      if (entry->index > tables.sinks_done)
+      const history::Cursor cursor{entry->index, effects++};
+      if (entry->index > tables.sinks_done && cursor >= place_of(effect.federate, tables.sink_places))
         saved.owed.push_back(
             {effect.federate, effect.input, effect.tardy, {effect.tag, copy_of(effect.payload)}});
     };

@@ -16,7 +16,7 @@ namespace {
 
 constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
 
-enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes };
+enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes, condemned };
 
 template <class Record>
 std::vector<Record> read_all(int file) {
@@ -34,6 +34,7 @@ struct Legacy::Record {
   std::uint32_t subject = 0;  // A federate or a shard.
   std::uint32_t detail = 0;   // An offence or a count.
   KeptLog log;
+  CodeId code = unknown_code;
 };
 
 Legacy::Legacy(std::optional<int> status_fd)
@@ -98,6 +99,20 @@ std::uint32_t Legacy::convictions(FederateId federate) const {
     if (record.kind == Kind::pardoned) count = 0;
   }
   return count;
+}
+
+void Legacy::condemn(CodeId code, const Verdict& verdict) {
+  append({Kind::condemned, verdict.federate, static_cast<std::uint32_t>(verdict.offence), {}, code});
+  pardon(verdict.federate);
+}
+
+std::map<CodeId, Verdict> Legacy::condemned() const {
+  std::map<CodeId, Verdict> all;
+  for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.kind == Kind::condemned)
+      all[record.code] = {record.subject, static_cast<Offence>(record.detail)};
+  }
+  return all;
 }
 
 void Legacy::set_driver_crashes(FederateId port, std::uint32_t count) {

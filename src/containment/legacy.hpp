@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/code_id.hpp"
 #include "containment/verdict.hpp"
 #include "storage/descriptor.hpp"
 
@@ -42,6 +43,10 @@ class Legacy {
   [[nodiscard]] std::vector<Verdict> verdicts() const;
   /// How often it has been convicted since it was last pardoned.
   [[nodiscard]] std::uint32_t convictions(FederateId federate) const;
+  /// That code failed as it took the federate over, so the verdict is on the code and the federate is
+  /// pardoned.
+  void condemn(CodeId code, const Verdict& verdict);
+  [[nodiscard]] std::map<CodeId, Verdict> condemned() const;
   /// How many processes in a row that port's driver has soon crashed in.
   void set_driver_crashes(FederateId port, std::uint32_t count);
   [[nodiscard]] std::uint32_t driver_crashes(FederateId port) const;

@@ -93,6 +93,7 @@ void Trap::spring(Offence offence, const void* place) {
   if (trap == nullptr || trap->current_call() == 0 || trap->process_ != ::getpid()) return;
   const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)), offence, place,
                         describe(offence)};
+  order::memory_suspect = true;
   trap->legacy_.convict(verdict);
   if (trap->untaken_ == most_verdicts) trap->legacy_.restart();
   // The verdict is counted first, so that a thread which gets stuck in the interpreter is seen to be.

@@ -357,6 +357,19 @@ struct Remake {
   Time until = Time::min();  // This, once all are.
 };
 
+/// A sink that has failed, and the first message that it may lack. The cursor counts those of all sinks.
+struct SinkPlace {
+  std::uint32_t sink = 0;
+  Cursor cursor;
+  std::optional<Time> failed_tag;
+};
+
+/// Sinks have been given everything through that entry, but for those that are behind.
+struct SinkPlaces {
+  Index through = 0;
+  std::vector<SinkPlace> behind;  // By sink.
+};
+
 /// The shard's own tables. It opens a round of snapshots.
 struct Checkpoint {
   std::vector<LinkPosition> inbound;
@@ -379,6 +392,7 @@ struct Checkpoint {
   std::vector<Cursor> acknowledged;  // None has a message between this and its place. Empty: at their places.
   std::vector<std::uint32_t> ended_imports;
   bool sessions_listed = false;  // No leader of format 1 or 2 has run since the beginning or the last change.
+  SinkPlaces sink_places;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -398,6 +412,9 @@ struct RoundDone {
 
 struct SinksDone {
   Index index = 0;
+  SinkPlaces places;  // If they say more than `index`.
+
+  static constexpr std::size_t format_2_fields = 1;
 };
 
 /// This code makes the federate's steps from here on. It loads the state that the code before it saves.

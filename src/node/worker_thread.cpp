@@ -3,6 +3,7 @@
 #include "base/random.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
+#include "order/code.hpp"
 #include "os/priority.hpp"
 #include "storage/file_shelf.hpp"
 
@@ -118,6 +119,8 @@ void WorkerThread::add(const StoredCopy& copy) {
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   for (const WorkerAddress holder : copy.spec->copies)
     replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);
+  for (const auto& [code, verdict] : around_.containment.legacy().condemned())
+    order::condemn(code, fmt::format("it failed to take a federate over: {}", describe(verdict.offence)));
   worker_->add(*copy.spec, *copy.opened.log, replica);
   worker_->set_drained(drained_);
   connect_ahead(*copy.spec);
@@ -142,10 +145,14 @@ void WorkerThread::heed_verdicts() {
       if (federate == none) continue;
       spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name,
                     containment::locate(verdict.place), verdict.reason);
-      worker_->bar(id, federate, verdict.reason);
-      // The shard's other copies may have met the same fate, and they should not all be away at once.
-      const auto turn = std::ranges::find(copy.spec->copies, self_) - copy.spec->copies.begin();
-      around_.overseer.memory_suspect(1s + turn * 2s);
+      if (order::failed_trials.erase(verdict.federate) > 0) {
+        const ShardSpec& spec = *copy.spec;
+        around_.containment.legacy().condemn(
+            around_.codes.own(spec.types[spec.federates[federate].type].name), verdict);
+      } else {
+        worker_->bar(id, federate, verdict.reason);
+      }
+      around_.overseer.memory_suspect({});
       loop_.wake();
     }
   }

@@ -1,10 +1,15 @@
 #include "order/code.hpp"
 
+#include <mutex>
+
 #include "base/facts.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
 namespace {
+
+std::mutex condemned_mutex;
+std::map<CodeId, std::string> condemned;
 
 /// Makes `instance` unless there is one. Returns why it failed, if it did.
 std::optional<std::string> start(State& state, std::uint32_t federate, const abi::Type& type,
@@ -68,7 +73,33 @@ std::optional<std::string> start_own(State& state, std::uint32_t federate,
   return start(state, federate, *state.members[federate].type->code, saved, instance);
 }
 
+/// As `start_own`, for a federate that can keep the instance that it has.
+std::optional<std::string> try_own(State& state, std::uint32_t federate,
+                                   const std::optional<SavedState>& saved,
+                                   std::unique_ptr<abi::Instance>& instance) {
+  const CodeId code = own_code(state, federate);
+  if (auto reason = why_condemned(code)) return reason;
+  calls.why_abandoned = nullptr;
+  std::optional<std::string> refusal = start_own(state, federate, saved, instance);
+  const FederateId id = state.members[federate].id;
+  const bool abandoned = calls.why_abandoned != nullptr;
+  if (abandoned) failed_trials.insert(id);
+  if (refusal && (abandoned || overdue.erase(id) > 0)) condemn(code, *refusal);
+  return refusal;
+}
+
 }  // namespace
+
+void condemn(CodeId code, std::string reason) {
+  const std::scoped_lock lock{condemned_mutex};
+  condemned.try_emplace(code, std::move(reason));
+}
+
+std::optional<std::string> why_condemned(CodeId code) {
+  const std::scoped_lock lock{condemned_mutex};
+  const auto found = condemned.find(code);
+  return found == condemned.end() ? std::nullopt : std::optional{found->second};
+}
 
 bool blames_state(const history::Quarantine& quarantine) {
   return quarantine.reason.find(save_failure) != std::string::npos ||
@@ -142,7 +173,7 @@ Handover hand_to_own_code(State& state, std::uint32_t federate) {
     const std::optional<SavedState> saved = state_of(state, federate);
     std::unique_ptr<abi::Instance> instance;
     handover.note.afresh = !saved;
-    handover.refusal = start_own(state, federate, saved, instance);
+    handover.refusal = (member.instance ? try_own : start_own)(state, federate, saved, instance);
     if (!handover.refusal) instance.swap(member.instance);
     destroy(member.id, instance);
     if (handover.refusal) return handover;

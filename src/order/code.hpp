@@ -29,6 +29,11 @@ CodeId own_code(const State& state, std::uint32_t federate);
 /// Whether the own code has taken the place of the one that the log names, or that it fails to name.
 bool is_stood_in_for(const State& state, std::uint32_t federate);
 
+/// That code has crashed or hung as it took a federate over. This process then gives it no federate that has
+/// an instance of other code. Any thread may call these.
+void condemn(CodeId code, std::string reason);
+std::optional<std::string> why_condemned(CodeId code);
+
 struct Handover {
   history::NewCode note;
   std::optional<std::string> refusal;  // By the own code. Nothing has changed then.

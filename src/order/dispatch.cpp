@@ -85,7 +85,9 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
   Member& member = state_.members[federate];
   const Tag closed_until = member.closed_until(input);
   const abi::TardyEvent event{input.port, input.slot, tag, closing_event(closed_until), payload};
-  if (const auto failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); })) {
+  const auto failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
+  if (state_.voids(federate, failure)) return false;
+  if (failure) {
     quarantine(federate, tag, "its tardy handler failed: " + failure->reason);
     return false;
   }

@@ -172,6 +172,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
     stepper_.react();
     stepper_.check_limits();
   });
+  if (state_.voids(federate, failure)) return;
   if (failure) [[unlikely]]
     return quarantine(federate, tag, failure->reason);
   if (later_by(tag.time, member.patience()) < later_by(now(), state_.spec.hop)) [[unlikely]]

@@ -78,6 +78,15 @@ class State {
     return order::attempt(members[federate].id, members[federate].instance, call);
   }
 
+  /// After `attempt`: whether suspect memory may have shaped its outcome, which must then have no effect. The
+  /// federate is held, with nothing logged, for the next process to go on with. A crash still counts, or a
+  /// bank with one bug would cost a restart for each member.
+  bool voids(std::uint32_t federate, const std::optional<Failure>& failure) {
+    if (!memory_suspect.load(std::memory_order_relaxed) || (failure && failure->abandoned)) [[likely]]
+      return false;
+    return members[federate].quarantined = true;
+  }
+
   /// Moves a timer to its first tick at or after `until` that is in no gap.
   void advance_timer(Timer& timer, Time until) const;
   void set_stop(const history::StopAt& note);

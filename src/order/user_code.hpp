@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "model/shard_spec.hpp"
@@ -48,6 +49,13 @@ struct Calls {
 
 /// Python federates that were interrupted on this thread, and why. The thread's owner takes them out.
 inline thread_local std::map<FederateId, std::string> overdue;
+
+/// Federates whose failed call on this thread was new code's first try at them. It is that code which is to
+/// blame, and they keep the code that they have. The thread's owner takes them out too.
+inline thread_local std::set<FederateId> failed_trials;
+
+/// A call has been abandoned in this process, so any federate's state may be damaged.
+inline constinit std::atomic<bool> memory_suspect = false;
 
 /// Shows a call in `calls` for as long as this lasts. A floating-point mode that the call sets ends with it,
 /// since another copy would not have made the same calls before the next.

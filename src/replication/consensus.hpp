@@ -36,6 +36,8 @@ struct Settings {
   std::function<bool()> may_drop_log = [] { return true; };
   Time started{};  // Of its process, by any clock that hosts share. It only decides which of two gives way.
   bool uses_spare_time = false;  // Catch-up that no commit waits for is sent only by `Consensus::catch_up`.
+  /// Called from `Consensus::poll`. It is a leader's last chance to propose, unless the handover fails.
+  std::function<void()> before_handover = [] {};
 };
 
 /// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.

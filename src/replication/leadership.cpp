@@ -121,6 +121,7 @@ bool Leadership::is_warming_up(std::optional<CopyId> successor, bool retiring) {
 
 // The shard stands still from now until its whole log is on the successor's disk, so nothing is paced.
 void Leadership::begin_handover(CopyId to) {
+  local_.settings().before_handover();
   handover_ = {to, local_.now() + local_.usual_election_timeout()};
   for (Follower& peer : followers_) peer.feeder.poll(Feeder::Pacing::never);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "order/code.hpp"
 #include "shard/envelope.hpp"
 
 namespace tw::shard {
@@ -27,6 +28,7 @@ CodeRoll::CodeRoll(const ShardSpec& spec, WorkerAddress self, CodeStore* codes, 
   for (const WorkerAddress copy : spec.copies) {
     if (copy != self) peers_[copy];
   }
+  withdraw_condemned();
 }
 
 void CodeRoll::on_report(WorkerAddress from, CodeReport report, Duration now) {
@@ -42,11 +44,23 @@ void CodeRoll::on_report(WorkerAddress from, CodeReport report, Duration now) {
 void CodeRoll::poll(std::optional<std::vector<CodeId>> needed, Duration now) {
   if (needed) needed_ = *needed;
   look_for_needed();
-  const bool news = needed != report_.needed;
+  const bool news = withdraw_condemned() || needed != report_.needed;
   report_.needed = std::move(needed);
   if (!news && now < report_at_) return;
   report_at_ = now + between_reports;
   for (const auto& [address, peer] : peers_) send(address, !peer);
+}
+
+bool CodeRoll::withdraw_condemned() {
+  bool withdrawn = false;
+  for (const CodeId code : own_) {
+    const std::optional<std::string> reason = order::why_condemned(code);
+    if (!reason) continue;
+    refusal_ = fmt::format("federates keep the code that they have, since with the code {} {}",
+                           code_name(code), *reason);
+    withdrawn |= std::erase(report_.offered, code) > 0;
+  }
+  return withdrawn;
 }
 
 bool CodeRoll::is_agreed(Duration now) const {

@@ -31,6 +31,8 @@ class CodeRoll {
   [[nodiscard]] const std::vector<CodeId>& own() const { return own_; }
   /// Most copies were started with this one's own code, and none that is up with another.
   [[nodiscard]] bool is_agreed(Duration now) const;
+  /// Why this node tries its own code on no more federates, if so. It then has the others hold back too.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
   /// What the last leader needed, and this node does not have.
   [[nodiscard]] std::optional<CodeId> lacking() const { return lacking_; }
 
@@ -42,6 +44,8 @@ class CodeRoll {
 
   void send(WorkerAddress to, bool asks);
   void look_for_needed();
+  /// Returns whether there was any.
+  bool withdraw_condemned();
 
   const ShardSpec& spec_;
   CodeStore* codes_;
@@ -52,6 +56,7 @@ class CodeRoll {
   Duration report_at_ = Duration::min();
   std::vector<CodeId> needed_;
   std::optional<CodeId> lacking_;
+  std::string refusal_;
 };
 
 }  // namespace tw::shard

@@ -82,7 +82,7 @@ Time Leader::read_clock() {
 }
 
 bool Leader::may_log() const {
-  return !winding_down_ && !wants_replay_ && seat_.consensus.accepts_proposals() &&
+  return !is_leaving() && !order::memory_suspect && seat_.consensus.accepts_proposals() &&
          gate_.uncommitted_bytes() < max_uncommitted_bytes;
 }
 
@@ -127,7 +127,10 @@ void Leader::run_federates(Time heard, Time start) {
   ticks_.hold_if_buried();
   const Slice slice = slice_from(admit(start));
   for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard)); ++runs) {
-    if (is_over(slice, read_clock()) || runs == runs_per_slice) break;
+    // After a crash no step counts, but those that are due may crash too, and this is the last slice.
+    const bool is_last = order::memory_suspect;
+    if (is_last) heard = Time::min();
+    if ((!is_last && is_over(slice, read_clock())) || runs == runs_per_slice) break;
   }
   has_work_ = has_work_ || admission_.has_due();
   ticks_.review(has_work_);
@@ -162,11 +165,17 @@ void Leader::work(Time heard) {
   seal();
 }
 
+void Leader::part() {
+  parted_ = true;
+  sinks_.record_places();
+  seal();
+}
+
 void Leader::seal() {
   const Duration now = monotonic();
   if (!seat_.consensus.accepts_proposals()) return;
   if (!wants_replay_) hold_watch_.look(may_log());
-  if (now < pacer_.next_seal_at(has_work_)) return;
+  if (!parted_ && now < pacer_.next_seal_at(has_work_)) return;
   stops_.await_commit();
   if (!wants_replay_) lease_bound_.update();
   if (const std::size_t tardy = engine_.claim_tardy_bytes()) {
@@ -197,9 +206,15 @@ Duration Leader::release() {
   if (gate_.run_committed()) snapshot_at_ = Duration::min();
   const Duration now = monotonic();
   Duration wake = forever;
+  if (!is_leaving() && seat_.consensus.accepts_proposals()) parted_ = false;  // A handover has failed.
   if (serving() && !failure_) {
     const auto stopped_after = sealed_through_stop() ? std::optional{last_active_} : std::nullopt;
-    wake = std::min({links_.poll(now), sinks_.poll(now), subscriptions_.poll(now, stopped_after)});
+    wake = std::min(
+        {links_.poll(now), parted_ ? forever : sinks_.poll(now), subscriptions_.poll(now, stopped_after)});
+    if (is_leaving() && !parted_ && gate_.released() == gate_.sealed()) {
+      part();
+      wake = now;
+    }
   }
   if (seat_.consensus.accepts_proposals() && (gate_.has_unsealed() || engine_.frontiers().has_news())) {
     wake = std::min(wake, pacer_.next_seal_at(has_work_));

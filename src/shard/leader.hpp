@@ -83,7 +83,11 @@ class Leader {
 
   /// Starts no more work, so that the process can leave.
   void wind_down() { winding_down_ = true; }
-  [[nodiscard]] bool settled() const { return gate_.released() == gate_.sealed(); }
+  /// Gives sinks nothing more, and proposes how far they have got, so that the next leader repeats nothing.
+  void part();
+  [[nodiscard]] bool settled() const {
+    return gate_.released() == gate_.sealed() && (parted_ || !is_leaving());
+  }
   /// A federate was released, and its state can only come from a fresh replay.
   [[nodiscard]] bool wants_replay() const { return wants_replay_ && !gate_.has_unsealed() && settled(); }
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
@@ -102,6 +106,7 @@ class Leader {
 
   Duration monotonic() { return seat_.clock.source().monotonic(); }
   Time read_clock();
+  [[nodiscard]] bool is_leaving() const { return winding_down_ || wants_replay_; }
   [[nodiscard]] bool may_log() const;
   [[nodiscard]] std::optional<std::string> no_room(const protocol::Publish& request) const;
   [[nodiscard]] bool sealed_through_stop() const;
@@ -151,6 +156,7 @@ class Leader {
   std::optional<Time> readers_wait_at_;
   bool winding_down_ = false;
   bool wants_replay_ = false;
+  bool parted_ = false;
   std::optional<std::string> failure_;
 };
 

@@ -93,7 +93,10 @@ void Replayer::feed(const storage::Entry& entry) {
         if (state_.made_by.at(move.federate) != unknown_code) tables_.moved_at[move.federate] = entry.index;
         replay_(move);
       },
-      [&](const history::SinksDone& done) { tables_.sinks_done = done.index; },
+      [&](const history::SinksDone& done) {
+        tables_.sinks_done = done.index;
+        if (done.places.through > 0) tables_.sink_places = done.places;
+      },
       [&]<class Record>(const Record& record) requires Replayed<Record> ||
           Checked<Record>{if constexpr (Checked<Record>){if (check_)(*check_)(record);
 }

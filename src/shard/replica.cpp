@@ -56,6 +56,9 @@ std::unique_ptr<replication::Consensus> Replica::make_consensus() {
                                  .started = options_.process_started,
                                  .uses_spare_time = true};
   settings.may_drop_log = [this] { return has_kept_incidents(); };
+  settings.before_handover = [this] {
+    if (leader_) leader_->part();
+  };
   return replication::make_consensus(settings, log_, std::bind_front(&Replica::send_to_copy, this),
                                      monotonic());
 }
@@ -368,6 +371,7 @@ protocol::ShardStatus Replica::status(bool brief) const {
   }
   for (const replication::CopyId behind : copy.behind) status.behind.push_back(spec_.copies[behind].node);
   if (leader_) leader_->describe(status, brief);
+  if (status.code.refusal.empty()) status.code.refusal = roll_.refusal();
   return status;
 }
 
@@ -378,6 +382,7 @@ void Replica::set_lag(std::uint32_t federate, Duration lag) {
 
 void Replica::retire() {
   retiring_ = true;
+  if (!halted_) keep_code(monotonic());  // The next leader must not try code that has just crashed here.
   consensus_->retire();
   if (leader_ && !can_hand_over()) leader_->wind_down();
 }

@@ -16,7 +16,15 @@ constexpr Duration retry_delay = std::chrono::milliseconds{100};
 }  // namespace
 
 SinkFeed::SinkFeed(const LeaderParts& parts, Clock& clock)
-    : parts_(parts), clock_(clock), sinks_(parts.spec.federates.size()), next_(parts.tables.sinks_done + 1) {
+    : parts_(parts),
+      clock_(clock),
+      sinks_(parts.spec.federates.size()),
+      next_(std::max(parts.tables.sinks_done, parts.tables.sink_places.through) + 1) {
+  for (const history::SinkPlace& place : parts.tables.sink_places.behind) {
+    const history::Cursor cursor = std::max(place.cursor, {parts.tables.sinks_done + 1});
+    if (cursor.index < next_)
+      retries_[place.sink] = {.cursor = cursor, .failed_tag = place.failed_tag, .inherited = true};
+  }
   for (const FederateSpec& federate : parts.spec.federates) {
     reports_steps_.push_back(federate.budget != none &&
                              parts.spec.types[federate.type].kind != abi::Kind::sink);
@@ -59,7 +67,7 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   unrecorded_ |= !failure;
   if (failure && failure->abandoned) {
     parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
-  } else if (failure && !retries_.contains(effect.federate)) {
+  } else if (failure && (!retries_.contains(effect.federate) || retries_[effect.federate].inherited)) {
     parts_.observer.warn(parts_.spec,
                          fmt::format("sink {} failed, and gets the message again until it succeeds: {}",
                                      spec.name, failure->reason));
@@ -190,11 +198,24 @@ std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
 void SinkFeed::record_progress() {
   Index& done = parts_.tables.sinks_done;
   done = next_ - 1;
-  for (const auto& [sink, retry] : retries_) done = std::min(done, retry.cursor.index - 1);
+  history::SinkPlaces& places = parts_.tables.sink_places;
+  places.through = retries_.empty() ? 0 : done;
+  places.behind.clear();
+  for (const auto& [sink, retry] : retries_) {
+    done = std::min(done, retry.cursor.index - 1);
+    places.behind.push_back({sink, retry.cursor, retry.failed_tag});
+  }
+  // Nodes exit at a stop without a last word.
+  if (parts_.state.stop) return record_places();
   // It only shortens what is given again after a crash, so it waits for a batch that is logged anyway.
   if (!unrecorded_ || parts_.gate.batch().empty()) return;
   parts_.engine.note(history::SinksDone{done});
-  unrecorded_ = false;
+  unrecorded_ = !retries_.empty();
+}
+
+void SinkFeed::record_places() {
+  if (std::exchange(unrecorded_, false))
+    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done, parts_.tables.sink_places});
 }
 
 }  // namespace tw::shard

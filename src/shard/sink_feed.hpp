@@ -24,6 +24,8 @@ class SinkFeed {
 
   /// Returns when to call it again.
   Duration poll(Duration now);
+  /// Logs how far each sink has got, unless the log says so.
+  void record_places();
   /// The tag time of the message that the sink has failed on, until it succeeds.
   [[nodiscard]] std::optional<Time> stuck_at(std::uint32_t sink) const;
 
@@ -33,6 +35,7 @@ class SinkFeed {
     Duration at{};
     std::optional<Time> failed_tag;
     bool in_pass = false;
+    bool inherited = false;  // This leader has not said yet why it fails.
   };
 
   void report(const history::Overrun& overrun, bool goes_on);

@@ -29,6 +29,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.subscribers = subscribers;
   checkpoint.acknowledged = acknowledged;
   checkpoint.sinks_done = sinks_done;
+  checkpoint.sink_places = sink_places;
   checkpoint.lease = lease;
   checkpoint.remake = remake;
   checkpoint.stops = stops;
@@ -53,6 +54,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   subscribers = checkpoint.subscribers;
   acknowledged = checkpoint.acknowledged.empty() ? subscribers : checkpoint.acknowledged;
   sinks_done = checkpoint.sinks_done;
+  sink_places = checkpoint.sink_places;
   lease = checkpoint.lease;
   remake = checkpoint.remake;
   stops = checkpoint.stops;

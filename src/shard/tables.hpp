@@ -30,6 +30,7 @@ struct Tables {
   std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
   std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
   Index sinks_done = 0;
+  history::SinkPlaces sink_places;  // They may be older than that.
   history::Lease lease;
   history::Remake remake;
   history::Stops stops;

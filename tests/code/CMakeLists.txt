@@ -1,4 +1,4 @@
-foreach(version 1 2 3 4)
+foreach(version 1 2 3 4 5)
   tagwarden_module(versions_${version} module/versions.cpp)
   target_compile_definitions(versions_${version} PRIVATE VERSION=${version})
 endforeach()
@@ -15,5 +15,5 @@ target_compile_definitions(code_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>
                                              VERSIONS="$<TARGET_FILE_DIR:versions_1>"
                                              SLOW_SYNCS="$<TARGET_FILE:slow_syncs>"
                                              COUNTING_MODULE="" BOOKS_MODULE="")
-add_dependencies(code_test product slow_syncs versions_1 versions_2 versions_3 versions_4
+add_dependencies(code_test product slow_syncs versions_1 versions_2 versions_3 versions_4 versions_5
                  stays_1 stays_2 stays_3 stays_4 stays_5)

@@ -249,6 +249,23 @@ TEST_F(NewCode, CodeThatCannotLoadAStateIsRefusedWithoutHarm) {
   EXPECT_THAT(quarantines(), IsEmpty());
 }
 
+TEST_F(NewCode, CodeThatCrashesAsItStartsAFederateIsRefusedAndOtherCodeIsThenTaken) {
+  launch_chain();
+  put(5);
+  restart(2);
+  await("the refusal", [&] {
+    return command({"status"}).exit_code() == 2 &&
+           programs_.back().out().find("NEW CODE REFUSED") != std::string::npos;
+  });
+  await_sums(30);
+  put(2);
+  restart(0);
+  await_sums(30);
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
+  EXPECT_THAT(quarantines(), IsEmpty());
+}
+
 TEST_F(NewCode, ARollbackGoesOnToTheNodeThatRefusedTheCode) {
   put(1);
   launch(3, boost::replace_first_copy(std::string{chain}, R"(.type = "Adder")",

@@ -109,7 +109,10 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   const std::string culprit = mischief.where == "sink" ? "printer" : "adder";
   write(COUNTING_MODULE, mischief);
   if (mischief.where == "load") {
+    // New code that fails to load a state is merely refused, so this must be the code that saved it.
+    write(MISBEHAVING_MODULE, mischief);
     ASSERT_EQ(up(nodes, {"--for=200ms"}).exit_code(), 0);
+    std::ofstream{folder_ / "cursed"} << '!';
   } else if (mischief.where == "replay") {
     // A step is replayed by the code that made it, so that fails only while there is a certain file.
     write(MISBEHAVING_MODULE, mischief);
@@ -142,6 +145,7 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
 
   write(COUNTING_MODULE, mischief);
   if (mischief.where == "replay") return expect_a_stand_in_to_go_on(nodes, culprit);
+  fs::remove(folder_ / "cursed");
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
   release(culprit);
@@ -182,6 +186,25 @@ TEST_F(OneShard, ACrashCostsOnlyTheCopyThatRanIt) {
   });
   await("a second crash", [&] { return occurrences(run.err(), "adder was stopped") >= 2; });
   await_beats(run);
+}
+
+class StrayWrite : public OneShard, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Copies, StrayWrite, testing::Values(1, 3));
+
+TEST_P(StrayWrite, NothingThatACrashHasDamagedIsCommittedAndABankCostsOneRestart) {
+  std::ofstream{folder_ / "counting.toml"} << fmt::format(R"(
+module = "{}"
+federate.counter.type = "Counter"
+federate.rogue = {{ type = "Rogue", count = 200 }}
+federate.printer.type = "Printer"
+connect = [{{ from = "counter", to = "printer" }}]
+together = [{{ federates = ["counter", "rogue", "printer"] }}]
+)",
+                                                          STRAY_MODULE);
+  Program& run = up(GetParam());
+  run.await_text("rogue[199] is quarantined");
+  await_sums();
+  EXPECT_EQ(occurrences(run.err(), "restarting"), 1U);
 }
 
 TEST_F(OneShard, APauseInTheMiddleOfACallIsNotTheFederatesFault) {

@@ -1,5 +1,6 @@
 // Versions of one module. The adder counts each number VERSION times, so every sum shows which made it.
-// Version 3 throws at once, and version 4 has another State under the same state_version.
+// Version 3 throws at once, version 4 has another State under the same state_version, and version 5 crashes
+// as it starts.
 
 #include <cstdio>
 #include <cstdlib>
@@ -28,6 +29,11 @@ struct Adder : tw::Federate {
   struct State {
     std::conditional_t<VERSION == 4, std::uint32_t, std::uint64_t> sum = 0;
   };
+
+  [[nodiscard]] State initial() const {
+    if constexpr (VERSION == 5) std::abort();
+    return {};
+  }
 
   tw::Input<std::uint64_t> count{this, "count"};
   tw::Output<std::uint64_t> sum{this, "sum"};

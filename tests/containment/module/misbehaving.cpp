@@ -130,7 +130,7 @@ class Wrapped final : public tw::abi::Instance {
     inner_->save(out);
   }
   void load(tw::ByteView state, std::uint32_t version) override {
-    mischief_.at("load");
+    if (::access("cursed", F_OK) == 0) mischief_.at("load");
     inner_->load(state, version);
   }
   void deliver(const tw::abi::Delivery& delivery) override {

@@ -1,0 +1,27 @@
+# Sinks got messages again though nothing had crashed
+
+Closes `sink-gets-message-twice`, as far as it can be closed. Found by a model testing from outside.
+
+**How it showed.** With a clean restart after each charge, each was booked twice. A release or a handover did the same.
+
+**Causes.**
+
+- How far sinks had got was logged only with a batch that was written anyway, and a leader that left wrote none.
+- A leader that was handing over went on delivering what it could no longer log.
+- The record was one number for all sinks. Behind one that failed, all the others got everything again since then.
+
+**Fix.** A leader *parts* before a handover, a restart or the replay for a release: it gives sinks nothing more, and proposes the place of each. A handover already waits until that is on the heir's disk.
+At a stop the places are logged at once. Checkpoints have them too, so after a crash a failing sink no longer sets the others back, and `change` carries only what each lacks.
+
+| Option | Verdict |
+|---|---|
+| Log after each delivery | It doubles the commits of a quiet shard, and the last entries still race the handover. |
+| Deliver all that is in flight, and then part | One more commit in each handover's standstill. |
+| Every sink's place in every batch | Thousands of failing sinks would fill the log. |
+
+**What cannot be had.** A sink acts outside the log, so the act and its record are two steps. A process that dies between them leaves the same log as one that died before both, and its successor must repeat the message or risk losing it.
+That covers a crash, a leader that is paused or cut off, and one whose parting cannot be committed in time. Ids are for those.
+
+**Tests.** `SinkRepeats` in tests/recovery.
+
+**Cost.** Format 3: `SinkPlaces`, in `SinksDone` and `Checkpoint`. A clean restart takes one more commit. Messages that are in flight at a handover wait for the next leader.
