@@ -110,8 +110,8 @@ class FactFinder {
     for (int step = 0; step < enumerators_sought; ++step) {
       if (names[step].empty()) continue;
       const std::string number = std::to_string(first_enumerator + step);
-      add(path + " value " + number, std::string{names[step]});
-      add(path + " name " + std::string{names[step]}, number);
+      add((path + " value ").append(number), std::string{names[step]});
+      add((path + " name ").append(names[step]), number);
     }
     if (facts_.size() == before) add(path + " enum", type_name<Enum>());
   }

@@ -90,9 +90,9 @@ std::optional<std::string> try_own(State& state, std::uint32_t federate,
 
 }  // namespace
 
-void condemn(CodeId code, std::string reason) {
+void condemn(CodeId code, const std::string& reason) {
   const std::scoped_lock lock{condemned_mutex};
-  condemned.try_emplace(code, std::move(reason));
+  condemned.try_emplace(code, reason);
 }
 
 std::optional<std::string> why_condemned(CodeId code) {

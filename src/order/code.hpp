@@ -31,7 +31,7 @@ bool is_stood_in_for(const State& state, std::uint32_t federate);
 
 /// That code has crashed or hung as it took a federate over. This process then gives it no federate that has
 /// an instance of other code. Any thread may call these.
-void condemn(CodeId code, std::string reason);
+void condemn(CodeId code, const std::string& reason);
 std::optional<std::string> why_condemned(CodeId code);
 
 struct Handover {
