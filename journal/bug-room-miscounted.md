@@ -34,6 +34,7 @@ Refusing ingress instead would stop a shard with `forever` for good, and cap any
 
 But the cut was far larger than it had to be. At three quarters of the limit everything before the last round went, so a plain subscriber that was two seconds behind lost its place, even if the window was a thousandth of the log.
 Now the oldest goes first: the newest half of the limit stays, or an eighth beside a backlog. Only a disk that is really full cuts it all. `Quota.OnlyTheOldestOfTheReplayWindowGivesWay` shows it.
+The first version kept the segment in which that part began. After a burst one segment is larger than a small quota, so `open-segment-holds-quota` still failed. Only whole segments are kept now.
 
 ## Cost
 

@@ -93,6 +93,18 @@ void Outbox::add_again() {
   for (const Entry& entry : std::exchange(entries_, {})) add(entry.number, protocol::take_item(items));
 }
 
+std::vector<protocol::Unsaved> Outbox::unsaved() const {
+  if (!ever_opened_) return {};
+  std::map<std::uint32_t, std::uint64_t> last;
+  ByteView items = ByteView{bytes_}.subspan(head_);
+  for (std::uint64_t place = first_; !items.empty(); ++place)
+    last[protocol::take_item(items).federate] = place;
+  std::vector<protocol::Unsaved> ports;
+  ports.reserve(last.size());
+  for (const auto& [federate, place] : last) ports.push_back({federate, place});
+  return ports;
+}
+
 std::optional<std::uint64_t> Outbox::oldest() const {
   std::optional<std::uint64_t> oldest = number_at(first_);
   const auto include = [&](std::uint64_t number) { oldest = std::min(number, oldest.value_or(number)); };

@@ -49,6 +49,8 @@ class Outbox {
   /// Drops that item and all after it.
   void truncate(std::uint64_t place);
 
+  /// By place. Empty until the first opening has told what the places are.
+  [[nodiscard]] std::vector<protocol::Unsaved> unsaved() const;
   /// The lowest number that waits for the shard or for `settle`. Those in doubt wait for the user.
   [[nodiscard]] std::optional<std::uint64_t> oldest() const;
   [[nodiscard]] std::optional<Doubt> oldest_doubt() const;

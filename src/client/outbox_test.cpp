@@ -59,6 +59,17 @@ history::PortCount saved_items(std::initializer_list<std::uint64_t> values) {
 }
 
 // After a change, one shard may have two ports of which only the second had saved anything.
+TEST(Outbox, NamesTheLastUnsavedPlaceOfEachPort) {
+  Outbox outbox{false};
+  outbox.opened(10);
+  std::uint64_t number = 0;
+  for (const std::uint32_t port : {5, 3, 4, 3}) outbox.add(++number, {.federate = port, .progress = Tag{}});
+  next_frame(outbox);
+  outbox.saved(11);
+  settle(outbox);
+  EXPECT_THAT(outbox.unsaved(), ElementsAre(testing::FieldsAre(3, 14), testing::FieldsAre(4, 13)));
+}
+
 TEST(Outbox, AReplayIsPassedOverPortByPort) {
   Outbox outbox{true};
   outbox.add(1, {.federate = 7, .progress = Tag{}});

@@ -571,7 +571,7 @@ class SessionPublisher final : public BookmarkingPublisher {
       return lane.link->send(protocol::GetEpoch{session_});
     }
     lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened(), epoch_.value(),
-                                          &lane == home_ ? 0 : birth_});
+                                          &lane == home_ ? 0 : birth_, lane.outbox.unsaved()});
   }
 
   /// Has the home list the lanes that it lacks, and vouch for those that have been opened.

@@ -194,23 +194,8 @@ Duration Exports::poll(storage::Log& log, order::Frontiers& frontiers, Duration 
   return wake;
 }
 
-bool Exports::has_absent_receiver(Duration now) const {
-  return std::ranges::any_of(links_, [now](const Outbound& link) { return link.is_abandoned(now); });
-}
-
 bool Exports::delivered(Index index) const {
   return std::ranges::all_of(links_, [index](const Outbound& link) { return link.delivered(index); });
-}
-
-std::optional<Time> Exports::held_back_for(Index index) const {
-  Time earliest = forever;
-  for (const Outbound& link : links_) {
-    if (link.delivered(index)) continue;
-    const std::optional<Time> tag = link.receiver_full_at();
-    if (!tag) return std::nullopt;
-    earliest = std::min(earliest, *tag);
-  }
-  return earliest;
 }
 
 }  // namespace tw::link

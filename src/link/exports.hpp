@@ -36,11 +36,7 @@ class Exports {
   bool repay(storage::Log& log, Duration now);
 
   [[nodiscard]] bool delivered(Index index) const;
-  /// The earliest tag for whose sake a receiver has not taken all up to that entry: `forever` if they all
-  /// have, and nothing if one is behind for another reason.
-  [[nodiscard]] std::optional<Time> held_back_for(Index index) const;
   [[nodiscard]] const std::vector<Outbound>& links() const { return links_; }
-  [[nodiscard]] bool has_absent_receiver(Duration now) const;
 
  private:
   struct Route {

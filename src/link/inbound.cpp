@@ -222,8 +222,9 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
     if (pending_.front().repaid) repayment_ = Repayment::committed;
   }
   Ack ack = committed_;
-  if (overtaken_.empty()) ack.full_at = full_at_;
-  if (ack.full_at) ack.bytes = acknowledged_.session == session_ ? acknowledged_.bytes : 0;
+  ack.full = full_;
+  // Overtaken messages can hold a frontier back.
+  if (ack.full && !overtaken_.empty()) ack.full->holds_link = false;
   if (!sender_) return subscribe(now);
   const Duration watch_at = watch_silence(now);
   if (committed_.session != session_) return watch_at;
@@ -231,7 +232,7 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
     if (acknowledged_.session != session_ || ack.bytes - acknowledged_.bytes >= ack_bytes ||
         repayment_ == Repayment::invited)
       return now;
-    const bool is_news = ack.bytes != acknowledged_.bytes;
+    const bool is_news = ack.bytes != acknowledged_.bytes || ack.full != acknowledged_.full;
     if (is_news && stopping) return now;
     const Duration wanted = acknowledged_at_ + (is_news ? ack_delay : keepalive);
     return company ? wanted : std::max(wanted, company_at_ + wait_for_company);

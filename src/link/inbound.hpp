@@ -25,9 +25,8 @@ class Inbound {
   /// Frames to or from that worker may have been lost.
   void reconnected(WorkerAddress peer, Duration now);
 
-  /// Stops opening the sender's window, so that its backlog stays with it. Not while messages are overtaken,
-  /// since those can hold a frontier back.
-  void hold_back(std::optional<Time> full_at) { full_at_ = full_at; }
+  /// Each acknowledgement says so from now on.
+  void set_full(std::optional<Full> full) { full_ = full; }
 
   /// The sender has answered, and has not been silent for long since.
   [[nodiscard]] bool in_touch() const { return sender_ && !silent_; }
@@ -79,7 +78,7 @@ class Inbound {
   std::uint64_t bytes_ = 0;
   bool unsealed_ = false;
   bool silent_ = false;
-  std::optional<Time> full_at_;
+  std::optional<Full> full_;
   /// How far the last portion of overtaken messages has got.
   enum class Repayment : std::uint8_t { none, accepted, committed, invited } repayment_ = Repayment::none;
   std::deque<Pending> pending_;

@@ -42,14 +42,21 @@ struct Subscribe {
   Time closed_before = Time::min();  // Messages before this on those channels may be overtaken.
 };
 
+/// What a receiver that is out of room tells a sender.
+struct Full {
+  Time oldest{};            // The link's readers have yet to run this tag.
+  bool holds_link = false;  // They need nothing more from the sender for now, so it is to send nothing.
+  bool out_of_disk = false;
+  friend bool operator==(const Full&, const Full&) = default;
+};
+
 struct Ack {
   SessionId session;
   history::Receipt receipt;
   std::uint64_t bytes = 0;  // Of this session's messages, committed.
   Time closed_before = Time::min();
   Epoch sender = 0;  // Whose entries the receipt counts. A later leader may have answered the same Subscribe.
-  std::optional<Time>
-      full_at;  // It holds this link back, since it is full and has to get past that tag first.
+  std::optional<Full> full;
 };
 
 /// The sender knows that the receiver once had more than it now claims.

@@ -73,6 +73,7 @@ void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::L
   if (subscribe.session <= session_) return;
   receiver_ = from;
   session_ = subscribe.session;
+  receiver_full_.reset();
   live_ = false;
   serial_ = bytes_sent_ = bytes_acknowledged_ = bytes_at_repayment_ = 0;
   through_ = std::max({rewinds ? position.committed() : position.index, receipt_.position, receipt_.clear});
@@ -91,7 +92,8 @@ void Outbound::receive(const Ack& ack, Duration now) {
   receipt_ = {std::max(receipt_.position, ack.receipt.position), std::max(receipt_.clear, ack.receipt.clear)};
   bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
   arrears_.close_before(ack.closed_before);
-  receiver_full_at_ = ack.full_at;
+  receiver_full_ = ack.full;
+  if (is_held()) live_ = false;
   heard_at_ = now;
 }
 
@@ -123,13 +125,15 @@ void Outbound::finish_repaying(Index index, Duration now) {
   bytes_at_repayment_ = bytes_sent_;
 }
 
+bool Outbound::may_catch_up() const { return is_catching_up() && in_flight() < backlog_window; }
+
 std::optional<Index> Outbound::wanted(Index released) const {
-  if (!receiver_ || live_ || through_ >= released || in_flight() >= backlog_window) return std::nullopt;
+  if (!may_catch_up() || through_ >= released) return std::nullopt;
   return through_ + 1;
 }
 
 bool Outbound::check_caught_up(Index released) {
-  if (!receiver_ || live_ || through_ < released || in_flight() >= backlog_window) return false;
+  if (!may_catch_up() || through_ < released) return false;
   return live_ = true;
 }
 

@@ -30,7 +30,7 @@ class Outbound {
   [[nodiscard]] std::optional<Index> wanted(Index released) const;
   /// It keeps up with the commits, so frontiers can go with its messages.
   [[nodiscard]] bool live() const { return live_; }
-  [[nodiscard]] bool is_catching_up() const { return receiver_ && !live_; }
+  [[nodiscard]] bool is_catching_up() const { return receiver_ && !live_ && !is_held(); }
   /// Returns true if that makes it live. It then needs every frontier afresh.
   bool check_caught_up(Index released);
 
@@ -73,8 +73,10 @@ class Outbound {
 
   /// The receiver has committed every message up to that entry.
   [[nodiscard]] bool delivered(Index index) const { return receipt_.clear >= std::min(index, last_message_); }
-  /// The tag that the receiver has to get past before it takes more, if it holds the link back.
-  [[nodiscard]] std::optional<Time> receiver_full_at() const { return receiver_full_at_; }
+  /// What the receiver says of its room, for as long as it is heard.
+  [[nodiscard]] std::optional<Full> receiver_full(Duration now) const {
+    return heard_at_ < now - silence_limit ? std::nullopt : receiver_full_;
+  }
   /// It has messages for a receiver that does not answer.
   [[nodiscard]] bool is_abandoned(Duration now) const {
     return receipt_.clear < last_message_ && heard_at_ < now - silence_limit;
@@ -86,6 +88,8 @@ class Outbound {
  private:
   [[nodiscard]] bool still_has(const history::LinkPosition& position, const storage::Log& log) const;
   [[nodiscard]] bool has_news() const;
+  [[nodiscard]] bool is_held() const { return receiver_full_ && receiver_full_->holds_link; }
+  [[nodiscard]] bool may_catch_up() const;
   void send_parcel(Duration now);
   void send(Parcel& parcel, history::Writer& messages, Duration now);
   [[nodiscard]] std::uint64_t in_flight() const {
@@ -114,7 +118,7 @@ class Outbound {
   Duration sent_at_ = Duration::min();
   Duration heard_at_ = Duration::min();
   Duration hello_retry_;
-  std::optional<Time> receiver_full_at_;
+  std::optional<Full> receiver_full_;
 
   Arrears arrears_;
   history::Writer messages_;

@@ -183,7 +183,8 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
   if (port ? federate.floor.time >= horizon : !federate.holds_event && federate.awaited.empty())
     return std::nullopt;
   if (shard.hold == Hold::uncommitted) return cannot_commit(seen);
-  if (shard.hold == Hold::quota && (port || federate.holds_event)) return at_quota(seen);
+  if (shard.hold == Hold::quota && (port || (federate.holds_event && federate.awaited.empty())))
+    return at_quota(seen);
   if (federate.feed == protocol::Feed::client_port)
     return shard.stored_bytes >= shard.quota_bytes ? at_quota(seen) : silent_client(seen);
   if (!port) return std::nullopt;

@@ -145,8 +145,11 @@ bool Engine::visit(std::uint32_t federate) {
 
 bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
-  const bool held = member.quarantined || event > paused_after_ || is_past_stop(event) ||
-                    awaits_held_timer(federate, event);
+  bool held = member.quarantined || is_past_stop(event) || awaits_held_timer(federate, event);
+  if (event.time > paused_after_ && !held) [[unlikely]] {
+    held = true;
+    paused_since_ = std::min(paused_since_, std::max(now(), event.time));
+  }
   const Time start = held ? forever : later_by(event.time, member.lag);
   const bool due = start <= horizon_;
   wakes_.set(federate, due ? forever : start);
@@ -317,10 +320,22 @@ void Engine::set_stop(Tag tag, bool requested) {
   agenda_.set();
 }
 
-bool Engine::pause_after(Tag tag) {
-  if (std::exchange(paused_after_, tag) >= tag) return false;
+bool Engine::pause_after(Time time) {
+  const Time before = std::exchange(paused_after_, time);
+  if (time == before) return false;
   agenda_.set();
+  if (time < before) return true;
+  if (const Time since = std::exchange(paused_since_, forever); since <= now()) {
+    skip_missed_ticks(now() - since);
+    take_up_backlog(before);
+    waits_.end_pause();
+  }
   return true;
+}
+
+std::vector<history::Hold> Engine::holds_over(Duration length) {
+  if (is_paused()) waits_.note_pause();
+  return waits_.holds_over(length);
 }
 
 void Engine::resume(const history::Gap& gap) {
@@ -329,7 +344,9 @@ void Engine::resume(const history::Gap& gap) {
   state_.add_gap(gap);
   skip_missed_ticks(forever);
   agenda_.set();
-  if (stood_still) take_up_backlog(furthest_.time);
+  if (!stood_still) return;
+  take_up_backlog(furthest_.time);
+  waits_.end_stop();
 }
 
 void Engine::hold_timers(std::vector<bool> held) {
@@ -341,6 +358,7 @@ void Engine::hold_timers(std::vector<bool> held) {
   if (!stood_still) return;
   skip_missed_ticks(forever);
   take_up_backlog(held_all ? horizon_at_hold_ : furthest_.time);
+  waits_.end_stop();
 }
 
 bool Engine::holds_a_tick() const {
@@ -357,7 +375,6 @@ void Engine::take_up_backlog(Time earliest) {
     if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
   }
   horizon_ = std::min(latest, std::max(wakes_.next(), earliest));
-  waits_.end_stop();
 }
 
 void Engine::bind(const history::Lease& lease) {

@@ -101,9 +101,11 @@ class Engine {
   /// The shard was frozen or capped for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
   /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
-  std::vector<history::Hold> holds_over(Duration length) { return waits_.holds_over(length); }
-  /// Runs no later tag until this is raised. Returns true if it was. For a shard in which nothing times out.
-  bool pause_after(Tag tag);
+  std::vector<history::Hold> holds_over(Duration length);
+  /// Starts no tag after that time, until this is raised. Returns whether there may be new work.
+  bool pause_after(Time time);
+  /// That keeps a federate from a tag that is due.
+  [[nodiscard]] bool is_paused() const { return paused_since_ <= now(); }
   /// Where this host's clock stands from now on. A change of the shift is logged.
   void set_bearing(const history::Bearing& bearing);
   /// How the messages that arrive from now on got here. Unset it after the last.
@@ -164,7 +166,8 @@ class Engine {
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Time last_tick_ = forever;
-  Tag paused_after_ = Tag::never();
+  Time paused_after_ = forever;
+  Time paused_since_ = forever;
   std::vector<bool> held_timers_;
   Time horizon_at_hold_{};
   int draining_sweeps_ = 0;

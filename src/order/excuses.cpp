@@ -28,12 +28,16 @@ void Excuses::charge_recovery(Time tag, Duration held) {
 }
 
 OverrunCause Excuses::cause_of(Time tag, Duration held, Duration longest_wait) {
-  if (tag <= recovered_) {
+  if (tag <= recovered_ && capped_ < recovered_) {
     charge_recovery(tag, held);
     return OverrunCause::recovering;
   }
   const Lost lost = lost_for(tag);
   const Duration left = held - lost.frozen - lost.capped;
+  if (tag <= capped_) {
+    lost_.capped += std::max(left - lost.recovering, Duration{});
+    return OverrunCause::capped;
+  }
   // After each freeze, inputs are given half its length more, up to a maxwait.
   const Duration grace = std::min(lost.frozen / 2, std::min(longest_wait, lost.frozen) * lost.freezes);
   if (left <= grace + history::hold_tolerance)

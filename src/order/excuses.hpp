@@ -13,6 +13,8 @@ class Excuses {
   void lose(history::OverrunCause cause, Duration outage);
   /// The tags through `now` could not run before. How long they waited shows only as they run.
   void recover(Time now) { recovered_ = now; }
+  /// The same, for lack of room.
+  void cap(Time now) { capped_ = now; }
   /// That tag was held for so long by a recovery, which has therefore delayed what comes after it.
   void charge_recovery(Time tag, Duration held);
   /// The shard has nothing left to run, so what it has lost so far delays no later tag.
@@ -40,6 +42,7 @@ class Excuses {
 
   Lost lost_{};
   Time recovered_ = Time::min();
+  Time capped_ = Time::min();
   boost::circular_buffer<Rest> rests_{256, 1, Rest{Time::min()}};  // The first after each loss.
 };
 

@@ -36,6 +36,10 @@ class Waits {
   // Each of these ends an outage. Overruns that it accounts for get its cause, and its tags get a Grace.
   void take_over();
   void end_stop();
+  /// The tags up to now have been kept waiting for lack of room.
+  void note_pause() { excuses_.cap(recorder_.now()); }
+  /// Their senders may have been held back too.
+  void end_pause() { note_pause(), grace_.end_stop(recorder_.now()); }
   /// The shard was frozen or capped for `outage`, until now.
   void excuse(history::OverrunCause cause, Duration outage);
   /// Since the takeover, senders could not be heard before this time.

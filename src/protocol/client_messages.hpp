@@ -17,6 +17,12 @@ namespace tw::protocol {
 
 using history::Cursor;
 
+/// A port for which a publisher holds items that are not saved.
+struct Unsaved {
+  std::uint32_t federate = 0;
+  std::uint64_t last = 0;  // The number of the last.
+};
+
 /// Starts or resumes publishing under a name. An older connection with that name is refused from then on.
 struct OpenSession {
   std::string name;
@@ -24,7 +30,8 @@ struct OpenSession {
   bool resuming = false;     // It has held the session before. It is refused if another has held it since.
   // These two are zero for a session that has no home. See history::Session.
   std::uint64_t epoch = 0;
-  std::uint64_t birth = 0;  // Zero at the home itself, which gives it.
+  std::uint64_t birth = 0;       // Zero at the home itself, which gives it.
+  std::vector<Unsaved> unsaved;  // A full shard takes what comes before an item that it waits for.
 };
 
 /// For a session's home, before a publisher first opens it. The answer is an Epoch. Asking changes nothing,

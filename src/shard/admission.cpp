@@ -9,8 +9,6 @@ namespace {
 
 /// How far past the front of its backlog a swamped shard still takes messages in.
 constexpr Duration read_ahead = std::chrono::milliseconds{50};
-/// How far past its oldest work a full shard takes messages from a client that it waits for.
-constexpr Duration soon = std::chrono::seconds{1};
 constexpr std::size_t most_waiting_bytes = std::size_t{64} << 20U;
 constexpr std::size_t most_bytes_past_stop = std::size_t{4} << 20U;
 
@@ -75,18 +73,14 @@ Time Admission::first_tag(const protocol::Request& request) const {
   return item.tag.value_or(std::min(item.progress.value_or(stamp), stamp)).time;
 }
 
-bool Admission::is_waited_for(const protocol::Publish& request, Time oldest_in_receivers) const {
-  const Time oldest = std::min(parts_.engine.oldest_event().time, oldest_in_receivers);
-  if (oldest >= parts_.engine.now()) return false;
-  const std::vector<FederateSpec>& federates = parts_.spec.federates;
+bool Admission::is_waited_for(ClientId client, const protocol::Publish& request) const {
   ByteView items = request.items;
   for (std::size_t left = request.count; left > 0; --left) {
-    const std::uint32_t port = protocol::take_item(items).federate;
-    if (port < federates.size() && federates[port].ingress.client_tags &&
-        parts_.engine.next_ingress_tag(port).time <= oldest + soon)
-      return true;
+    if (fence_.admits(protocol::take_item(items).federate)) return true;
   }
-  return false;
+  return std::ranges::any_of(ingress_.unsaved_of(client), [&](const protocol::Unsaved& port) {
+    return port.last >= request.first_number && fence_.admits(port.federate);
+  });
 }
 
 void Admission::on_request(ClientId client, const protocol::Request& request,
@@ -111,7 +105,8 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
                    const std::optional<Tag>& stop = parts_.state.stop;
                    if (std::exchange(counted_stop_, stop) != stop) taken_past_stop_ = 0;
                    if (stop && first_tag(request) > stop->time) taken_past_stop_ += publish.items.size();
-                   ingress_.publish(client, publish, permit, no_room_(publish));
+                   const bool fenced = fence_.limits_ingress() && !is_waited_for(client, publish);
+                   ingress_.publish(client, publish, permit, fenced ? fence_.describe_limit() : no_room_());
                  },
                  [&](const protocol::GetProgress& asked) { ingress_.tell_progress(client, asked, permit); },
                  [&](const protocol::GetEpoch& asked) { ingress_.tell_epoch(client, asked); },

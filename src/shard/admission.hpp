@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "protocol/permit.hpp"
 #include "shard/anteroom.hpp"
+#include "shard/fence.hpp"
 #include "shard/ingress_desk.hpp"
 #include "shard/links.hpp"
 
@@ -18,11 +19,16 @@ concept SessionRequest = std::same_as<T, protocol::OpenSession> || std::same_as<
 /// stopped one takes only so much from clients.
 class Admission {
  public:
-  /// Says why the shard cannot save those messages just now, if that is so.
-  using NoRoom = std::function<std::optional<std::string>(const protocol::Publish&)>;
+  /// Says why the shard cannot commit more just now, if that is so.
+  using NoRoom = std::function<std::optional<std::string>()>;
 
-  Admission(const LeaderParts& parts, Links& links, Clock& clock, NoRoom no_room)
-      : parts_(parts), links_(links), clock_(clock), no_room_(std::move(no_room)), ingress_(parts) {}
+  Admission(const LeaderParts& parts, Links& links, const Fence& fence, Clock& clock, NoRoom no_room)
+      : parts_(parts),
+        links_(links),
+        fence_(fence),
+        clock_(clock),
+        no_room_(std::move(no_room)),
+        ingress_(parts) {}
 
   /// Throws DecodeError.
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
@@ -36,8 +42,6 @@ class Admission {
       return false;
     return parcels_.has_due(limit()) || requests_.has_due(limit_for_clients());
   }
-  /// The oldest work, here or in a receiver, is overdue, and may soon need one of the request's ports.
-  [[nodiscard]] bool is_waited_for(const protocol::Publish& request, Time oldest_in_receivers) const;
   /// Lets in a due frame of each kind.
   void admit_some();
 
@@ -46,10 +50,13 @@ class Admission {
   [[nodiscard]] Time limit_for_clients() const;
   [[nodiscard]] bool stop_needs_no_ingress() const;
   [[nodiscard]] Time first_tag(const protocol::Request& request) const;
+  /// The fence admits one of the request's ports, or one whose items the client has behind it.
+  [[nodiscard]] bool is_waited_for(ClientId client, const protocol::Publish& request) const;
   void serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
 
   LeaderParts parts_;
   Links& links_;
+  const Fence& fence_;
   Clock& clock_;
   NoRoom no_room_;
   IngressDesk ingress_;

@@ -1,6 +1,7 @@
 #include "shard/ingress_desk.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/error.hpp"
@@ -127,7 +128,10 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
         fmt::format("shard {} has no room for another publisher of {}", parts_.spec.id, permit.holder));
   }
   forget(client);
-  connections_[client] = {request.name, request.holder};
+  Connection& connection = connections_[client] = {request.name, request.holder};
+  for (const protocol::Unsaved& port : request.unsaved | std::views::take(ports_.size())) {
+    if (!fault_in_port(port.federate, permit)) connection.unsaved.push_back(port);
+  }
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
   record({.name = request.name,
@@ -317,6 +321,12 @@ void IngressDesk::turn_away(ClientId client, std::string reason) {
     if (session != parts_.tables.sessions.end()) next = session->second.saved + 1;
   }
   parts_.reply_after_commit(client, protocol::Refused{next, true, std::move(reason)});
+}
+
+std::span<const protocol::Unsaved> IngressDesk::unsaved_of(ClientId client) const {
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) return {};
+  return found->second.unsaved;
 }
 
 void IngressDesk::close(ClientId client) {

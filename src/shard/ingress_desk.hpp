@@ -26,6 +26,8 @@ class IngressDesk {
   void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
   /// Refuses, for the time being, all that the client has sent and is not saved.
   void turn_away(ClientId client, std::string reason);
+  /// As the client said at its opening, of the ports that it may use.
+  [[nodiscard]] std::span<const protocol::Unsaved> unsaved_of(ClientId client) const;
   void close(ClientId client);
   void forget(ClientId client);
 
@@ -41,6 +43,7 @@ class IngressDesk {
   struct Connection {
     std::string session;
     std::uint64_t holder = 0;
+    std::vector<protocol::Unsaved> unsaved;
     bool refused = false;
   };
 

@@ -51,8 +51,8 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       hold_watch_(parts_),
       links_(parts_, seat.consensus.term(), epoch_, clock_log_, seat.counters,
              [this](std::string reason) { failure_ = std::move(reason); }),
-      admission_(parts_, links_, seat.clock.source(),
-                 [this](const protocol::Publish& request) { return no_room(request); }),
+      fence_(parts_, links_, seat.room, seat.options.fence_lead),
+      admission_(parts_, links_, fence_, seat.clock.source(), [this] { return no_room(); }),
       subscriptions_(parts_, seat.node, seat.trimmer),
       pacer_(parts_, subscriptions_),
       ticks_(parts_, links_),
@@ -84,24 +84,6 @@ Time Leader::read_clock() {
 bool Leader::may_log() const {
   return !is_leaving() && !order::memory_suspect && seat_.consensus.accepts_proposals() &&
          gate_.uncommitted_bytes() < max_uncommitted_bytes;
-}
-
-void Leader::apply_quota() {
-  const bool full = seat_.trimmer.at_quota();
-  // Shards with deadlines always go on. So does one whose receivers are only busy, or two could wait for each
-  // other.
-  const Index lately = std::exchange(released_at_last_check_, gate_.released());
-  const auto behind = [lately](history::Cursor cursor) { return cursor.index <= lately; };
-  const bool abandoned = links_.exports().has_absent_receiver(monotonic()) ||
-                         behind({parts_.tables.sinks_done + 1}) ||
-                         std::ranges::any_of(parts_.tables.subscribers, behind);
-  readers_wait_at_ = abandoned ? std::nullopt : links_.exports().held_back_for(lately);
-  held_by_quota_ = full && !seat_.spec.realtime && abandoned;
-  const Tag last =
-      throttle_.review(full && !seat_.spec.realtime, links_.exports(), parts_.state, gate_.released());
-  throttled_ = last != Tag::never();
-  if (engine_.pause_after(last)) has_work_ = true;
-  links_.hold_back_beyond(full ? engine_.oldest_event() : Tag::never());
 }
 
 Leader::Slice Leader::slice_from(Time start) {
@@ -137,7 +119,7 @@ void Leader::run_federates(Time heard, Time start) {
 }
 
 bool Leader::may_catch_up() {
-  if (!is_far_behind() || !has_work_ || !may_log() || held_by_quota_ || held_since_) return false;
+  if (!is_far_behind() || !has_work_ || !may_log() || held_since_) return false;
   read_clock();
   return ticks_.commits_keep_up();
 }
@@ -152,15 +134,17 @@ bool Leader::catch_up(Time heard) {
 
 void Leader::work(Time heard) {
   const Time start = read_clock();
-  if (may_log() && !held_by_quota_) {
+  if (may_log()) {
+    if (const Duration now = monotonic(); now >= fence_.due_at(now) && fence_.review(now)) has_work_ = true;
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
     if (!is_far_behind() || !has_work_) run_federates(heard, start);
   } else if (!held_since_) {
     held_since_ = start;
   }
-  snapshot_at_ =
-      may_log() ? snapshotter_.poll(engine_.reached_stop() || stops_.is_overdue(), monotonic()) : forever;
+  snapshot_at_ = may_log() ? snapshotter_.poll(engine_.reached_stop() || stops_.is_overdue(),
+                                               fence_.is_full(), monotonic())
+                           : forever;
   if (may_log()) snapshot_at_ = std::min(snapshot_at_, code_keeper_.poll(monotonic()));
   seal();
 }
@@ -192,6 +176,7 @@ void Leader::seal() {
     last_active_ = gate_.sealed();
   links_.sealed(gate_.sealed());
   snapshotter_.count_logged(bytes);
+  fence_.count_logged(bytes);
   seat_.counters.logged_bytes += bytes;
   seat_.counters.batches += bytes > 0 ? 1 : 0;
 }
@@ -199,7 +184,10 @@ void Leader::seal() {
 Duration Leader::release() {
   links_.exports().set_committed(seat_.consensus.committed());
   while (std::optional<CommitGate::Cleared> cleared = gate_.take_cleared()) {
-    if (cleared->batch) links_.exports().release(cleared->index, *cleared->batch);
+    if (cleared->batch) {
+      links_.exports().release(cleared->index, *cleared->batch);
+      fence_.count_released(*cleared->batch);
+    }
     links_.exports().release(cleared->news);
   }
   // What was committed may let the snapshotter go on.
@@ -220,8 +208,9 @@ Duration Leader::release() {
     wake = std::min(wake, pacer_.next_seal_at(has_work_));
   }
   if (!may_log()) return until(wake, now);
+  wake = std::min(wake, fence_.due_at(now));
   if (is_far_behind() && !has_work_) wake = std::min(wake, now + held_ticks_poll);
-  if (held_by_quota_ || (is_far_behind() && !held_since_)) return until(std::min(wake, snapshot_at_), now);
+  if (is_far_behind() && !held_since_) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
 
   Time next = std::min(engine_.next_wake(), stops_.planned_for());
@@ -253,13 +242,7 @@ void Leader::on_stop_answer(const StopAnswer& answer) {
   has_work_ = true;
 }
 
-std::optional<std::string> Leader::no_room(const protocol::Publish& request) const {
-  // A backlog that waits for this very client would never drain without it.
-  if (seat_.trimmer.at_quota() &&
-      !(readers_wait_at_ && admission_.is_waited_for(request, *readers_wait_at_))) {
-    return fmt::format("shard {}: {}: a receiver or a durable subscriber is far behind", seat_.spec.id,
-                       seat_.trimmer.describe_quota());
-  }
+std::optional<std::string> Leader::no_room() const {
   if (gate_.uncommitted_bytes() < max_uncommitted_bytes) return std::nullopt;
   return fmt::format("shard {} cannot commit as fast as it is sent messages{}", seat_.spec.id,
                      seat_.log.disk_full() ? ": its disk is full" : "");
@@ -326,7 +309,7 @@ bool Leader::sealed_through_stop() const {
 
 protocol::Hold Leader::hold() const {
   using protocol::Hold;
-  if (held_by_quota_ || throttled_) return Hold::quota;
+  if (engine_.is_paused()) return Hold::quota;
   if (gate_.uncommitted_bytes() >= max_uncommitted_bytes) return Hold::uncommitted;
   if (!may_log()) return Hold::handover;
   return is_far_behind() ? Hold::catching_up : Hold::free;

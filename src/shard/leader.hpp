@@ -4,6 +4,7 @@
 
 #include "shard/admission.hpp"
 #include "shard/code_keeper.hpp"
+#include "shard/fence.hpp"
 #include "shard/hold_watch.hpp"
 #include "shard/host_clock.hpp"
 #include "shard/lease_bound.hpp"
@@ -14,7 +15,6 @@
 #include "shard/snapshotter.hpp"
 #include "shard/stop_keeper.hpp"
 #include "shard/subscriptions.hpp"
-#include "shard/throttle.hpp"
 #include "shard/tick_pacer.hpp"
 #include "shard/worker.hpp"
 
@@ -27,6 +27,7 @@ struct Seat {
   const ReplicaOptions& options;
   Time started{};  // When the process did.
   storage::Log& log;
+  const Room& room;
   const Trimmer& trimmer;
   replication::Consensus& consensus;
   const CodeRoll& roll;
@@ -71,11 +72,7 @@ class Leader {
   /// Lets out what is committed. Returns how long it can wait.
   Duration release();
 
-  /// Call a few times a second. At the quota it slows what feeds the shard, back to the ingress ports that
-  /// refuse.
-  void apply_quota();
-
-  /// Call four times a second too.
+  /// Call four times a second.
   void review_stop() { has_work_ = stops_.review() || has_work_; }
   void attend_stop() { stops_.attend(); }
   void on_stop_question(WorkerAddress from, const StopQuestion& question);
@@ -108,7 +105,7 @@ class Leader {
   Time read_clock();
   [[nodiscard]] bool is_leaving() const { return winding_down_ || wants_replay_; }
   [[nodiscard]] bool may_log() const;
-  [[nodiscard]] std::optional<std::string> no_room(const protocol::Publish& request) const;
+  [[nodiscard]] std::optional<std::string> no_room() const;
   [[nodiscard]] bool sealed_through_stop() const;
   [[nodiscard]] protocol::Hold hold() const;
   [[nodiscard]] std::vector<protocol::Backlog> backlogs() const;
@@ -132,6 +129,7 @@ class Leader {
   ClockLog clock_log_;
   HoldWatch hold_watch_;
   Links links_;
+  Fence fence_;
   Admission admission_;
   Subscriptions subscriptions_;
   SealPacer pacer_;
@@ -148,12 +146,6 @@ class Leader {
   std::optional<Tag> sealed_stop_;
   std::uint64_t close_calls_ = 0;
   Index last_active_;  // The last entry with work that a stop must wait for.
-  Index released_at_last_check_ = 0;
-  Throttle throttle_;
-  bool throttled_ = false;
-  bool held_by_quota_ = false;
-  // Set if only federates that wait can be what fills the log: its own, or receivers that stand at this tag.
-  std::optional<Time> readers_wait_at_;
   bool winding_down_ = false;
   bool wants_replay_ = false;
   bool parted_ = false;

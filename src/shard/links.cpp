@@ -74,19 +74,6 @@ void Links::sealed(Index index) {
   for (auto& [shard, link] : inbound_) link.sealed(index);
 }
 
-void Links::hold_back_beyond(Tag tag) {
-  for (const InboundLinkSpec& link : parts_.spec.inbound) {
-    const auto channels = std::span{parts_.state.channels}.subspan(link.first_channel, link.imports.size());
-    const auto is_past = [tag](const order::ChannelState& channel) {
-      return channel.frontier > tag &&
-             std::ranges::all_of(channel.readers,
-                                 [tag](const order::Reader& reader) { return reader.input->known > tag; });
-    };
-    inbound_from(link.from).hold_back(std::ranges::all_of(channels, is_past) ? std::optional{tag.time}
-                                                                             : std::nullopt);
-  }
-}
-
 Duration Links::poll(Duration now) {
   Duration wake = exports_.poll(parts_.log, parts_.engine.frontiers(), now);
   const bool stopping = parts_.state.stop && parts_.engine.now() > parts_.state.stop->time;

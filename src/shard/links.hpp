@@ -22,8 +22,7 @@ class Links final : private link::Wire {
   void receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now);
   void reconnected(WorkerAddress peer, Duration now);
   void sealed(Index index);
-  /// Slows every sender that is already known past that tag, and so cannot be what the shard waits for.
-  void hold_back_beyond(Tag tag);
+  void set_full(ShardId sender, std::optional<link::Full> full) { inbound_from(sender).set_full(full); }
   /// Returns when to call it again.
   Duration poll(Duration now);
   /// Does a little of what can wait for live work. Returns whether it did anything, and so needs a poll.

@@ -261,9 +261,10 @@ bool Replica::take_over() {
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
   clock_check_.keep_up_with(rebuilt->replayer->state());
-  const Seat seat{spec_,       self_.node, options_, clock_.started(), log_,     housekeeper_.trimmer(),
-                  *consensus_, roll_,      clock_,   pressure_,        network_, observer_,
-                  counters_,   stop_line_};
+  const Seat seat{
+      spec_,       self_.node, options_, clock_.started(), log_,     room_,     housekeeper_.trimmer(),
+      *consensus_, roll_,      clock_,   pressure_,        network_, observer_, counters_,
+      stop_line_};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
@@ -338,7 +339,6 @@ void Replica::keep_house(Duration now) {
     observer_.warn(spec_, copy.detail);
   }
   if (!serving_) return;
-  leader_->apply_quota();
   leader_->review_stop();
 }
 

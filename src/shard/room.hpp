@@ -14,6 +14,8 @@ class Room {
   /// What may still be written once a shard has been told to wait: its uncommitted work and its senders'
   /// windows.
   static constexpr std::uint64_t reserve = std::uint64_t{128} << 20U;
+  /// Deadlines may use it down to this.
+  static constexpr std::uint64_t last_reserve = reserve / 4;
 
   Room(const Retention& retention, const storage::Log& log, const CountedShelf& shelf,
        const replication::Consensus& consensus)
@@ -21,7 +23,7 @@ class Room {
 
   /// Whether something still needs entries from before the previous round.
   void set_pinned(bool pinned) { pinned_ = pinned; }
-  [[nodiscard]] bool has_backlog() const { return pinned_ || shelf_.stored_bytes() > 0; }
+  [[nodiscard]] bool has_backlog() const { return pinned_ || shelf_.stored_bytes() > usual_shelved_bytes; }
 
   [[nodiscard]] std::uint64_t used() const { return log_.stored_bytes() + shelf_.stored_bytes(); }
   /// The most that it can store and still leave that much, and a share of the rest, on each disk that a
@@ -34,6 +36,9 @@ class Room {
   [[nodiscard]] std::string describe_quota() const;
 
  private:
+  /// Many readers can shelve far more than this before a round shows them as stragglers.
+  static constexpr std::uint64_t usual_shelved_bytes = std::uint64_t{4} << 20U;
+
   std::uint64_t quota_;
   const storage::Log& log_;
   const CountedShelf& shelf_;

@@ -42,9 +42,7 @@ Snapshotter::Snapshotter(const LeaderParts& parts, Duration interval, Duration n
 
 bool Snapshotter::has_room() const { return parts_.gate.batch().size() < history::batch_bytes_for_work; }
 
-bool Snapshotter::short_of_room() const {
-  return parts_.log.stored_bytes() >= parts_.spec.retention.quota_bytes || parts_.log.disk_full();
-}
+bool Snapshotter::short_of_room() const { return full_ || parts_.log.disk_full(); }
 
 // A federate can work on and never empty its queues. Its log, and the replay at a failover, would then grow
 // for ever.
@@ -58,10 +56,25 @@ bool Snapshotter::is_worth_saving(std::uint32_t federate) const {
          backlog <= (parts_.spec.realtime && !short_of_room() ? most_backlog_with_deadlines : most_backlog);
 }
 
+Index Snapshotter::first_untaken() const {
+  Index first = parts_.tables.sinks_done + 1;
+  for (const history::Receipt& receipt : parts_.tables.outbound) first = std::min(first, receipt.clear + 1);
+  for (const history::Cursor& cursor : parts_.tables.subscribers) first = std::min(first, cursor.index);
+  return first;
+}
+
+// While nothing moves the rounds thin out, since a backlog pins the header of each.
+Duration Snapshotter::next_round_for_room_at() const {
+  if (!covers_everything() || (lagging_at_ && first_untaken() > *lagging_at_)) return started_at_ + interval_;
+  return started_at_ + std::max(interval_, std::min((started_at_ - busy_at_) / 4, longest_interval));
+}
+
 Duration Snapshotter::next_round_at() const {
-  // Only a new round can let go of what has been acknowledged since the last.
-  if (short_of_room() && round_bytes_ <= bytes_per_poll) return started_at_ + interval_;
   const std::uint64_t logged_since = logged_ - logged_before_round_;
+  // Only a new round can let go of what has been run or acknowledged since the last.
+  if (short_of_room() && logged_since >= std::max(quick_replay_bytes, logged_per_saved_byte * round_bytes_))
+    return started_at_;
+  if (short_of_room() && round_bytes_ <= bytes_per_poll) return next_round_for_room_at();
   if (logged_since < logged_per_saved_byte * round_bytes_ || covers_everything())
     return started_at_ + longest_interval;
   const ShardSpec& spec = parts_.spec;
@@ -79,7 +92,8 @@ Duration Snapshotter::next_hurried_round_at() const {
   return started_at_ + std::min((started_at_ - *hurried_since_) / 4, longest_hurried_interval);
 }
 
-Duration Snapshotter::poll(bool hurry, Duration now) {
+Duration Snapshotter::poll(bool hurry, bool full, Duration now) {
+  full_ = full;
   if (!hurry) hurried_since_.reset();
   if (stage_ == Stage::committing) return forever;
   if (!has_room()) return now;
@@ -108,6 +122,9 @@ Duration Snapshotter::poll(bool hurry, Duration now) {
 
 void Snapshotter::begin(Duration now) {
   stage_ = Stage::writing;
+  const Index untaken = first_untaken();
+  if (!covers_everything() || (lagging_at_ && untaken > *lagging_at_)) busy_at_ = now;
+  lagging_at_ = untaken < round_.done.checkpoint ? std::optional{untaken} : std::nullopt;
   spread_ = std::min(interval_, now - started_at_) / 2;
   started_at_ = now;
   activity_at_start_ = parts_.engine.activity();

@@ -12,7 +12,7 @@ class Snapshotter {
   void count_logged(std::size_t bytes) { logged_ += bytes; }
   /// With `hurry` it finishes as soon as it can a round that covers every step so far. Returns when to call
   /// it again.
-  Duration poll(bool hurry, Duration now);
+  Duration poll(bool hurry, bool full, Duration now);
   /// A recovery would have no step to run again.
   [[nodiscard]] bool covers_everything() const { return covered_activity_ == parts_.engine.activity(); }
 
@@ -28,6 +28,9 @@ class Snapshotter {
   /// In the open batch.
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool short_of_room() const;
+  /// The first entry that a receiver, sink or durable subscriber has yet to take.
+  [[nodiscard]] Index first_untaken() const;
+  [[nodiscard]] Duration next_round_for_room_at() const;
   [[nodiscard]] bool is_worth_saving(std::uint32_t federate) const;
   [[nodiscard]] Duration next_round_at() const;
   [[nodiscard]] Duration next_hurried_round_at() const;
@@ -37,11 +40,14 @@ class Snapshotter {
 
   LeaderParts parts_;
   Duration interval_;
+  bool full_ = false;  // The shard is out of room.
   Stage stage_ = Stage::idle;
   Round round_;
   history::Snapshot snapshot_;  // The last one written, for its memory.
   std::uint32_t written_ = 0;
   Duration started_at_;
+  Duration busy_at_ = started_at_;   // When the last round began that could let go of something new.
+  std::optional<Index> lagging_at_;  // Where the slowest reader was at the last round, if it was behind.
   Duration spread_{};
   std::optional<Duration> hurried_since_;  // When the first of an unbroken run of hurried rounds began.
   std::size_t round_bytes_ = 0;

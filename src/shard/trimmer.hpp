@@ -17,8 +17,6 @@ class Trimmer {
 
   /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
   void trim(const Round& round, Index unkept_from, Time now);
-  [[nodiscard]] bool at_quota() const { return room_.at_quota(); }
-  [[nodiscard]] std::string describe_quota() const { return room_.describe_quota(); }
   /// If not, the log may lack entries that the replay window still covers.
   [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
   /// This copy has itself given up the part that it lacks, for lack of room.

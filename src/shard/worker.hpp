@@ -36,6 +36,8 @@ struct ReplicaOptions {
   std::optional<Time> stopped_at;
   /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
   Duration snapshot_interval = std::chrono::seconds{1};
+  /// How far past its oldest tag a shard runs when it is out of room.
+  Duration fence_lead = std::chrono::seconds{1};
   /// Of the nodes that hold the shard's copies, in the spec's order. A status names them.
   std::vector<std::string> node_names;
   /// It outlives the worker. With none, incidents are kept only for the replay window.

@@ -18,11 +18,7 @@ std::optional<Place> Catalog::locate(Index index) const {
 Index Catalog::start_of_newest(std::uint64_t bytes) const {
   const std::lock_guard lock{mutex_};
   for (const Segment& segment : segments_ | std::views::reverse) {
-    if (segment.bytes > bytes) {
-      const auto point =
-          std::ranges::lower_bound(segment.seek_points, segment.bytes - bytes, {}, &SeekPoint::offset);
-      return point == segment.seek_points.end() ? segment.last + 1 : point->index;
-    }
+    if (segment.bytes > bytes) return segment.last + 1;  // A part of it could not be trimmed.
     bytes -= segment.bytes;
   }
   return 1;

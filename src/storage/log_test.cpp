@@ -262,6 +262,16 @@ TEST_F(SimulatedLog, ASegmentBegunInABurstDoesNotKeepItsBytes) {
   }
 }
 
+TEST_F(SimulatedLog, TrimmingToTheNewestBytesLeavesNoMoreThanThose) {
+  options = {.min_segment_bytes = 1U << 20U, .max_segment_bytes = 1U << 20U};
+  reopen();
+  for (Index index = 1; index <= 250; ++index) log->append(sample_entry(index, 1, 10'000)), settle();
+  log->trim_before(log->start_of_newest(1'000'000));
+  settle();
+  EXPECT_LE(log->stored_bytes(), 1'000'000);
+  EXPECT_LT(log->first(), 250);
+}
+
 TEST_F(SimulatedLog, WhereAFullDiskCannotOverwriteTheStateIsSavedOnceThereIsRoom) {
   commit_through(100);
   disk.copy_on_write();

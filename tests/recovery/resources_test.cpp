@@ -122,18 +122,17 @@ TEST(Quota, ABulkShardWaitsAndThenCatchesUp) {
   relay.expect_exact(241s, 24'101);
 }
 
-TEST(Quota, AFullReceiverTakesOneMoreWindowAndThenItsSenderWaitsToo) {
+TEST(Quota, AFullReceiverTakesNoMoreAndThenItsSenderWaitsToo) {
   Relay relay{bulk_file(small_quota) + "[[connect]]\nfrom = \"counter.chatter\"\nto = \"adder.aside\"\n",
               catalog_of<Counter, PatientAdder, Recorder>(), 1};
   relay.run_until(1s);
   relay.kill(relay.home_of("recorder"));
-  relay.run_until(500s);  // The quota takes about 100 s to fill, and a 16 MiB window 330 s more.
+  relay.run_until(500s);
   const std::uint64_t receiver = relay.status_of("adder").stored_bytes;
   relay.run_until(540s);
   const std::uint64_t sent_meanwhile = std::uint64_t{4000} * 500;
   EXPECT_LT(relay.status_of("adder").stored_bytes, receiver + sent_meanwhile / 10);
-  const storage::Log* log = relay.host(relay.home_of("adder")).log(relay.find("adder").shard);
-  EXPECT_LT(log->stored_bytes(), (quota + (std::uint64_t{16} << 20U)) * 5 / 4);
+  EXPECT_LT(relay.status_of("adder").stored_bytes, quota * 3 / 2);
   EXPECT_LT(relay.status_of("counter").stored_bytes, quota * 5 / 4);
   EXPECT_LT(relay.status_of("counter").furthest.time, 500s);
   relay.start_all();

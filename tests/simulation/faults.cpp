@@ -124,8 +124,10 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
     host(node).on_time_read = [this, node] { note_time_of(node); };
     host(node).module = world.module(1);
     host(node).log_options = world.scenario.log_options;
+    for (auto& [shard, volume] : host(node).volumes()) volume.disk.set_capacity(world.scenario.disk_capacity);
   }
   world.cluster.options.snapshot_interval = world.scenario.snapshot_interval;
+  world.cluster.options.fence_lead = world.scenario.fence_lead;
   mend_network();
   world.cluster.start_all();
 }
@@ -292,7 +294,7 @@ void Faults::mend(NodeId node) {
   // After a failed sync the page cache cannot be trusted, so the machine is rebooted.
   if (std::ranges::any_of(failing_syncs_, [node](auto disk) { return disk.first == node; })) lose_power(node);
   for (auto& [shard, volume] : host(node).volumes()) {
-    volume.disk.set_capacity(storage::SimDisk::unlimited);
+    volume.disk.set_capacity(world_.scenario.disk_capacity);
     volume.incidents.set_capacity(storage::SimDisk::unlimited);
   }
   host(node).slowest_sync = 500us;
@@ -322,7 +324,8 @@ void Faults::long_outage() {
     world_.count("faults: long outage of a node");
     kill(node);
   }
-  world_.cluster.run_for(world_.dice.pick({1500ms, 1500ms, 4000ms, 12000ms}));
+  world_.cluster.run_for(world_.dice.pick({1500ms, 1500ms, 4000ms, 12000ms}) +
+                         (world_.scenario.cramped ? 4s : 0s));
   world_.cluster.out_of_reach.reset();
 }
 

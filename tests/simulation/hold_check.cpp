@@ -98,6 +98,9 @@ class HoldCheck {
         std::max({clock_ - overrun.held, recovered_, thawed, stepped_at_[overrun.federate]});
     if (clock_ > unrecorded_since + on_record_within && !holding_.contains(overrun.federate))
       fail(overrun.federate, overrun.tag, "and nothing was on record while it was held");
+    // Only small disks can put a fence in the way of a deadline.
+    if (overrun.cause == OverrunCause::capped && world_.scenario.disk_capacity != storage::SimDisk::unlimited)
+      return;
     // A leader that is still here after a handover has logged nothing for the whole of it.
     const bool may_hand_over =
         can_hand_over() && later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;

@@ -69,7 +69,7 @@ class Run {
     // Few federations have a bulk shard that feeds another, so those have more long outages.
     const bool bulk_sender = std::ranges::any_of(
         world_.shards(), [](const ShardSpec& shard) { return !shard.realtime && !shard.outbound.empty(); });
-    bool long_outage = dice.one_in(bulk_sender ? 3 : 20);
+    bool long_outage = dice.one_in(bulk_sender ? 3 : 20) || world_.scenario.cramped;
     // Likewise for a federate that can time out a sender that one machine can keep away.
     const bool has_edge = std::ranges::any_of(world_.shards(), [](const ShardSpec& shard) {
       return shard.realtime && !shard.edges.value().empty();
@@ -84,11 +84,24 @@ class Run {
         pass(dice.pick({0us, 200us, 500us, 1000us, 3000us, 10000us, 50000us}));
       }
       pass(dice.pick({0ms, 10ms, 60ms, 60ms, 150ms, 300ms, 700ms}));
-      if (std::exchange(long_outage, false)) faults_.long_outage();
+      if (std::exchange(long_outage, false)) {
+        faults_.long_outage();
+        if (world_.scenario.cramped) count_fences();
+      }
       if (std::exchange(long_absence, false)) faults_.long_absence();
       if (!dice.one_in(4)) faults_.mend_all();
       if (dice.one_in(2)) tend(world_);
       pass(dice.pick({1ms, 5ms, 30ms, 80ms, 150ms, 300ms}));
+    }
+  }
+
+  void count_fences() {
+    for (const ShardSpec& shard : world_.shards()) {
+      const std::optional<NodeId> leader = world_.cluster.leader_of(shard.id);
+      const auto status = leader ? status_of(world_, shard.id, *leader) : std::nullopt;
+      if (status && status->hold == protocol::Hold::quota)
+        world_.count(shard.realtime ? "reached: a shard with deadlines at its fence"
+                                    : "reached: a bulk shard at its fence");
     }
   }
 
@@ -115,9 +128,13 @@ class Run {
       return std::ranges::all_of(
           clients_, [&](const auto& client) { return client->satisfied(committed[client->shard()]); });
     };
-    if (!await("not every shard was healthy", [&] { return tend(world_); }) ||
-        !await("not every client was served", [&] { return tend(world_), clients_satisfied(); }))
-      return false;
+    if (!await("not every shard was healthy", [&] { return tend(world_); })) return false;
+    StopPatience rings{world_};
+    const auto served = [&] {
+      world_.swamped = world_.scenario.cramped && rings.lasts() && rings.has_earned(patience / 2);
+      return tend(world_), clients_satisfied();
+    };
+    if (!await("not every client was served", served)) return false;
 
     stopping_ = true;
     world_.cluster.attend_stops();

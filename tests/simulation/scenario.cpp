@@ -6,6 +6,7 @@
 #include "plan/planner.hpp"
 #include "random_federation/dice.hpp"
 #include "random_federation/generator.hpp"
+#include "shard/room.hpp"
 #include "storage/sim/sim_runner.hpp"
 
 namespace tw::simulation {
@@ -35,6 +36,14 @@ void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
   federation.retention.replay_window = dice.pick<Duration>({0ms, 0ms, 50ms, 300ms, 4s});
 }
 
+void cramp(Federation& federation, std::optional<std::uint64_t> quota, bool all_bulk) {
+  if (quota) federation.retention.quota_bytes = *quota;
+  // A copy keeps incidents only while a quarter of this is free.
+  federation.retention.incident_quota_bytes = shard::Room::last_reserve;
+  if (!all_bulk) return;
+  for (FederateDecl& federate : federation.federates) federate.deadline = FederateDecl{}.deadline;
+}
+
 /// Their timers, and those upstream of them, wait for the shard that decides stops.
 void mark_complete_where_possible(Federation federation, const Cluster& cluster, Plan& plan) {
   for (FederateId id = 0; id < federation.federates.size(); id += 2) {
@@ -50,13 +59,21 @@ void mark_complete_where_possible(Federation federation, const Cluster& cluster,
 
 Scenario make_scenario(std::uint64_t seed) {
   Dice dice{seed * 0x9E3779B97F4A7C15};
+  const bool cramped = seed >= first_cramped_seed;
+  const bool all_bulk = cramped && !dice.one_in(3);
   auto [federation, catalog] = random_federation::generate(
-      seed, {.most_federates = dice.pick({3U, 5U, 8U}), .timeouts = !dice.one_in(4)});
+      seed, {.most_federates = dice.pick({3U, 5U, 8U}), .timeouts = !dice.one_in(4) && !all_bulk});
   const std::uint32_t nodes = dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
   add_settings(federation, nodes, dice);
   random_federation::part_at_random(federation, seed);
-  const bool bulky = dice.one_in(8);
+  const bool bulky = dice.one_in(8) && !cramped;
   if (!bulky && dice.one_in(8)) federation.retention.quota_bytes = 48 * std::uint64_t{1024};
+
+  const std::uint64_t room_bytes = cramped ? dice.pick({12U, 24U, 48U}) << 10U : 0;
+  const std::uint64_t reserve =
+      cramped ? dice.pick<std::uint64_t>({0, 0, shard::Room::reserve, shard::Room::last_reserve}) : 0;
+  if (cramped)
+    cramp(federation, reserve == 0 || dice.one_in(2) ? std::optional{room_bytes} : std::nullopt, all_bulk);
 
   const Cluster cluster{.nodes = std::vector<NodeSpec>(nodes), .copies = dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
   plan::Outcome planned = plan::make_plan(federation, cluster);
@@ -65,15 +82,20 @@ Scenario make_scenario(std::uint64_t seed) {
     planned = plan::make_plan(federation, cluster);
   }
   mark_complete_where_possible(federation, cluster, planned.plan.value());
-  return {.federation = std::move(federation),
-          .catalog = std::move(catalog),
-          .plan = std::move(planned.plan).value(),
-          .snapshot_interval = dice.pick({10ms, 50ms, 200ms}),
-          .log_options = dice.one_in(4)
-                             ? storage::LogOptions{.min_segment_bytes = 4096, .max_segment_bytes = 16384}
-                             : storage::small_log_options(),
-          .fair_weather = {.delay = dice.pick({100us, 100us, 1000us}), .jitter = dice.pick({50us, 500us})},
-          .bulky = bulky};
+  Scenario scenario{
+      .federation = std::move(federation),
+      .catalog = std::move(catalog),
+      .plan = std::move(planned.plan).value(),
+      .snapshot_interval = dice.pick({10ms, 50ms, 200ms}),
+      .log_options = dice.one_in(4)
+                         ? storage::LogOptions{.min_segment_bytes = 4096, .max_segment_bytes = 16384}
+                         : storage::small_log_options(),
+      .fair_weather = {.delay = dice.pick({100us, 100us, 1000us}), .jitter = dice.pick({50us, 500us})},
+      .bulky = bulky,
+      .cramped = cramped};
+  if (reserve != 0) scenario.disk_capacity = reserve + 4 * room_bytes;
+  if (cramped) scenario.fence_lead = dice.pick({200ms, 1000ms});
+  return scenario;
 }
 
 std::string describe(const Scenario& scenario) {
@@ -81,6 +103,9 @@ std::string describe(const Scenario& scenario) {
   std::string text = random_federation::describe(scenario.federation);
   text += fmt::format("replay window {}, quota {}, snapshots every {}\n", to_text(retention.replay_window),
                       retention.quota_bytes, to_text(scenario.snapshot_interval));
+  if (scenario.cramped)
+    text += fmt::format("disks of {} bytes, fence lead {}\n", scenario.disk_capacity,
+                        to_text(scenario.fence_lead));
   for (const ShardSpec& shard : scenario.plan.shards) {
     text += fmt::format("shard {} ({}{}) on nodes", shard.id, shard.realtime ? "realtime" : "bulk",
                         shard.pinned ? ", pinned" : "");

@@ -15,7 +15,13 @@ struct Scenario {
   storage::LogOptions log_options;
   sim::Weather fair_weather;
   bool bulky = false;  // Clients send messages so large that a short backlog makes a straggler.
+  /// It runs out of room, at its quota or on disks that nobody enlarges.
+  bool cramped = false;
+  std::uint64_t disk_capacity = std::numeric_limits<std::uint64_t>::max();  // For each log.
+  Duration fence_lead = std::chrono::seconds{1};
 };
+
+inline constexpr std::uint64_t first_cramped_seed = 1'000'000;
 
 Scenario make_scenario(std::uint64_t seed);
 

@@ -28,6 +28,9 @@ StopPatience::StopPatience(World& world)
       return downstream[other].contains(id) && places[other].shard != places[id].shard;
     });
     held_up_by_.push_back(on_ring ? downstream[id] : std::set<FederateId>{});
+    // A ring that is out of room holds its senders back too, and so all that they feed.
+    for (FederateId other = 0; on_ring && world.scenario.cramped && other < downstream.size(); ++other)
+      held_up_by_.back().insert(other);
   }
   deadlines_.assign(downstream.size(), start_ + patience);
 }

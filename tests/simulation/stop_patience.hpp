@@ -16,6 +16,10 @@ class StopPatience {
 
   /// Call often. Fails the run if a federate is still working after its own time is up.
   [[nodiscard]] bool lasts();
+  /// A ring has been working off overdue tags for that long.
+  [[nodiscard]] bool has_earned(Duration more) const {
+    return std::ranges::max(deadlines_) > start_ + patience + more;
+  }
 
  private:
   World& world_;

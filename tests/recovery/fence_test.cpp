@@ -1,0 +1,227 @@
+// What shards do when they are out of room: they stay bounded, and go on by themselves.
+
+#include <gmock/gmock.h>
+
+#include "protocol/client_frames.hpp"
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+constexpr std::uint64_t quota = std::uint64_t{1} << 20U;
+constexpr std::uint64_t reserve = 128 * quota;
+constexpr std::uint64_t last_reserve = 32 * quota;
+const std::string small_quota = "retention = { replay_window = \"200ms\", quota = \"1MiB\" }\n";
+
+/// Answers what comes in, once the gate is known.
+struct Join : Federate {
+  struct State {};
+  Input<std::string> in{this, "in"};
+  Input<std::string> gate{this, "gate"};
+  Output<std::string> out{this, "out"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(in).writes(out).run([](State&, Writer<std::string> said) {
+      if (outside.adder_throws_at > 0) throw std::runtime_error("unlucky");
+      said.set("seen");
+    });
+    react.on(gate).run([](State&) {});
+  }
+};
+
+/// Notes what it gets on time.
+struct Guard : Federate {
+  struct State {};
+  Timer check{this, "check", {.period = 10ms}};
+  Input<std::string> in{this, "in"};
+  static inline Tag last_seen;
+
+  void declare(Reactions<State>& react) const {
+    react.on(check).run([](State&) {});
+    react.on(in).run([](State&, const Event<std::string>& event) { last_seen = event.tag; });
+  }
+};
+
+std::string wire(std::string_view from, std::string_view to) {
+  return fmt::format("[[connect]]\nfrom = \"{}\"\nto = \"{}\"\n", from, to);
+}
+
+std::string federate(std::string_view name, std::string_view type, int node, std::string_view more = "") {
+  return fmt::format("[federate.{}]\ntype = \"{}\"\npin = {}\n{}\n", name, type, node, more);
+}
+
+std::string door(int node) { return fmt::format("[ingress.door]\ntags = \"client\"\npin = {}\n", node); }
+
+struct Site : Relay {
+  explicit Site(const std::string& file) : Relay{small_quota + file, catalog_of<Counter, Join, Guard>(), 1} {}
+
+  storage::SimDisk& disk_of(std::string_view name) {
+    return host(home_of(name)).volumes().at(find(name).shard).disk;
+  }
+
+  shard::ClientId open(std::string_view port, const protocol::OpenSession& opening) {
+    const shard::ClientId client = connect(find(port).shard, home_of(port), [this](const auto& reply) {
+      if (const auto* told = reply ? std::get_if<protocol::Saved>(&*reply) : nullptr) saved = told->through;
+    });
+    request(client, opening);
+    return client;
+  }
+
+  void end_door() {
+    request(open("door", {"door"}),
+            protocol::publish_of(1, {{.federate = find("door").federate, .progress = Tag::never()}}));
+  }
+
+  void read_as_books(std::string_view writer) {
+    const ShardId shard = find(writer).shard;
+    const auto client = std::make_shared<shard::ClientId>();
+    *client = connect(shard, home_of(writer), [this, client](const std::optional<protocol::Reply>& reply) {
+      const auto* got = reply ? std::get_if<protocol::Messages>(&*reply) : nullptr;
+      if (got != nullptr && !got->messages.empty()) request(*client, protocol::Acknowledge{got->after});
+    });
+    request(*client, protocol::Subscribe{{plan().shards[shard].subscribers[0].channel}, "books"});
+  }
+
+  void expect_below(std::uint64_t bytes) {
+    for (const ShardSpec& shard : plan().shards)
+      EXPECT_LT(status_of(shard.federates[0].name).stored_bytes, bytes) << shard.id;
+  }
+
+  /// Every shard has room again, and gets to a stop in the present with no violation.
+  void expect_well() {
+    run_for(20s);
+    expect_below(quota / 2);
+    ASSERT_TRUE(stop_at({now() + 100ms}));
+    for (const audit::Violation& violation : verify(true).violations.first) ADD_FAILURE() << violation.text;
+  }
+
+  std::uint64_t saved = 0;
+};
+
+TEST(Fence, ALedgerWithALiveSubscriberGoesOnOnceItsSenderIsBack) {
+  Site site{federate("meter", "Counter", 0) + federate("crane", "Counter", 2) +
+            federate("ledger", "Join", 1) + wire("meter.chatter", "ledger.in") +
+            wire("crane.chatter", "ledger.gate") + "[subscriber.books]\nfrom = \"ledger.out\"\n"};
+  site.run_until(500ms);
+  site.read_as_books("ledger");
+  site.run_until(1s);
+  site.kill(2);
+  site.run_until(60s);
+  for (const char* name : {"meter", "ledger"}) EXPECT_LT(site.status_of(name).stored_bytes, quota * 3 / 2);
+  site.start_all();
+  site.expect_well();
+}
+
+TEST(Fence, TwoFullShardsThatSendToEachOtherWorkOffTheirBacklogs) {
+  std::string file = federate("meter", "Counter", 2) + door(2);
+  for (const int side : {0, 1}) {
+    const auto own = [side](std::string_view name, std::string_view port = "") {
+      return fmt::format("{}{}{}", name, side, port);
+    };
+    file += federate(own("account"), "Join", side, "count = 40") + federate(own("clock"), "Counter", side) +
+            federate(own("display"), "Join", 1 - side) + wire("meter.chatter", own("account", ".in")) +
+            wire("door", own("account", ".gate")) + wire(own("clock", ".chatter"), own("display", ".in")) +
+            wire(own("clock", ".chatter"), own("display", ".gate"));
+  }
+  Site site{file};
+  site.run_until(10s);
+  site.expect_below(4 * quota);
+  site.end_door();
+  site.expect_well();
+}
+
+TEST(Fence, ASenderWaitsForAFullReceiverThatCannotHoldItsLinkBack) {
+  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 1) +
+            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate")};
+  site.run_until(60s);
+  site.expect_below(quota * 5 / 4);
+  EXPECT_EQ(site.status_of("feed").hold, protocol::Hold::quota);
+  site.end_door();
+  site.expect_well();
+}
+
+TEST(Fence, TimersWaitForAFederateOfTheirOwnShard) {
+  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
+            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate")};
+  site.run_until(60s);
+  site.expect_below(quota * 5 / 4);
+  site.end_door();
+  site.expect_well();
+}
+
+TEST(Fence, AwaitedProgressBringsInWhatItsSessionSentBeforeIt) {
+  Site site{"[ingress.camera]\npin = 0\n" + door(0) + federate("ledger", "Join", 0) +
+            wire("camera", "ledger.in") + wire("door", "ledger.gate")};
+  const std::uint32_t camera = site.find("camera").federate;
+  const std::uint32_t gate = site.find("door").federate;
+  const auto send = [&](std::vector<protocol::Unsaved> unsaved) {
+    const shard::ClientId client = site.open("camera", {.name = "gateway", .unsaved = std::move(unsaved)});
+    for (std::uint64_t number = site.saved + 1; number <= 20; ++number, site.run_for(100ms))
+      site.request(client, protocol::publish_of(number, {{camera, to_bytes(std::string(100'000, 'x'))}}));
+    site.request(client, protocol::publish_of(21, {{.federate = gate, .progress = Tag::never()}}));
+    site.run_for(500ms);
+  };
+  site.run_until(500ms);
+  send({});
+  send({{camera, 20}});
+  ASSERT_LT(site.saved, 15U);
+  send({{camera, 20}, {gate, 21}});
+  EXPECT_EQ(site.saved, 21U);
+  site.expect_well();
+}
+
+TEST(Fence, AReaderThatIsOwedLittleDoesNotKeepAShardFromDraining) {
+  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
+            federate("nightly", "Counter", 0, "timers.tick.period = \"1h\"") +
+            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate") +
+            "[subscriber.books]\nfrom = \"nightly.count\"\n"};
+  site.run_until(15s);
+  ASSERT_GE(site.status_of("ledger").stored_bytes, quota);
+  site.end_door();
+  site.run_until(20s + 5ms);
+  EXPECT_EQ(site.status_of("ledger").furthest.time, 20s);
+  EXPECT_LT(site.status_of("ledger").stored_bytes, quota / 2);
+}
+
+TEST(Fence, AQuarantinedFederateDoesNotBlindAGuardBesideIt) {
+  Site site{federate("lidar", "Counter", 0) + federate("guard", "Guard", 1, "maxwait = \"20ms\"") +
+            federate("logger", "Join", 1, "maxwait = \"20ms\"") + wire("lidar.chatter", "guard.in") +
+            wire("lidar.chatter", "logger.in") + wire("lidar.chatter", "logger.gate")};
+  outside.adder_throws_at = 1;
+  site.run_until(400s);  // A window of 16 MiB takes 330 s.
+  EXPECT_GT(Guard::last_seen.time, 399s);
+}
+
+TEST(Fence, BrakesStopBeforeTheDiskIsFullAndGoOnOnceTheReaderIsBack) {
+  Site site{federate("lidar", "Counter", 0) + federate("brake", "Guard", 0, "maxwait = \"20ms\"") +
+            wire("lidar.chatter", "brake.in") + "[subscriber.books]\nfrom = \"lidar.chatter\"\n"};
+  site.disk_of("brake").set_capacity(last_reserve + 3 * quota);
+  site.run_until(35s);
+  ASSERT_GT(site.status_of("brake").stored_bytes, quota * 3 / 2);
+  EXPECT_GT(Guard::last_seen.time, 34s);
+  site.run_until(100s);
+  EXPECT_GT(site.disk_of("brake").free_bytes(), last_reserve - quota / 4);
+  EXPECT_EQ(site.status_of("brake").hold, protocol::Hold::quota);
+  site.read_as_books("lidar");
+  site.expect_well();
+  for (const auto& overrun : site.records<history::Overrun>(0))
+    EXPECT_EQ(overrun.cause, history::OverrunCause::capped);
+}
+
+TEST(Fence, OverdueTicksLeaveRoomOnTheDisk) {
+  Site site{federate("lidar", "Counter", 0) + federate("guard", "Guard", 0, "maxwait = \"20ms\"") +
+            wire("lidar.chatter", "guard.in")};
+  storage::SimDisk& disk = site.disk_of("guard");
+  disk.set_capacity(reserve + quota);
+  site.run_until(1s);
+  site.kill(0);
+  site.run_until(1000s);
+  site.host(0).work_per_reading = 1us;
+  site.start_all();
+  for (; Guard::last_seen.time < site.now() - 1s && site.now() < 1100s; site.run_for(20ms))
+    ASSERT_GT(disk.free_bytes(), reserve - 24 * quota);
+  site.expect_well();
+}
+
+}  // namespace
+}  // namespace tw::recovery
