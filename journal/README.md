@@ -75,6 +75,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [Known issues](known-issues.md) | How does an open bug keep showing, and which were not tried? |
+| [A client that is cut from its leader](client-cut-from-leader.md) | How could it be served by way of a follower? |
 | [The port](port.md) | How is its ledger checked? |
 
 ## Bugs
@@ -82,6 +83,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A client took one node's clock for the federation's](bug-a-client-took-one-nodes-clock.md)
 - [A restarted node built on a write whose sync had failed](bug-a-failed-sync-was-built-on.md)
 - [A log was trusted for its path](bug-a-log-was-trusted-for-its-path.md)
+- [A node that started alone with its clock ahead took every node along](bug-a-lone-clock-led-all.md)
 - [A node died of what was round it](bug-a-node-died-of-its-surroundings.md)
 - [A replaced host that came back still counted](bug-a-replaced-host-still-counted.md)
 - [A rollback stopped at the refusal that it was to cure](bug-a-rollback-stopped-at-the-refusal.md)
@@ -93,42 +95,54 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [After a clean stop, `change` delivered tardy messages a second time](bug-change-repeated-tardy-messages.md)
 - [Three slips left a change with no way out, or spoiled a folder](bug-change-wedges-folders.md)
 - [Clients with few rights, or none, could lock the operators out](bug-clients-lock-operators-out.md)
+- [A client on a slow or far line never got through](bug-clients-on-bad-lines.md)
+- [A node went on committing after a module had crashed](bug-commits-after-a-crash.md)
 - [Damaged copies emptied themselves at a start](bug-damaged-copies-emptied-themselves.md)
 - [One dead member stalled a loop that could time it out](bug-dead-member-stalled-its-loop.md)
 - [The documents contradicted each other](bug-documents-contradicted.md)
 - [A failover forgot that a sender had ended its stream](bug-end-of-stream-forgotten.md)
 - [A sound fail-safe was blamed for its turns with the GIL](bug-fail-safe-blamed-for-its-turns.md)
 - [`status`, `drain` and `restart` gave a go-ahead that lost data or stopped a shard](bug-false-go-aheads.md)
+- [A forked child's own client could hang](bug-forked-child-deadlocks.md)
+- [Full shards deadlocked, refused the client that they waited for, or ignored the quota](bug-full-shards-jam.md)
 - [`status --copies` gave a go-ahead after a running node's folder was deleted](bug-go-ahead-for-a-deleted-folder.md)
 - [The grace after a pause was renewed without end, and was too long](bug-grace-without-end.md)
 - [A guard waited for a neighbour's whole backlog](bug-guard-waits-for-backlog.md)
 - [`status` was healthy while a drive got no command](bug-healthy-while-a-drive-got-nothing.md)
 - [`status` was healthy with a dead sensor, with 40% on time, and with a broken device](bug-healthy-while-work-was-owed.md)
+- [A leader that lacked the code could not hand over to the copy that had it](bug-heir-with-a-longer-log.md)
 - [Keyed banks were paired by place, so a guard heard another vehicle's lidar](bug-keys-paired-by-place.md)
 - [A rolling restart raised the alert for a leaderless shard](bug-leaderless-alert-with-a-leader.md)
 - [A module's library was not part of its code if its name began with `libtagwarden`](bug-library-named-tagwarden-not-kept.md)
+- [Links that stood or fell on a bad line](bug-links-on-bad-lines.md)
 - [After a long stop, reports took memory for each second of the pause](bug-long-stop-exhausts-memory.md)
 - [`merge` compared no links and no copies after a change or a trim](bug-merge-compared-nothing-after-a-change.md)
+- [What Mosquitto had sent to a frozen bridge died with it](bug-mqtt-broker-dies-with-frozen-bridge.md)
 - [A killed Mosquitto lost all that was in flight](bug-mqtt-broker-loses-in-flight.md)
 - [The bridge dropped good messages, missed a gap, and stamped expired readings](bug-mqtt-drops-and-gaps.md)
+- [A round of expired readings could be stamped as new](bug-mqtt-expired-on-its-way.md)
 - [A paused broker passed on every command of its pause](bug-mqtt-held-command.md)
 - [The bridge lost, doubled or reordered what it held from a broken connection](bug-mqtt-held-messages-lost.md)
 - [With overlapping routes the bridge doubled messages, dropped them, or stood still](bug-mqtt-overlapping-routes.md)
 - [The bridge saved messages twice](bug-mqtt-saved-twice.md)
 - [Newer tagged messages overtook RabbitMQ's resends](bug-mqtt-takeover-drops-tagged-messages.md)
 - [A chain of 1 ns delays never ended](bug-nanosecond-chain.md)
+- [New code that crashed as it started a federate had that quarantined](bug-new-code-crashes-as-it-starts.md)
 - [A client of 0.1.0 loaded the new library, and booked charges twice](bug-old-client-takes-new-library.md)
 - [A session from an earlier release was closed in part](bug-old-session-closed-in-part.md)
 - [Old steps were made again by new code, and 1,000 was billed as 2,000](bug-old-steps-made-by-new-code.md)
+- [One broken path stopped the work between two shards](bug-one-broken-path-stops-work.md)
 - [One device's failure killed its node, or restarted it for ever](bug-one-device-takes-its-node-down.md)
 - [One device's fail-safe, a blocked driver or a throw left a device running](bug-one-fail-safe-holds-all.md)
 - [A federate with no timer was held for 2 s, and no overrun was recorded](bug-overrun-hid-in-the-socket.md)
 - [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
 - [A subscriber's place moved past messages that its program never had](bug-place-past-unread-messages.md)
 - [A restart or a replay changed a Python federate's answers](bug-python-answers-change-on-restart.md)
+- [A Python dict dropped the earlier of two equal keys](bug-python-repeated-key-dropped.md)
 - [Python ran other code than the log names](bug-python-runs-other-code.md)
 - [Only the first module got the rounding that a shared file set](bug-python-second-module-loses-rounding.md)
 - [A Python state came back changed, or not at all](bug-python-shared-frozen.md)
+- [Open: a watched Python sink is opened on one thread, and used on another](bug-python-sink-opened-on-other-thread.md)
 - [Python values and classes that were misread](bug-python-values-misread.md)
 - [Closing a Python watchdog during a command hung, and stopped nothing](bug-python-watchdog-close-hangs.md)
 - [A durable subscriber of a quiet output stopped its shard, with no fault](bug-quiet-durable-subscriber.md)
@@ -138,13 +152,17 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`replay` passed code whose tardy handler differed](bug-replay-skipped-tardy-handlers.md)
 - [One dead replier voided all replies, and `set_maxwait` timed out its own tag](bug-replies-and-maxwait.md)
 - [One timeout made a reply input tardy for good](bug-reply-input-tardy-for-good.md)
+- [Room was miscounted, so disks filled or a log stayed at its quota](bug-room-miscounted.md)
 - [A table of numbers, sorted and edited at once, swapped its members' states](bug-rows-sorted-and-edited.md)
 - [Two C++ types with one short name were wired together](bug-same-name-types-wired.md)
 - [A session was closed or taken over on some shards only](bug-session-on-some-shards-only.md)
 - [One client's sessions aborted the node, or shut all others out](bug-sessions-fill-the-shard.md)
 - [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)
+- [Sinks got messages again though nothing had crashed](bug-sinks-repeat-without-a-crash.md)
+- [A skipped tick kept a stop from completing](bug-skipped-tick-hung-a-stop.md)
 - [Restarting the nodes in turn erased the replay window](bug-skipping-erased-the-replay-window.md)
 - [A slot passed to another sender, with its balance](bug-slot-changes-owner.md)
+- [One name that timed out cut clients off from every node](bug-slow-name-blocks-all-nodes.md)
 - [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
 - [A state that was saved could not be loaded](bug-state-cannot-load.md)
@@ -153,8 +171,9 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
 - [The run report counted work as missing that was never owed](bug-the-report-owed-what-nobody-did.md)
 - [`2.000` was read as 2 inside a list, a record or a cycle](bug-thousands-read-as-fraction.md)
+- [Timers that were out of reach of a stop tick through its pause](bug-timers-out-of-reach-of-a-stop.md)
 - [Rows of totals and notes became federates](bug-totals-become-federates.md)
-- [A saved message is read in another unit of time, or as another enum](bug-units-and-enums-change-unseen.md)
+- [New code read saved bytes as something else](bug-units-and-enums-change-unseen.md)
 - [Messages that were never sent counted as saved, and a wrong replay passed](bug-unsent-counts-as-saved.md)
 - [`verify --stopped` passed folders whose shards end at different stops](bug-verify-passes-unequal-stops.md)
 - [`verify` took whatever it could read for all that was committed](bug-verify-took-its-folders-for-the-whole.md)
