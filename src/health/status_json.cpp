@@ -54,6 +54,7 @@ class StatusJson {
     }
     return {{"offset_ns", clock.bearing.offset.value.count()},
             {"bound_ns", clock.bearing.offset.bound.count()},
+            {"host_ahead_ns", clock.host_ahead().count()},
             {"shift_ns", clock.bearing.shift.count()},
             {"far_off", clock.far_off},
             {"alarms", alarms}};

@@ -123,9 +123,8 @@ class Report {
     std::string offset = "-";
     Duration weight{};
     if (clock && clock->bearing.offset.bound != forever) {
-      offset =
-          fmt::format("{} +/- {}", rough(-clock->bearing.offset.value), rough(clock->bearing.offset.bound));
-      weight = std::chrono::abs(clock->bearing.offset.value);
+      offset = fmt::format("{} +/- {}", rough(clock->host_ahead()), rough(clock->bearing.offset.bound));
+      weight = std::chrono::abs(clock->host_ahead());
     }
     weight += (risk ? 1h : 0h) + (node.drained ? 2h : 0h) + (node.failure ? 4h : 0h);
     const std::string up = node.drained ? "drained" : "up";

@@ -143,7 +143,7 @@ void expose_clock(Exposition& out, const Figures& figures) {
   const history::Offset offset = clock.bearing.offset;
   if (offset.bound == forever) return;
   out.gauge("clock_skew_seconds", "How far the host is ahead of the cluster time.", {},
-            in_seconds(-offset.value));
+            in_seconds(clock.host_ahead()));
   out.gauge("clock_skew_bound_seconds", "The most by which that may be wrong.", {}, in_seconds(offset.bound));
 }
 

@@ -217,12 +217,18 @@ struct ClockStatus {
   history::Bearing bearing;
   std::vector<skew::PeerOffset> alarms;  // Peers that are further from it than the declared skew.
   bool far_off = false;                  // The copy does no work until it is set.
+  Duration correction{};                 // The node's time is the host's clock plus this.
+
+  /// How far the host's clock is ahead of the cluster time. The bearing is that of the node's time.
+  [[nodiscard]] Duration host_ahead() const { return -bearing.offset.value - correction; }
 
   /// Takes in what another copy on the same host says.
   void include(const ClockStatus& told) {
     if (std::tie(told.bearing.reference, told.bearing.offset.bound) <
-        std::tie(bearing.reference, bearing.offset.bound))
+        std::tie(bearing.reference, bearing.offset.bound)) {
       bearing = told.bearing;
+      correction = told.correction;
+    }
     far_off = far_off || told.far_off;
     for (const skew::PeerOffset& peer : told.alarms) {
       if (std::ranges::count(alarms, peer.node, &skew::PeerOffset::node) == 0) alarms.push_back(peer);

@@ -134,7 +134,9 @@ void Worker::bar(ShardId shard, std::uint32_t federate, std::string reason) {
 bool Worker::has_joined(ShardId shard) const { return replicas_.at(shard)->has_joined(); }
 
 protocol::ShardStatus Worker::status(ShardId shard, bool brief) const {
-  return replicas_.at(shard)->status(brief);
+  protocol::ShardStatus status = replicas_.at(shard)->status(brief);
+  status.clock.correction = clock_.watch().correction();
+  return status;
 }
 
 void Worker::set_drained(bool drained) {

@@ -34,6 +34,7 @@ class ClockWatch {
     correction_ = correction;
   }
   void will_sleep(Duration duration) { attentive_until_ = later_by(now_, duration); }
+  [[nodiscard]] Duration correction() const { return correction_; }
   [[nodiscard]] Time local() const { return now_ + setting_; }
 
   void hear(WorkerAddress from, const Beacon& beacon);

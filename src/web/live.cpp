@@ -141,7 +141,7 @@ Json nodes_json(const client::Survey& survey, const Trend& trend, const health::
                    {"lag_ms", rounded(in_ms(summary.lag))},
                    {"backlog", summary.backlog},
                    {"quota_used", rounded(summary.quota_used)},
-                   {"skew_ms", offset.bound == forever ? Json() : Json(rounded(in_ms(-offset.value)))},
+                   {"skew_ms", offset.bound == forever ? Json() : Json(rounded(in_ms(clock.host_ahead())))},
                    {"sent_per_second", std::lround(trend.sent_bytes_per_second(id))}});
   }
   return all;

@@ -46,6 +46,11 @@ class FiguresTest(BrowserRig):
         self.launch("at=0s,node=all,cut=1h")
         eventually("a red share", lambda: self.texts("#budgets .figures b.bad") == ["0%"])
 
+    def test_a_host_whose_clock_has_stepped_is_shown_to_be_off(self):
+        self.launch("at=5s,node=2,skew=-500ms")
+        eventually("the offset", lambda: any(
+            re.fullmatch(r"[-−](49\d|50\d) ms", text) for text in self.texts("#nodes tr:nth-child(3) td")))
+
 
 if __name__ == "__main__":
     unittest.main()
