@@ -34,10 +34,7 @@ bool take_turns(std::size_t links, std::size_t& turn, Serve serve) {
   return bytes > 0;
 }
 
-Time sealed_at(const storage::Entry& entry) {
-  ByteView batch = *entry.payload;
-  return history::take_header(batch).sealed;
-}
+Time sealed_at(ByteView batch) { return history::take_header(batch).sealed; }
 
 }  // namespace
 
@@ -80,9 +77,10 @@ void Exports::add_message(Index index, ByteView batch, std::optional<Time>& newe
   link.add_message(index, route.position, emit.tag, emit.payload);
 }
 
-void Exports::release(Index index, ByteView batch) {
+void Exports::release(Index index, ByteView batch, Time now) {
   released_ = index;
   if (links_.empty()) return;
+  commit_times_.add(index, now - sealed_at(batch));
   std::optional<Time> newest;
   history::scan_batch(batch, [&](const history::Emit& emit) {
     for (const Route route : routes(emit.channel)) {
@@ -140,7 +138,8 @@ std::size_t Exports::serve_backlog(std::uint32_t position, storage::Log& log, st
     history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
       for (const Route route : routes(emit.channel)) {
         if (route.link != position) continue;
-        if (!std::exchange(dated, true)) link.backdate(entry->index, sealed_at(*entry));
+        if (!std::exchange(dated, true))
+          link.backdate(entry->index, commit_times_.ready(entry->index, sealed_at(*entry->payload)));
         add_message(entry->index, *entry->payload, newest, route, emit);
       }
     });
@@ -154,11 +153,11 @@ std::size_t Exports::repay(std::uint32_t position, storage::Log& log, std::size_
   Outbound& link = links_[position];
   std::size_t bytes = 0;
   while (const std::optional<storage::Entry> entry = read(log, link.owed(), bytes, most)) {
-    const Time sealed = sealed_at(*entry);
+    const Time ready = commit_times_.ready(entry->index, sealed_at(*entry->payload));
     history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
       for (const Route route : routes(emit.channel)) {
         if (route.link == position)
-          link.repay_message(entry->index, sealed, route.position, emit.tag, emit.payload);
+          link.repay_message(entry->index, ready, route.position, emit.tag, emit.payload);
       }
     });
     link.finish_repaying(entry->index, now);

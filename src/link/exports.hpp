@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "link/commit_times.hpp"
 #include "link/outbound.hpp"
 #include "order/frontiers.hpp"
 #include "storage/log.hpp"
@@ -22,7 +23,7 @@ class Exports {
 
   void set_committed(Index index) { tenure_.committed = index; }
   /// Entries come in order, each once it may leave.
-  void release(Index index, ByteView batch);
+  void release(Index index, ByteView batch, Time now);
   /// Frontiers that rest on the entries released so far.
   void release(const order::News& news);
 
@@ -72,6 +73,7 @@ class Exports {
   Index released_;
   Time newest_;
   std::deque<Mark> marks_;  // Of the last few seconds.
+  CommitTimes commit_times_;
   std::size_t backlog_turn_ = 0;
   std::size_t repayment_turn_ = 0;
 };

@@ -185,7 +185,7 @@ Duration Leader::release() {
   links_.exports().set_committed(seat_.consensus.committed());
   while (std::optional<CommitGate::Cleared> cleared = gate_.take_cleared()) {
     if (cleared->batch) {
-      links_.exports().release(cleared->index, *cleared->batch);
+      links_.exports().release(cleared->index, *cleared->batch, seat_.clock.local());
       fence_.count_released(*cleared->batch);
     }
     links_.exports().release(cleared->news);

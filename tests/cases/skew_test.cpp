@@ -53,6 +53,19 @@ TEST_P(Verdicts, APausedSenderIsALateOne) {
   expect("late sender", "node1: stalled");
 }
 
+TEST_P(Verdicts, SlowDisksMakeALateSenderThoughItsMessagesAreOvertaken) {
+  sim::Cluster& cluster = settle();
+  const auto set_syncs = [&](Duration length) {
+    for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node)
+      cluster.host(node).fastest_sync = cluster.host(node).slowest_sync = length;
+  };
+  set_syncs(1s);
+  cluster.run_for(6s);
+  set_syncs(300us);
+  cluster.run_for(2s);
+  expect("late sender", "node1: late sender");
+}
+
 TEST_P(Verdicts, DelayInOneDirection) {
   settle().fabric.set_weather(1, 0, {.delay = 30ms});
   expect("network", "node1: network");
