@@ -260,6 +260,7 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
     return;
   }
   read_clock();
+  if (may_log()) clock_log_.update();
   std::visit(
       Overloaded{[&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
                  [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },

@@ -54,6 +54,7 @@ void Worker::on_peer_lost(WorkerAddress peer) {
 }
 
 void Worker::on_client_frame(ClientId client, ShardId shard, ByteView frame, const protocol::Permit& permit) {
+  clock_.wound_watch();
   replicas_.at(shard)->on_client_frame(client, frame, permit);
 }
 

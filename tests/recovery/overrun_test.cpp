@@ -2,6 +2,7 @@
 
 #include "audit/listing.hpp"
 #include "order/engine.hpp"
+#include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -101,6 +102,31 @@ TEST_F(OverrunWithNoTimer, IsNotMadeOfASendersOwnPause) {
   relay_.run_until(1505ms);
   relay_.host(0).resume();
   EXPECT_TRUE(overruns().empty());
+}
+
+TEST(Overrun, IsRecordedForAClientsMessageThatWaitedThroughAPause) {
+  Relay relay{R"(
+    ingress.meter = { tags = "client" }
+    federate.adder = { type = "Adder", maxwait = "25ms" }
+    connect = [{ from = "meter", to = "adder", together = true }])",
+              catalog_of<Adder>(), 1};
+  relay.run_until(400ms);
+  const Placement meter = relay.find("meter");
+  const shard::ClientId client = relay.connect(meter.shard, relay.home_of("meter"), [](const auto&) {});
+  relay.request(client, protocol::OpenSession{"meter", 1});
+  relay.run_until(500ms);
+  relay.host(relay.home_of("meter")).pause();
+  relay.run_until(600ms);
+  relay.request(
+      client,
+      protocol::publish_of(
+          1, {{.federate = meter.federate, .payload = to_bytes(std::uint64_t{1}), .tag = Tag{600ms}}}));
+  relay.run_until(1500ms);
+  relay.host(relay.home_of("meter")).resume();
+  relay.run_until(2s);
+  const std::vector overruns = relay.records<history::Overrun>(meter.shard);
+  ASSERT_EQ(overruns.size(), 1U);
+  EXPECT_EQ(overruns[0].cause, history::OverrunCause::frozen);
 }
 
 struct Fidget : Federate {
