@@ -1,0 +1,18 @@
+# A failover parted a `together` group
+
+**Found by** a model testing the planner from outside: `order-together-parted-by-failover`.
+
+**Cause.** A group with and without deadlines is two shards. Each elects its leader alone, and the planner gave them opposite first choices to spread the load.
+
+| Option | Why not |
+|---|---|
+| One shard for the group | Slow or Python members would run on the thread that keeps deadlines. |
+| The same order of copies | The copy with the longer log wins an election, and that differs between shards. |
+
+**Fix.** The planner gives such shards one order, and has the others follow one of them (`ShardSpec::follows`). A copy that follows behaves as if drained unless its node serves that one. So it is elected, or handed the lead, where that one is.
+
+**Cost.** The followers take over after the first has, and at worst two election timeouts later. A node's load is spread less evenly in a failover. A federation that an earlier release planned keeps its plan until a `change`.
+
+**Left.** Shards move one after the other, so for that moment they may be on two nodes. A member that is pinned, or has one copy, cannot move, and the others go on without it.
+
+**Tests.** `Restarts.ATogetherGroupOfTwoShardsIsLedFromOneNodeWhateverHappens`, and a case of `Placement`.
