@@ -22,7 +22,7 @@ If neither bears the clock out, the shard waits for a peer, and the log names th
 | The kernel's word alone | A host that is cut off from its time server is cut off from its peers too. |
 | Do not follow a log that is ahead | Its shard then stands for as long as the leap. |
 
-**Tests.** `LoneClock` in tests/clients, and `WithPeers.WhileTheyAreSilentItLeapsOnlyIfItsHostBearsThatOut`. The simulator's hosts have no such witness, and still believe their clocks.
+**Tests.** `LoneClock` in tests/clients, and `WithPeers.WhileTheyAreSilentItLeapsOnlyIfItsHostBearsThatOut`. The simulator's hosts have no such witness, and still believe their clocks. These fail without the witness, the boot's id, the boot clock, or the check at a start or a step, but none fails without the kernel's word, which a test cannot set.
 
 **Cost.** After a boot with no time server and no peer, only-copy shards wait for one of the two, or for an operator. Format 3: the file `clock`, written once for each boot.
 

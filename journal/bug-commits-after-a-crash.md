@@ -18,7 +18,7 @@ Each leader proposes what it had done before, with the quarantine, and the node 
 | Keep the turns, and only follow meanwhile | Pinned guards would stand for up to 5 s. Copies that have all failed cannot lead anyway. |
 | Spare hangs | A call that is left in the middle is as suspect as one that crashed. |
 
-**Test.** `StrayWrite` in tests/containment, with one copy and three.
+**Test.** `StrayWrite` in tests/containment, with one copy and three. It fails without the mark, and without the last run of the steps that are due. It has no tardy handler.
 
 **Cost.** One relaxed load for each step. If a call hangs on several copies, their nodes now restart together. Failures that used to share one restart, within a second, may cost one each.
 

@@ -8,4 +8,4 @@ The simulator found it, with seed 49, once workers had begun to listen for stops
 
 **Fix.** An heir also stands if its log is better and has nothing from the leader's term. To stand is always safe, and that log wins the vote.
 
-**Test.** `Handover.ALeaderThatWritesNothingHandsOverToACopyWithALongerLog`.
+**Test.** `Handover.ALeaderThatWritesNothingHandsOverToACopyWithALongerLog`. It fails without the fix.

@@ -11,7 +11,7 @@ The node stops offering that code before it hands over, so the next leader does 
 
 A note in the log was turned down: it would bar that code for good, also if a slow host was to blame.
 
-**Test.** `NewCode.CodeThatCrashesAsItStartsAFederate...`.
+**Test.** `NewCode.CodeThatCrashesAsItStartsAFederate...`. It fails without the verdict on the code, or if that is not handed down. It passed when the node went on offering the code, which `CodeRoll.TellsItsPeersAtOnce...` now catches.
 
 **Cost.** The node still restarts once. Federates of other types that have not moved yet keep their code too.
 

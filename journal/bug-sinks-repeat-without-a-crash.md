@@ -22,6 +22,6 @@ At a stop the places are logged at once. Checkpoints have them too, so after a c
 **What cannot be had.** A sink acts outside the log, so the act and its record are two steps. A process that dies between them leaves the same log as one that died before both, and its successor must repeat the message or risk losing it.
 That covers a crash, a leader that is paused or cut off, and one whose parting cannot be committed in time. Ids are for those.
 
-**Tests.** `SinkRepeats` in tests/recovery.
+**Tests.** `SinkRepeats` in tests/recovery. They fail if a leader does not part, delivers after that, or the places are not replayed. They missed the places at a stop and in checkpoints, and so each now has a test that fails without it, as `change` has in `Carried`.
 
 **Cost.** Format 3: `SinkPlaces`, in `SinksDone` and `Checkpoint`. A clean restart takes one more commit. Messages that are in flight at a handover wait for the next leader.

@@ -14,7 +14,7 @@ So the only right answer is to wait for the deciding shard, and the only choice 
 
 Only timers upstream of a `complete` federate waited. Now so does every timer that has no `skip` and feeds no maxwait, deadline or budget, if the deciding shard has three copies. With fewer, one lost node would hold every timer for good.
 
-**Tests.** `DecidedStopFor.AFeederWaitsForTheDeciderHoweverLongAndSaysSo` without `complete`. The simulator's check of stray ticks covers these timers too. The test that had such a timer go on now gives it a budget.
+**Tests.** `DecidedStopFor.AFeederWaitsForTheDeciderHoweverLongAndSaysSo` without `complete`. The simulator's check of stray ticks covers these timers too. The test that had such a timer go on now gives it a budget. The first fails without the fix.
 
 **Cost.** After a start or an outage of over a second, those timers stand until the deciding shard has a leader in reach. Then they catch up.
 
@@ -29,7 +29,7 @@ A model that checked its record of a cluster found two more ways, with no partit
 
 To move a suspended stop's tag past the nodes' exit was turned down. Each stop with a dead node would bill its whole timeout, and a shard with one copy would still run on.
 
-**Tests.** `DecidedStop.AShardThatOnlyTheCoordinatorCannotReach...` and `Stops.OneThatIsSuspendedAtOnce...`.
+**Tests.** `DecidedStop.AShardThatOnlyTheCoordinatorCannotReach...` and `Stops.OneThatIsSuspendedAtOnce...`. The first fails without any one of listening, halting past the tag and moving it, and the second without the halt before a suspension.
 
 **Cost.** Protocol 3: two fields of `StopQuestion`. Six small frames a second from each such worker. A stop that gives up within a second may still end before a shard that it cannot reach has heard.
 

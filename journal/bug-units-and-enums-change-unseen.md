@@ -29,7 +29,7 @@ An earlier entry said that C++20 cannot see enumerators. It can: `__PRETTY_FUNCT
 Clang refuses a `static_cast` outside the range of an enum with no base, even in a `requires`, but takes `std::bit_cast`.
 The object whose fields' addresses give their names is now never built: a `State` of 16 MB had put 16 MB into the module's file.
 
-**Tests.** `tests/code/facts_test.cpp`, in both languages, and `tests/sdk/facts_test.cpp`.
+**Tests.** `tests/code/facts_test.cpp`, in both languages, and `tests/sdk/facts_test.cpp`. With each comparison taken out in turn, these missed five: a stand-in, ports at a move, the kept code's facts in `change`, actions and subscribers' messages. Each now has a test that fails without it, the last two in `Carried`.
 
 **Cost.** Format 3: `ShardSpec::facts`, which the fingerprint leaves out, and `SavedShard::facts`. To rename a field of a `State` or an enumerator now takes a change, since that cannot be told from replacing it. `change` loads the kept code of every federate.
 

@@ -35,6 +35,25 @@ struct Till : Federate {
   }
 };
 
+struct Alarm : Federate {
+  struct State {};
+  Timer start{this, "start", {}};
+  Action<std::uint32_t> ring{this, "ring"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(start).writes(ring).run([](Scheduler<std::uint32_t> later) { later.after(1h, 0); });
+    react.on(ring).run([](State&) {});
+  }
+};
+
+struct Drain : Sink {
+  Input<std::uint64_t> count{this, "count"};
+
+  void declare(Deliveries& deliver) const {
+    deliver.on(count, [](const Delivery<std::uint64_t>& /*count*/) {});
+  }
+};
+
 class Carried : public testing::Test {
  protected:
   Plan plan(const std::string& file, std::uint32_t nodes) const {
@@ -123,7 +142,8 @@ class Carried : public testing::Test {
         change::settle(atlas, read_copies(*cluster_, code_)).snapshot(atlas, atlas.find(name)).state);
   }
 
-  abi::Catalog code_ = catalog_of<recovery::Counter, recovery::Adder, recovery::Recorder, Till>();
+  abi::Catalog code_ =
+      catalog_of<recovery::Counter, recovery::Adder, recovery::Recorder, Till, Alarm, Drain>();
   std::unique_ptr<sim::Cluster> cluster_;
 };
 
@@ -191,6 +211,35 @@ TEST_F(Carried, ASinkGetsWhatItCouldNotTakeBefore) {
   EXPECT_GE(change_to(recovery::relay_file(), 5s).kept.sink_messages, 30U);
   expect_clean_stop(*cluster_, 5'500ms);
   expect_sums(102);
+}
+
+TEST_F(Carried, ASinkIsNotOwedWhatOnlyItsNeighbourLacks) {
+  const std::string file = R"(
+    federate.counter.type = "Counter"
+    federate.recorder.type = "Recorder"
+    federate.sound.type = "Drain"
+    connect = [{ from = "counter.count", to = "recorder", together = true },
+               { from = "counter.count", to = "sound", together = true }])";
+  start(file);
+  cluster_->run_until(205ms);
+  outside.recorder_throws = true;
+  ASSERT_FALSE(cluster_->stop_at({500ms}, 1s));
+  EXPECT_EQ(review(file).kept.sink_messages, 51 - outside.sums.size());
+}
+
+TEST_F(Carried, ActionsAndSubscribersMessagesInAnotherUnitAreALoss) {
+  const auto in_unit = [this](const std::string& unit) {
+    Plan planned =
+        plan(recovery::relay_file("federate.alarm.type = 'Alarm'\nsubscriber.books.from = 'adder.sum'\n"), 3);
+    for (ShardSpec& shard : planned.shards)
+      shard.facts.assign(shard.types.size(), {{"ring", " unit", unit}, {"sum", " unit", unit}});
+    return planned;
+  };
+  start(in_unit("1/1000 s"));
+  expect_clean_stop(*cluster_, 500ms);
+  const std::string text = to_text(carry(*cluster_, code_, in_unit("1/1 s"), code_).review);
+  EXPECT_THAT(text, HasSubstr("its action ring is gone, or has another type"));
+  EXPECT_THAT(text, HasSubstr("51 messages for books"));
 }
 
 TEST_F(Carried, AQuarantinedFederateWaitsForItsReleaseAndMissesNothing) {

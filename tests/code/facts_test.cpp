@@ -57,6 +57,7 @@ class SameBytes : public BooksTest, public testing::WithParamInterface<std::stri
     }
     const char* const kinds = version == 3   ? "REFUND CHARGE"
                               : version == 5 ? "CHARGE REFUND GIFT"
+                              : version == 6 ? "CHARGE REFUND FINE"
                                              : "CHARGE REFUND";
     write(module_, fmt::format(python_ledger, kinds, version == 4 ? "credit" : "owed",
                                version == 4 ? "owed" : "credit"));
@@ -110,6 +111,16 @@ TEST_P(SameBytes, TheyAreRefusedAlsoWhereTheEarlierCodeIsGone) {
   nodes_[0]->await_text("State was {owed, credit}");
 }
 
+TEST_P(SameBytes, AStandInDoesNotGetAStateThatItWouldMisread) {
+  stop_with_a_message_queued();
+  const fs::path kept = fs::directory_iterator(folder_ / "tagwarden-data/node0/code")->path();
+  put(4);
+  nodes_[0] = &command(
+      {"node", "books.toml", "--name=node0", "--no-realtime", "--stand-in-for=" + kept.filename().string()});
+  nodes_[0]->await_text("State was {owed, credit}");
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("ledger is quarantined"));
+}
+
 TEST_P(SameBytes, NeitherAStartNorAChangeGivesSavedMessagesAnotherMeaning) {
   stop_with_a_message_queued();
   if (GetParam() != "python") {
@@ -121,6 +132,17 @@ TEST_P(SameBytes, NeitherAStartNorAChangeGivesSavedMessagesAnotherMeaning) {
   run_node(0);
   EXPECT_EQ(nodes_[0]->exit_code(), 1);
   EXPECT_THAT(nodes_[0]->err(), HasSubstr("stays.kind name charge was 0, and is now 1"));
+}
+
+TEST_P(SameBytes, AValueThatCameAfterThePlanKeepsItsMeaningToo) {
+  put(5);
+  ASSERT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 0);
+  put(6);
+  Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
+  EXPECT_EQ(restart.exit_code(), 2);
+  EXPECT_THAT(restart.out(), HasSubstr("stays.kind value 2 was gift, and is now fine"));
+  stop_with_a_message_queued();
+  EXPECT_THAT(change_to(6, 2), AllOf(HasSubstr("value 2 was gift"), HasSubstr("--drop-messages")));
 }
 
 TEST_P(SameBytes, AnEnumMayGainValuesAndLoseThemAgain) {

@@ -35,6 +35,12 @@ class SinkRepeats : public testing::TestWithParam<std::tuple<std::uint32_t, bool
     is_jammed = std::get<bool>(GetParam());
   }
 
+  void kill_and_start_all() {
+    for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+    relay.start_all();
+    relay.run_for(5s);
+  }
+
   void expect_each_once() {
     is_jammed = false;
     const auto ticks = static_cast<std::uint64_t>(relay.now() / 10ms + 10);
@@ -73,6 +79,20 @@ TEST_P(SinkRepeats, NoneFollowARestartOrTheHandoverBack) {
   }
   relay.run_for(5s);
   expect_each_once();
+}
+
+TEST_P(SinkRepeats, NoneFollowAStop) {
+  relay.run_until(405ms);
+  EXPECT_EQ(relay.stop_at({450ms}, 300ms), !is_jammed);
+  kill_and_start_all();
+  expect_each_once();
+}
+
+TEST_P(SinkRepeats, ACrashSetsNoSoundSinkBackBeyondTheLastCheckpoint) {
+  relay.run_until(2005ms);
+  kill_and_start_all();
+  ASSERT_THAT(booked["sound"], testing::Contains(250U));
+  EXPECT_EQ(std::ranges::count(booked["sound"], 40U), 1);
 }
 
 TEST_P(SinkRepeats, NoneFollowARelease) {

@@ -1,5 +1,6 @@
 // Versions of a ledger whose bytes are the same, and mean something else. Version 2 has another unit of time,
 // 3 its enum in another order, and 4 its State's fields. Version 5 only renames types and adds to the enum.
+// Version 6 adds another value in the same place.
 
 #include <tagwarden/module.hpp>
 
@@ -10,6 +11,8 @@ enum class Kind : std::uint8_t { refund, charge };
 #elif VERSION == 5
 enum class Booking : std::uint8_t { charge, refund, gift };
 using Kind = Booking;
+#elif VERSION == 6
+enum class Kind : std::uint8_t { charge, refund, fine };
 #else
 enum class Kind : std::uint8_t { charge, refund };
 #endif
