@@ -23,4 +23,7 @@ It must admit the further client ids. Mosquitto now saves for each message, and 
 Those 13. Mosquitto confirms a message before it saves, and may be killed between the two before the bridge has read it. Nothing but the device then knows of the message.
 Nor can it be reported: the restored broker is, byte for byte, one that never got it, and it gives its packet identifier to the next. To call each restart of the broker a gap would say nothing.
 
+**A slip in the probe.** It asked for a short expiry, and took that back once it had found the bridge's own session. A stop between the two left that session to expire, and 100 of 100 confirmed readings were lost (`fixe-stopped-probe-expires-bridge-session`, found by a model testing the fix).
+It now asks for a session that never expires, and shortens only one that was new. That costs one more connection for each probe, and a probe that is cut short can leave an empty session with no subscriptions on the broker. `test_a_probe_that_is_cut_short_...` failed before.
+
 **Tests.** `BridgeFaults.WhatWasSentToAFrozenBridgeOutlivesTheBrokerAndTheBridge` failed before. `ABrokerThatNamesSessionsByTheLoginLosesNothingToASpare` guards the last row.

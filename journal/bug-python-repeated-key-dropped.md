@@ -7,9 +7,11 @@
 **Fix.** The decoder raises, so no handler sees half a message. Alone, that let any sender stop a federate (`fixa-repeated-key-quarantines-reader`).
 So an ingress port whose type is a dict refuses the message, and the MQTT bridge rejects it. They know it by the type's name, which is already stored. A mark in the schema would change the fingerprints of running federations.
 
-**Left.** A dict within another type has no name in the schema, a C++ federate may send anything, and `0.0` and `-0.0` differ as bytes. Such a message quarantines its reader, and says to take it as a list of records.
+The port first compared bytes, so `0.0` and `-0.0` passed (`fixe-dict-zero-keys-quarantine-reader`, found by a model testing the fix). It now drops the sign of each zero in a key before it compares.
+
+**Left.** A dict within another type has no name in the schema, and a C++ federate may send anything. Such a message quarantines its reader, and says to take it as a list of records.
 For ingress, the plan would have to say which lists are dicts, outside its fingerprint, and the directory would have to tell the bridge.
 
 **Cost.** A set of the keys for each such message. One that an earlier release saved and has not yet handled now quarantines its reader.
 
-**Tests.** `test_a_key_that_comes_twice_is_not_passed_over` and `test_a_port_for_a_dict_refuses_a_key_that_comes_twice`, which failed before.
+**Tests.** `test_a_key_that_comes_twice_is_not_passed_over`, `test_zeros_of_either_sign_are_one_key` and `test_a_port_for_a_dict_refuses_a_key_that_comes_twice`, which failed before.

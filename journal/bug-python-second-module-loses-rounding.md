@@ -16,8 +16,12 @@ Reading that code showed a second way: a module whose bytes were the same in two
 
 My first version still shared what such a file imports, so its second run added a surcharge to the first module's table: 110 for 105 (`fixa-shared-file-runs-twice`, found by a model testing the fix). All that imports tie to it is now private too.
 
+That broke too: each module judged by its own files alone. A third one shared `kinds` with the first and `rules` with the second, whose `rules` had imported a private `kinds`. An enum was unequal to itself, and a guard said "go" (`fixe-python-third-module-gets-two-copies`, found likewise).
+Now a file is shared only if neither its owner nor the newcomer has it tied to such a file. Both sets are closed under imports, so whatever a shared file imports is outside both.
+
 **Cost.** Two modules no longer share the globals and classes of such a file. Steps that the second made with the wrong rounding replay differently.
 
 **Left.** An installed package cannot be run twice, so what it sets on import still reaches one module.
+By reading: a shared file that imports one which is private for its name (the standard library or another folder has it) brings along its owner's copy of that.
 
-**Tests.** `test_rounding_that_a_companion_sets_...` and `test_a_module_that_two_kept_versions_have_...`, which failed before.
+**Tests.** `test_rounding_that_a_companion_sets_...`, `test_a_third_module_sees_one_copy_...` and `test_a_module_that_two_kept_versions_have_...`, which failed before.

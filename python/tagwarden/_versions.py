@@ -86,14 +86,18 @@ def name_of(companion: Path) -> str:
 
 
 def context_users(companions: Files) -> set[str]:
-    """The names whose import may change the context, as of `decimal`, and all that imports tie to them."""
-    names = {name_of(path) for path, source in companions.items() if USES_CONTEXT.search(source)}
+    """The names whose import may change the context, as of `decimal`."""
+    return {name_of(path) for path, source in companions.items() if USES_CONTEXT.search(source)}
+
+
+def tied_to(names: set[str], companions: Files) -> set[str]:
+    """Those names, and all that imports tie to them in either direction."""
     if not names:
         return names
     own = set(map(name_of, companions))
     ties = [{name_of(path), *own.intersection(imported_by(source))} for path, source in companions.items()]
     while more := {name for tie in ties if tie & names for name in tie} - names:
-        names |= more
+        names = names | more
     return names
 
 
@@ -134,17 +138,21 @@ class Version:
         self.names = set(map(name_of, companions))
         self.folders = {folder for path in companions for folder in path.parents}
         self.private = set(self.names)
+        self.unshared: set[str] = set()  # Names for which no other version gets the copy that this one does.
         self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
 
     @classmethod
     def present(cls, file: Path) -> "Version":
         source = file.read_bytes()
         version = cls(file, file.parent, source, read_companions(source, file.parent))
-        unshared = context_users(version.companions)  # What is shared runs only for the first to import it.
+        withheld = {name for name in version.names & owners.keys()
+                    if name in owners[name].unshared and version.agrees_with(owners[name])}
+        # What is shared runs only for the first to import it, and brings along that one's imports.
+        version.unshared = tied_to(context_users(version.companions) | withheld, version.companions)
         for name in version.names - sys.stdlib_module_names:
             if name in owners or name not in sys.modules:
                 owner = owners.setdefault(name, version)
-                if owner is version or (version.agrees_with(owner) and name not in unshared):
+                if owner is version or (version.agrees_with(owner) and name not in version.unshared):
                     version.private.remove(name)
         return version
 

@@ -162,6 +162,16 @@ class LoadingTest(unittest.TestCase):
         self.start()
         self.assertEqual([self.ask("Road"), self.ask("Rail")], ["5", "5"])
 
+    def test_a_third_module_sees_one_copy_of_a_file_that_the_second_ran_again(self):
+        self.create({"road.py": module(0, top="import kinds"),
+                     "rail.py": module(0, "Rail", "import money, rules"),
+                     "ship.py": module("rules.Level is kinds.Level", "Ship", "import kinds, rules"),
+                     "kinds.py": "class Level: pass", "rules.py": "from kinds import Level",
+                     "money.py": "import decimal, kinds\ndecimal.getcontext().prec = 12"},
+                    ["Road", "Rail", "Ship"], ["road.py", "rail.py", "ship.py"])
+        self.start()
+        self.assertEqual(self.ask("Ship"), "True")
+
     def test_a_module_that_two_kept_versions_have_gets_that_rounding_in_both(self):
         companions = {Path("money.py"): b"import decimal; decimal.getcontext().rounding = 'ROUND_UP'"}
         for folder in Path("monday"), Path("tuesday"):
@@ -202,6 +212,13 @@ class LoadingTest(unittest.TestCase):
             self.ask(number=charges)
         charges[1]["key"] = "wash"
         self.assertEqual(self.ask(number=charges), "1005")
+
+    def test_zeros_of_either_sign_are_one_key(self):
+        self.create({"road.py": module("len(number)").replace("(int)", "(dict[float, int])")})
+        self.start()
+        with self.assertRaisesRegex(MessageRefused, "one key twice"):
+            self.ask(number=[{"key": key, "value": 1} for key in (0.0, -0.0)])
+        self.assertEqual(self.ask(number=[{"key": key, "value": 1} for key in (-0.0, 1.0, -1.0)]), "3")
 
     def test_every_nan_hashes_alike(self):
         before = "nans = [float('nan'), float('nan')]"

@@ -1,5 +1,6 @@
 #include "module/conform.hpp"
 
+#include <cmath>
 #include <set>
 
 #include "module/shape.hpp"
@@ -34,6 +35,8 @@ std::size_t plain_size_at(const Schema& schema, std::size_t position) {
 struct Checker {
   const Schema& schema;
   ByteView rest;
+  /// If given, it gets the place of each -0.0's sign, counted back from the end.
+  std::vector<std::size_t>* signs_of_zeros = nullptr;
 
   bool skip(std::size_t size) {
     if (size > rest.size()) return false;
@@ -41,8 +44,23 @@ struct Checker {
     return true;
   }
 
+  bool numbers(Kind kind, std::size_t count) {
+    ByteView unread = rest;
+    if (!skip(count * plain_size(kind))) return false;
+    if (signs_of_zeros == nullptr) return true;
+    with_number(kind, [&](auto number) {
+      if constexpr (std::is_floating_point_v<decltype(number)>) {
+        while (unread.size() > rest.size()) {
+          decode(unread, number);
+          if (number == 0 && std::signbit(number)) signs_of_zeros->push_back(unread.size() + 1);
+        }
+      }
+    });
+    return true;
+  }
+
   bool items(std::size_t position, std::size_t count) {
-    if (const std::size_t size = plain_size(schema.nodes.at(position).kind)) return skip(count * size);
+    if (const Kind kind = schema.nodes.at(position).kind; plain_size(kind) != 0) return numbers(kind, count);
     for (std::size_t i = 0; i < count; ++i) {
       if (!value(position)) return false;
     }
@@ -77,7 +95,7 @@ struct Checker {
       case Kind::record:
         return fields(position + 1, node.count);
       default:
-        return skip(plain_size(node.kind));
+        return numbers(node.kind, 1);
     }
   }
 };
@@ -91,12 +109,15 @@ bool repeats_a_key(const Schema& schema, ByteView bytes) {
   constexpr std::size_t key = 2;  // After the list and its record.
   std::uint32_t count = 0;
   decode(bytes, count);
-  std::set<std::string_view> keys;
+  std::set<std::string> keys;
   for (Checker checker{schema, bytes}; keys.size() < count; checker.value(end_of(schema, key))) {
     const ByteView from = checker.rest;
+    std::vector<std::size_t> signs;
+    Checker{schema, from, &signs}.value(key);
     checker.value(key);
-    if (!keys.emplace(reinterpret_cast<const char*>(from.data()), from.size() - checker.rest.size()).second)
-      return true;
+    std::string spelling{reinterpret_cast<const char*>(from.data()), from.size() - checker.rest.size()};
+    for (const std::size_t sign : signs) spelling.at(from.size() - sign) = 0;  // To Python, -0.0 is 0.0.
+    if (!keys.insert(std::move(spelling)).second) return true;
   }
   return false;
 }

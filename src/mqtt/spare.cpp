@@ -25,11 +25,12 @@ std::uint32_t Spare::lifetime() const {
 /// A broker may name sessions by the login alone. To start a spare afresh would then erase the bridge's own.
 void Spare::probe(const std::stop_token& stop) {
   const std::string name = fmt::format("{}-{:06x}", shared_.broker.client_id, random_number() >> 40U);
-  if (!BrokerLink{shared_.broker, name, {.resumes = true, .expiry = lifetime()}, stop}.resumed_session())
-    return;
-  is_possible_ = false;
-  const BrokerLink for_good{shared_.broker, name, {.resumes = true, .expiry = never_expires}};
-  throw Error("{}", one_session);
+  // Only a session that is seen to be new may be left to expire.
+  if (BrokerLink{shared_.broker, name, {.resumes = true, .expiry = never_expires}, stop}.resumed_session()) {
+    is_possible_ = false;
+    throw Error("{}", one_session);
+  }
+  const BrokerLink short_lived{shared_.broker, name, {.resumes = true, .expiry = lifetime()}, stop};
 }
 
 void Spare::renew(const std::stop_token& stop) {

@@ -86,7 +86,7 @@ class OddBrokersTest(unittest.TestCase):
         self.client = self.enterContext(self.cluster.start("--nodes", "1"))
         self.saved = self.enterContext(self.client.subscribe("gate"))
         self.listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        self.callers = queue.Queue()
+        self.callers, self.unanswered = queue.Queue(), []
         threading.Thread(target=self.listen, daemon=True).start()
         file, self.log = self.cluster.folder / "bridge.toml", self.cluster.folder / "bridge.log"
         file.write_text(f'[broker]\nhost = "127.0.0.1"\nport = {self.listener.getsockname()[1]}\n'
@@ -105,9 +105,10 @@ class OddBrokersTest(unittest.TestCase):
         """Only the bridge's own session is served."""
         with suppress(OSError):
             while link := self.listener.accept()[0]:
-                if b"quay-in" in link.recv(100, socket.MSG_PEEK):
+                if b"quay-in" in (request := link.recv(100, socket.MSG_PEEK)):
                     self.callers.put(link)
                 else:
+                    self.unanswered.append(request)
                     link.close()
 
     def accept(self, *messages, resumed=True, marked=True):
@@ -161,6 +162,12 @@ class OddBrokersTest(unittest.TestCase):
         wait_for("the next call", self.callers.qsize)
         self.bridge.terminate()
         self.expect([1, 2])
+
+    def test_a_probe_that_is_cut_short_leaves_no_session_to_expire(self):
+        """On a broker that names sessions by the login, it would be the bridge's own."""
+        self.start("node")
+        never_expires = b"\x11\xff\xff\xff\xff"
+        self.assertEqual({never_expires in request for request in list(self.unanswered)}, {True})
 
     def test_a_copy_that_it_holds_is_no_second_message(self):
         copies = [message(2 * value + copy, value, subscription=1 + copy) for value in range(1, 200)
