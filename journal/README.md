@@ -102,6 +102,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The documents contradicted each other](bug-documents-contradicted.md)
 - [A failover forgot that a sender had ended its stream](bug-end-of-stream-forgotten.md)
 - [A sound fail-safe was blamed for its turns with the GIL](bug-fail-safe-blamed-for-its-turns.md)
+- [A failover parted a `together` group](bug-failover-parted-a-group.md)
 - [`status`, `drain` and `restart` gave a go-ahead that lost data or stopped a shard](bug-false-go-aheads.md)
 - [A forked child's own client could hang](bug-forked-child-deadlocks.md)
 - [Full shards deadlocked, refused the client that they waited for, or ignored the quota](bug-full-shards-jam.md)
@@ -111,6 +112,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`status` was healthy while a drive got no command](bug-healthy-while-a-drive-got-nothing.md)
 - [`status` was healthy with a dead sensor, with 40% on time, and with a broken device](bug-healthy-while-work-was-owed.md)
 - [A leader that lacked the code could not hand over to the copy that had it](bug-heir-with-a-longer-log.md)
+- [`incidents` blamed the network for slow disks, and listed one kill twice](bug-incidents-named-the-wrong-cause.md)
 - [Keyed banks were paired by place, so a guard heard another vehicle's lidar](bug-keys-paired-by-place.md)
 - [A rolling restart raised the alert for a leaderless shard](bug-leaderless-alert-with-a-leader.md)
 - [A module's library was not part of its code if its name began with `libtagwarden`](bug-library-named-tagwarden-not-kept.md)
@@ -136,6 +138,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [One device's fail-safe, a blocked driver or a throw left a device running](bug-one-fail-safe-holds-all.md)
 - [A federate with no timer was held for 2 s, and no overrun was recorded](bug-overrun-hid-in-the-socket.md)
 - [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
+- [The page's figures misled](bug-page-figures-misled.md)
 - [A subscriber's place moved past messages that its program never had](bug-place-past-unread-messages.md)
 - [A restart or a replay changed a Python federate's answers](bug-python-answers-change-on-restart.md)
 - [A Python dict dropped the earlier of two equal keys](bug-python-repeated-key-dropped.md)

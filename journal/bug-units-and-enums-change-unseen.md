@@ -34,3 +34,10 @@ The object whose fields' addresses give their names is now never built: a `State
 **Cost.** Format 3: `ShardSpec::facts`, which the fingerprint leaves out, and `SavedShard::facts`. To rename a field of a `State` or an enumerator now takes a change, since that cannot be told from replacing it. `change` loads the kept code of every federate.
 
 **Left.** A C++ module must be rebuilt to give facts, so its first version after the upgrade is compared with nothing. Under a plan of format 2, a sink's inputs are not compared until the first change. A field that keeps its name and type and means something else cannot be seen.
+
+## What a test of the fix found
+
+A Python enum with `mW` and `MW` kept every node from starting (`python-enum-case-never-starts`). Names were put in lower case, so the facts contradicted themselves.
+Members that only their case tells apart now keep it. `python/tests/facts_test.py` was seen to fail without that.
+
+An enumerator that a `restart` adds never reaches the plan, so a sink is compared with nothing when a later one renumbers it. That is the known issue `grown-enum-misread-by-sink`, and was not tried: it needs each sink's facts in the log.

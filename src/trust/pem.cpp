@@ -48,6 +48,7 @@ std::vector<Withdrawals> withdrawals_in(const std::string& pem) {
 }
 
 bool is_cut_short(const std::string& pem) {
+  if (pem.ends_with('-') && !pem.ends_with("-----")) return true;
   const std::size_t last_opening = pem.rfind("\n-----");
   if (last_opening == std::string::npos) return true;
   const std::string_view last = std::string_view{pem}.substr(last_opening + 1);

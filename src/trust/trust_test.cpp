@@ -10,6 +10,7 @@
 #include "tagwarden/codec.hpp"
 #include "trust/authority.hpp"
 #include "trust/packet_cipher.hpp"
+#include "trust/pem.hpp"
 
 namespace tw::trust {
 namespace {
@@ -195,13 +196,13 @@ TEST_F(Trust, AWithdrawalCountsWhileTheNodesOwnFileIsBroken) {
 }
 
 TEST_F(Trust, AListThatIsCutInsideABlockIsNotTakenUp) {
-  const std::uintmax_t first_authority = fs::file_size(trusted_file(keys_));
   authority_.add_authority();
   authority_.renew_all();
   const auto node = load(quay_);
   const auto client = load(gatehouse_);
-  for (const std::uintmax_t cut : {first_authority + 200, first_authority + 8}) {
-    fs::resize_file(trusted_file(keys_), cut);
+  const std::size_t second = read_pem(trusted_file(keys_), Secrecy::open).rfind("-----BEGIN CERTIFICATE");
+  for (const std::size_t cut : {200U, 8U, 5U, 2U}) {
+    fs::resize_file(trusted_file(keys_), second + cut);
     expect_error([&] { node->refresh(); }, "not a whole list");
     EXPECT_TRUE(Call(client, node).node.peer());
   }

@@ -31,6 +31,8 @@ TEST_P(Stack, TheCodeIsStoppedAndNamed) {
            node.err().find("restarting") != std::string::npos;
   });
   EXPECT_THAT(node.out(), testing::Not(HasSubstr("got away")));
+  // The node restarts at once, so the verdict may follow.
+  node.await_text(place.verdict);
   EXPECT_THAT(node.err(), testing::ContainsRegex(place.verdict + "[^\n]*overflowed its stack"));
 }
 
