@@ -23,3 +23,6 @@ Each leader proposes what it had done before, with the quarantine, and the node 
 **Cost.** One relaxed load for each step. If a call hangs on several copies, their nodes now restart together. Failures that used to share one restart, within a second, may cost one each.
 
 **Left.** What another thread commits between the stray write and the crash, and damage that leads to no crash, cannot be known within one process. Sinks still get committed messages until the handover.
+
+A model testing the fix found that the cost grows with a bank whose members meet one bug 20 ms apart: 40 of them put a healthy sink 15 s behind, against 0.5 s before (`staggered-crashes-restart-each`).
+The fix stays, since a wrong commit is worse than a wait.

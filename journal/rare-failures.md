@@ -40,3 +40,11 @@ So rare failures are fewer, and surely not all found.
 | The simulator let a handover follow a bound | A `capped` overrun under a bound whose inputs' arrival it had not seen | That allowance counts from the federate's last step, or from when the inputs are seen to be known. |
 
 The gateways that got no command were a race in the driver, which made their certificates after the run had begun. It makes them first.
+
+## Three tests that the fixes showed to be wrong
+
+| Test | What failed | Cause, and the replacement |
+|---|---|---|
+| `FieldFault.ADeadSensorHoldsBilling...` | A lag of 21.504 ms, against 21.5 | It allowed one commit after the timeout. Without leases there are two, of up to 0.8 ms each. It passed by its seed: 22 of 150 seeds failed, and 18 with the new frames about stops left out. It now allows two, and `...CostsTheGuardItsMaxwaitAndTwoCommits` pins the lag to 20 µs on the slowest disks. |
+| `Stack.TheCodeIsStoppedAndNamed` | No verdict in the log yet | It read the log once the node said "restarting", which now comes at once. It waits for the verdict. |
+| `test_two_dead_nodes_are_named...` | Under the thread sanitizer, a third node was blamed | It killed two nodes just after a slow start, and the two outages were one incident. It first waits for health and calm. |

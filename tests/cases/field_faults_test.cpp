@@ -118,8 +118,7 @@ TEST_P(FieldFault, AKilledSourceIsNotTakenForAnEndOfStream) {
 }
 
 // lingua-franca 1191
-TEST_P(FieldFault, ADeadSensorHoldsBillingButNotTheFederateWithABound) {
-  sim::Cluster& cluster = launch(R"(
+constexpr std::string_view guard_and_billing = R"(
     federate.sensor = { type = "Source", pin = 1 }
     federate.guard = { type = "Monitor", pin = 0, maxwait = "20ms" }
     federate.billing = { type = "Monitor", pin = 0, complete = true }
@@ -127,7 +126,10 @@ TEST_P(FieldFault, ADeadSensorHoldsBillingButNotTheFederateWithABound) {
     federate.bills = { type = "Probe", pin = 0 }
     connect = [{ from = "sensor", to = "guard" }, { from = "sensor", to = "billing" },
                { from = "guard", to = "probe" }, { from = "billing", to = "bills" }]
-  )");
+  )";
+
+TEST_P(FieldFault, ADeadSensorHoldsBillingButNotTheFederateWithABound) {
+  sim::Cluster& cluster = launch(guard_and_billing);
   cluster.run_until(950ms);
   cluster.kill(1);
   cluster.run_until(5950ms);
@@ -138,9 +140,28 @@ TEST_P(FieldFault, ADeadSensorHoldsBillingButNotTheFederateWithABound) {
   EXPECT_EQ(lines(seen("bills")), counting(71, 100ms));
   expect_lags(between(seen("bills"), 6100ms, 7s), 0ms, 2 * hop);
   EXPECT_EQ(seen().size(), 71U);
-  expect_lags(seen(), 0ms, 20ms + hop);
+  expect_lags(seen(), 0ms, 20ms + 2 * hop);
   EXPECT_THAT(texts(between(seen(), 1s, 5900ms)), Each("?"));
   EXPECT_EQ(tardy_at("guard").size(), 50U);
+}
+
+TEST_P(FieldFault, ADeadSensorCostsTheGuardItsMaxwaitAndTwoCommits) {
+  constexpr Duration sync = 500us;
+  constexpr Duration crossing = 150us;
+  sim::Cluster& cluster = create(guard_and_billing);
+  cluster.fabric.weather = {.delay = crossing, .jitter = {}};
+  for (NodeId node = 0; node < 3; ++node)
+    cluster.host(node).fastest_sync = cluster.host(node).slowest_sync = sync;
+  cluster.start_all();
+  cluster.run_until(950ms);
+  cluster.kill(1);
+  cluster.run_until(5950ms);
+  cluster.start(1);
+  finish(7s);
+  // The guard's shard commits, and then the probe's.
+  const Duration commit = GetParam() == 1 ? sync : sync + 2 * crossing;
+  expect_lags(between(seen(), 1s, 5900ms), 20ms + 2 * commit, 20ms + 2 * commit + 20us);
+  expect_lags(seen(), 0ms, 20ms + 2 * commit + 20us);
 }
 
 // reactor-c 274
