@@ -21,4 +21,5 @@ A note in the log was turned down: it would bar that code for good, also if a sl
 To send the code would let one node's certificate run any program on the others, which is a change to the security model. To send the state, a follower must replay for a leader, which is a new protocol. `status` names the folder to copy, and nothing is lost.
 
 A model testing the fix found an older bug beside it, which was not tried: if the code that saved a state crashes in `initial()`, each release runs that code again (`mended-code-never-released`).
-It also judged the changed `segfault_in_load` to be less strict, since it removes the trigger before the mended run.
+It also judged the changed `segfault_in_load` to be less strict, since it removed the trigger before the mended run.
+With the trigger left in, an only copy met that same bug in `load`. The trigger now stays, and the test recovers as for a failed replay, with a stand-in.

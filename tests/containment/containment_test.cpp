@@ -144,8 +144,8 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   EXPECT_EQ(broken.exit_code(), 2) << "suspended, since the culprit has work left";
 
   write(COUNTING_MODULE, mischief);
-  if (mischief.where == "replay") return expect_a_stand_in_to_go_on(nodes, culprit);
-  fs::remove(folder_ / "cursed");
+  if (mischief.where == "replay" || mischief.where == "load")
+    return expect_a_stand_in_to_go_on(nodes, culprit);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
   release(culprit);

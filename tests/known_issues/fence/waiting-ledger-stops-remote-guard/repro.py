@@ -1,6 +1,5 @@
 """A ledger on another node waits for a silent client, which a guard times out."""
 # Needs root.
-import time
 
 from rig import CONTROL, Cluster, connect, end, isolate
 
