@@ -29,6 +29,9 @@ An earlier entry said that C++20 cannot see enumerators. It can: `__PRETTY_FUNCT
 Clang refuses a `static_cast` outside the range of an enum with no base, even in a `requires`, but takes `std::bit_cast`.
 The object whose fields' addresses give their names is now never built: a `State` of 16 MB had put 16 MB into the module's file.
 
+Python's names were put in lower case, so an enum with `mW` and `MW` contradicted itself and no node started (`fixd-python-enum-case-never-starts`, found by a model testing the fix).
+Such members now give no fact by that name. Every member gives one by its exact spelling, so a swap of the two is still refused. `test_members_that_differ_only_in_case_...` failed before.
+
 **Tests.** `tests/code/facts_test.cpp`, in both languages, and `tests/sdk/facts_test.cpp`. With each comparison taken out in turn, these missed five: a stand-in, ports at a move, the kept code's facts in `change`, actions and subscribers' messages. Each now has a test that fails without it, the last two in `Carried`.
 
 **Cost.** Format 3: `ShardSpec::facts`, which the fingerprint leaves out, and `SavedShard::facts`. To rename a field of a `State` or an enumerator now takes a change, since that cannot be told from replacing it. `change` loads the kept code of every federate.
@@ -38,6 +41,7 @@ The object whose fields' addresses give their names is now never built: a `State
 ## What a test of the fix found
 
 A Python enum with `mW` and `MW` kept every node from starting (`python-enum-case-never-starts`). Names were put in lower case, so the facts contradicted themselves.
-Members that only their case tells apart now keep it. `python/tests/facts_test.py` was seen to fail without that.
+A name that two members share is now left out, and each exact spelling is a fact of its own. Keeping the case only where names clash was tried first: it refused an enum that gains `mw` beside `MW`.
+`test_members_that_differ_only_in_case...` was seen to fail without the fix.
 
 An enumerator that a `restart` adds never reaches the plan, so a sink is compared with nothing when a later one renumbers it. That is the known issue `grown-enum-misread-by-sink`, and was not tried: it needs each sink's facts in the log.

@@ -14,12 +14,13 @@ def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
         if not port:
             yield port, path, layout_of(shape)
         members: Any = shape.python_type if shape.form == Form.member else ()
-        alike = Counter(member.name.lower() for member in members)
+        namesakes = Counter(member.name.lower() for member in members)
         for member in members:
-            # In lower case, as C++ mostly has them, unless only the case tells two apart.
-            name = member.name.lower() if alike[member.name.lower()] == 1 else member.name
-            yield port, f"{path} value {member.value}", name
-            yield port, f"{path} name {name}", str(member.value)
+            # In lower case, as C++ mostly has them.
+            yield port, f"{path} value {member.value}", member.name.lower()
+            if namesakes[member.name.lower()] == 1:
+                yield port, f"{path} name {member.name.lower()}", str(member.value)
+            yield port, f"{path} spelling {member.name}", str(member.value)  # Tells mW from MW.
 
 
 def parts_of(shape: Shape, path: str) -> Iterator[tuple[str, Shape]]:

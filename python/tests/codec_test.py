@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Annotated, NamedTuple
 
 import tagwarden as tw
+from tagwarden._facts import facts_of
 from tagwarden._shapes import codec_of
 
 
@@ -94,6 +95,15 @@ class MessageTest(unittest.TestCase):
         self.assertEqual(codec.encode(unknown), encoded)
         self.assertIs(codec.restore(codec.save(unknown)), unknown)
         self.assertRaises(ValueError, Gear, 7)
+
+    def test_members_that_differ_only_in_case_clash_only_if_they_are_renumbered(self):
+        def clash(*versions):
+            facts = {fact for names in versions for fact in facts_of(enum.Enum("Unit", names), "unit")}
+            return len({subject for _, subject, _ in facts}) < len(facts)
+        self.assertFalse(clash("mW MW"))
+        self.assertFalse(clash("MW", "MW mw"))
+        self.assertTrue(clash("mW MW", "MW mW"))
+        self.assertTrue(clash("mW", "MW mW"))
 
     def test_a_key_that_comes_twice_is_not_passed_over(self):
         pairs = codec_of(list[tuple[float, int]]).encode([(0.0, 1000), (-0.0, 5)])
