@@ -16,3 +16,12 @@
 **Left.** Shards move one after the other, so for that moment they may be on two nodes. A member that is pinned, or has one copy, cannot move, and the others go on without it.
 
 **Tests.** `Restarts.ATogetherGroupOfTwoShardsIsLedFromOneNodeWhateverHappens`, and a case of `Placement`.
+
+## It was undone
+
+**The bug is open, and the fix above is only in d790c86.** A model testing that found two standstills, each worse than a parted group:
+
+- `follower-led-by-copy-without-code`: a following shard elected the copy that lacked its code, and had no leader for good with all nodes up.
+- `follower-stays-on-stalled-disk`: a busy shard that followed a quiet one could not leave a stalled disk.
+
+Following reused the flag of a drained node, so the copies away from the first shard's leader said that they could not lead. It needs a rank of its own, below lacking code and disk trouble, and a way for a follower's trouble to move the first shard.

@@ -49,7 +49,7 @@ Words compare_shards(const ShardSpec& before, const ShardSpec& after) {
                                  .leave_out(&S::copies, &S::types, &S::federates, &S::subscribers,
                                             &S::retention, &S::hop, &S::max_skew)
                                  .leave_out(&S::id, &S::realtime, &S::outbound, &S::inbound, &S::loops,
-                                            &S::edges, &S::commit_spacing, &S::lease, &S::follows, &S::facts);
+                                            &S::edges, &S::commit_spacing, &S::lease, &S::facts);
   Words words = fields.differing(before, after);
   if (before.copies.size() != after.copies.size()) words.emplace_back("copies");
   return words;

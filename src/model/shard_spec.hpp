@@ -124,7 +124,6 @@ struct ShardSpec {
   /// The federates whose steps no lease covers; see edges.hpp. Format 1 lacks it, so loading works it out.
   std::optional<std::vector<std::uint32_t>> edges;
   std::vector<Facts> facts;  // Of `types`, by the code that it was planned with. Earlier formats have none.
-  ShardId follows = none;    // It is led from the node that leads that one, to keep a group together.
 
   static constexpr std::size_t format_1_fields = 15;
   static constexpr std::size_t format_2_fields = 16;

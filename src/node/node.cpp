@@ -354,10 +354,6 @@ void Node::worker_ended(std::optional<std::string> failure) {
 
 void Node::shard_serving(ShardId shard, bool serving) {
   if (shard == 0) loop_.post([this, serving] { leads_first_shard_ = serving; });
-  if (std::ranges::count(setup_.shards, shard, &ShardSpec::follows) == 0) return;
-  loop_.post([this, shard, serving] {
-    for (auto& [number, worker] : workers_) worker.follow(shard, serving);
-  });
 }
 
 void Node::shard_halted(ShardId shard, std::string reason) {

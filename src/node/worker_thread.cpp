@@ -60,23 +60,7 @@ void WorkerThread::retire() {
 }
 
 void WorkerThread::set_drained(bool drained) {
-  loop_.post([this, drained] {
-    drained_ = drained;
-    for (const auto& [id, copy] : copies_.all()) review_lead(*copy.spec);
-  });
-}
-
-void WorkerThread::follow(ShardId shard, bool served_here) {
-  loop_.post([this, shard, served_here] {
-    served_here ? void(served_here_.insert(shard)) : void(served_here_.erase(shard));
-    for (const auto& [id, copy] : copies_.all()) {
-      if (copy.spec->follows == shard) review_lead(*copy.spec);
-    }
-  });
-}
-
-void WorkerThread::review_lead(const ShardSpec& spec) {
-  worker_->set_drained(spec.id, spec.follows == none ? drained_ : !served_here_.contains(spec.follows));
+  loop_.post([this, drained] { worker_->set_drained(drained_ = drained); });
 }
 
 std::future<std::map<ShardId, protocol::ShardStatus>> WorkerThread::ask_status(bool brief) {
@@ -138,7 +122,7 @@ void WorkerThread::add(const StoredCopy& copy) {
   for (const auto& [code, verdict] : around_.containment.legacy().condemned())
     order::condemn(code, fmt::format("it failed to take a federate over: {}", describe(verdict.offence)));
   worker_->add(*copy.spec, *copy.opened.log, replica);
-  review_lead(*copy.spec);
+  worker_->set_drained(drained_);
   connect_ahead(*copy.spec);
   for (const containment::Verdict& verdict : around_.containment.legacy().verdicts()) {
     const std::uint32_t federate = position_in(*copy.spec, verdict.federate);

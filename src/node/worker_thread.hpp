@@ -29,8 +29,6 @@ class WorkerThread final : net::Receiver {
   void quit();
 
   void set_drained(bool drained);
-  /// The node has begun to serve that shard, or has ceased to. Those that follow it go with it.
-  void follow(ShardId shard, bool served_here);
   /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
   std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
 
@@ -49,7 +47,6 @@ class WorkerThread final : net::Receiver {
   void loop();
   void restart_damaged_copies();
   void heed_verdicts();
-  void review_lead(const ShardSpec& spec);
   protocol::ShardStatus status(ShardId shard, bool brief);
   void publish_counters();
   void on_halted(const ShardSpec& shard, const std::string& reason);
@@ -76,7 +73,6 @@ class WorkerThread final : net::Receiver {
 
   bool realtime_ = false;
   bool drained_ = around_.folder.drained();
-  std::set<ShardId> served_here_;
   bool retiring_ = false;
   bool quitting_ = false;
   std::atomic<bool> ended_ = false;

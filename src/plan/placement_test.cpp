@@ -212,7 +212,7 @@ TEST(Placement, ThreadsEachGetAShard) {
                                   Copies{{1, 1}, {0, 1}}));
 }
 
-TEST(Placement, DeadlinesSlowWorkAndBulkGetSeparateShardsThatFailOverBothWaysUnlessTheyAreTogether) {
+TEST(Placement, DeadlinesSlowWorkAndBulkGetSeparateShardsThatFailOverBothWays) {
   Sketch sketch;
   const FederateId sensor = sketch.add("sensor", Sketch::ticker);
   const FederateId brake = sketch.add("brake", Sketch::relay);
@@ -229,16 +229,7 @@ TEST(Placement, DeadlinesSlowWorkAndBulkGetSeparateShardsThatFailOverBothWaysUnl
   EXPECT_TRUE(shard_of(plan, brake).realtime);
   for (const FederateId id : {scheduler, billing})
     EXPECT_EQ(shard_of(plan, id).copies.front(), (WorkerAddress{node_of(plan, brake), 0}));
-  for (const FederateId id : {scheduler, billing}) {
-    EXPECT_EQ(shard_of(plan, id).follows, plan.placements[brake].shard);
-    EXPECT_EQ(shard_of(plan, id).copies[1].node, shard_of(plan, brake).copies[1].node);
-  }
-
-  sketch.together.clear();
-  const std::vector homes(4, shard_of(plan, brake).copies.front());
-  const Plan loose = make_plan(sketch, Sketch::cluster_of(5), homes).plan.value();
-  EXPECT_EQ(shard_of(loose, scheduler).follows, none);
-  EXPECT_NE(shard_of(loose, brake).copies[1].node, shard_of(loose, scheduler).copies[1].node);
+  EXPECT_NE(shard_of(plan, brake).copies[1].node, shard_of(plan, scheduler).copies[1].node);
 }
 
 TEST(Placement, FloatingFederatesFollowTheirPinnedNeighbours) {

@@ -1,7 +1,6 @@
 #include "plan/shards.hpp"
 
 #include <algorithm>
-#include <boost/pending/disjoint_sets.hpp>
 #include <map>
 
 namespace tw::plan {
@@ -40,31 +39,6 @@ std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster
   return copies;
 }
 
-/// For each shard, the one that it is to follow, or itself. The shards of a `together` group that can fail
-/// over follow the one with the fewest copies, or else the most urgent.
-std::vector<ShardId> find_anchors(const Topology& topology, const Plan& plan,
-                                  std::span<const ShardKey> keys) {
-  boost::disjoint_sets_with_storage<> sets{keys.size()};
-  for (const Grouping& group : topology.federation.together) {
-    ShardId last = none;
-    for (const FederateId id : group.federates) {
-      const ShardId shard = plan.placements[id].shard;
-      if (keys[shard].pinned || keys[shard].copies == 1) continue;
-      if (last != none) sets.union_set(last, shard);
-      last = shard;
-    }
-  }
-  std::map<std::size_t, ShardId> of_set;
-  for (ShardId shard = 0; shard < keys.size(); ++shard) {
-    ShardId& anchor = of_set.try_emplace(sets.find_set(shard), shard).first->second;
-    if (keys[shard].copies < keys[anchor].copies) anchor = shard;
-  }
-  std::vector<ShardId> anchors;
-  anchors.reserve(keys.size());
-  for (ShardId shard = 0; shard < keys.size(); ++shard) anchors.push_back(of_set.at(sets.find_set(shard)));
-  return anchors;
-}
-
 /// A commit costs the disk much the same whatever its size. So where shards with deadlines keep a disk busy,
 /// bulk shards make fewer commits, and pay for it in lag.
 void space_bulk_commits(Plan& plan, const Traffic& traffic) {
@@ -100,35 +74,23 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
   }
 
   plan.placements.resize(topology.size());
-  std::vector<ShardKey> keys;
-  for (auto& [key, federates] : members) {
-    std::ranges::sort(federates, {}, [&](FederateId id) { return ranks[id]; });
-    for (std::uint32_t position = 0; position < federates.size(); ++position)
-      plan.placements[federates[position]] = {static_cast<ShardId>(keys.size()), position};
-    keys.push_back(key);
-  }
-
-  const std::vector<ShardId> anchors = find_anchors(topology, plan, keys);
-  std::vector<double> loads(keys.size());  // By anchor.
-  for (const auto& [key, federates] : members) {
-    for (const FederateId id : federates) loads[anchors[plan.placements[id].shard]] += traffic.load[id];
-  }
   std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.
-  std::vector<bool> forward;
-  for (ShardId shard = 0; shard < keys.size(); ++shard) {
-    double& excess = forward_excess[keys[shard].node];
-    forward.push_back(excess <= 0);
-    if (!keys[shard].pinned) excess += forward.back() ? loads[shard] : -loads[shard];
-  }
-  for (ShardId shard = 0; shard < keys.size(); ++shard) {
-    const ShardKey& key = keys[shard];
+  for (auto& [key, federates] : members) {
+    const auto shard = static_cast<ShardId>(plan.shards.size());
+    std::ranges::sort(federates, {}, [&](FederateId id) { return ranks[id]; });
+    double load = 0;
+    for (std::uint32_t position = 0; position < federates.size(); ++position) {
+      plan.placements[federates[position]] = {shard, position};
+      load += traffic.load[federates[position]];
+    }
+    const bool forward = forward_excess[key.node] <= 0;
+    if (!key.pinned) forward_excess[key.node] += forward ? load : -load;
     plan.shards.push_back({.id = shard,
                            .realtime = key.lane == Lane::realtime,
                            .pinned = key.pinned,
-                           .copies = copies_of(key, cluster, forward[anchors[shard]]),
-                           .federates = std::vector<FederateSpec>(members.at(key).size()),
-                           .retention = topology.federation.retention,
-                           .follows = anchors[shard] == shard ? none : anchors[shard]});
+                           .copies = copies_of(key, cluster, forward),
+                           .federates = std::vector<FederateSpec>(federates.size()),
+                           .retention = topology.federation.retention});
   }
   space_bulk_commits(plan, traffic);
 }

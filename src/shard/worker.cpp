@@ -144,8 +144,6 @@ void Worker::set_drained(bool drained) {
   for (auto& [shard, replica] : replicas_) replica->set_drained(drained);
 }
 
-void Worker::set_drained(ShardId shard, bool drained) { replicas_.at(shard)->set_drained(drained); }
-
 void Worker::retire() {
   for (auto& [shard, replica] : replicas_) replica->retire();
 }

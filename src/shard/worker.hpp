@@ -89,8 +89,6 @@ class Worker {
   [[nodiscard]] protocol::ShardStatus status(ShardId shard, bool brief) const;
   /// While it is drained, it leads only what no other copy can.
   void set_drained(bool drained);
-  /// The same for one of its shards.
-  void set_drained(ShardId shard, bool drained);
 
   /// Begins an orderly exit: leadership moves to other copies where it can.
   void retire();

@@ -53,36 +53,6 @@ TEST_F(Restarts, ADrainedNodeStaysOutOfTheLeadThroughARestartUntilThatIsUndone) 
   EXPECT_THAT(leaders(), Contains("node0"));
 }
 
-TEST_F(Restarts, ATogetherGroupOfTwoShardsIsLedFromOneNodeWhateverHappens) {
-  launch(3, R"(
-    ingress.gate = {}
-    ingress.side = {}
-    federate.quick = { type = "Ledger", maxwait = "1s" }
-    federate.patient = { type = "Ledger" }
-    connect = [{ from = "gate", to = "quick" }, { from = "side", to = "patient" }]
-    together = [{ federates = ["gate", "side", "quick", "patient"] }]
-  )");
-  const auto await_one_leader = [&](const std::string& other_than) {
-    std::vector<json> names;
-    await("one node to lead both", [&] {
-      names = leaders();
-      return names.size() == 2 && names[0].is_string() && names[0] == names[1] && names[0] != other_than;
-    });
-    return names.at(0).get<std::string>();
-  };
-  const std::string home = await_one_leader("");
-  const auto id = static_cast<NodeId>(home.back() - '0');
-  kill_node(id);
-  await_one_leader(home);
-  run_node(id);
-  await("the return", [&] { return leaders() == std::vector<json>(2, home); });
-
-  EXPECT_EQ(command({"drain", home, "--wait=90s"}).exit_code(), 0);
-  const std::string host = await_one_leader(home);
-  EXPECT_EQ(command({"drain", host, "--wait=90s"}).exit_code(), 0);
-  await_one_leader(host);
-}
-
 TEST_F(Restarts, DrainedNodesLeadWhenNoOtherCan) {
   launch(3);
   for (const char* node : {"node0", "node1"})
