@@ -28,7 +28,24 @@ One `Fence` replaces them. A full shard always runs its engine, but starts no ta
 | Fence deadlines for any backlog on a nearly full disk | Three ordinary seeds then paused a guard over a few kilobytes, because something else had filled the disk. |
 | Let progress overtake a session's other items | It breaks the session's order. |
 
+## Three mistakes in the first fence
+
+A model testing the fence from outside found them. The first and the last were regressions.
+
+- `fixf-small-waiter-keeps-shard-full`. The proof above shows only that the oldest tag can run. If that one waits for a client or a release, a neighbour's later backlog stayed behind the fence, and kept the shard full.
+  The fence now goes by the oldest tag that is left once federates with an eighth of the waiting inputs are set aside, and tells senders the same. That is never earlier than before, so the proof stands.
+  A waiter that is fed meanwhile passes the eighth and counts again. Inputs under a 64th of what is stored move nothing. Going by the largest backlog was rejected: the other waiters could together grow to many times its size.
+- `fixf-one-owed-message-stops-drain`. An absent reader was charged 72 bytes for every entry, and a paused shard with a node-stamped port logs 20 a second. At a quota of 2 MiB the fence stood after 23 s.
+  Only entries with a step are charged now, since standing saves no others. Charging only entries with a message would let silent timers pin headers without limit.
+- `fixf-paced-guard-never-catches-up`. The pace of 32 MB/s was below the shard's usual 48 MB/s, so it never caught up. Overdue ticks may now always go at one and a half times the clock.
+  A pace that is a share of the free space was rejected: it would spend the reserve fastest just after a restart, before any trim.
+
+Each has a test in `Fence.*` that fails without its repair. A review of a full shard now takes a pass over its inputs.
+
 ## What is left
+
+A waiter with more than an eighth of the waiting inputs still pauses a neighbour's backlog. So does a full receiver whose own backlog waits.
+A link is held only as a whole, so a ledger that waits at the limit of its disk can stop a sender with deadlines that has room (`fixf-waiting-ledger-stops-remote-guard`).
 
 `absent-reader-stops-brakes` still shows. Its lidar saves 8 MB/s for a reader that never comes, on a disk of 160 MiB. Saved messages may not go, so the lidar must stop, and the brake is then blind at best.
 Letting it decide blind would still add a header for each of its entries, and only puts the end off. The shard now stops while it has room to commit, and goes on by itself when the reader is back.

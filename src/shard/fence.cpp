@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "order/snapshot.hpp"
+
 namespace tw::shard {
 namespace {
 
@@ -12,12 +14,43 @@ constexpr Duration between_busy_reviews = 20ms;
 constexpr Duration between_reviews = 250ms;
 /// Space comes back only at a trim, so a full shard writes little more than this between two.
 constexpr std::uint64_t pace_bytes = std::uint64_t{8} << 20U;
+/// Overdue ticks may cover this much between two trims whatever they write, or a busy shard would never catch
+/// up.
+constexpr Duration least_pace = between_reviews * 3 / 2;
 constexpr std::uint64_t most_untaken_bytes = std::uint64_t{16} << 20U;
 constexpr std::uint64_t untaken_share = 64;
+/// Waiting inputs that are less than this share of what is stored are not what fills the shard.
+constexpr std::uint64_t backlog_share = 64;
+/// The fence may leave behind federates that together have this share of the waiting inputs.
+constexpr std::uint64_t left_behind_share = 8;
 
 bool shares_a_loop(const ShardSpec& spec, ShardId other) {
   return std::ranges::any_of(
       spec.loops, [other](const LoopSpec& loop) { return std::ranges::count(loop.other_shards, other) > 0; });
+}
+
+/// Where the bulk of the waiting inputs begins, if they are a backlog, or else the oldest event. A federate
+/// that waits with little must not keep the others from making room. Once it has more, it counts again.
+Time start_of_backlog(const LeaderParts& parts, std::uint64_t stored) {
+  std::vector<std::pair<Time, std::uint64_t>> waiting;
+  std::uint64_t total = 0;
+  const Time now = parts.engine.now();
+  for (const order::Member& member : parts.state.members) {
+    const std::uint64_t bytes = order::backlog_bytes(member);
+    const Time next = member.next_event().time;
+    if (bytes == 0 || next >= now) continue;
+    waiting.emplace_back(next, bytes);
+    total += bytes;
+  }
+  if (total > stored / backlog_share) {
+    std::ranges::sort(waiting);
+    std::uint64_t behind = 0;
+    for (const auto& [next, bytes] : waiting) {
+      behind += bytes;
+      if (behind > total / left_behind_share) return next;
+    }
+  }
+  return parts.engine.oldest_event().time;
 }
 
 }  // namespace
@@ -52,14 +85,18 @@ Duration Fence::due_at(Duration now) const {
   const bool busy = position_ == Time::min() ||
                     (is_full() && parts_.engine.activity() != reviewed_activity_) ||
                     later_by(oldest_in(Receivers::binding, now), lead_) != for_receivers_;
-  return reviewed_at_ + (busy ? between_busy_reviews : between_reviews);
+  const Duration due = reviewed_at_ + (busy ? between_busy_reviews : between_reviews);
+  return is_full() && past_pace_ ? std::min(due, pace_ends_at_) : due;
 }
 
 bool Fence::review(Duration now) {
   order::Engine& engine = parts_.engine;
   reviewed_at_ = now;
   reviewed_activity_ = engine.activity();
+  const Time reached = std::min(position_, engine.horizon());
+  paced_from_ = std::min(paced_from_, reached);
   if (now >= pace_ends_at_) {
+    paced_from_ = reached;
     pace_ends_at_ = now + between_reviews;
     logged_ = 0;
   }
@@ -70,10 +107,10 @@ bool Fence::review(Duration now) {
   if (room_.at_quota() || outruns_disk()) {
     if (!untaken_) untaken_.emplace(parts_, links_.exports());
     const bool stands = untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
-    if (!stands) awaited_ = std::min(engine.oldest_event().time, oldest_in(Receivers::all, now));
+    if (!stands) awaited_ = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
     if (pauses) position = stands ? Time::min() : later_by(awaited_, lead_);
     if (past_pace_ && (pauses || outruns_disk()))
-      position = std::min({position, position_, engine.horizon()});
+      position = std::min(position, pauses ? reached : std::max(reached, later_by(paced_from_, least_pace)));
   } else {
     untaken_.reset();
   }
@@ -98,6 +135,8 @@ std::optional<link::Full> Fence::tell(const InboundLinkSpec& link, bool pauses) 
       known = std::min(known, reader.input->known);
     }
   }
+  // A reader that the fence has left behind does not hold back what the backlog needs.
+  if (pauses && awaited_ != forever) first = std::max(first, Tag{awaited_});
   const Tag oldest = pauses ? first : std::max(first, last);
   // A stop waits for all that its senders have.
   if (oldest == Tag::never() || (state.stop && oldest > *state.stop)) return std::nullopt;

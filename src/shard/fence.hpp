@@ -5,7 +5,7 @@
 //
 // The fence is a little past the oldest tag that the shard, or a full receiver, has yet to run. So it is
 // never before the federation's oldest tag, which needs nothing later, and no circular wait can form. It
-// stands still only for a reader that is away or slow.
+// stands still only for a reader that is away or slow. Federates that have little of a backlog do not count.
 
 #include <optional>
 
@@ -58,6 +58,7 @@ class Fence {
   Duration reviewed_at_ = Duration::min();
   std::uint64_t reviewed_activity_ = 0;
   Duration pace_ends_at_ = Duration::min();
+  Time paced_from_ = Time::min();
   std::uint64_t logged_ = 0;  // Toward the pace.
   bool past_pace_ = false;    // At the last review.
 };

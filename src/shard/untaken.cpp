@@ -7,6 +7,7 @@ namespace tw::shard {
 namespace {
 
 // About what the log keeps besides the payloads. A reader that is behind pins every entry's header.
+// Entries with no step are left out, since a shard that stands logs those all the same.
 constexpr std::uint64_t bytes_per_message = 16;
 constexpr std::uint64_t bytes_per_entry = 72;
 
@@ -21,18 +22,20 @@ Untaken::Untaken(const LeaderParts& parts, const link::Exports& exports)
       subscribers_(parts.spec.subscribers.size(), sinks_) {}
 
 void Untaken::count(ByteView batch) {
-  history::scan_batch(batch, Overloaded{[&](const history::Emit& emit) {
+  bool stepped = false;
+  history::scan_batch(batch, Overloaded{[&](const history::Step&) { stepped = true; },
+                                        [&](const history::Emit& emit) {
                                           emitted_[emit.channel] += bytes_per_message + emit.payload.size();
                                         },
                                         [&](const history::Effect& effect) {
                                           for_sinks_ += bytes_per_message + effect.payload.size();
                                         }});
+  if (stepped) headers_ += bytes_per_entry;
 }
 
 std::uint64_t Untaken::left_since(Mark& mark, bool passed, std::uint64_t bytes) const {
-  const Index released = parts_.gate.released();
-  if (passed) mark = {released, bytes};
-  return bytes - mark.bytes + (released - mark.index) * bytes_per_entry;
+  if (passed) mark = {parts_.gate.released(), bytes + headers_};
+  return bytes + headers_ - mark.bytes;
 }
 
 std::uint64_t Untaken::most(Duration now) {

@@ -33,6 +33,7 @@ class Untaken {
   const link::Exports& exports_;
   std::vector<std::uint64_t> emitted_;  // By channel.
   std::uint64_t for_sinks_ = 0;
+  std::uint64_t headers_ = 0;  // Every reader is charged these.
   Mark sinks_;
   std::vector<Mark> links_;
   std::vector<Mark> subscribers_;

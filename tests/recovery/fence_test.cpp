@@ -42,6 +42,18 @@ struct Guard : Federate {
   }
 };
 
+/// Writes 48 MB/s.
+struct Camera : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.period = 10ms}};
+  Output<std::string> frame{this, "frame"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).writes(frame).run(
+        [](State&, Writer<std::string> out) { out.set(std::string(480'000, 'x')); });
+  }
+};
+
 std::string wire(std::string_view from, std::string_view to) {
   return fmt::format("[[connect]]\nfrom = \"{}\"\nto = \"{}\"\n", from, to);
 }
@@ -53,7 +65,8 @@ std::string federate(std::string_view name, std::string_view type, int node, std
 std::string door(int node) { return fmt::format("[ingress.door]\ntags = \"client\"\npin = {}\n", node); }
 
 struct Site : Relay {
-  explicit Site(const std::string& file) : Relay{small_quota + file, catalog_of<Counter, Join, Guard>(), 1} {}
+  explicit Site(const std::string& file)
+      : Relay{small_quota + file, catalog_of<Counter, Join, Guard, Camera>(), 1} {}
 
   storage::SimDisk& disk_of(std::string_view name) {
     return host(home_of(name)).volumes().at(find(name).shard).disk;
@@ -183,6 +196,45 @@ TEST(Fence, AReaderThatIsOwedLittleDoesNotKeepAShardFromDraining) {
   EXPECT_LT(site.status_of("ledger").stored_bytes, quota / 2);
 }
 
+TEST(Fence, ALongWaitIsNotChargedToAReaderThatIsOwedLittle) {
+  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
+            federate("nightly", "Counter", 0, "timers.tick.period = \"1h\"") +
+            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate") +
+            "[subscriber.books]\nfrom = \"nightly.count\"\n[ingress.camera]\npin = 0\n" +
+            federate("viewer", "Join", 0) + wire("camera", "viewer.in") + wire("camera", "viewer.gate")};
+  site.run_until(60s);
+  ASSERT_GE(site.status_of("ledger").stored_bytes, quota);
+  site.end_door();
+  site.run_until(63s);
+  EXPECT_GT(site.status_of("ledger").furthest.time, 30s);
+}
+
+/// A report waits for the door with one message from `note_node`. The ledger beside it loses a sender.
+void expect_drain_beside_a_waiter(int note_node) {
+  Site site{federate("meter", "Counter", 1) + federate("crane", "Counter", 2) +
+            federate("ledger", "Join", 1) + wire("meter.chatter", "ledger.in") +
+            wire("crane.chatter", "ledger.gate") + door(1) + federate("report", "Join", 1) +
+            federate("note", "Counter", note_node, "timers.tick.period = \"1h\"") +
+            wire("note.chatter", "report.in") + wire("door", "report.gate")};
+  site.run_until(3s);
+  site.kill(2);
+  site.run_until(60s);
+  ASSERT_GE(site.status_of("ledger").stored_bytes, quota);
+  EXPECT_LT(site.status_of("ledger").stored_bytes, quota * 3 / 2);
+  site.start_all();
+  site.run_until(80s);
+  site.expect_below(quota / 2);
+  EXPECT_GT(site.status_of("ledger").furthest.time, 79s);
+  site.end_door();
+  site.expect_well();
+}
+
+TEST(Fence, AFederateThatWaitsWithLittleDoesNotKeepABacklogFromDraining) { expect_drain_beside_a_waiter(1); }
+
+TEST(Fence, AFederateThatWaitsWithLittleDoesNotHoldTheLinkThatABacklogNeeds) {
+  expect_drain_beside_a_waiter(2);
+}
+
 TEST(Fence, AQuarantinedFederateDoesNotBlindAGuardBesideIt) {
   Site site{federate("lidar", "Counter", 0) + federate("guard", "Guard", 1, "maxwait = \"20ms\"") +
             federate("logger", "Join", 1, "maxwait = \"20ms\"") + wire("lidar.chatter", "guard.in") +
@@ -221,6 +273,20 @@ TEST(Fence, OverdueTicksLeaveRoomOnTheDisk) {
   for (; Guard::last_seen.time < site.now() - 1s && site.now() < 1100s; site.run_for(20ms))
     ASSERT_GT(disk.free_bytes(), reserve - 24 * quota);
   site.expect_well();
+}
+
+TEST(Fence, AShardThatUsuallyWritesMoreThanThePaceCatchesUp) {
+  Site site{federate("camera", "Camera", 0) + federate("guard", "Guard", 0, "maxwait = \"20ms\"") +
+            wire("camera.frame", "guard.in")};
+  storage::SimDisk& disk = site.disk_of("guard");
+  disk.set_capacity(reserve + quota);
+  site.run_until(500ms);
+  site.kill(0);
+  site.run_until(2s);
+  site.host(0).work_per_reading = 1us;
+  site.start_all();
+  for (; site.now() < 8s; site.run_for(20ms)) ASSERT_GT(disk.free_bytes(), last_reserve);
+  EXPECT_GT(Guard::last_seen.time, site.now() - 100ms);
 }
 
 }  // namespace
