@@ -30,9 +30,10 @@ TEST_P(Stack, TheCodeIsStoppedAndNamed) {
     return node.out().find("got away") != std::string::npos ||
            node.err().find("restarting") != std::string::npos;
   });
-  EXPECT_THAT(node.out(), testing::Not(HasSubstr("got away")));
+  ASSERT_THAT(node.out(), testing::Not(HasSubstr("got away")));
   // The node restarts at once, so the verdict may follow.
   node.await_text(place.verdict);
+  EXPECT_THAT(node.out(), testing::Not(HasSubstr("got away")));
   EXPECT_THAT(node.err(), testing::ContainsRegex(place.verdict + "[^\n]*overflowed its stack"));
 }
 

@@ -70,7 +70,8 @@ struct Printer : Sink {
   }
 };
 
-TEST(NeedlessWork, SinksThatHaveFailedShareOnePassOverTheLog) {
+/// What catching up costs, in runs of the same length with nothing to catch up.
+double cost_of_catching_up() {
   constexpr std::size_t printers = 1000;
   taken.assign(printers, 0);
   Relay cluster{fmt::format(R"(
@@ -85,7 +86,15 @@ TEST(NeedlessWork, SinksThatHaveFailedShareOnePassOverTheLog) {
   const Duration catching_up = cost_of(cluster, 2005ms);
   EXPECT_THAT(taken, testing::Each(401));
   EXPECT_EQ(outside.contradictions, 0U);
-  EXPECT_LT(catching_up, 8 * cost_of(cluster, 2s));
+  return catching_up / std::chrono::duration<double>{cost_of(cluster, 2s)};
+}
+
+TEST(NeedlessWork, SinksThatHaveFailedShareOnePassOverTheLog) {
+  // A busy host adds to either cost, so the middle one of five counts.
+  std::array<double, 5> costs{};
+  std::ranges::generate(costs, cost_of_catching_up);
+  std::ranges::sort(costs);
+  EXPECT_LT(costs[2], 8);
 }
 
 }  // namespace
