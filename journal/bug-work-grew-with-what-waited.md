@@ -20,4 +20,6 @@ A federate with 200,000 actions an hour ahead took 2 ms for each step.
 
 **Cost.** 16 bytes for each scheduled action.
 
-**Tests.** `NeedlessWork.*`. They compare two runs by the thread's own time, with a margin of several times on either side.
+**Tests.** `NeedlessWork.*`. They compare two runs by the thread's own time.
+
+The sinks' case first had a limit of 8, and failed once by chance. Measured on a busy host, its ratio is 5 to 8 with the fix and 29 to 63 without. The middle one of five runs must now be under 16.

@@ -94,7 +94,7 @@ TEST(NeedlessWork, SinksThatHaveFailedShareOnePassOverTheLog) {
   std::array<double, 5> costs{};
   std::ranges::generate(costs, cost_of_catching_up);
   std::ranges::sort(costs);
-  EXPECT_LT(costs[2], 8);
+  EXPECT_LT(costs[2], 16);
 }
 
 }  // namespace
