@@ -60,3 +60,6 @@ A drain that writes far more than it reads can still fill a disk. So can a sende
 
 At the quota, a federate that waits or is quarantined pauses its whole bulk shard, and senders whose links cannot be held. A shard with deadlines no longer holds back what its healthy federates read, so it can pass its quota further.
 Protocol 3 changes in `Ack` and `OpenSession`. A full leader scans each entry once more.
+
+What is left of the small waiter is the known issue `large-waiter-keeps-shard-full`. `waiting-ledger-stops-remote-guard` is open too, and was not tried.
+A model that reviewed the cramped seeds found their allowance for `capped` overruns too wide: it checks neither that room was short nor that the pause ends. Seven of 601 seeds need it.

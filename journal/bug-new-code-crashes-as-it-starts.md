@@ -23,3 +23,4 @@ To send the code would let one node's certificate run any program on the others,
 A model testing the fix found an older bug beside it, which was not tried: if the code that saved a state crashes in `initial()`, each release runs that code again (`mended-code-never-released`).
 It also judged the changed `segfault_in_load` to be less strict, since it removed the trigger before the mended run.
 With the trigger left in, an only copy met that same bug in `load`. The trigger now stays, and the test recovers as for a failed replay, with a stand-in.
+A second model judged that still weaker than the original, in which a plain `release` recovered. That half should come back with the fix of `mended-code-never-released`.

@@ -25,3 +25,9 @@ Now a file is shared only if neither its owner nor the newcomer has it tied to s
 By reading: a shared file that imports one which is private for its name (the standard library or another folder has it) brings along its owner's copy of that.
 
 **Tests.** `test_rounding_that_a_companion_sets_...`, `test_a_third_module_sees_one_copy_...` and `test_a_module_that_two_kept_versions_have_...`, which failed before.
+
+## Still open
+
+A model testing the last repair found two more ways to see two copies of one file. `python-import-by-name-gets-other-copy` is new with that repair: `import_module` and `pickle` go round the private copies.
+`python-stdlib-name-gets-two-copies` is older. The repair stays, since the bug that it mended needed only plain imports.
+Private copies have now given a wrong answer three times. Refusing a shared file that names a context, with the way out, may be sounder than a fourth repair.
