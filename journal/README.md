@@ -74,6 +74,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
+| [What the fixes cost](cost-of-the-fixes.md) | How much is the end of leases, and how much the rest? |
 | [Known issues](known-issues.md) | How does an open bug keep showing, and which were not tried? |
 | [A client that is cut from its leader](client-cut-from-leader.md) | How could it be served by way of a follower? |
 | [The port](port.md) | How is its ledger checked? |

@@ -48,7 +48,7 @@ struct Ledger : tw::Federate {
   tw::Input<Charge> charge{this, "charge"};
   tw::Output<Total> total{this, "total"};
   void declare(tw::Reactions<State>& react) const {
-    react.on(charge).writes(total).run([](State& s, tw::Event<Charge> c, tw::Writer<Total> out) {
+    react.on(charge).writes(total).run([](State& s, const tw::Event<Charge>& c, tw::Writer<Total> out) {
       if (c->amount < 0 && VERSION == 1) throw std::runtime_error("negative");
       out.set({++s.count, c->amount, s.total += c->amount, VERSION});
     });

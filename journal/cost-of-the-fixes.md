@@ -1,0 +1,28 @@
+# What the fixes cost
+
+Each cell has three runs of the port for 20 s, in turn with the other build on an idle machine with 32 cores. [Performance](../docs/performance.md#what-the-fixes-cost) has the latest.
+
+## Ending leases alone
+
+0b575e4 against af43714. The runs took 1.31 times the CPU.
+
+| Logs | Build | On time, % | Informed, % | p99.9, ms | Cores |
+|---|---|---|---|---|---|
+| 4 nodes, syncs of 1 ms | Leases | 99.95-100 | 99.3-100 | 6.5-38 | 2.7-3.2 |
+| | None | 100 | 100 | 12.2-12.4 | 3.7 |
+| 4 nodes, syncs of 3 ms | Leases | 100 | 100 | 6.8-7.5 | 2.8-3.1 |
+| | None | 100 | 99.99 | 22-26 | 3.3-3.5 |
+| 4 nodes on one disk | Leases | 98.4-100 | 98.0-100 | 7-67 | 3.0-3.3 |
+| | None | 93.1-99.99 | 91.0-99.5 | 35-209 | 3.9-4.2 |
+| 8 nodes on one disk | Leases | 100 | 100 | 6-10 | 4.9-5.6 |
+| | None | 96.6-99.3 | 89.5-94.8 | 64-322 | 6.4-6.8 |
+
+## All the fixes, against b8dfaeb
+
+| Build | CPU | 4 nodes on one disk, % on time | 8 nodes on one disk | Syncs of 1 or 3 ms |
+|---|---|---|---|---|
+| 3e69f83 | 1.40 times | 99.2, 100, 93.3 | 99.5, 96.5, 99.3 | 100 |
+| 18355a5 | 1.34 times | 99.6, 99.9, 68.2 | 99.6, 96.3, 97.8 | 100 |
+
+b8dfaeb was 100% on time in every one of these runs. So nearly all of the cost is that of ending leases.
+The run of 68% is the worst of nine on one disk since then, and was not traced. It may have been the disk, which has other tenants, or a later fix.
