@@ -92,8 +92,13 @@ class SameBytes : public BooksTest, public testing::WithParamInterface<std::stri
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Languages, SameBytes, testing::Values("cpp", "python"),
-                         [](const auto& info) { return info.param; });
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+const auto languages = testing::Values("cpp");  // Python is not built with sanitizers.
+#else
+const auto languages = testing::Values("cpp", "python");
+#endif
+
+INSTANTIATE_TEST_SUITE_P(Languages, SameBytes, languages, [](const auto& info) { return info.param; });
 
 TEST_P(SameBytes, AFederateKeepsItsCodeIfTheNewOneHasItsFieldsInAnotherOrder) {
   put(4);
