@@ -31,6 +31,13 @@ void translate(std::exception_ptr thrown) {
   }
 }
 
+/// Python itself refuses this for a type that is written in C.
+void set_on_type(const py::type& of, const py::str& name, const py::object& value) {
+  auto* const type = reinterpret_cast<PyTypeObject*>(of.ptr());
+  py::handle{type->tp_dict}[name] = value;
+  PyType_Modified(type);
+}
+
 void bind_codec(py::module_& core) {
   using Kind = Schema::Kind;
   py::enum_<Kind>(core, "Kind")
@@ -89,6 +96,7 @@ PYBIND11_MODULE(_core, core) {
   py::detail::type_caster<tw::Tag>::python_type = reinterpret_cast<PyTypeObject*>(tag.release().ptr());
   py::register_local_exception_translator(translate);
   core.attr("version") = TAGWARDEN_VERSION;
+  core.def("set_on_type", set_on_type);
   bind_codec(core);
   bind_client(core);
   bind_publisher(core);

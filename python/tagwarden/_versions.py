@@ -8,7 +8,6 @@ import importlib.abc
 import importlib.machinery
 import importlib.util
 import os
-import re
 import sys
 import typing
 from collections.abc import Sequence
@@ -16,9 +15,10 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
+from ._contexts import before_import, run_top_level
+
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
-VERSION = "__tagwarden_version__"  # The global by which a module's imports are known for its own.
-USES_CONTEXT = re.compile(rb"\b([gs]etcontext|ContextVar)\b")
+LIBRARY = "__tagwarden_library__"  # The global by which a module's imports are known for its own.
 
 Files = dict[Path, bytes]
 """By their paths from the module's folder."""
@@ -85,80 +85,61 @@ def name_of(companion: Path) -> str:
     return companion.parts[0].partition(".")[0]
 
 
-def context_users(companions: Files) -> set[str]:
-    """The names whose import may change the context, as of `decimal`."""
-    return {name_of(path) for path, source in companions.items() if USES_CONTEXT.search(source)}
-
-
-def tied_to(names: set[str], companions: Files) -> set[str]:
-    """Those names, and all that imports tie to them in either direction."""
-    if not names:
-        return names
-    own = set(map(name_of, companions))
-    ties = [{name_of(path), *own.intersection(imported_by(source))} for path, source in companions.items()]
-    while more := {name for tie in ties if tie & names for name in tie} - names:
-        names = names | more
-    return names
-
-
 plain_import = builtins.__import__
-owners: dict[str, "Version"] = {}
+plain_import_module = importlib.import_module
+shared: list["Library"] = []
+"""Those of present modules."""
+owners: dict[str, "Library"] = {}
 """Whose companion each plain name stands for."""
 finished: dict[str, tuple[ModuleType, contextvars.Context]] = {}
-"""By package. A second run would skip the companions, and so lack what they set."""
+"""By package, which only one library may have."""
 
 
 def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
                level: int = 0) -> ModuleType:
     """Takes the place of `__import__`, so that each version's import statements find its own companions."""
-    version = globals.get(VERSION) if isinstance(globals, dict) else None
+    importer = globals if isinstance(globals, dict) else {}
+    library = None if level else importer.get(LIBRARY)
     top = name.partition(".")[0]
-    if level or version is None or top not in version.private | (owners.keys() - version.names):
-        return plain_import(name, globals, locals, fromlist, level)
-    if top not in version.names:
-        raise ModuleNotFoundError(f"{top!r} is part of the code of {owners[top].file}: put a copy beside "
-                                  f"{version.file.name}", name=name)
-    module = plain_import(f"{version.package}.{name}", globals, locals, fromlist)
-    return module if fromlist else sys.modules[f"{version.package}.{top}"]
+    if library and top in owners and top not in library.names:
+        raise ModuleNotFoundError(f"{top!r} is part of the code in {owners[top].folder}: put a copy beside "
+                                  f"{importer.get('__file__')}", name=name)
+    prefix = library.prefix_of(top) if library else ""
+    before_import("." * level + prefix + name, importer.get("__package__"), fromlist)
+    module = plain_import(prefix + name, globals, locals, fromlist, level)
+    return sys.modules[prefix + top] if prefix and not fromlist else module
+
+
+def import_module(name: str, package: str | None = None) -> ModuleType:
+    """Likewise for `importlib`'s."""
+    caller = sys._getframe().f_back
+    if library := caller and caller.f_globals.get(LIBRARY):
+        name = library.prefix_of(name.partition(".")[0]) + name
+    before_import(name, package)
+    return plain_import_module(name, package)
 
 
 class Version:
-    """A file and its companions. One whose plain name is not free is imported under a private package."""
+    """A file and its companions."""
 
-    def __init__(self, file: Path, folder: Path, source: bytes, companions: Files) -> None:
+    def __init__(self, file: Path, folder: Path, source: bytes, companions: Files,
+                 shares: bool = False) -> None:
         """The companions were read from `folder`."""
         self.file = file
         self.folder = folder
         self.home = folder  # Where `__file__` points. Data files are not kept, so it is the present one's.
         self.source = source
         self.companions = companions
+        self.shares = shares
         # Alike on every host, since a class's name can reach a message.
         digest = hashlib.sha256(repr([source, sorted(companions.items())]).encode())
         self.package = f"<{digest.hexdigest()[:16]}>"
-        self.names = set(map(name_of, companions))
-        self.folders = {folder for path in companions for folder in path.parents}
-        self.private = set(self.names)
-        self.unshared: set[str] = set()  # Names for which no other version gets the copy that this one does.
         self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
 
     @classmethod
     def present(cls, file: Path) -> "Version":
         source = file.read_bytes()
-        version = cls(file, file.parent, source, read_companions(source, file.parent))
-        withheld = {name for name in version.names & owners.keys()
-                    if name in owners[name].unshared and version.agrees_with(owners[name])}
-        # What is shared runs only for the first to import it, and brings along that one's imports.
-        version.unshared = tied_to(context_users(version.companions) | withheld, version.companions)
-        for name in version.names - sys.stdlib_module_names:
-            if name in owners or name not in sys.modules:
-                owner = owners.setdefault(name, version)
-                if owner is version or (version.agrees_with(owner) and name not in version.unshared):
-                    version.private.remove(name)
-        return version
-
-    def agrees_with(self, other: "Version") -> bool:
-        return self.folder == other.folder and all(other.companions.get(path, text) == text
-                                                   for path, text in self.companions.items())
+        return cls(file, file.parent, source, read_companions(source, file.parent), shares=True)
 
     @classmethod
     def kept(cls, file: Path) -> "Version":
@@ -178,16 +159,57 @@ class Version:
         if self.package in finished:
             module, self.context = finished[self.package]
             return module
+        setattr(builtins, "__import__", run_import)
+        setattr(importlib, "import_module", import_module)
+        name = f"{self.package} itself"
+        module = sys.modules[name] = ModuleType(name)
+        loader = Loader(name, self.home / self.file.name, self.file, self.source, self.library())
+        self.context.run(run_top_level, lambda: loader.exec_module(module))
+        finished[self.package] = module, self.context
+        return module
+
+    def library(self) -> "Library":
+        library = next((each for each in shared if self.shares and each.agrees_with(self)), None)
+        if library is None:
+            library = Library(self)
+            if self.shares:
+                shared.append(library)
+        library.add(self)
+        return library
+
+
+class Library:
+    """The one copy of each companion that a folder's present modules share, or that a kept version has.
+
+    One whose plain name is not free is imported under a private package.
+    """
+
+    def __init__(self, first: Version) -> None:
+        self.folder = first.folder
+        self.home = first.home
+        self.package = first.package
+        self.companions: Files = {}
+        self.names: set[str] = set()
+        self.folders: set[Path] = set()
         package = sys.modules[self.package] = ModuleType(self.package)
         package.__path__ = []
         sys.meta_path.insert(0, self)
-        setattr(builtins, "__import__", run_import)
-        name = f"{self.package} itself"
-        module = sys.modules[name] = ModuleType(name)
-        loader = Loader(name, self.home / self.file.name, self.file, self.source, self)
-        self.context.run(loader.exec_module, module)
-        finished[self.package] = module, self.context
-        return module
+
+    def agrees_with(self, version: Version) -> bool:
+        return self.folder == version.folder and all(self.companions.get(path, text) == text
+                                                     for path, text in version.companions.items())
+
+    def add(self, version: Version) -> None:
+        names = set(map(name_of, version.companions)) - self.names
+        if version.shares:
+            for name in names - sys.stdlib_module_names - sys.modules.keys():
+                owners.setdefault(name, self)
+        self.names |= names
+        self.companions |= version.companions
+        self.folders |= {folder for path in version.companions for folder in path.parents}
+
+    def prefix_of(self, name: str) -> str:
+        return f"{self.package}." if name in self.names and owners.get(name) is not self else ""
 
     def find_spec(self, name: str, path: Sequence[str] | None,
                   target: ModuleType | None = None) -> importlib.machinery.ModuleSpec | None:
@@ -223,11 +245,11 @@ class Version:
 class Loader(importlib.machinery.SourceFileLoader):
     """It reads neither the file nor any bytecode."""
 
-    def __init__(self, name: str, seems_at: Path, read_from: Path, source: bytes, version: Version) -> None:
+    def __init__(self, name: str, seems_at: Path, read_from: Path, source: bytes, library: Library) -> None:
         super().__init__(name, str(seems_at))
         self.read_from = read_from
         self.source = source
-        self.given = {VERSION: version, "__file__": str(seems_at)}
+        self.given = {LIBRARY: library, "__file__": str(seems_at)}
 
     def get_code(self, fullname: str) -> CodeType:
         code: CodeType = compile(self.source, self.read_from, "exec", dont_inherit=True)

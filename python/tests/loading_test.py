@@ -6,6 +6,7 @@ import py_compile
 import textwrap
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from local_cluster import cluster_of, first, tagwarden
 from tagwarden import MessageRefused
@@ -171,6 +172,43 @@ class LoadingTest(unittest.TestCase):
                     ["Road", "Rail", "Ship"], ["road.py", "rail.py", "ship.py"])
         self.start()
         self.assertEqual(self.ask("Ship"), "True")
+
+    def test_a_later_module_gets_the_same_copy_of_a_file_by_name(self):
+        answer = ("{kinds.Level, importlib.import_module('rules').Level,"
+                  " pickle.loads(b'ckinds\\nLevel\\n.')} == {rules.Level}")
+        self.create({"road.py": module(0, top="import money, rules"),
+                     "rail.py": module(answer, "Rail", "import importlib, pickle, kinds, rules"),
+                     "kinds.py": "class Level: pass", "rules.py": "from kinds import Level",
+                     "money.py": "import decimal, kinds\ndecimal.getcontext().prec = 12"},
+                    ["Road", "Rail"], ["road.py", "rail.py"])
+        self.start()
+        self.assertEqual(self.ask("Rail"), "True")
+
+    def test_modules_share_a_file_that_has_a_standard_name(self):
+        answer = "signal.Level is rules.Level is importlib.import_module('signal').Level"
+        self.create({"road.py": module(0, top="import rules"),
+                     "rail.py": module(answer, "Rail", "import importlib, signal, rules"),
+                     "signal.py": "class Level: pass", "rules.py": "from signal import Level"},
+                    ["Road", "Rail"], ["road.py", "rail.py"])
+        self.start()
+        self.assertEqual(self.ask("Rail"), "True")
+        self.expect_replay()
+
+    def test_rounding_that_an_installed_package_sets_holds_for_each_module_and_for_earlier_code(self):
+        answer, top = "decimal.Decimal('0.125').quantize(decimal.Decimal('0.01'))", "import decimal, money"
+        self.create({"road.py": module(answer, top=top), "rail.py": module(answer, "Rail", top),
+                     "site/money.py": "import decimal\ndecimal.getcontext().rounding = 'ROUND_HALF_UP'"},
+                    ["Road", "Rail"], ["road.py", "rail.py"])
+        path = f"{self.cluster.folder / 'site'}:{os.environ['PYTHONPATH']}"
+        self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=path))
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["0.13", "0.13"])
+        self.cluster.crash()
+        self.write({"rail.py": module(f"-{answer}", "Rail", top)})
+        self.start()
+        while (answer := self.ask("Rail")) != "-0.13":
+            self.assertEqual(answer, "0.13")
+        self.expect_replay()
 
     def test_a_module_that_two_kept_versions_have_gets_that_rounding_in_both(self):
         companions = {Path("money.py"): b"import decimal; decimal.getcontext().rounding = 'ROUND_UP'"}
