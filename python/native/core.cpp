@@ -18,6 +18,8 @@ void translate(std::exception_ptr thrown) {
     raise("MessageRefused", error, error.number);
   } catch (const Unavailable& error) {
     raise("Unavailable", error);
+  } catch (const ReplayIncomplete& error) {
+    raise("ReplayIncomplete", error);
   } catch (const ClientError& error) {
     raise("ClientError", error);
   } catch (const Error& error) {

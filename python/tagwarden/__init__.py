@@ -3,7 +3,7 @@
 from ._core import version as __version__
 from .client import Client, ClockCheck, StopResult
 from .errors import (ClientError, DeclarationError, DecodeError, Error, MessageRefused, ReactionError,
-                     Unavailable)
+                     ReplayIncomplete, Unavailable)
 from .federate import Federate, Saved, Tardy
 from .ports import Action, Input, Output, ReplyInput, Timer, WideInput, WideOutput, WideReplyInput
 from .publisher import Port, Publisher
@@ -19,7 +19,7 @@ __all__ = [
     "Client", "ClockCheck", "StopResult", "Port", "Publisher", "Message", "Subscription",
     "Device", "Watchdog",
     "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
-    "Unavailable",
+    "ReplayIncomplete", "Unavailable",
     "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",
     "Action", "Input", "Output", "ReplyInput", "Timer", "WideInput", "WideOutput", "WideReplyInput",
     "Tag", "forever", "ms", "never", "second", "us",

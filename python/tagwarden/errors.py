@@ -13,6 +13,10 @@ class Unavailable(ClientError):
     """No progress for the client's whole timeout. It goes on trying, and the call may be made again."""
 
 
+class ReplayIncomplete(ClientError):
+    """That cannot be saved until the rest of a replay has been sent. The publisher can go on."""
+
+
 class MessageRefused(ClientError):
     """The message with this `number` was refused for good, and is not saved."""
 

@@ -101,6 +101,19 @@ class ClientTest(unittest.TestCase):
             publisher.port("meter").publish(Charge(1), tw.Tag(now + 10))
         self.assertEqual(caught.exception.number, 1)
 
+    def test_a_flush_in_the_middle_of_a_replay_says_that_the_publisher_can_go_on(self):
+        self.start()
+        charges = [Charge(n) for n in range(4)]
+        with self.client.publisher("monday", replays=True) as publisher:
+            publisher.port("gate", Charge).publish_many(charges)
+        with self.client.publisher("monday", replays=True) as publisher:
+            gate = publisher.port("gate", Charge)
+            gate.publish_many(charges[:2])
+            self.assertRaises(tw.ReplayIncomplete, publisher.flush)
+            gate.publish_many(charges[2:])
+            publisher.flush()
+            self.assertTrue(publisher.replay_confirmed)
+
     def test_sessions_cursors_and_durable_subscribers_resume(self):
         self.start()
         for count in 3, 5:
