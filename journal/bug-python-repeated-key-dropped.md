@@ -15,3 +15,16 @@ For ingress, the plan would have to say which lists are dicts, outside its finge
 **Cost.** A set of the keys for each such message. One that an earlier release saved and has not yet handled now quarantines its reader.
 
 **Tests.** `test_a_key_that_comes_twice_is_not_passed_over`, `test_zeros_of_either_sign_are_one_key` and `test_a_port_for_a_dict_refuses_a_key_that_comes_twice`, which failed before.
+
+## Open: a dict within another type
+
+That is `python-nested-key-quarantines`. The port must refuse the message, and cannot learn from what is stored that it should.
+An ingress port is never in a Python shard, so its node may have no Python to ask. And the schema of a dict is that of a list of records with a `key` and a `value`, which C++ and Python may rightly send with a key twice.
+
+A fix needs no new field, but the plan must hold more. It was not built.
+
+1. `_facts.py` gives a port a fact for each dict, such as `.fees keys` is `distinct`. `match_types` already copies a reader's facts to its ingress, but only the first reader's. Facts are outside the fingerprint, and one that only one side has is no contradiction.
+2. `repeats_a_key` takes the places of the dicts, from `planned_facts`, in place of the type's name.
+3. The directory's `Ports` carries those places, for the MQTT bridge. Without that the node's refusal would end the bridge, at each start, which is worse than the quarantine.
+
+A federation planned earlier would get the check at its next `change`.

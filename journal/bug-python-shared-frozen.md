@@ -21,3 +21,17 @@ That is an empty frozen dataclass, an empty tuple or `None`. The decoder refused
 A message with such a list was sent, and stopped its reader for good. Now `set` and `publish` refuse it, exactly when a reader would.
 
 **Tests.** In `codec_test.py`: `test_shared_tuples_...`, `test_items_that_take_no_bytes_come_back` and `test_a_list_that_nobody_could_read_is_refused`. In `loading_test.py`: `test_a_shared_frozen_record_outlives_a_restart_...`. All failed before.
+
+## Open: a constant comes back as a copy
+
+That is `python-constant-lost-at-restart`. The states `State(IDLE)` and `State(Job(0))` answer `job is IDLE` differently and are saved as the same bytes. So no way of loading can be right for both, and a fix must store more. These were worked out on paper, and none was built.
+
+| Without storing more | Why not |
+|---|---|
+| Load a value that equals one constant as that constant | It is then wrong for a fresh `Job(0)`, and makes two such values one. |
+| Copy the state after each step, so that `is` is always false | Each step would cost as much as a snapshot, and programs that work until a restart would never work. |
+| Refuse a state that holds a constant | Every default and every literal tuple is one, and most programs compare with `==`. |
+
+What would do it is a second list after the aliases, with a mark of its own: for each frozen object that is a constant, its number and a name, such as `kinds.IDLE`, `Crane.State.job` or `params.home`.
+The names come from a walk of the module's and its companions' globals and classes, into tuples and frozen records, once the top level has run. They must not hold a private package's name.
+Loading takes the named object only if it is saved as the same bytes, and else keeps the copy, so new code may rename or change a constant. `Codec::matches` already ignores all that follows the values.

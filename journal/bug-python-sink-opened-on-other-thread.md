@@ -10,3 +10,15 @@ Two ways were worked out, and neither was built.
 - Let the Python worker take over the first opener's thread. That fails for a sink that is opened at a later try, or behind a slow one.
 
 `fail_safe` needs a thread of its own in either case.
+
+## Why it stays open
+
+Three things are wanted, and any two rule out the third.
+
+| Wanted | To give it up | Then |
+|---|---|---|
+| `open` and deliveries share a thread. | As now. | The first delivery fails, with the reason. |
+| An `open` that hangs holds up no other device. | Open on the Python worker. | A device that takes 3 s to refuse a connection, and is tried each second, makes every other Python drive lapse. |
+| All Python deliveries and handlers share a thread. | A thread for each watched sink. | Sinks that share a connection from their first delivery, which works now, fail in this same way. |
+
+Taking over the first opener's thread would pass the known issue's script. But the sink would then fail only after a late or slow `open`, in service and not in its first test.
