@@ -15,18 +15,42 @@ Asio opens and accepts sockets without close-on-exec. A horn that a sink started
 | `pthread_atfork` | `system` and `popen` use `posix_spawn`, which runs no such handler. |
 | The linker wraps `socket` and `accept` in the program | Taken: one place, and no gap. The web server's two calls are gone. It cannot serve the client library, which is linked into users' programs. |
 
-A child that forks and runs no other program still holds the sockets and the folder's lock. That is the known issue `forked-worker-keeps-node-down`.
-
 Test: `Surroundings.AProgramThatASinkStartsInheritsNoSocket`. It first failed with the fix too, for the sockets that the node had inherited from the test.
+
+## So did a worker that it forks
+
+Closes `forked-worker-keeps-node-down`, found by a model testing that fix. A child that runs no other program kept the sockets and the folder's lock.
+It also kept the handler of SIGTERM, which writes to a pipe that the node reads: ending the worker made the node retire.
+
+A handler for `fork` now puts /dev/null in place of the node's sockets, lock and status pipe, and resets SIGINT and SIGTERM. Closing every descriptor would take away the user's own pipes.
+A table of ours would need a lock round each `socket`, and a wrapper for `close`. So the descriptor itself is marked, with `F_SETSIG`, which does nothing without `O_ASYNC`.
+
+**Cost.** One system call for each socket, and in a forked child one for each descriptor. The child still holds the log files that were open, so their space is freed only when it ends.
+
+Tests: `Surroundings.AWorkerThatASinkForksKeepsNeitherPortNorFolder`, `Surroundings.ASignalThatEndsAForkedWorkerSparesTheNode`.
 
 ## A sink's `chdir` took the data folder away
 
 Paths were kept as typed. They are now made absolute before any module is loaded, and a node returns to its first folder before it replaces itself, since it passes on its own arguments.
 Holding each log's folder open would have left out the keys, the kept code and the federation file. A working folder for each thread (`unshare`) does not help: a sink runs on a thread that opens files.
 
-**Cost.** Renaming a folder above a running node's data now ends the node also with a relative `--data`, as it did with an absolute one (`renamed-folder-kills-node`). Nothing is lost.
-
 Test: `Surroundings.ASinkMayChangeTheWorkingFolder`.
+
+## Then a rename above the data ended the node
+
+Closes `renamed-folder-kills-node`, found by a model testing that fix. The absolute paths went stale.
+A node now holds `--data` open, and also its first working folder if its keys were given relative to that. Each use of a path asks where that folder is now.
+
+| Option | Why not |
+|---|---|
+| Paths through `/proc/self/fd` | Operators would read them in messages. |
+| Hold each log's folder open | A log that was moved away would pass for present, and a reader would follow one that was set aside. |
+| Follow keys that were given by their whole path | A withdrawal in a folder that was put in their place would be missed. |
+
+**Cost.** Two `stat` calls whenever a file is opened, renamed or removed; none for a write or a sync.
+**Left.** The next start, also one that the node makes itself, takes its arguments as typed, so a whole path must be right by then. `--measure` stops recording release times, with a warning.
+
+Test: `Surroundings.AFolderAboveTheDataMayBeRenamed`.
 
 ## Closed output convicted a sound federate
 

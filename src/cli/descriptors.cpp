@@ -8,6 +8,8 @@
 #include <initializer_list>
 #include <tuple>
 
+#include "os/forks.hpp"
+
 namespace tw::cli {
 
 void fill_standard_streams() {
@@ -31,11 +33,15 @@ extern "C" {
 int __real_socket(int domain, int type, int protocol);
 
 int __wrap_socket(int domain, int type, int protocol) {
-  return __real_socket(domain, type | SOCK_CLOEXEC, protocol);
+  const int opened = __real_socket(domain, type | SOCK_CLOEXEC, protocol);
+  tw::os::withhold_from_forks(opened);
+  return opened;
 }
 
 int __wrap_accept(int listener, sockaddr* address, socklen_t* length) {
-  return ::accept4(listener, address, length, SOCK_CLOEXEC);
+  const int accepted = ::accept4(listener, address, length, SOCK_CLOEXEC);
+  tw::os::withhold_from_forks(accepted);
+  return accepted;
 }
 }
 // NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)

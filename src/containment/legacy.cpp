@@ -15,8 +15,9 @@ namespace tw::containment {
 namespace {
 
 constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
+constexpr const char* start_variable = "TAGWARDEN_LAST_START_FD";
 
-enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes, condemned };
+enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes, condemned, requested };
 
 template <class Record>
 std::vector<Record> read_all(int file) {
@@ -25,6 +26,11 @@ std::vector<Record> read_all(int file) {
                               static_cast<off_t>(records.size() * sizeof record)) == sizeof record;)
     records.push_back(record);
   return records;
+}
+
+Bytes read_whole(const storage::Descriptor& file) {
+  Bytes bytes(static_cast<std::size_t>(std::max<off_t>(::lseek(file.get(), 0, SEEK_END), 0)));
+  return ::pread(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes) ? bytes : Bytes{};
 }
 
 }  // namespace
@@ -39,15 +45,22 @@ struct Legacy::Record {
 
 Legacy::Legacy(std::optional<int> status_fd)
     : file_(::memfd_create("tagwarden-legacy", MFD_CLOEXEC)),
+      start_file_(::memfd_create("tagwarden-start", MFD_CLOEXEC)),
       first_folder_(::open(".", O_PATH | O_CLOEXEC)),
       status_fd_(status_fd) {
-  if (!file_ || ::fcntl(file_.get(), F_SETFL, O_APPEND) != 0)
+  if (!file_ || !start_file_ || ::fcntl(file_.get(), F_SETFL, O_APPEND) != 0)
     throw Error("cannot make a file in memory: {}", std::generic_category().message(errno));
+  if (const char* number = std::getenv(start_variable)) {
+    last_start_ = read_whole(storage::Descriptor{std::stoi(number)});
+    ::unsetenv(start_variable);
+  }
   if (const char* number = std::getenv(variable)) {
     const storage::Descriptor inherited{std::stoi(number)};
     for (const Record& record : read_all<Record>(inherited.get())) {
       if (record.kind == Kind::kept) {
         kept_[record.subject] = record.log;
+      } else if (record.kind == Kind::requested) {
+        last_start_.clear();
       } else {
         append(record);
       }
@@ -59,6 +72,7 @@ Legacy::Legacy(std::optional<int> status_fd)
   arguments_ = os::own_arguments();
   for (char** entry = environ; *entry != nullptr; ++entry) environment_.emplace_back(*entry);
   environment_.push_back(fmt::format("{}={}", variable, file_.get()));
+  environment_.push_back(fmt::format("{}={}", start_variable, start_file_.get()));
   argv_ = os::pointers_to(arguments_);
   envp_ = os::pointers_to(environment_);
 }
@@ -127,6 +141,13 @@ std::uint32_t Legacy::driver_crashes(FederateId port) const {
   return count;
 }
 
+void Legacy::set_start(ByteView start) {
+  if (::write(start_file_.get(), start.data(), start.size()) != std::ssize(start))
+    throw Error("cannot write to a file in memory: {}", std::generic_category().message(errno));
+}
+
+void Legacy::note_request() { append({Kind::requested}); }
+
 void Legacy::restart() {
   if (LastDuty* const duty = last_duty_) duty->discharge();
   if (!forbidden_) {
@@ -134,6 +155,7 @@ void Legacy::restart() {
     ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
     std::ignore = ::fchdir(first_folder_.get());
     ::fcntl(file_.get(), F_SETFD, 0);
+    ::fcntl(start_file_.get(), F_SETFD, 0);
     if (status_fd_) ::fcntl(*status_fd_, F_SETFD, 0);
     os::set_priority(os::Priority::normal);
     sigset_t nothing;

@@ -10,6 +10,7 @@
 #include "base/code_id.hpp"
 #include "containment/verdict.hpp"
 #include "storage/descriptor.hpp"
+#include "tagwarden/bytes.hpp"
 
 namespace tw::containment {
 
@@ -59,6 +60,13 @@ class Legacy {
   /// This process has replaced another, and was not started by an operator.
   [[nodiscard]] bool is_inherited() const { return inherited_; }
 
+  /// What this process was started with, for the next to fall back on. Call it once. Throws Error.
+  void set_start(ByteView start);
+  /// That of the process before. It is empty unless that one restarted unasked.
+  [[nodiscard]] const Bytes& last_start() const { return last_start_; }
+  /// An operator has asked for the next restart, and so wants the files as they are now.
+  void note_request();
+
   /// Replaces the process with a fresh one that has the same id, arguments and working folder.
   [[noreturn]] void restart();
   /// For `restart`. It may be null.
@@ -71,6 +79,8 @@ class Legacy {
   void append(const Record& record);
 
   storage::Descriptor file_;
+  storage::Descriptor start_file_;
+  Bytes last_start_;
   storage::Descriptor first_folder_;
   std::optional<int> status_fd_;
   std::map<ShardId, KeptLog> kept_;

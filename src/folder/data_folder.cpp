@@ -11,7 +11,9 @@
 #include <charconv>
 
 #include "folder/files.hpp"
+#include "os/forks.hpp"
 #include "storage/descriptor.hpp"
+#include "storage/followed_folders.hpp"
 #include "storage/fresh_mount.hpp"
 
 namespace tw::folder {
@@ -112,6 +114,7 @@ class DataFolder::Lock {
  public:
   explicit Lock(const fs::path& folder)
       : descriptor_(::open((folder / lock_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+    os::withhold_from_forks(descriptor_.get());
     // An flock cannot be seen without taking it, so a second kind of lock shows that it is held.
     const struct flock sign { .l_type = F_RDLCK };
     if (descriptor_ && ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 &&
@@ -206,7 +209,7 @@ bool DataFolder::drained() const { return fs::exists(path() / drained_file); }
 void DataFolder::set_drained(bool drained) const {
   const auto disk = storage::open_disk(path());
   if (drained) return storage::write_atomically(*disk, drained_file, {});
-  fs::remove(path() / drained_file);
+  disk->remove(drained_file);
   disk->sync_names();
 }
 
@@ -226,12 +229,12 @@ fs::path DataFolder::set_log_aside(ShardId shard) {
     std::from_chars(name.data() + stem.size(), name.data() + name.size(), earlier);
     if (name != stem + std::to_string(earlier)) continue;
     number = std::max(number, earlier);
-    fs::remove_all(path() / name);
+    fs::remove_all(storage::present_path(path() / name));
   }
   const std::string name = stem + std::to_string(number + 1);
   disk->rename(directory.filename(), name);
   disk->sync_names();
-  return path() / name;
+  return storage::present_path(path() / name);
 }
 
 }  // namespace tw::folder

@@ -5,6 +5,7 @@
 
 #include "folder/files.hpp"
 #include "module/load.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::folder {
 namespace {
@@ -32,6 +33,16 @@ void copy(const module::Source& source, const fs::path& kept) {
   disk->sync_names();
 }
 
+/// No step needs a module of sinks and drivers, so a node with a full disk starts without that copy.
+void copy_if_possible(const module::Source& source, const fs::path& kept) {
+  try {
+    copy(source, kept);
+  } catch (const std::exception&) {
+    std::error_code ignored;
+    fs::remove_all(kept.string() + std::string{storage::draft_suffix}, ignored);
+  }
+}
+
 void prune(const fs::path& all, const std::set<fs::path>& own) {
   std::multimap<fs::file_time_type, fs::path> earlier;
   for (const fs::directory_entry& entry : fs::directory_iterator{all}) {
@@ -48,12 +59,15 @@ void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
   const fs::path all = folder.path() / code_directory;
   std::set<fs::path> own;
   try {
-    for (const auto& type : catalog.types) {
-      const module::Source* source = module::source_of(*type);
-      if (source == nullptr || type->info().kind != abi::Kind::federate) continue;
-      if (const auto [kept, is_new] = own.insert(all / code_name(source->id)); is_new) copy(*source, *kept);
+    for (const bool makes_steps : {true, false}) {
+      for (const auto& type : catalog.types) {
+        const module::Source* source = module::source_of(*type);
+        if (source == nullptr || (type->info().kind == abi::Kind::federate) != makes_steps) continue;
+        const auto [kept, is_new] = own.insert(all / code_name(source->id));
+        if (is_new) makes_steps ? copy(*source, *kept) : copy_if_possible(*source, *kept);
+      }
     }
-    if (!own.empty()) prune(all, own);
+    if (!own.empty() && fs::exists(all)) prune(all, own);
   } catch (const std::exception& error) {
     throw Error("cannot keep a copy of the module in {}: {}", all.string(), error.what());
   }
@@ -81,7 +95,8 @@ const abi::Catalog* KeptCode::find(CodeId code) {
   const std::lock_guard lock{mutex_};
   if (const auto found = loaded_.find(code); found != loaded_.end()) return &found->second;
   for (const fs::path& folder : options_.folders) {
-    if (const abi::Catalog* catalog = load(code, folder / code_directory / code_name(code))) return catalog;
+    const fs::path kept = storage::present_path(folder / code_directory / code_name(code));
+    if (const abi::Catalog* catalog = load(code, kept)) return catalog;
   }
   return nullptr;
 }

@@ -32,8 +32,9 @@ std::map<std::string, std::string> new_names(const Source& kept, std::span<const
   for (const auto& file : kept.hashes | std::views::drop(1)) {
     const std::string name = file.first.substr(companions.size());
     names[name] = (mark + name.substr(std::min(mark.size(), name.size()))).substr(0, name.size());
-    all_loaded &= std::ranges::any_of(
-        loaded, [&](const Source* own) { return std::ranges::count(own->hashes, file) > 0; });
+    all_loaded &= std::ranges::any_of(loaded, [&](const Source* own) {
+      return !own->runs_from_copy && std::ranges::count(own->hashes, file) > 0;
+    });
   }
   if (all_loaded) names.clear();
   return names;

@@ -193,6 +193,17 @@ abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded
   return with_details(python_types(kept.main(), home), nullptr, kept.main(), nullptr);
 }
 
+abi::Catalog load_in_place_of(Files files, const Source& kept) {
+  const auto source = std::make_shared<Source>(kept);
+  source->files = std::move(files);
+  source->runs_from_copy = true;
+  if (kept.is_python())
+    return with_details(python_types(kept.main(), source->main().parent_path()), nullptr, kept.main(),
+                        source);
+  void* const library = open_beside(kept, {});
+  return with_details(library_types(library, kept.main()), library, kept.main(), source);
+}
+
 abi::Catalog load_all(std::span<const std::filesystem::path> paths) {
   abi::Catalog all;
   for (const std::filesystem::path& path : paths) {

@@ -26,4 +26,7 @@ const std::vector<std::string>* meanings_of(const abi::Type& type, const std::st
 /// differs. Throws Error.
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
 
+/// What `load` gave while those `files` were the same as the `kept` copy of them. Throws Error.
+abi::Catalog load_in_place_of(Files files, const Source& kept);
+
 }  // namespace tw::module

@@ -32,6 +32,7 @@ struct Source {
   Files files;
   std::map<std::string, std::uint64_t> hashes;
   CodeId id = unknown_code;
+  bool runs_from_copy = false;  // So its libraries are not loaded under their own names.
 };
 
 /// Of a folder in which a source's files were put under their names. Throws Error.

@@ -3,6 +3,7 @@
 #include "node/logging.hpp"
 #include "node/worker_thread.hpp"
 #include "os/system_clock.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::node {
 namespace {
@@ -63,7 +64,8 @@ protocol::NodeStatus Controls::status(const protocol::GetNode& asked) const {
     if (const auto found = told.find(shard); found != told.end()) copy.status = std::move(found->second);
     // A copy goes on writing and syncing the file that it has open.
     if (std::error_code gone;
-        copy.status && (std::filesystem::is_empty(folder_.log_path(shard), gone) || gone))
+        copy.status &&
+        (std::filesystem::is_empty(storage::present_path(folder_.log_path(shard)), gone) || gone))
       copy.status->damage = "its files are gone";
   }
   return status;

@@ -1,6 +1,7 @@
 #include "node/identity.hpp"
 
 #include "base/error.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::node {
 
@@ -8,7 +9,7 @@ std::filesystem::path identity_of(const Options& options) {
   const std::filesystem::path keys =
       options.keys.empty() ? trust::keys_beside(options.cluster) : options.keys;
   // A folder with a file missing is a mistake to report, and no reason to go without.
-  if (options.keys.empty() && !std::filesystem::exists(keys)) return {};
+  if (options.keys.empty() && !std::filesystem::exists(storage::present_path(keys))) return {};
   return trust::identity_file(keys, trust::node_holder(options.name));
 }
 

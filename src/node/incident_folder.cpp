@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "folder/incident_logs.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::node {
 
@@ -28,7 +29,7 @@ void IncidentFolder::start_afresh() {
   log_.reset();
   const std::filesystem::path aside = std::filesystem::path{path_} += ".damaged";
   std::error_code ignored;  // The rename then fails, and says why.
-  std::filesystem::remove_all(aside, ignored);
+  std::filesystem::remove_all(storage::present_path(aside), ignored);
   storage::open_disk(path_.parent_path())->rename(path_.filename(), aside.filename());
   open();
 }

@@ -26,6 +26,8 @@
 #include "node/service_manager.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
+#include "os/forks.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::node {
 namespace {
@@ -82,8 +84,10 @@ class Node final : Overseer {
   net::Listener listener_;
   std::map<std::uint32_t, WorkerThread> workers_;
   std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
-  Controls controls_{setup_.folder, workers_, worker_of_,
-                     [this] { loop_.post([this] { restart("as an operator asks"); }); }};
+  Controls controls_{setup_.folder, workers_, worker_of_, [this] {
+                       containment_.legacy().note_request();
+                       loop_.post([this] { restart("as an operator asks"); });
+                     }};
   Monitor monitor_{setup_, workers_, controls_};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
@@ -107,7 +111,7 @@ class Node final : Overseer {
 Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging)
     : options_(options),
       logging_(logging),
-      setup_(options),
+      setup_(options, legacy),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
       containment_(legacy, setup_.shards, setup_.catalog.interpreter, options.realtime),
       fail_safes_(
@@ -381,6 +385,7 @@ void Node::see_stop_through(Tag earliest, std::uint64_t number) {
 void prepare_process(const Options& options) {
   ::prctl(PR_SET_NAME, "tagwarden");  // Started through /proc/self/exe, it would be listed as "exe".
   std::signal(SIGPIPE, SIG_IGN);
+  os::cut_forks_loose();
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -395,6 +400,7 @@ void prepare_process(const Options& options) {
     throw Error("--status-fd {} is not an open descriptor", *options.status_fd);
   }
   ::fcntl(*options.status_fd, F_SETFD, FD_CLOEXEC);
+  os::withhold_from_forks(*options.status_fd);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
 }
 
@@ -410,11 +416,19 @@ Options with_absolute_paths(Options options) {
   return options;
 }
 
+/// Keys that were given by their whole path are looked for there, whichever folder has been put in its place.
+void follow_folders(const Options& as_typed) {
+  if ((as_typed.keys.empty() ? as_typed.cluster : as_typed.keys).is_relative())
+    storage::follow_folder(std::filesystem::current_path());
+  storage::follow_folder(std::filesystem::absolute(as_typed.data / ""));
+}
+
 }  // namespace
 
 int run(const Options& as_typed) {
   const Options options = with_absolute_paths(as_typed);
   prepare_process(options);
+  follow_folders(as_typed);
   static containment::Legacy legacy{options.status_fd};
   Logging logging{options.name, options.quiet};
   std::optional<Node> node{std::in_place, options, legacy, logging};

@@ -15,8 +15,34 @@
 namespace tw::node {
 namespace {
 
-net::Station locate(const Options& options) {
-  net::Station station{.cluster = config::read_cluster(options.cluster)};
+std::optional<LastStart> last_start_of(const containment::Legacy& legacy) {
+  if (legacy.last_start().empty()) return std::nullopt;
+  return from_bytes<LastStart>(legacy.last_start());
+}
+
+void warn_of_fallback(std::string_view what, const std::exception& refusal) {
+  spdlog::warn(
+      "nobody asked for this restart, so it keeps the {} that it had. Any other start would fail: {}", what,
+      refusal.what());
+}
+
+Cluster choose_cluster(const Options& options, const std::optional<LastStart>& last) {
+  if (!last) return config::read_cluster(options.cluster);
+  try {
+    Cluster cluster = config::read_cluster(options.cluster);
+    require_fit(cluster, last->cluster);
+    // Its new address may be that of a host to which it has yet to be moved.
+    cluster.nodes[find_node(cluster, options.name)] =
+        last->cluster.nodes[find_node(last->cluster, options.name)];
+    return cluster;
+  } catch (const Error& refusal) {
+    warn_of_fallback("cluster", refusal);
+    return last->cluster;
+  }
+}
+
+net::Station locate(const Options& options, const std::optional<LastStart>& last) {
+  net::Station station{.cluster = choose_cluster(options, last)};
   station.node = find_node(station.cluster, options.name);
   if (auto credentials = load_credentials(options)) station.secure_with(std::move(credentials));
   return station;
@@ -54,6 +80,29 @@ void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster
   }
 }
 
+Code load_code(const Options& options, const Setup& setup, const Cluster& planned) {
+  Code code;
+  if (options.federation.empty()) {
+    require_fit(setup.station.cluster, planned);
+    code.catalog = load_fitting_module(options.modules, setup.shards);
+  } else {
+    code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
+                        std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
+  }
+  folder::keep_code(setup.folder, code.catalog);
+  return code;
+}
+
+Code choose_code(const Options& options, const Setup& setup, const Cluster& planned) {
+  try {
+    return load_code(options, setup, planned);
+  } catch (const std::exception& refusal) {
+    if (!setup.last_start) throw;
+    warn_of_fallback("code and time limits", refusal);
+    return {load_again(setup.last_start->modules, setup.folder), setup.last_start->time_limits};
+  }
+}
+
 std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
   std::vector<Fault> faults;
   for (const std::string& spec : options.faults) {
@@ -72,8 +121,9 @@ NodeId find_node(const Cluster& cluster, const std::string& name) {
   return static_cast<NodeId>(found - cluster.nodes.begin());
 }
 
-Setup::Setup(const Options& options)
-    : station(locate(options)),
+Setup::Setup(const Options& options, containment::Legacy& legacy)
+    : last_start(last_start_of(legacy)),
+      station(locate(options, last_start)),
       folder(lock_folder(options)),
       listen_host(choose_host(options, station.cluster.nodes[station.node])) {
   warn_if_out_of_reach(listen_host, station.cluster);
@@ -82,18 +132,15 @@ Setup::Setup(const Options& options)
   name = std::move(part.name);
   legend = std::move(part.legend);
   stops = std::move(part.stops);
-  if (options.federation.empty()) {
-    require_fit(station.cluster, part.cluster);
-    catalog = load_fitting_module(options.modules, shards);
-  } else {
-    Code code = load_fitting(options.federation, station.cluster, folder.load_plan(),
-                             std::ranges::any_of(shards, &ShardSpec::runs_python));
-    catalog = std::move(code.catalog);
+  Code code = choose_code(options, *this, part.cluster);
+  catalog = std::move(code.catalog);
+  if (!code.time_limits.empty()) {
     for (ShardSpec& shard : shards) {
       for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];
     }
   }
-  folder::keep_code(folder, catalog);
+  legacy.set_start(to_bytes(LastStart{station.cluster, modules_of(catalog), std::move(code.time_limits)}));
+  last_start.reset();
   codes.emplace(catalog,
                 folder::KeptCode::Options{.folders = {folder.path()},
                                           .stood_in_for = options.stands_in_for,

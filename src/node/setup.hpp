@@ -1,10 +1,12 @@
 #pragma once
 
+#include "containment/legacy.hpp"
 #include "folder/data_folder.hpp"
 #include "folder/kept_code.hpp"
 #include "net/station.hpp"
 #include "node/clock_record.hpp"
 #include "node/fault.hpp"
+#include "node/last_start.hpp"
 #include "node/node.hpp"
 #include "os/system_clock.hpp"
 #include "skew/node_clock.hpp"
@@ -13,8 +15,9 @@ namespace tw::node {
 
 /// All that a node reads and checks before it opens a port or a log.
 struct Setup {
-  /// Throws Error.
-  explicit Setup(const Options& options);
+  /// After a restart that nobody asked for, it falls back on the last start if the files are refused. Throws
+  /// Error.
+  Setup(const Options& options, containment::Legacy& legacy);
   Setup(const Setup&) = delete;
   Setup& operator=(const Setup&) = delete;
 
@@ -27,6 +30,7 @@ struct Setup {
                                             : os::read_clock(CLOCK_MONOTONIC) + clock.setting();
   }
 
+  std::optional<LastStart> last_start;
   skew::NodeClock clock;
   net::Station station;
   folder::DataFolder folder;

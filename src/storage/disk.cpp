@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "storage/descriptor.hpp"
+#include "storage/followed_folders.hpp"
 #include "storage/slow_syncs.hpp"
 
 namespace tw::storage {
@@ -34,6 +35,23 @@ std::string reason(int code) { return std::generic_category().message(code); }
   throw Error("cannot sync {}: {}", path.string(), reason(code));
 }
 
+/// Makes a system call on the place where `path` is now, and again if its folder was moved in between.
+int call_on(const fs::path& path, const auto& call) {
+  for (fs::path place = present_path(path);;) {
+    const int result = call(place);
+    if (result >= 0 || errno != ENOENT) return result;
+    if (const fs::path tried = std::exchange(place, present_path(path)); tried == place) {
+      errno = ENOENT;
+      return result;
+    }
+  }
+}
+
+Descriptor open_at(const fs::path& path, int flags) {
+  return Descriptor{call_on(
+      path, [&](const fs::path& place) { return ::open(place.c_str(), flags | O_CLOEXEC, file_mode); })};
+}
+
 std::atomic<Duration>& least_sync_time() {
   static std::atomic<Duration> least;
   return least;
@@ -46,8 +64,7 @@ void sync_with(int (*call)(int), const Descriptor& descriptor, const fs::path& p
 }
 
 void sync_directory(const fs::path& directory) {
-  const Descriptor descriptor{::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  sync_with(::fsync, descriptor, directory);
+  sync_with(::fsync, open_at(directory, O_RDONLY | O_DIRECTORY), directory);
 }
 
 class HostFile final : public File {
@@ -111,7 +128,13 @@ class HostDisk final : public Disk {
   std::vector<std::string> list() override {
     std::error_code error;
     std::vector<std::string> names;
-    for (fs::directory_iterator at{directory_, error}, end; !error && at != end; at.increment(error)) {
+    fs::directory_iterator at;
+    call_on(directory_, [&](const fs::path& place) {
+      at = fs::directory_iterator{place, error};
+      errno = error.value();
+      return error ? -1 : 0;
+    });
+    for (const fs::directory_iterator end; !error && at != end; at.increment(error)) {
       names.push_back(at->path().filename());
     }
     if (error) fail("list", directory_, error.value());
@@ -123,7 +146,7 @@ class HostDisk final : public Disk {
     const int flags = access == Access::read    ? O_RDONLY
                       : access == Access::write ? O_RDWR
                                                 : O_RDWR | O_CREAT | O_TRUNC;
-    Descriptor descriptor{::open(path.c_str(), flags | O_CLOEXEC, file_mode)};
+    Descriptor descriptor = open_at(path, flags);
     if (!descriptor && errno == ENOENT && access != Access::create) return nullptr;
     if (!descriptor) fail("open", path);
     // Only speed depends on this, so a file system may refuse it.
@@ -132,20 +155,23 @@ class HostDisk final : public Disk {
   }
 
   void rename(const std::string& from, const std::string& to) override {
-    const fs::path source = directory_ / from;
-    if (::rename(source.c_str(), (directory_ / to).c_str()) != 0) fail("rename", source);
+    const auto move = [&](const fs::path& place) {
+      return ::rename((place / from).c_str(), (place / to).c_str());
+    };
+    if (call_on(directory_, move) != 0) fail("rename", directory_ / from);
   }
 
   void remove(const std::string& name) override {
     const fs::path path = directory_ / name;
-    if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail("remove", path);
+    const auto unlink = [](const fs::path& place) { return ::unlink(place.c_str()); };
+    if (call_on(path, unlink) != 0 && errno != ENOENT) fail("remove", path);
   }
 
   void sync_names() override { sync_directory(directory_); }
 
   std::uint64_t free_bytes() override {
     std::error_code unknown;  // Which reads as the largest number.
-    return fs::space(directory_, unknown).available;
+    return fs::space(present_path(directory_), unknown).available;
   }
 
  private:
@@ -157,21 +183,23 @@ class HostDisk final : public Disk {
 void set_least_sync_time(Duration least) { least_sync_time().store(least, std::memory_order_relaxed); }
 
 std::unique_ptr<Disk> open_disk(const fs::path& directory) {
-  std::error_code error;
-  if (!fs::is_directory(directory, error)) fail("open", directory, error ? error.value() : ENOTDIR);
+  struct stat status {};
+  if (call_on(directory, [&](const fs::path& place) { return ::stat(place.c_str(), &status); }) != 0)
+    fail("open", directory);
+  if (!S_ISDIR(status.st_mode)) fail("open", directory, ENOTDIR);
   return std::make_unique<HostDisk>(directory);
 }
 
 void make_directory(const fs::path& directory) {
   std::error_code error;
-  if (!fs::is_directory(directory, error)) {
+  if (!fs::is_directory(present_path(directory), error)) {
     make_directory(fs::absolute(directory).parent_path());
-    fs::create_directory(directory, error);
+    fs::create_directory(present_path(directory), error);
     if (error) fail("create the directory", directory, error.value());
   }
   // Even if it was there: mkdir(1), or a process that was killed, leaves the name unsynced.
   const fs::path parent = directory / "..";
-  if (::access(parent.c_str(), R_OK | W_OK) == 0) sync_directory(parent);
+  if (::access(present_path(parent).c_str(), R_OK | W_OK) == 0) sync_directory(parent);
 }
 
 void write_atomically(Disk& disk, const std::string& name, ByteView content) {

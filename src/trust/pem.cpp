@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "storage/disk.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::trust {
 namespace {
@@ -81,7 +82,8 @@ std::string to_pem(const Key& key) {
   });
 }
 
-std::string read_pem(const fs::path& file, Secrecy secrecy) {
+std::string read_pem(const fs::path& path, Secrecy secrecy) {
+  const fs::path file = storage::present_path(path);
   std::error_code error;
   const std::uintmax_t size = fs::file_size(file, error);
   if (error) throw Error("cannot read {}: {}", file.string(), error.message());

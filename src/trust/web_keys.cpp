@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 
+#include "storage/followed_folders.hpp"
 #include "trust/pem.hpp"
 
 namespace tw::trust {
@@ -41,7 +42,7 @@ std::shared_ptr<SSL_CTX> server_context(const fs::path& identity) {
   std::shared_ptr<SSL_CTX> context{must(SSL_CTX_new(TLS_server_method())), SSL_CTX_free};
   must(SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION));
   must(SSL_CTX_set_num_tickets(context.get(), 0));
-  if (SSL_CTX_use_certificate_chain_file(context.get(), identity.c_str()) != 1 ||
+  if (SSL_CTX_use_certificate_chain_file(context.get(), storage::present_path(identity).c_str()) != 1 ||
       SSL_CTX_use_PrivateKey(context.get(), key.get()) != 1 || SSL_CTX_check_private_key(context.get()) != 1)
     throw Error("{} cannot be used: {}", identity.string(), take_failure());
   return context;

@@ -7,6 +7,7 @@
 #include <boost/url/parse.hpp>
 
 #include "base/error.hpp"
+#include "storage/followed_folders.hpp"
 #include "trust/web_keys.hpp"
 #include "web/background.hpp"
 
@@ -197,8 +198,9 @@ class Server::Body {
 
   [[nodiscard]] std::shared_ptr<SSL_CTX> load_tls() const {
     return trust::server_context(
-        exists(site_identity()) ? site_identity()
-                                : trust::identity_file(options_.keys, trust::node_holder(options_.node)));
+        exists(storage::present_path(site_identity()))
+            ? site_identity()
+            : trust::identity_file(options_.keys, trust::node_holder(options_.node)));
   }
 
   /// Takes up a renewed certificate, and keeps the last one while its file is broken.

@@ -11,6 +11,7 @@ target_link_libraries(hosts PRIVATE tariffs)
 target_link_options(hosts PRIVATE LINKER:--no-as-needed)
 
 tagwarden_module(unruly module/unruly.cpp)
+tagwarden_module(lamp module/lamp.cpp)
 
 tagwarden_tests(hosts tw_launch tw_client nlohmann_json::nlohmann_json)
 target_compile_definitions(hosts_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
@@ -18,6 +19,7 @@ target_compile_definitions(hosts_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden
                                               BOOKS_MODULE="$<TARGET_FILE:books>"
                                               HOSTS_MODULE="$<TARGET_FILE:hosts>"
                                               UNRULY_MODULE="$<TARGET_FILE:unruly>"
+                                              LAMP_MODULE="$<TARGET_FILE:lamp>"
                                               LINKED_LIBRARY="$<TARGET_FILE:tariffs>"
                                               OTHER_LIBM="$<TARGET_FILE:other_libm>")
-add_dependencies(hosts_test tagwarden counting books hosts unruly other_libm)
+add_dependencies(hosts_test tagwarden counting books hosts unruly lamp other_libm)

@@ -1,5 +1,7 @@
 // What is round a node: its working folder, its descriptors, and the programs that its devices start.
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "clients/fixture.hpp"
 
 namespace tw::test {
@@ -20,6 +22,10 @@ connect = [{{ from = "pulse", to = "horn" }}]
                        params);
   }
 
+  static std::string siren(const std::string& params) {
+    return boost::replace_all_copy(horn(params), "Horn", "Siren");
+  }
+
   void await_beats(NodeId node) const {
     const auto beats = [&] { return std::ranges::count(nodes_[node]->out(), '\n'); };
     await("more beats", [&, before = beats()] { return beats() > before + 20; });
@@ -37,6 +43,53 @@ TEST_F(Surroundings, AProgramThatASinkStartsInheritsNoSocket) {
   run_all();
   await("some programs", [&] { return read_text(folder_ / "inherited").size() > 5000; });
   EXPECT_THAT(read_text(folder_ / "inherited"), Not(HasSubstr("socket:")));
+}
+
+TEST_F(Surroundings, AWorkerThatASinkForksKeepsNeitherPortNorFolder) {
+  launch(1, siren(""));
+  await("the worker", [&] { return fs::exists(folder_ / "at-work"); });
+  kill_node(0);
+  run_node(0);
+  await("its first words", [&] { return !nodes_[0]->err().empty(); });
+  ASSERT_THAT(nodes_[0]->err(), Not(HasSubstr("in use")));
+  await_beats(0);
+}
+
+TEST_F(Surroundings, ASignalThatEndsAForkedWorkerSparesTheNode) {
+  create(1, siren("ends_worker = true"));
+  run_node(0);
+  await("an end", [&] {
+    return nodes_[0]->out().find("the worker has ended") != std::string::npos ||
+           nodes_[0]->err().find("retiring") != std::string::npos;
+  });
+  ASSERT_THAT(nodes_[0]->err(), Not(HasSubstr("retiring")));
+  await_beats(0);
+}
+
+TEST_F(Surroundings, AFolderAboveTheDataMayBeRenamed) {
+  module_ = BOOKS_MODULE;
+  fs::create_directory(folder_ /= "site");
+  create(1);
+  ASSERT_EQ(command({"certify"}).exit_code(), 0);
+  run_all();
+  for (const std::string name : {"moved", "moved-again"}) {
+    fs::rename(folder_, scratch_.path() / name);
+    folder_ = scratch_.path() / name;
+    Program& status = command({"status", "--json"});
+    ASSERT_NE(status.exit_code(), 1) << status.err();
+    ASSERT_THAT(status.out(), Not(HasSubstr("its files are gone")));
+    await_health();
+  }
+  std::ofstream{folder_ / "keys/trusted.pem", std::ios::app} << '\n';
+  await("the node to read its keys", [&] {
+    return read_text(folder_ / "2.err").find("has taken up new certificates") != std::string::npos;
+  });
+  Program& stop = command({"stop"});
+  EXPECT_EQ(stop.exit_code(), 0) << stop.out();
+  EXPECT_EQ(nodes_[0]->exit_code(), 0);
+  EXPECT_FALSE(fs::exists(scratch_.path() / "site"));
+  EXPECT_FALSE(fs::exists(folder_ / "tagwarden-data/node0/arithmetic"));
+  run_all();
 }
 
 TEST_F(Surroundings, ASinkMayChangeTheWorkingFolder) {

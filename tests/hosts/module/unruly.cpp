@@ -1,7 +1,10 @@
 // Devices that do to their process what vendors' libraries do.
 
+#include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -24,6 +27,21 @@ struct Pulse : tw::Federate {
       // The file stands for a bug that strikes at a time of the test's choosing.
       if (std::filesystem::exists("curse")) std::abort();
       beat.set(++state.beats);
+    });
+  }
+};
+
+/// Crashes once a file exists.
+struct Fuse : tw::Federate {
+  struct Params {
+    std::string blown_by;
+  };
+  struct State {};
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+
+  void declare(tw::Reactions<State, Params>& react) const {
+    react.on(tick).run([](const Params& params) {
+      if (std::filesystem::exists(params.blown_by)) std::abort();
     });
   }
 };
@@ -51,6 +69,38 @@ struct Horn : tw::Sink {
   }
 };
 
+/// Forks a worker at its first beat, as Python's multiprocessing does.
+struct Siren : tw::Sink {
+  struct Params {
+    bool ends_worker = false;
+  };
+  tw::Input<std::uint64_t> in{this, "in"};
+  Params params;
+  pid_t worker = 0;
+
+  void open(const Params& given) { params = given; }
+  void declare(tw::Deliveries& deliver) {
+    deliver.on(in, [this](const tw::Delivery<std::uint64_t>& /*beat*/) {
+      if (worker == 0) {
+        worker = ::fork();
+        if (worker == 0) work();
+        if (params.ends_worker) ::kill(worker, SIGTERM);
+      }
+      int status = 0;
+      std::puts(::waitpid(worker, &status, WNOHANG) == worker ? "the worker has ended" : "beat");
+      std::fflush(stdout);
+    });
+  }
+
+  /// Until the test has deleted its folder.
+  [[noreturn]] static void work() {
+    ::mkdir("at-work", S_IRWXU);
+    while (::access("books.toml", F_OK) == 0) ::usleep(10'000);
+    ::raise(SIGKILL);
+    std::abort();
+  }
+};
+
 /// Waits for a device that never speaks.
 struct Deaf : tw::Driver<std::uint64_t> {
   static void run(tw::Feed<Value>& /*feed*/) { std::this_thread::sleep_for(1h); }
@@ -58,4 +108,4 @@ struct Deaf : tw::Driver<std::uint64_t> {
 
 }  // namespace
 
-TAGWARDEN_MODULE(Pulse, Horn, Deaf)
+TAGWARDEN_MODULE(Pulse, Fuse, Horn, Siren, Deaf)
