@@ -86,6 +86,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A log was trusted for its path](bug-a-log-was-trusted-for-its-path.md)
 - [A node that started alone with its clock ahead took every node along](bug-a-lone-clock-led-all.md)
 - [A node died of what was round it](bug-a-node-died-of-its-surroundings.md)
+- [A quarantine became an outage while the files were being edited](bug-edited-files-keep-nodes-down.md)
 - [A replaced host that came back still counted](bug-a-replaced-host-still-counted.md)
 - [A rollback stopped at the refusal that it was to cure](bug-a-rollback-stopped-at-the-refusal.md)
 - [An only copy took a damaged last write for a torn one](bug-an-only-copy-took-damage-for-a-torn-write.md)
