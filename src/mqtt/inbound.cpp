@@ -31,6 +31,8 @@ constexpr std::size_t most_unknown_fields = 100;
 constexpr int complaints_a_second = 10;
 /// Some brokers resend only after they have answered.
 constexpr Duration time_to_resend = 250ms;
+/// For a broker to end a connection that has been replaced. The new one would take a second for a pause.
+constexpr Duration time_to_hang_up = 500ms;
 constexpr Duration time_to_leave = 1500ms;
 /// Mosquitto keeps what it has sent in memory alone until the bridge makes it save, so a frozen bridge puts
 /// its window at risk. But what waits beyond the window may be overtaken, which a tagged port cannot bear.
@@ -68,9 +70,10 @@ class Inbound final : public Leg {
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
+    std::unique_ptr<BrokerLink> link = std::move(successor_);
     // A broker that is out of reach is called only once for each try.
-    const bool has_spare = std::exchange(was_in_reach_, false) && spare_.set_up(stop);
-    std::unique_ptr<BrokerLink> link = connect(stop);
+    const bool has_spare = !link && std::exchange(was_in_reach_, false) && spare_.set_up(stop);
+    if (!link) link = connect(stop);
     was_in_reach_ = true;
     bool same_session = subscribe(*link);
     const bool looks_ahead = same_session && any_tagged_;
@@ -89,6 +92,9 @@ class Inbound final : public Leg {
       inbox.gather(awaits_resends ? time_to_resend : 0ms,
                    lineup_.holds_only_copy() ? std::stop_token{} : stop);
       carry(inbox, stop);
+    } catch (const Redial&) {
+      successor_ = take_over(inbox, stop);
+      throw;
     } catch (const BrokerLost&) {
       keep(inbox.close());
       throw;
@@ -156,11 +162,22 @@ class Inbound final : public Leg {
       // A stop does not cut this short, or the newer ones would be saved alone.
       std::this_thread::sleep_for(time_to_resend);
       inbox.gather(0ms, stop);
-      std::unique_ptr<BrokerLink> second = connect({});
-      keep(inbox.close());
-      return second;
     } catch (const BrokerLost&) {
       keep(inbox.close());
+      throw;
+    }
+    return take_over(inbox, {});
+  }
+
+  /// A broker keeps nothing at QoS 0 for a session that has no connection. So the old one is read until the
+  /// broker has put the new one in its place.
+  std::unique_ptr<BrokerLink> take_over(Inbox& old, const std::stop_token& stop) {
+    try {
+      std::unique_ptr<BrokerLink> link = connect(stop);
+      keep(old.close(time_to_hang_up));
+      return link;
+    } catch (const BrokerLost&) {
+      keep(old.close());
       throw;
     }
   }
@@ -278,7 +295,7 @@ class Inbound final : public Leg {
         is_open = has_had_round_ = true;
         is_closed = is_closed && round.empty();
       } else if (inbox.is_spent()) {
-        throw BrokerLost("it sent more than the bridge holds at once");
+        throw Redial("the broker sent more than the bridge holds at once, so it must ask again for the rest");
       } else if (owes_nothing && !std::exchange(is_closed, true)) {
         close_round();
       }
@@ -479,6 +496,7 @@ class Inbound final : public Leg {
   const Shared& shared_;
   std::unique_ptr<Publisher> publisher_;
   client::BookmarkingPublisher& bookmarks_;
+  std::unique_ptr<BrokerLink> successor_;  // The connection of the next run, if it is made already.
   Repeats repeats_;
   Lineup lineup_;
   RecentTags recent_tags_;

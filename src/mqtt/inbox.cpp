@@ -114,8 +114,13 @@ bool Inbox::is_spent() {
   return overflowed_ && messages_.empty();
 }
 
-Inbox::Rest Inbox::close() {
+Inbox::Rest Inbox::close(Duration wait) {
+  {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, wait, [&] { return failure_ != nullptr; });
+  }
   thread_ = {};
+  collect();
   return {std::move(messages_), stored_.received - taken_};
 }
 

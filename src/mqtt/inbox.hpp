@@ -37,8 +37,8 @@ class Inbox {
     std::deque<Message> messages;
     std::size_t stored = 0;  // The first of them.
   };
-  /// Returns what was never taken.
-  Rest close();
+  /// Reads on for up to `wait`, until the link fails. Returns what was never taken.
+  Rest close(Duration wait = {});
 
  private:
   enum class Phase : std::uint8_t { idle, changing, saving };

@@ -8,7 +8,7 @@
 
 namespace tw::mqtt {
 
-/// The bridge itself has ended a sound connection, so there is nothing to wait for.
+/// The bridge itself replaces a sound connection, so there is nothing to wait for.
 struct Redial : BrokerLost {
   using BrokerLost::BrokerLost;
 };

@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 import threading
+import time
 import unittest
 from contextlib import suppress
 
@@ -35,11 +36,12 @@ def packet(head, body):
     return bytes([head, len(body)]) + body
 
 
-def message(number, value, *, resent=False, subscription=1):
+def message(number, value, *, resent=False, subscription=1, expires=False):
     """At QoS 0 if the number is 0."""
     head, identifier = (0x32 | 8 * resent, struct.pack(">H", number)) if number else (0x30, b"")
-    properties = bytes([2, 0x0B, subscription])
-    return packet(head, b"\0\4gate" + identifier + properties + json.dumps(value).encode())
+    properties = bytes([0x0B, subscription]) + struct.pack(">BI", 0x02, 3600) * expires
+    header = b"\0\4gate" + identifier + bytes([len(properties)]) + properties
+    return packet(head, header + json.dumps(value).encode())
 
 
 def tagged(value):
@@ -162,6 +164,21 @@ class OddBrokersTest(unittest.TestCase):
         wait_for("the next call", self.callers.qsize)
         self.bridge.terminate()
         self.expect([1, 2])
+
+    def test_it_reads_on_until_the_connection_that_it_makes_after_a_pause_is_answered(self):
+        """The broker would keep nothing at QoS 0 between the two."""
+        old = self.start("node")
+        self.bridge.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.bridge.pid, os.WSTOPPED)
+        old.link.sendall(message(1, 1, expires=True))
+        time.sleep(1.5)
+        self.bridge.send_signal(signal.SIGCONT)
+        wait_for("the next call", self.callers.qsize)
+        with suppress(OSError):
+            old.link.sendall(message(0, 2))
+            old.link.shutdown(socket.SHUT_WR)
+        self.accept(message(1, 1, resent=True, expires=True), message(0, 3))
+        self.expect([1, 2, 3])
 
     def test_a_probe_that_is_cut_short_leaves_no_session_to_expire(self):
         """On a broker that names sessions by the login, it would be the bridge's own."""
