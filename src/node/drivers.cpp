@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "model/member_name.hpp"
+#include "node/failure_streak.hpp"
 #include "node/logging.hpp"
 #include "order/user_code.hpp"
 #include "os/rest.hpp"
@@ -17,10 +18,12 @@ constexpr Duration restart_delay = 1s;
 /// It doubles with each further crash, up to `long_run`, and a driver that lasts that long starts afresh.
 constexpr Duration pause_after_two_crashes = 10s;
 constexpr Duration long_run = 10min;
-/// A driver that throws twice within this keeps failing, until it has run for twice as long, and a little
-/// more.
-constexpr Duration between_failures = 1min;
-constexpr Duration proving_time = 2s;
+
+/// A driver's thread shares it with the client's, which may outlive it.
+struct SharedStreak {
+  std::mutex mutex;
+  FailureStreak streak;
+};
 
 /// A driver that has failed may be unable to read those messages again.
 void save_what_is_left(Publisher& publisher, const std::stop_token& stop) {
@@ -78,14 +81,19 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
         fmt::format("the driver of {} has crashed {} times in a row, and is next tried in {}", port.name,
                     crashes, to_text(pause));
     spdlog::error("{}", text);
-    overseer_.device_faults().raise(shard, federate, text, pause + proving_time);
+    overseer_.device_faults().raise(shard, federate, text, pause + FailureStreak::proving_time);
     if (!os::rest(pause, stop_.get_token())) return;
   }
   legacy_.set_driver_crashes(port.id, 0);  // A restart for another reason owes it no pause.
   const auto began = std::chrono::steady_clock::now();
-  std::optional<Duration> failed_at;
+  const auto shared = std::make_shared<SharedStreak>();
+  const auto on_saved = [shared, &faults = overseer_.device_faults(), &shard, federate](Receipt) {
+    const std::scoped_lock lock{shared->mutex};
+    if (shared->streak.deliver(boot_time())) faults.clear(shard, federate);
+  };
+  const PublisherOptions options{.session = driver_session(port.name), .on_saved = on_saved};
   while (true) {
-    const auto failure = order::attempt(port.id, [&] { run_once(shard, federate, type); });
+    const auto failure = order::attempt(port.id, [&] { run_once(shard, federate, type, options); });
     if (failure && failure->abandoned) {
       legacy_.pardon(port.id);  // Its port is sound, and the next process tries it again.
       legacy_.set_driver_crashes(port.id,
@@ -95,24 +103,24 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
     }
     if (!failure || stop_.stop_requested()) return;
     spdlog::warn("the driver of {} failed, and starts again: {}", port.name, failure->reason);
-    const Duration now = boot_time();
-    if (const auto before = std::exchange(failed_at, now); before && now - *before < between_failures) {
+    if (const std::scoped_lock lock{shared->mutex}; const auto lasts = shared->streak.fail(boot_time())) {
       overseer_.device_faults().raise(
           shard, federate, fmt::format("the driver of {} keeps failing: {}", port.name, failure->reason),
-          2 * (now - *before) + proving_time);
+          *lasts);
     }
     if (!os::rest(restart_delay, stop_.get_token())) return;
   }
 }
 
-void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
+void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
+                       const PublisherOptions& options) {
   const std::string& name = shard.federates[federate].name;
   std::unique_ptr<Publisher> publisher;
   RawPort port;
   while (port.name.empty()) {
     if (stop_.stop_requested()) return;
     try {
-      publisher = client().publisher({.session = driver_session(name)});
+      publisher = client().publisher(options);
       port = publisher->raw_ports(name).at(0);
     } catch (const Unavailable& error) {
       spdlog::debug("the driver of {} waits for its node: {}", name, error.what());

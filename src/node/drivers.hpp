@@ -36,7 +36,8 @@ class Drivers {
   };
 
   void keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type);
-  void run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type);
+  void run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
+                const PublisherOptions& options);
   Client& client();
 
   std::string address_;

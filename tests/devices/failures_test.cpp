@@ -136,6 +136,13 @@ TEST_F(Pumps, ADriverThatKeepsThrowingIsATroubleUntilItStops) {
   await_health();
 }
 
+TEST_F(Pumps, ADriverThatTakesOverAMinuteToThrowAgainIsATrouble) {
+  write("gauge.throws", "");
+  write("gauge.slows", "");
+  run();
+  await_trouble("the driver of gauge keeps failing: ");
+}
+
 class Offender : public Pumps, public testing::WithParamInterface<std::string> {};
 
 TEST_P(Offender, IsLeftAloneAfterTwoTriesUntilItIsReleased) {
