@@ -9,9 +9,3 @@
 **Cost.** Protocol 3 has a fourth kind of mark, and `Saved` a count. If that answer is lost, the bridge counts the message as `saved`.
 
 **Test.** `BridgeFaults.AReadingThatExpiresOnItsWayToTheNodeIsNotStamped`, which fails without the leader's check.
-
-## Resends under new identifiers cannot be mended
-
-RabbitMQ renumbers what it resends, so up to its window is saved twice on a stamped port. Take a device that always sends 5. In one history the bridge saves a 5, and its acknowledgement is lost.
-In another the acknowledgement arrives, and the next 5 is lost on its way. In both, the next connection brings one 5, with DUP and a new identifier. To pass it over loses a message in the second, so the bridge saves it.
-To go by content where it has always differed would lose the first message that did not. Only a tag or an id from the device tells the two apart.

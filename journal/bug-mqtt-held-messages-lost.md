@@ -23,7 +23,7 @@ A model that tested the fix found four more faults.
 | `fixa-stop-doubles-large-messages` | A stop saved more than the 16 MiB of a round. | Bytes count too. |
 | `fixa-stop-amid-resends-doubles` | It saved resends of an earlier bridge's round, whose bookmarked message had not yet come. | Those go to the file. Only the finder's script tests this. |
 | `fixa-stop-beside-silent-broker-loses-held` | A silent broker outlasted the stop's 3 s. | After a stop it gets 700 ms. |
-| `fixa-pause-hangup-loses-qos0` | Half a second passed before the new connection after a pause. | It is made at once. What comes at QoS 0 in that moment is still lost. |
+| `fixa-pause-hangup-loses-qos0` | Half a second passed before the new connection after a pause. | It is made at once, and [now before the old one ends](bug-mqtt-hangup-loses-qos0.md). |
 
 One device, 45 s, on a badly overloaded host:
 
