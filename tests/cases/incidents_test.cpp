@@ -183,5 +183,28 @@ TEST_P(IncidentsOfCopies, TwoDeadNodesAreNamedAndTheLeadersThatTheyStoppedAreNot
   }
 }
 
+TEST_P(IncidentsOfCopies, ANodeThatOnlyStartedLateIsNotBlamedForTheNextOutage) {
+  for (const Duration wait : {100ms, 250ms, 400ms}) {
+    SCOPED_TRACE(wait.count());
+    sim::Cluster& cluster = create(R"(
+      federate.late = { type = "Source", timers.tick.period = "20ms" }
+      federate.prompt = { type = "Source", timers.tick.period = "20ms" }
+      federate.merger = { type = "Stage", maxwait = "100ms", timers.tick.period = "20ms" }
+      connect = [{ from = "late", to = "merger", apart = true }, { from = "prompt", to = "merger" }]
+    )",
+                                   5);
+    cluster.run_until(500ms);
+    for (const NodeId node : {4, 3, 1, 0, 2}) {
+      cluster.run_for(300ms);
+      cluster.start(node);
+    }
+    cluster.run_for(wait);
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.run_for(4s);
+    EXPECT_THAT(incidents_so_far(), testing::Contains("node0 and node1: unreachable"));
+  }
+}
+
 }  // namespace
 }  // namespace tw::cases
