@@ -104,6 +104,16 @@ class Inquiry {
     return tags.last <= reach(outage, outage.extent).last;
   }
 
+  /// A lost majority that lasts explains more than the aftermath of any outage, however great.
+  [[nodiscard]] std::optional<std::size_t> standstill_behind(const Episode& episode, const Cell& cell,
+                                                             Time tag) {
+    return outages_at_.last_at(tag, [&](std::size_t one) {
+      const Outage& outage = outages_[one];
+      return !outage.other_nodes.empty() && tag <= outage.extent.last &&
+             (is_direct(one, cell) || (!episode.feed.sources && fallout_.reaches(outage.node, episode)));
+    });
+  }
+
   /// Returns what no outage explains.
   Episode blame_outages(const Episode& episode) {
     Episode rest{episode.receiver, episode.feed};
@@ -125,6 +135,8 @@ class Inquiry {
                  fallout_.reaches(outages_[one].node, episode);
         }));
       }
+      if (place && outages_[*place].extent.last < lateness->tags.first)
+        place = standstill_behind(episode, cell, lateness->tags.first).value_or(*place);
       if (place) {
         give(*place, cell, *lateness);
       } else {

@@ -19,6 +19,10 @@ struct Sign {
 
   /// No election takes so long, so it may be the leader's followers that were away.
   [[nodiscard]] bool is_standstill() const { return leaderless.length() > calm; }
+  /// The node, or the majority that it was part of, is back when the break ends.
+  [[nodiscard]] bool ends_in_return() const {
+    return kind == Kind::homecoming || restarted || (is_standstill() && !other_nodes.empty());
+  }
 };
 using Signs = std::map<NodeId, std::vector<Sign>>;
 
@@ -64,23 +68,98 @@ Outage::Kind kind_of(std::span<const Sign> signs) {
   return departed ? Outage::Kind::unreachable : Outage::Kind::stalled;
 }
 
+/// Who was away together, so that a shard had no majority.
+class Companies {
+ public:
+  explicit Companies(const Signs& by_node) {
+    for (const auto& [node, signs] : by_node) {
+      for (const Sign& sign : signs) {
+        if (sign.other_nodes.empty()) continue;
+        std::set<NodeId> nodes{sign.other_nodes.begin(), sign.other_nodes.end()};
+        nodes.insert(node);
+        by_start_.emplace(sign.since, std::move(nodes));
+      }
+    }
+  }
+
+  /// Of the standstills that began in that time.
+  [[nodiscard]] std::set<NodeId> of(NodeId node, Span time) const {
+    std::set<NodeId> all;
+    for (auto each = by_start_.lower_bound(time.first); each != by_start_.end() && each->first <= time.last;
+         ++each) {
+      if (each->second.contains(node)) all.insert(each->second.begin(), each->second.end());
+    }
+    return all;
+  }
+
+ private:
+  std::multimap<Time, std::set<NodeId>> by_start_;
+};
+
+/// One absence of a node, with the stalls around it.
+struct Spell {
+  std::span<const Sign> signs;
+  Span extent;
+  Time back = forever;  // When it first returned.
+};
+
+/// Takes it from the front of signs that are in order.
+Spell take_spell(std::span<const Sign>& signs) {
+  Spell spell{.extent = {signs.front().since, signs.front().pause.time.last}};
+  std::size_t count = 0;
+  for (const Sign& sign : signs) {
+    if (count > 0 && (sign.since > later_by(spell.extent.last, calm) ||
+                      (sign.kind != Sign::Kind::stall && sign.since >= spell.back)))
+      break;
+    spell.extent.include({sign.since, sign.pause.time.last});
+    if (sign.ends_in_return()) spell.back = std::min(spell.back, sign.pause.time.last);
+    ++count;
+  }
+  spell.signs = signs.first(count);
+  signs = signs.subspan(count);
+  return spell;
+}
+
+Outage outage_of(NodeId node, std::span<const Sign> signs) {
+  Outage outage{.node = node, .kind = kind_of(signs)};
+  for (const Sign& sign : signs) {
+    outage.new_leader = outage.new_leader || sign.kind != Sign::Kind::stall;
+    outage.extent.include({sign.since, sign.pause.time.last});
+    outage.longest = std::max(outage.longest, sign.pause.time.length());
+    outage.breaks.push_back(sign.pause);
+    outage.other_nodes.insert(sign.other_nodes.begin(), sign.other_nodes.end());
+  }
+  return outage;
+}
+
+/// A node that goes again before it is calm is in the same outage, unless it goes with other nodes than
+/// before.
 std::vector<Outage> join(Signs by_node) {
+  const Companies companies{by_node};
   std::vector<Outage> outages;
   for (auto& [node, signs] : by_node) {
     std::ranges::sort(signs, {}, &Sign::since);
-    for (auto next = signs.begin(); next != signs.end();) {
-      const auto first = next;
-      Outage& outage = outages.emplace_back(Outage{.node = node});
-      for (; next != signs.end() && (next == first || next->since <= later_by(outage.extent.last, calm));
-           ++next) {
-        outage.new_leader = outage.new_leader || next->kind != Sign::Kind::stall;
-        outage.extent.include({next->since, next->pause.time.last});
-        outage.longest = std::max(outage.longest, next->pause.time.length());
-        outage.breaks.push_back(next->pause);
-        outage.other_nodes.insert(next->other_nodes.begin(), next->other_nodes.end());
+    std::span<const Sign> joined;
+    Time until{};
+    Time back{};
+    std::set<NodeId> company;
+    for (std::span<const Sign> rest = signs; !rest.empty();) {
+      const Spell spell = take_spell(rest);
+      const bool follows = !joined.empty() && spell.extent.first <= later_by(until, calm);
+      const Span away{follows ? std::min(back, spell.extent.first) : spell.extent.first - calm,
+                      std::min(spell.back - Duration{1}, spell.extent.last)};
+      const std::set<NodeId> before = std::exchange(company, companies.of(node, away));
+      if (follows && company == before) {
+        joined = {joined.begin(), spell.signs.end()};
+        until = std::max(until, spell.extent.last);
+      } else {
+        if (!joined.empty()) outages.push_back(outage_of(node, joined));
+        joined = spell.signs;
+        until = spell.extent.last;
       }
-      outage.kind = kind_of({first, next});
+      back = spell.back;
     }
+    if (!joined.empty()) outages.push_back(outage_of(node, joined));
   }
   return outages;
 }

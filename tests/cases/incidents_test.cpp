@@ -1,3 +1,4 @@
+#include "base/text.hpp"
 #include "cases/lateness.hpp"
 
 namespace tw::cases {
@@ -185,24 +186,29 @@ TEST_P(IncidentsOfCopies, TwoDeadNodesAreNamedAndTheLeadersThatTheyStoppedAreNot
 
 TEST_P(IncidentsOfCopies, ANodeThatOnlyStartedLateIsNotBlamedForTheNextOutage) {
   for (const Duration wait : {100ms, 250ms, 400ms}) {
-    SCOPED_TRACE(wait.count());
-    sim::Cluster& cluster = create(R"(
-      federate.late = { type = "Source", timers.tick.period = "20ms" }
-      federate.prompt = { type = "Source", timers.tick.period = "20ms" }
-      federate.merger = { type = "Stage", maxwait = "100ms", timers.tick.period = "20ms" }
-      connect = [{ from = "late", to = "merger", apart = true }, { from = "prompt", to = "merger" }]
-    )",
-                                   5);
-    cluster.run_until(500ms);
-    for (const NodeId node : {4, 3, 1, 0, 2}) {
-      cluster.run_for(300ms);
-      cluster.start(node);
+    // The outage is shorter than the late start, and then longer.
+    for (const Duration length : {1s, 4s}) {
+      SCOPED_TRACE(fmt::format("{} after the start, for {}", to_text(wait), to_text(length)));
+      sim::Cluster& cluster = create(R"(
+        federate.source = { type = "Source", timers.tick.period = "20ms" }
+        federate.between = { type = "Source", timers.tick.period = "20ms" }
+        federate.other = { type = "Source", timers.tick.period = "20ms" }
+        federate.guard = { type = "Stage", pin = 2, maxwait = "100ms", timers.tick.period = "20ms" }
+        connect = [{ from = "source", to = "guard" }]
+        apart = [{ federates = ["source", "between", "other", "guard"] }]
+      )",
+                                     5);
+      cluster.run_until(500ms);
+      for (const NodeId node : {4, 3, 1, 0, 2}) {
+        cluster.run_for(300ms);
+        cluster.start(node);
+      }
+      cluster.run_for(wait);
+      cluster.kill(0);
+      cluster.kill(1);
+      cluster.run_for(length);
+      EXPECT_THAT(incidents_so_far(), ElementsAre("node0 and node1: unreachable"));
     }
-    cluster.run_for(wait);
-    cluster.kill(0);
-    cluster.kill(1);
-    cluster.run_for(4s);
-    EXPECT_THAT(incidents_so_far(), testing::Contains("node0 and node1: unreachable"));
   }
 }
 

@@ -140,6 +140,7 @@ TEST_F(Pumps, ADriverThatTakesOverAMinuteToThrowAgainIsATrouble) {
   write("gauge.throws", "");
   write("gauge.slows", "");
   run();
+  node().await_text("gauge gives up");
   await_trouble("the driver of gauge keeps failing: ");
 }
 

@@ -4,13 +4,12 @@ import http.server
 import itertools
 import json
 import signal
-import subprocess
 import threading
 import time
 import unittest
 
 from browser import BrowserRig
-from rig import TAGWARDEN, eventually, get
+from rig import eventually, get
 
 
 class Impostor(http.server.BaseHTTPRequestHandler):
@@ -82,10 +81,6 @@ class TlsOutageTest(Outages, BrowserRig):
         self.await_text("#node-count", "5 up")
         self.element("#why-name").send_keys("late\n")
         self.await_text("#why h3", "late: running")
-        # A slow start is an outage too, and one that follows it within half a second is the same incident.
-        eventually("health", lambda: subprocess.run([TAGWARDEN, "status", "--cluster", self.cluster],
-                                                    stdout=subprocess.DEVNULL, check=False).returncode == 0)
-        time.sleep(2)
 
         for victim in victims:
             self.kill(victim)

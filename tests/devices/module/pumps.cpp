@@ -47,8 +47,10 @@ struct Gauge : tw::Driver<std::int64_t> {
   static void run(tw::Feed<std::int64_t>& feed) {
     static bool has_run = false;
     say("gauge runs");
-    if (std::exchange(has_run, true) && ::access("gauge.slows", F_OK) == 0)
+    if (std::exchange(has_run, true) && ::access("gauge.slows", F_OK) == 0) {
       feed.sleep(std::chrono::seconds{61});
+      say("gauge gives up");
+    }
     fail_as_told("gauge");
   }
 };
