@@ -116,6 +116,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A leader that lacked the code could not hand over to the copy that had it](bug-heir-with-a-longer-log.md)
 - [`incidents` blamed the network for slow disks, and listed one kill twice](bug-incidents-named-the-wrong-cause.md)
 - [Keyed banks were paired by place, so a guard heard another vehicle's lidar](bug-keys-paired-by-place.md)
+- [A node that had only started late was blamed for two others' deaths](bug-late-starter-blamed.md)
 - [A rolling restart raised the alert for a leaderless shard](bug-leaderless-alert-with-a-leader.md)
 - [A module's library was not part of its code if its name began with `libtagwarden`](bug-library-named-tagwarden-not-kept.md)
 - [Links that stood or fell on a bad line](bug-links-on-bad-lines.md)
@@ -125,9 +126,11 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A killed Mosquitto lost all that was in flight](bug-mqtt-broker-loses-in-flight.md)
 - [The bridge dropped good messages, missed a gap, and stamped expired readings](bug-mqtt-drops-and-gaps.md)
 - [A round of expired readings could be stamped as new](bug-mqtt-expired-on-its-way.md)
+- [The bridge lost messages at QoS 0 when it connected again](bug-mqtt-hangup-loses-qos0.md)
 - [A paused broker passed on every command of its pause](bug-mqtt-held-command.md)
 - [The bridge lost, doubled or reordered what it held from a broken connection](bug-mqtt-held-messages-lost.md)
 - [With overlapping routes the bridge doubled messages, dropped them, or stood still](bug-mqtt-overlapping-routes.md)
+- [Resends under new identifiers are saved twice](bug-mqtt-renumbered-resends.md)
 - [The bridge saved messages twice](bug-mqtt-saved-twice.md)
 - [Newer tagged messages overtook RabbitMQ's resends](bug-mqtt-takeover-drops-tagged-messages.md)
 - [A chain of 1 ns delays never ended](bug-nanosecond-chain.md)
@@ -168,6 +171,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A skipped tick kept a stop from completing](bug-skipped-tick-hung-a-stop.md)
 - [Restarting the nodes in turn erased the replay window](bug-skipping-erased-the-replay-window.md)
 - [A slot passed to another sender, with its balance](bug-slot-changes-owner.md)
+- [A driver that failed slowly was never a trouble](bug-slow-driver-failures.md)
 - [One name that timed out cut clients off from every node](bug-slow-name-blocks-all-nodes.md)
 - [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)

@@ -47,4 +47,4 @@ The gateways that got no command were a race in the driver, which made their cer
 |---|---|---|
 | `FieldFault.ADeadSensorHoldsBilling...` | A lag of 21.504 ms, against 21.5 | It allowed one commit after the timeout. Without leases there are two, of up to 0.8 ms each. It passed by its seed: 22 of 150 seeds failed, and 18 with the new frames about stops left out. It now allows two, and `...CostsTheGuardItsMaxwaitAndTwoCommits` pins the lag to 20 µs on the slowest disks. |
 | `Stack.TheCodeIsStoppedAndNamed` | No verdict in the log yet | It read the log once the node said "restarting", which now comes at once. It waits for the verdict. |
-| `test_two_dead_nodes_are_named...` | Under the thread sanitizer, a third node was blamed | It killed two nodes just after a slow start, and the two outages were one incident. It first waits for health and calm. A model that checked this found that it hides a bug, which is now the known issue `late-starter-blamed-for-outage`. |
+| `test_two_dead_nodes_are_named...` | Under the thread sanitizer, a third node was blamed | It killed two nodes just after a slow start, and the two outages were one incident. I made it wait for health and calm. A model that checked this found that the wait hid [a bug](bug-late-starter-blamed.md), so it is gone. |
