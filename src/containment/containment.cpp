@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "order/sleep_in_calls.hpp"
 #include "os/priority.hpp"
 #include "os/system_clock.hpp"
 
@@ -59,7 +60,7 @@ Containment::Guard::Guard(Containment& owner, bool beside_python) : owner_(owner
   const std::lock_guard lock{owner.mutex_};
   watch_ = owner.watches_.insert(
       owner.watches_.end(),
-      {trap_, cpu_clock, open_to_read("/proc/thread-self/stat"), in_python,
+      {trap_, order::sleep_in_calls, cpu_clock, open_to_read("/proc/thread-self/stat"), in_python,
        in_python != nullptr ? open_to_read("/proc/thread-self/syscall") : storage::Descriptor{-1}});
 }
 
@@ -111,13 +112,15 @@ bool Containment::look_at(Watch& watch) {
   }
   const Duration cpu_time = os::read_clock(watch.cpu_clock);
   const Duration used = cpu_time - std::exchange(watch.cpu_time, cpu_time);
+  const bool asleep = is_asleep(watch.stat);
+  // From the last look to the next.
+  if (asleep && watch.trap.current_call() == call) watch.sleep_in_calls += (2 * tick).count();
   if (std::exchange(watch.call, call) != call) {
     watch.running = watch.blocked = {};
     return true;
   }
   const Duration running = std::min(used, tick);
   watch.running += running;
-  const bool asleep = is_asleep(watch.stat);
   if (asleep) watch.blocked += own_share(watch, tick - running);
 
   // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.

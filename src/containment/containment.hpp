@@ -54,6 +54,7 @@ class Containment {
  private:
   struct Watch {
     Trap& trap;
+    std::atomic<Duration::rep>& sleep_in_calls;
     clockid_t cpu_clock{};
     storage::Descriptor stat;
     // These two only if it is beside Python.

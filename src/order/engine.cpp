@@ -382,8 +382,8 @@ void Engine::bind(const history::Lease& lease) {
   furthest_ = std::max(furthest_, Tag{lease.bound});
 }
 
-void Engine::excuse(history::OverrunCause cause, Duration outage) {
-  waits_.excuse(cause, outage);
+void Engine::excuse(history::OverrunCause cause, Duration outage, Duration slept) {
+  waits_.excuse(cause, outage, slept);
   skip_missed_ticks(outage);
 }
 

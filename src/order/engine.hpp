@@ -98,8 +98,9 @@ class Engine {
 
   /// Senders can reach this leader from that time on. Until it is told, it gives them a whole maxwait.
   void listen_from(Time time) { waits_.listen_from(time); }
-  /// The shard was frozen or capped for `outage`, until now.
-  void excuse(history::OverrunCause cause, Duration outage);
+  /// The shard was frozen or capped for `outage`, until now. The part for which users' code `slept` gives a
+  /// grace, but excuses no overrun.
+  void excuse(history::OverrunCause cause, Duration outage, Duration slept = {});
   /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
   std::vector<history::Hold> holds_over(Duration length);
   /// Starts no tag after that time, until this is raised. Returns whether there may be new work.

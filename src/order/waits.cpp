@@ -148,8 +148,8 @@ void Waits::end_stop() {
   grace_.end_stop(recovered_);
 }
 
-void Waits::excuse(history::OverrunCause cause, Duration outage) {
-  excuses_.lose(cause, outage);
+void Waits::excuse(history::OverrunCause cause, Duration outage, Duration slept) {
+  excuses_.lose(cause, outage - slept);
   if (cause == history::OverrunCause::frozen) grace_.thaw(recorder_.now(), outage);
 }
 

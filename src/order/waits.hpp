@@ -40,8 +40,9 @@ class Waits {
   void note_pause() { excuses_.cap(recorder_.now()); }
   /// Their senders may have been held back too.
   void end_pause() { note_pause(), grace_.end_stop(recorder_.now()); }
-  /// The shard was frozen or capped for `outage`, until now.
-  void excuse(history::OverrunCause cause, Duration outage);
+  /// The shard was frozen or capped for `outage`, until now. The part for which users' code `slept` gives a
+  /// grace, but excuses no overrun.
+  void excuse(history::OverrunCause cause, Duration outage, Duration slept);
   /// Since the takeover, senders could not be heard before this time.
   void listen_from(Time time);
   /// No input is timed out for a tag before the lease's bound.

@@ -1,5 +1,7 @@
 #include "shard/host_clock.hpp"
 
+#include "order/sleep_in_calls.hpp"
+
 namespace tw::shard {
 namespace {
 
@@ -68,7 +70,11 @@ Time HostClock::take_stock(Time wall) {
   const Time now = wall + correction_;
   const Duration busy = clock_.busy();
   const Duration lost = now - mark_ - (busy - busy_at_mark_) - may_sleep_;
-  if (lost > noticeable) lost_ += lost;
+  const Duration slept{order::sleep_in_calls.exchange(0, std::memory_order_relaxed)};
+  if (lost > noticeable) {
+    lost_ += lost;
+    slept_ += std::min(slept, lost);
+  }
   mark_ = now;
   busy_at_mark_ = busy;
   may_sleep_ = {};

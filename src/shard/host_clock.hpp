@@ -29,6 +29,8 @@ class HostClock final : public Clock {
 
   /// All the time that has been lost so far.
   [[nodiscard]] Duration lost() const { return lost_; }
+  /// The part of that for which users' code was asleep.
+  [[nodiscard]] Duration slept() const { return slept_; }
   [[nodiscard]] Time started() const { return node_.started(); }
   /// For the steady clock. Its `local` is the bare wall clock.
   Clock& source() { return clock_; }
@@ -57,6 +59,7 @@ class HostClock final : public Clock {
   Duration busy_at_mark_;
   Duration may_sleep_{};
   Duration lost_{};
+  Duration slept_{};
   skew::ClockWatch watch_;
 };
 

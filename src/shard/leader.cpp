@@ -60,6 +60,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       stops_(parts_, seat.options, seat.stop_line, seat.started, replayed_->last_sealed()),
       lost_(seat.clock.lost()),
+      slept_(seat.clock.slept()),
       last_active_(epoch_) {
   gate_.after_commit([this] {
     engine_.listen_from(std::max(read_clock(), seat_.started + time_to_connect));
@@ -72,9 +73,10 @@ Time Leader::read_clock() {
   const Time now = seat_.clock.local();
   engine_.set_time(now);
   if (seat_.clock.lost() != lost_) [[unlikely]] {
-    engine_.excuse(history::OverrunCause::frozen, seat_.clock.lost() - lost_);
+    engine_.excuse(history::OverrunCause::frozen, seat_.clock.lost() - lost_, seat_.clock.slept() - slept_);
     stops_.thaw(seat_.clock.lost() - lost_);
     lost_ = seat_.clock.lost();
+    slept_ = seat_.clock.slept();
   }
   if (now >= stops_.planned_for()) [[unlikely]]
     stops_.make_planned_stop();

@@ -139,6 +139,7 @@ class Leader {
   StopKeeper stops_;
 
   Duration lost_;
+  Duration slept_;
   std::optional<Time> held_since_;
   bool has_work_ = true;
   Duration snapshot_at_ = forever;  // Or the next move to new code.

@@ -103,6 +103,19 @@ TEST_F(Surroundings, ASinkMayChangeTheWorkingFolder) {
   EXPECT_EQ(nodes_[0]->exit_code(), 0);
 }
 
+TEST_F(Surroundings, AreNotBlamedForAReactionThatSleeps) {
+  create(1, R"(federate.napper = { type = "Napper", maxwait = "0ms" })");
+  run_node(0);
+  // A host that is really starved may get the blame for some.
+  await("an overrun that is put down to it", [&] {
+    Program& history = start({"history", "tagwarden-data", "--kind=overrun"});
+    return history.exit_code() == 0 &&
+           std::ranges::any_of(json_lines(history.out()), [](const json& overrun) {
+             return overrun.at("cause") == "busy" && overrun.at("held_ns") > Duration{1s}.count();
+           });
+  });
+}
+
 TEST_F(Surroundings, ClosedOutputGoesNowhere) {
   create(1, horn(""));
   next_wrapper_ = {"sh", "-c", "exec $0 $@ <&- >&- 2>&-"};

@@ -46,6 +46,20 @@ struct Fuse : tw::Federate {
   }
 };
 
+/// Sleeps through the next ticks of its timer.
+struct Napper : tw::Federate {
+  struct State {
+    std::uint64_t ticks = 0;
+  };
+  tw::Timer tick{this, "tick", {.period = 100ms}};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(tick).run([](State& state) {
+      if (++state.ticks % 20 == 0) std::this_thread::sleep_for(1500ms);
+    });
+  }
+};
+
 struct Horn : tw::Sink {
   struct Params {
     std::string moves_to;
@@ -108,4 +122,4 @@ struct Deaf : tw::Driver<std::uint64_t> {
 
 }  // namespace
 
-TAGWARDEN_MODULE(Pulse, Fuse, Horn, Siren, Deaf)
+TAGWARDEN_MODULE(Pulse, Fuse, Napper, Horn, Siren, Deaf)

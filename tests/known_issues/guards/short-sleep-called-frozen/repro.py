@@ -1,4 +1,4 @@
-"""A reaction sleeps for 300 ms each second, and holds up a guard. --control: it computes for as long."""
+"""A reaction sleeps for 15 ms now and then, and holds up a guard. --control: it computes for as long."""
 import json
 from collections import Counter
 
@@ -6,7 +6,7 @@ from rig import CONTROL, Cluster, main
 
 FEDERATION = f"""
 federate.slow = {{ type = "Slow", params.sleeps = {"false" if CONTROL else "true"} }}
-federate.guard = {{ type = "Guard", maxwait = "20ms" }}
+federate.guard = {{ type = "Guard", maxwait = "1ms" }}
 together = [{{ federates = ["slow", "guard"] }}]
 connect = [{{ from = "slow", to = "guard" }}]
 """
@@ -19,11 +19,11 @@ def test():
         cluster.at(12)
         cluster.end(0)
         lines = cluster.run("history", "data", "--kind", "overrun", check=True).stdout.splitlines()
-        causes = Counter(each["cause"] for each in map(json.loads, lines) if each["held_ns"] > 100e6)
+        causes = Counter(each["cause"] for each in map(json.loads, lines) if each["held_ns"] > 10e6)
         if causes["frozen"] + causes["busy"] < 10:
             raise RuntimeError(f"the guard was not held up: {causes}")
         # A loaded host may really be starved now and then.
-        return causes["frozen"] > 4 * causes["busy"], f"overruns over 100 ms, by cause: {dict(causes)}"
+        return causes["frozen"] > causes["busy"], f"overruns over 10 ms, by cause: {dict(causes)}"
 
 
 main(test)
