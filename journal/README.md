@@ -142,6 +142,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [One device's failure killed its node, or restarted it for ever](bug-one-device-takes-its-node-down.md)
 - [One device's fail-safe, a blocked driver or a throw left a device running](bug-one-fail-safe-holds-all.md)
 - [A federate with no timer was held for 2 s, and no overrun was recorded](bug-overrun-hid-in-the-socket.md)
+- [A reaction that slept passed for a paused host](bug-sleep-passed-for-a-pause.md)
 - [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
 - [The page's figures misled](bug-page-figures-misled.md)
 - [A subscriber's place moved past messages that its program never had](bug-place-past-unread-messages.md)

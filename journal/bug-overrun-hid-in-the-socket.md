@@ -17,4 +17,7 @@ The first version did that however long after the outage the message came. In 4 
 
 **Left.** If a link takes longer than the maxwait to come back after a restart, its messages count as late events, and no overrun is recorded. So do those of a backlog that takes longer than the maxwait to read after a pause, as a model that tested this fix found with 1,000 sensors. The grace should go on while such messages keep coming, and the simulator's check of overruns would have to know that too. `verify` has no evidence of when a message was ready, so it would not notice if these records went missing.
 
+**Tried since.** Going on while such messages come at most a maxwait apart mends the restart, but not the backlog, which has longer gaps. With 500 ms in place of the maxwait, both finds' scripts pass.
+Either way the simulator's check of overruns must change, since it allows none later than a maxwait after the outage: the first form failed 5 of 400 seeds.
+
 **Tests.** `OverrunWithNoTimer.*`, and `Overrun.IsRecordedForAClientsMessageThatWaitedThroughAPause`. A worker used to look at its clocks only for a peer's frame, so a client's was taken in before the stall was known.
