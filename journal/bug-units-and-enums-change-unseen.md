@@ -44,4 +44,4 @@ A Python enum with `mW` and `MW` kept every node from starting (`python-enum-cas
 A name that two members share is now left out, and each exact spelling is a fact of its own. Keeping the case only where names clash was tried first: it refused an enum that gains `mw` beside `MW`.
 `test_members_that_differ_only_in_case...` was seen to fail without the fix.
 
-An enumerator that a `restart` adds never reaches the plan, so a sink is compared with nothing when a later one renumbers it. That is the known issue `grown-enum-misread-by-sink`, and was not tried: it needs each sink's facts in the log.
+An enumerator that a `restart` adds never reaches the plan, so a sink is compared with nothing when a later one renumbers it. That has [a fix of its own](bug-sink-misreads-grown-enum.md).

@@ -35,4 +35,11 @@ std::optional<std::string> contradiction_in_ports(const Facts& before, const Fac
   return std::nullopt;
 }
 
+Facts with_other_subjects(const Facts& known, const Facts& more) {
+  const auto topic = [](const Fact& fact) { return std::tie(fact.port, fact.subject); };
+  Facts all;
+  std::ranges::set_union(known, more, std::back_inserter(all), {}, topic, topic);
+  return all;
+}
+
 }  // namespace tw

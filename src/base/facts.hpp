@@ -30,4 +30,7 @@ std::optional<std::string> contradiction(std::span<const Fact> before, std::span
 /// The same for all of two types' ports and actions.
 std::optional<std::string> contradiction_in_ports(const Facts& before, const Facts& after);
 
+/// `known`, and what `more` says of other subjects. All are sorted.
+Facts with_other_subjects(const Facts& known, const Facts& more);
+
 }  // namespace tw

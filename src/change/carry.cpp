@@ -38,7 +38,12 @@ Plan with_facts_of_last_code(Plan plan, const std::vector<SavedShard>& copies) {
     ShardSpec& shard = plan.shards.at(copy.id);
     shard.facts.resize(shard.types.size());
     for (std::size_t type = 0; type < copy.facts.size(); ++type) {
-      if (!copy.facts[type].empty()) shard.facts.at(type) = copy.facts[type];
+      Facts& facts = shard.facts.at(type);
+      if (shard.types[type].kind != abi::Kind::federate) {
+        facts = with_other_subjects(facts, copy.facts[type]);  // A node may have missed a version.
+      } else if (!copy.facts[type].empty()) {
+        facts = copy.facts[type];
+      }
     }
   }
   return plan;

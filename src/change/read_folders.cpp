@@ -7,6 +7,7 @@
 
 #include "base/scratch_directory.hpp"
 #include "change/node_folder.hpp"
+#include "folder/grown_facts.hpp"
 #include "folder/kept_code.hpp"
 #include "module/load.hpp"
 
@@ -33,6 +34,18 @@ class NamedCode final : public CodeStore {
   folder::KeptCode kept_;
 };
 
+void add_facts_of_sinks_and_drivers(const folder::FolderView& folder, CodeStore& kept, Export& saved) {
+  for (const ShardSpec& shard : folder.load_node_plan().shards) {
+    std::vector<Facts>& facts = std::ranges::find(saved.shards, shard.id, &SavedShard::id)->facts;
+    for (std::uint32_t type = 0; type < facts.size(); ++type) {
+      const abi::TypeInfo& info = shard.types[type];
+      // A port without a driver has a type of its own making.
+      if (info.kind != abi::Kind::federate && !info.name.starts_with("ingress "))
+        facts[type] = folder::grown_facts(folder.path(), kept, info, shard.planned_facts(type));
+    }
+  }
+}
+
 std::vector<Export> read_all(const std::vector<folder::FolderView>& folders, const abi::Catalog& loaded,
                              const OldCode& given, bool running) {
   NamedCode named{folders, loaded};
@@ -42,8 +55,10 @@ std::vector<Export> read_all(const std::vector<folder::FolderView>& folders, con
   readers.reserve(threads);
   for (std::size_t first = 0; first < threads; ++first) {
     readers.push_back(std::async(std::launch::async, [&, first] {
-      for (std::size_t next = first; next < folders.size(); next += threads)
+      for (std::size_t next = first; next < folders.size(); next += threads) {
         exports[next] = read_folder(folders[next], given, &named, running);
+        add_facts_of_sinks_and_drivers(folders[next], named, exports[next]);
+      }
     }));
   }
   for (std::future<void>& reader : readers) reader.get();

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/facts.hpp"
 #include "change/misfits.hpp"
 #include "config/load.hpp"
+#include "folder/grown_facts.hpp"
+#include "folder/kept_code.hpp"
 #include "module/load.hpp"
 
 namespace tw::node {
@@ -55,6 +58,28 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
   abi::Catalog catalog = module::load_all(files);
   require_none(change::misfits(shards, catalog), files.size() == 1 ? files[0].string() : "the modules' code");
   return catalog;
+}
+
+void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
+                           const std::filesystem::path& folder) {
+  folder::KeptCode kept{catalog, {.folders = {folder}}};
+  std::vector<std::string> misfits;
+  std::set<const abi::Type*> compared;
+  for (const ShardSpec& shard : shards) {
+    for (std::uint32_t position = 0; position < shard.types.size(); ++position) {
+      const abi::TypeInfo& info = shard.types[position];
+      const abi::Type* type = catalog.find(info.name);
+      if (info.kind == abi::Kind::federate || type == nullptr || !compared.insert(type).second) continue;
+      const Facts& planned = shard.planned_facts(position);
+      // Earlier code is not loaded without need. What is kept was compared at its first start.
+      if (with_other_subjects(planned, facts_of(*type)) == planned || folder::is_kept(folder, *type))
+        continue;
+      const Facts earlier = folder::grown_facts(folder, kept, info, planned);
+      if (const auto found = contradiction_in_ports(earlier, facts_of(*type)))
+        misfits.push_back(fmt::format("type changed: {} ({})", info.name, *found));
+    }
+  }
+  require_none(misfits, "the modules' code");
 }
 
 Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan,

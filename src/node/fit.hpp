@@ -18,6 +18,11 @@ void require_fit(const Cluster& cluster, const Cluster& before);
 abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
                                  std::span<const ShardSpec> shards);
 
+/// Sinks and drivers take new code at once, so it must also agree with what their earlier code has added to
+/// the plan's facts. Call it before the catalog's modules are kept. Throws Error.
+void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
+                           const std::filesystem::path& folder);
+
 struct Code {
   abi::Catalog catalog;
   std::vector<Duration> time_limits;  // For one call, by FederateId.

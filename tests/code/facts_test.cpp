@@ -159,5 +159,85 @@ TEST_P(SameBytes, AnEnumMayGainValuesAndLoseThemAgain) {
   EXPECT_EQ(balance_after("1ms", 1000), 61);
 }
 
+constexpr std::string_view python_till = R"(
+import enum
+from dataclasses import dataclass
+import tagwarden as tw
+
+Kind = enum.IntEnum("Kind", "CHARGE REFUND {}", start=0)
+
+@dataclass
+class Stay:
+    span: int
+    kind: Kind
+
+class Till(tw.Sink):
+    stays = tw.Input(Stay)
+
+    @tw.on(stays)
+    def book(self, got):
+        pass
+)";
+
+/// A module with nothing but a sink, whose enum has gained a value since the plan.
+class GrownSink : public BooksTest, public testing::WithParamInterface<std::string> {
+ protected:
+  GrownSink() {
+    module_ = GetParam() == "python" ? "till.py" : "till.so";
+    put(1);
+    launch(1, R"(
+ingress.stays = {}
+federate.till.type = "Till"
+connect = [{ from = "stays", to = "till" }]
+)");
+    restart_with(5);
+  }
+
+  void put(int version) const {
+    if (GetParam() == "python")
+      return write(module_, fmt::format(python_till, version == 5 ? "GIFT" : version == 6 ? "FINE" : ""));
+    fs::copy_file(fmt::format(VERSIONS "/till_{}.so", version), folder_ / module_,
+                  fs::copy_options::overwrite_existing);
+  }
+
+  void restart_with(int version) {
+    put(version);
+    Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
+    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
+  }
+
+  void stop() {
+    EXPECT_EQ(command({"stop"}).exit_code(), 0);
+    nodes_[0]->exit_code();
+  }
+
+  /// Starts the node with that version.
+  void expect_refusal(int version, const std::string& cause) {
+    put(version);
+    run_node(0);
+    await("a verdict", [&] {
+      const std::string said = nodes_[0]->err();
+      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
+    });
+    ASSERT_THAT(nodes_[0]->err(), HasSubstr(cause));
+    EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Languages, GrownSink, languages, [](const auto& info) { return info.param; });
+
+TEST_P(GrownSink, ThatValueGetsAnotherMeaningOnlyByAChange) {
+  restart_with(1);
+  stop();
+  for (int start = 0; start < 2; ++start)
+    ASSERT_NO_FATAL_FAILURE(expect_refusal(6, "stays.kind value 2 was gift, and is now fine"));
+  Program& change = command({"change", "books.toml"});
+  EXPECT_EQ(change.exit_code(), 0) << change.err();
+  EXPECT_THAT(change.out(), HasSubstr("value 2 was gift"));
+  run_all();
+  stop();
+  expect_refusal(5, "stays.kind value 2 was fine, and is now gift");
+}
+
 }  // namespace
 }  // namespace tw::test

@@ -44,4 +44,16 @@ struct Ledger : tw::Federate {
   }
 };
 
+struct Till : tw::Sink {
+  tw::Input<Stay> stays{this, "stays"};
+
+  void declare(tw::Deliveries& deliver) const {
+    deliver.on(stays, [](const tw::Delivery<Stay>& /*got*/) {});
+  }
+};
+
+#ifdef SINK_ALONE
+TAGWARDEN_MODULE(Till)
+#else
 TAGWARDEN_MODULE(Ledger)
+#endif

@@ -1,0 +1,19 @@
+#pragma once
+
+// No log names the code of a sink or a driver, so any version that a node keeps may have run.
+
+#include <filesystem>
+
+#include "base/code_store.hpp"
+
+namespace tw::folder {
+
+/// Whether that data folder has a copy of the type's module.
+bool is_kept(const std::filesystem::path& folder, const abi::Type& type);
+
+/// A type's `planned` facts, and what the folder's versions of it add, such as an enumerator that came with a
+/// restart. It has `codes` load each of them.
+Facts grown_facts(const std::filesystem::path& folder, CodeStore& codes, const abi::TypeInfo& type,
+                  const Facts& planned);
+
+}  // namespace tw::folder
