@@ -25,4 +25,4 @@ Each leader proposes what it had done before, with the quarantine, and the node 
 **Left.** What another thread commits between the stray write and the crash, and damage that leads to no crash, cannot be known within one process. Sinks still get committed messages until the handover.
 
 A model testing the fix found that the cost grows with a bank whose members meet one bug 20 ms apart: 40 of them put a healthy sink 15 s behind, against 0.5 s before (`staggered-crashes-restart-each`).
-The fix stays, since a wrong commit is worse than a wait.
+The fix stays, since a wrong commit is worse than a wait. That has [a fix of its own](bug-staggered-crashes.md).

@@ -19,8 +19,9 @@ A note in the log was turned down: it would bar that code for good, also if a sl
 
 `disk-lost-after-new-code` was not built. Only the pinned node runs the federate, and only the other nodes still have its earlier code, so either the code or the state must travel.
 To send the code would let one node's certificate run any program on the others, which is a change to the security model. To send the state, a follower must replay for a leader, which is a new protocol. `status` names the folder to copy, and nothing is lost.
+A second look found no smaller way. To let the new code stand in by itself would trade the standstill for a wrong state, and to move sooner only narrows the window.
 
-A model testing the fix found an older bug beside it, which was not tried: if the code that saved a state crashes in `initial()`, each release runs that code again (`mended-code-never-released`).
+A model testing the fix found an older bug beside it: if the code that saved a state crashes in `initial()`, each release runs that code again (`mended-code-never-released`).
 It also judged the changed `segfault_in_load` to be less strict, since it removed the trigger before the mended run.
 With the trigger left in, an only copy met that same bug in `load`. The trigger now stays, and the test recovers as for a failed replay, with a stand-in.
-A second model judged that still weaker than the original, in which a plain `release` recovered. That half should come back with the fix of `mended-code-never-released`.
+A second model judged that still weaker than the original, in which a plain `release` recovered. That half came back with [the fix of that bug](bug-mended-code-never-released.md).

@@ -17,7 +17,7 @@ namespace {
 constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
 constexpr const char* start_variable = "TAGWARDEN_LAST_START_FD";
 
-enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes, condemned, requested };
+enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes, condemned, requested, occasion };
 
 template <class Record>
 std::vector<Record> read_all(int file) {
@@ -38,7 +38,7 @@ Bytes read_whole(const storage::Descriptor& file) {
 struct Legacy::Record {
   Kind kind{};
   std::uint32_t subject = 0;  // A federate or a shard.
-  std::uint32_t detail = 0;   // An offence or a count.
+  std::uint32_t detail = 0;   // An offence, an occasion or a count.
   KeptLog log;
   CodeId code = unknown_code;
 };
@@ -84,6 +84,10 @@ void Legacy::convict(const Verdict& verdict) {
   append({Kind::convicted, verdict.federate, static_cast<std::uint32_t>(verdict.offence)});
 }
 
+void Legacy::set_occasion(FederateId federate, order::Occasion occasion) {
+  append({Kind::occasion, federate, static_cast<std::uint32_t>(occasion)});
+}
+
 void Legacy::pardon(FederateId federate) { append({Kind::pardoned, federate}); }
 
 void Legacy::keep(ShardId shard, KeptLog log) { append({.kind = Kind::kept, .subject = shard, .log = log}); }
@@ -94,14 +98,17 @@ std::optional<KeptLog> Legacy::kept(ShardId shard) const {
 }
 
 std::vector<Verdict> Legacy::verdicts() const {
-  std::map<FederateId, Offence> standing;
+  std::map<FederateId, Verdict> standing;
   for (const Record& record : read_all<Record>(file_.get())) {
-    if (record.kind == Kind::convicted) standing[record.subject] = static_cast<Offence>(record.detail);
+    if (record.kind == Kind::convicted)
+      standing[record.subject] = {record.subject, static_cast<Offence>(record.detail)};
+    if (record.kind == Kind::occasion && standing.contains(record.subject))
+      standing[record.subject].occasion = static_cast<order::Occasion>(record.detail);
     if (record.kind == Kind::pardoned) standing.erase(record.subject);
   }
   std::vector<Verdict> verdicts;
   verdicts.reserve(standing.size());
-  for (const auto& [federate, offence] : standing) verdicts.push_back({federate, offence});
+  for (const auto& [federate, verdict] : standing) verdicts.push_back(verdict);
   return verdicts;
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "model/federation.hpp"
+#include "order/occasion.hpp"
 
 namespace tw::containment {
 
@@ -15,6 +16,7 @@ struct Verdict {
   Offence offence = Offence::bad_access;
   const void* place = nullptr;   // The instruction that it had come to.
   const char* reason = nullptr;  // With any Python traceback. Null in one from an earlier process.
+  order::Occasion occasion{};    // Known only to Legacy.
 };
 
 /// Safe in a signal handler.

@@ -95,8 +95,12 @@ void WorkerThread::run() {
     for (const auto& [id, copy] : copies_.all()) {
       if (worker_->has_joined(id)) copies_.hand_down(id);
     }
-    const std::lock_guard lock{counters_mutex_};
-    counters_ = worker_->counters();
+    {
+      const std::lock_guard lock{counters_mutex_};
+      counters_ = worker_->counters();
+    }
+    worker_.reset();
+    crash_series_.find_the_rest(copies_, *shelf_, clock_, witness_);
   } catch (const std::exception& error) {
     failure = error.what();
   }
@@ -126,7 +130,8 @@ void WorkerThread::add(const StoredCopy& copy) {
   connect_ahead(*copy.spec);
   for (const containment::Verdict& verdict : around_.containment.legacy().verdicts()) {
     const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
-    if (federate != none) worker_->bar(copy.spec->id, federate, describe(verdict.offence));
+    if (federate != none)
+      worker_->bar(copy.spec->id, federate, order::reason_for(verdict.occasion, describe(verdict.offence)));
   }
 }
 
@@ -140,6 +145,7 @@ void WorkerThread::heed_verdicts() {
     loop_.wake();
   }
   for (const containment::Verdict& verdict : containment::Containment::Guard::take_verdicts()) {
+    const order::Occasion occasion = std::exchange(order::occasions[verdict.federate], {});
     for (const auto& [id, copy] : copies_.all()) {
       const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
       if (federate == none) continue;
@@ -150,7 +156,10 @@ void WorkerThread::heed_verdicts() {
         around_.containment.legacy().condemn(
             around_.codes.own(spec.types[spec.federates[federate].type].name), verdict);
       } else {
-        worker_->bar(id, federate, verdict.reason);
+        around_.containment.legacy().set_occasion(verdict.federate, occasion);
+        worker_->bar(id, federate, order::reason_for(occasion, verdict.reason));
+        if (occasion == order::Occasion::other)
+          crash_series_.note(*copy.spec, copy.spec->federates[federate], verdict);
       }
       around_.overseer.memory_suspect({});
       loop_.wake();

@@ -11,6 +11,18 @@ namespace {
 std::mutex condemned_mutex;
 std::map<CodeId, std::string> condemned;
 
+bool says(const history::Quarantine& quarantine, std::string_view failure) {
+  return quarantine.reason.find(failure) != std::string::npos;
+}
+
+/// The thread's owner bars a federate whose call was cut short, and must give the same reason.
+std::string failed_at(Occasion occasion, FederateId id, const Failure& failure) {
+  std::string reason = reason_for(occasion, failure.reason);
+  if (failure.abandoned) occasions[id] = occasion;
+  if (overdue.contains(id)) overdue[id] = reason;
+  return reason;
+}
+
 /// Makes `instance` unless there is one. Returns why it failed, if it did.
 std::optional<std::string> start(State& state, std::uint32_t federate, const abi::Type& type,
                                  const std::optional<SavedState>& saved,
@@ -18,11 +30,11 @@ std::optional<std::string> start(State& state, std::uint32_t federate, const abi
   const FederateId id = state.members[federate].id;
   if (!instance) {
     const auto failure = attempt(id, instance, [&] { instance = instantiate(state.spec, federate, type); });
-    if (failure) return "it failed to start: " + failure->reason;
+    if (failure) return failed_at(Occasion::start, id, *failure);
   }
   if (!saved) return std::nullopt;
   const auto failure = attempt(id, instance, [&] { instance->load(saved->bytes, saved->version); });
-  if (failure) return std::string{load_failure} + failure->reason;
+  if (failure) return failed_at(Occasion::load, id, *failure);
   return std::nullopt;
 }
 
@@ -88,25 +100,8 @@ std::optional<std::string> try_own(State& state, std::uint32_t federate,
   return refusal;
 }
 
-}  // namespace
-
-void condemn(CodeId code, const std::string& reason) {
-  const std::scoped_lock lock{condemned_mutex};
-  condemned.try_emplace(code, reason);
-}
-
-std::optional<std::string> why_condemned(CodeId code) {
-  const std::scoped_lock lock{condemned_mutex};
-  const auto found = condemned.find(code);
-  return found == condemned.end() ? std::nullopt : std::optional{found->second};
-}
-
-bool blames_state(const history::Quarantine& quarantine) {
-  return quarantine.reason.find(save_failure) != std::string::npos ||
-         quarantine.reason.find(load_failure) != std::string::npos;
-}
-
-void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved) {
+void start_or_park(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved,
+                   bool puts_off) {
   Member& member = state.members[federate];
   state.made_by[federate] = code;
   state.parked.erase(federate);
@@ -123,6 +118,8 @@ void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<Sa
       failure = "it has no such type";
     } else if (std::ranges::count(state.codes->stood_in_for(), code) > 0) {
       failure = start_own(state, federate, saved, member.instance);
+    } else if (puts_off) {
+      failure = "it has failed to start before";
     } else {
       failure = start(state, federate, *type, saved, member.instance);
     }
@@ -130,6 +127,34 @@ void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<Sa
     destroy(member.id, member.instance);
   }
   state.parked[federate] = {std::move(saved), std::move(failure)};
+}
+
+}  // namespace
+
+void condemn(CodeId code, const std::string& reason) {
+  const std::scoped_lock lock{condemned_mutex};
+  condemned.try_emplace(code, reason);
+}
+
+std::optional<std::string> why_condemned(CodeId code) {
+  const std::scoped_lock lock{condemned_mutex};
+  const auto found = condemned.find(code);
+  return found == condemned.end() ? std::nullopt : std::optional{found->second};
+}
+
+bool blames_state(const history::Quarantine& quarantine) {
+  return says(quarantine, start_failure) || says(quarantine, save_failure) || says(quarantine, load_failure);
+}
+
+bool distrust_code(State& state, const history::Quarantine& quarantine) {
+  if (!blames_state(quarantine)) return false;
+  return (says(quarantine, start_failure) ? state.put_off : state.written_off)
+      .insert(quarantine.federate)
+      .second;
+}
+
+void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved) {
+  start_or_park(state, federate, code, std::move(saved), state.put_off.contains(federate));
 }
 
 void follow(State& state, const history::NewCode& note) {
@@ -146,7 +171,8 @@ void follow(State& state, const history::NewCode& note) {
 
 void require_instance(State& state, std::uint32_t federate) {
   const CodeId code = state.made_by[federate];
-  if (!state.parked.contains(federate)) take_up(state, federate, code, {});
+  if (state.put_off.contains(federate) || !state.parked.contains(federate))
+    start_or_park(state, federate, code, state_of(state, federate), false);
   const auto parked = state.parked.extract(federate);
   if (!parked) return;
   const std::optional<std::string>& failure = parked.mapped().failure;

@@ -3,16 +3,17 @@
 // Which code a federate runs. The log names it in each snapshot and at each change, and no other code makes a
 // step that the log has, or that may have left the shard.
 
+#include "order/occasion.hpp"
 #include "order/state.hpp"
 
 namespace tw::order {
 
-// How the reason for a quarantine says so.
-inline constexpr std::string_view save_failure = "its state could not be saved: ";
-inline constexpr std::string_view load_failure = "it could not load its state: ";
-
-/// Whether it is for one of those two.
+/// Whether it is for a failure to start, save or load.
 bool blames_state(const history::Quarantine& quarantine);
+
+/// Writes the federate's code off or puts it off, if the quarantine gives cause. A replay does so before it
+/// takes the federate up. Returns whether that is news.
+bool distrust_code(State& state, const history::Quarantine& quarantine);
 
 /// Has `code` load the federate's state, or start it. If that cannot be, the federate is parked or broken.
 void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved);

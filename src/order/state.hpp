@@ -84,6 +84,7 @@ class State {
   bool voids(std::uint32_t federate, const std::optional<Failure>& failure) {
     if (!memory_suspect.load(std::memory_order_relaxed) || (failure && failure->abandoned)) [[likely]]
       return false;
+    if (is_throwaway) return false;
     return members[federate].quarantined = true;
   }
 
@@ -101,6 +102,7 @@ class State {
   SharedShelf shelf;  // For long backlogs.
   PayloadPool pool;
   TardyPace pace;
+  bool is_throwaway = false;  // None of its steps is logged, so they go on when memory is suspect.
   std::vector<Member> members;
   std::vector<ChannelState> channels;
   Time ceiling{};
@@ -115,6 +117,8 @@ class State {
   std::vector<CodeId> made_by;  // The code that makes each federate's next step.
   /// Their code cannot save or load their state, so only the own code can get it out of their logged steps.
   std::set<std::uint32_t> written_off;
+  /// Their code has failed to start them, so it is tried again only for a step that no other code may make.
+  std::set<std::uint32_t> put_off;
   std::map<std::uint32_t, Parked> parked;
   std::map<std::uint32_t, CodeId> lacking;  // Broken for want of that code.
 

@@ -49,6 +49,7 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
     const CodeId code = state.made_by[federate];
     if (code != unknown_code && member.floor.time < until) {
       if (!member.instance) order::require_instance(state, federate);
+      if (member.instance && !order::is_stood_in_for(state, federate)) continue;
       state.mark_broken(
           federate, member.floor,
           fmt::format("it has steps to make again that only the code {} may make", code_name(code)));

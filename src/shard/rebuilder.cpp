@@ -66,8 +66,8 @@ bool Rebuilder::begin() {
   const Round* round = rounds_.latest(log_);
   if (round == nullptr || round->replay_from() < log_.first()) return false;
   replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_, codes_);
-  std::erase_if(written_off_, [&](const auto& each) { return each.first != round->index; });
-  for (const auto& [since, federate] : written_off_) replayer_->state().written_off.insert(federate);
+  std::erase_if(distrusted_, [&](const auto& each) { return each.first != round->index; });
+  for (const auto& [since, note] : distrusted_) order::distrust_code(replayer_->state(), note);
   begun_at_ = log_.last();
   return true;
 }
@@ -85,7 +85,7 @@ bool Rebuilder::replay_portion(Index last) {
     }
     replayer_->feed(*entry);
     bytes += entry->payload->size();
-    if (honour_releases(entry->index) || write_off_code()) {
+    if (honour_releases(entry->index) || distrust_earlier_code()) {
       abandon();
       return true;
     }
@@ -93,15 +93,15 @@ bool Rebuilder::replay_portion(Index last) {
   return false;
 }
 
-bool Rebuilder::write_off_code() {
-  const order::State& state = replayer_->state();
-  const std::size_t before = written_off_.size();
+bool Rebuilder::distrust_earlier_code() {
+  order::State& state = replayer_->state();
+  const std::size_t before = distrusted_.size();
   for (const auto& [federate, note] : state.quarantined) {
-    if (codes_ != nullptr && !state.written_off.contains(federate) && order::blames_state(note) &&
-        state.made_by[federate] != order::own_code(state, federate))
-      written_off_.emplace(replayer_->round(), federate);
+    if (codes_ != nullptr && state.made_by[federate] != order::own_code(state, federate) &&
+        order::distrust_code(state, note))
+      distrusted_.emplace(replayer_->round(), note);
   }
-  return written_off_.size() > before;
+  return distrusted_.size() > before;
 }
 
 bool Rebuilder::honour_releases(Index index) {

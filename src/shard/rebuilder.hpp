@@ -50,8 +50,8 @@ class Rebuilder {
   bool replay_portion(Index last);
   /// Returns whether the entry just replayed gives a broken federate another chance.
   bool honour_releases(Index index);
-  /// Returns whether it has shown that a federate's earlier code cannot give up its state.
-  bool write_off_code();
+  /// Returns whether it has shown that a federate's earlier code cannot start it, or give up its state.
+  bool distrust_earlier_code();
 
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
@@ -64,8 +64,8 @@ class Rebuilder {
   std::unique_ptr<Replayer> replayer_;
   Index begun_at_ = 0;  // The end of the log at that time.
   order::Barred barred_;
-  std::multimap<Index, std::uint32_t> written_off_;  // By the round after which the log says so.
-  std::map<std::uint32_t, Index> barred_at_;         // Only a release after this entry lifts the bar.
+  std::multimap<Index, history::Quarantine> distrusted_;  // By the round after which the log says so.
+  std::map<std::uint32_t, Index> barred_at_;              // Only a release after this entry lifts the bar.
   std::optional<std::string> failure_;
 };
 

@@ -30,9 +30,7 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& sh
   for (std::size_t federate = 0; federate < wake_from_.size(); ++federate) {
     if (wake_from_[federate] > 0) state_.members[federate].health = order::Health::dormant;
   }
-  for (const history::Quarantine& note : round.checkpoint.quarantined) {
-    if (order::blames_state(note)) state_.written_off.insert(note.federate);
-  }
+  for (const history::Quarantine& note : round.checkpoint.quarantined) order::distrust_code(state_, note);
   // Stragglers start before the checkpoint, and their timers must already know the gaps.
   for (const history::Gap& gap : round.checkpoint.gaps) state_.add_gap(gap);
 }

@@ -33,6 +33,16 @@ constexpr Duration longest_hurried_interval = 1s;
 /// Snapshots ride in the batches that other work causes, unless there is none for this long.
 constexpr Duration patience = 20ms;
 
+/// A replay that starts before such a quarantine would run the code that failed, also once it is mended.
+bool lacks_warning(const history::Checkpoint& last, const order::State& state) {
+  return state.quarantined.size() > last.quarantined.size() &&
+         std::ranges::any_of(state.quarantined, [&](const auto& each) {
+           return order::blames_state(each.second) &&
+                  !std::ranges::binary_search(last.quarantined, each.first, {},
+                                              &history::Quarantine::federate);
+         });
+}
+
 }  // namespace
 
 Snapshotter::Snapshotter(const LeaderParts& parts, Duration interval, Duration now)
@@ -70,6 +80,7 @@ Duration Snapshotter::next_round_for_room_at() const {
 }
 
 Duration Snapshotter::next_round_at() const {
+  if (lacks_warning(round_.checkpoint, parts_.state)) return started_at_;
   const std::uint64_t logged_since = logged_ - logged_before_round_;
   // Only a new round can let go of what has been run or acknowledged since the last.
   if (short_of_room() && logged_since >= std::max(quick_replay_bytes, logged_per_saved_byte * round_bytes_))

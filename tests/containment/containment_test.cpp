@@ -108,7 +108,7 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
 #endif
   const std::string culprit = mischief.where == "sink" ? "printer" : "adder";
   write(COUNTING_MODULE, mischief);
-  if (mischief.where == "load") {
+  if (mischief.where == "load" || mischief.where == "start") {
     // New code that fails to load a state is merely refused, so this must be the code that saved it.
     write(MISBEHAVING_MODULE, mischief);
     ASSERT_EQ(up(nodes, {"--for=200ms"}).exit_code(), 0);
@@ -144,8 +144,7 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   EXPECT_EQ(broken.exit_code(), 2) << "suspended, since the culprit has work left";
 
   write(COUNTING_MODULE, mischief);
-  if (mischief.where == "replay" || mischief.where == "load")
-    return expect_a_stand_in_to_go_on(nodes, culprit);
+  if (mischief.where == "replay") return expect_a_stand_in_to_go_on(nodes, culprit);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
   release(culprit);
@@ -164,7 +163,8 @@ INSTANTIATE_TEST_SUITE_P(
                         Case{"block", "reaction", "blocked for longer"}, Case{"heap", "reaction", "aborted"},
                         Case{"segfault", "replay", "bad address"}, Case{"spin", "replay", "ran for longer"},
                         Case{"abort", "tardy", "aborted"}, Case{"_exit", "save", "called exit"},
-                        Case{"segfault", "load", "bad address"},
+                        Case{"segfault", "load", "bad address"}, Case{"abort", "start", "aborted"},
+                        Case{"block", "start", "blocked for longer"},
                         Case{"block", "constructor", "blocked for longer"},
                         Case{"segfault", "sink", "bad address"}, Case{"spin", "sink", "ran for longer"}),
         testing::Values(1, 3)),
@@ -205,6 +205,23 @@ together = [{{ federates = ["counter", "rogue", "printer"] }}]
   run.await_text("rogue[199] is quarantined");
   await_sums();
   EXPECT_EQ(occurrences(run.err(), "restarting"), 1U);
+}
+
+TEST_P(StrayWrite, ABankWhoseMembersCrashOneAfterAnotherCostsFewRestarts) {
+  std::ofstream{folder_ / "counting.toml"} << fmt::format(R"(
+module = "{}"
+federate.counter.type = "Counter"
+federate.domino = {{ type = "Domino", count = 41 }}
+federate.printer.type = "Printer"
+connect = [{{ from = "counter", to = "printer" }}]
+together = [{{ federates = ["counter", "domino", "printer"] }}]
+)",
+                                                          STRAY_MODULE);
+  Program& run = up(GetParam());
+  for (int index = 0; index < 40; ++index) run.await_text(fmt::format("domino[{}] is quarantined", index));
+  await_sums();
+  EXPECT_LE(occurrences(run.err(), "restarting"), 20U);
+  EXPECT_EQ(occurrences(run.err(), "domino[40]"), 0U);
 }
 
 TEST_F(OneShard, APauseInTheMiddleOfACallIsNotTheFederatesFault) {

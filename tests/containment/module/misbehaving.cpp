@@ -119,6 +119,7 @@ class Wrapped final : public tw::abi::Instance {
   Wrapped(std::unique_ptr<tw::abi::Instance> inner, Mischief mischief)
       : inner_(std::move(inner)), mischief_(std::move(mischief)) {
     mischief_.at("constructor");
+    if (::access("cursed", F_OK) == 0) mischief_.at("start");
   }
 
   void react(const tw::abi::Turn& turn, tw::abi::Effects& effects) override { inner_->react(turn, effects); }

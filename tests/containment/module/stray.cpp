@@ -38,6 +38,20 @@ struct Rogue : tw::Federate {
   }
 };
 
+/// The first 40 of a bank crash one tick after another.
+struct Domino : tw::Federate {
+  struct State {
+    std::uint32_t ticks = 0;
+  };
+  tw::Timer tick{this, "tick", {.period = 5ms}};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(tick).run([](State& state, tw::Context context) {
+      if (++state.ticks == 100 + context.index() && context.index() < 40) std::abort();
+    });
+  }
+};
+
 struct Printer : tw::Sink {
   tw::Input<std::uint64_t> sum{this, "sum"};
 
@@ -49,4 +63,4 @@ struct Printer : tw::Sink {
   }
 };
 
-TAGWARDEN_MODULE(Counter, Rogue, Printer)
+TAGWARDEN_MODULE(Counter, Rogue, Domino, Printer)

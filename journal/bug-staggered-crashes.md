@@ -1,0 +1,27 @@
+# Each member of a bank cost a restart if they crashed one after another
+
+Closes `staggered-crashes-restart-each`. Found by a model testing [the fix that caused it](bug-commits-after-a-crash.md) from outside.
+
+**How it showed.** 40 members met one bug 20 ms apart. The node restarted 40 times, and a healthy sink fell 15 s behind.
+
+**Cause.** After a crash no step counts, and each federate is held at its next. So a process found only the crashes of one tag, and the next got 20 ms further.
+
+## Fix
+
+If a federate crashes in a step as another of its type and shard did in an earlier process, the worker looks ahead once it has ended. It rebuilds the shard from the log, and runs it up to the present with nothing logged or sent.
+No input times out there, and it runs only if the log names the process's own code. A federate of that type that crashes at the same place is convicted, so the next process bars it.
+Any other crash is pardoned, since it may come from damaged memory. The time that restarts have lost is what it can see, so the further a shard is behind, the more one restart finds.
+
+| Option | Verdict |
+|---|---|
+| Let the leader's own engine run on, unlogged | Its frontiers, holds and leases would all have to be kept from leaving. |
+| Hold the bank back until the rest has caught up | The restarts stay, and one crash delays all the healthy members. |
+| Quarantine the whole bank | Most members may be sound. |
+| Look past the present | A port that stamps would promise what it cannot know. |
+
+**Test.** `StrayWrite.ABankWhoseMembersCrashOneAfterAnother...`, with one copy and three. Both had 40 restarts without the fix.
+The script's 20 members now cost 4 restarts, and its sink fell 0.6 s behind.
+
+**Cost.** Such a restart takes up to 0.5 s of work longer, and 3 s on a slow host. A member that is found so is quarantined at its last committed tag, a little before the one at which it crashes.
+
+**Left.** Members that hang still cost one restart each. So do those whose inputs from other shards are not yet in the log, and crashes that are further apart than a restart takes, which build up no backlog.
