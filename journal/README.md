@@ -121,6 +121,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A module's library was not part of its code if its name began with `libtagwarden`](bug-library-named-tagwarden-not-kept.md)
 - [Links that stood or fell on a bad line](bug-links-on-bad-lines.md)
 - [After a long stop, reports took memory for each second of the pause](bug-long-stop-exhausts-memory.md)
+- [A release ran the code that had crashed as it started, and not its fix](bug-mended-code-never-released.md)
 - [`merge` compared no links and no copies after a change or a trim](bug-merge-compared-nothing-after-a-change.md)
 - [What Mosquitto had sent to a frozen bridge died with it](bug-mqtt-broker-dies-with-frozen-bridge.md)
 - [A killed Mosquitto lost all that was in flight](bug-mqtt-broker-loses-in-flight.md)
@@ -168,12 +169,14 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A session was closed or taken over on some shards only](bug-session-on-some-shards-only.md)
 - [One client's sessions aborted the node, or shut all others out](bug-sessions-fill-the-shard.md)
 - [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)
+- [A sink misread an enumerator that came after the plan](bug-sink-misreads-grown-enum.md)
 - [Sinks got messages again though nothing had crashed](bug-sinks-repeat-without-a-crash.md)
 - [A skipped tick kept a stop from completing](bug-skipped-tick-hung-a-stop.md)
 - [Restarting the nodes in turn erased the replay window](bug-skipping-erased-the-replay-window.md)
 - [A slot passed to another sender, with its balance](bug-slot-changes-owner.md)
 - [A driver that failed slowly was never a trouble](bug-slow-driver-failures.md)
 - [One name that timed out cut clients off from every node](bug-slow-name-blocks-all-nodes.md)
+- [Each member of a bank cost a restart if they crashed one after another](bug-staggered-crashes.md)
 - [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
 - [A state that was saved could not be loaded](bug-state-cannot-load.md)
