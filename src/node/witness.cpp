@@ -17,9 +17,18 @@ Time Witness::release_time() {
 
 void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) {
   recorder_.released(shard, federate, tag.time, at - tag.time);
+  record_release({shard.id, federate, tag.time, at});
+}
+
+/// A counter would count it twice, but a report takes the first sample that is left.
+void Witness::released_again(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) {
+  record_release({shard.id, federate, tag.time, at});
+}
+
+void Witness::record_release(const history::ReleaseSample& sample) {
   if (!releases_) return;
   try {
-    releases_->record({shard.id, federate, tag.time, at});
+    releases_->record(sample);
   } catch (const std::exception& error) {
     spdlog::warn("release times are no longer recorded, so the report will count misses: {}", error.what());
     releases_.reset();

@@ -23,6 +23,7 @@ class Witness final : public shard::Observer {
 
   [[nodiscard]] Time release_time() override;
   void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override;
+  void released_again(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override;
   void timed_out(const ShardSpec& shard, const history::Timeout& timeout) override;
   void tardy(const ShardSpec& shard, const history::Tardy& tardy) override;
   void overran(const ShardSpec& shard, const history::Overrun& overrun) override;
@@ -43,6 +44,8 @@ class Witness final : public shard::Observer {
   }
 
  private:
+  void record_release(const history::ReleaseSample& sample);
+
   const Surroundings& around_;
   os::SystemClock& clock_;
   OnHalted on_halted_;

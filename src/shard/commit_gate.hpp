@@ -30,6 +30,8 @@ class CommitGate {
   /// The index that the open batch will get.
   [[nodiscard]] Index open_index() const { return sealed_ + 1; }
   [[nodiscard]] Index sealed() const { return sealed_; }
+  /// At first, as far as this copy has heard from earlier leaders.
+  [[nodiscard]] Index committed() const { return consensus_.committed(); }
   /// The last entry whose messages may go to other shards and to sinks. At first, earlier leaders' last.
   [[nodiscard]] Index let_out() const { return let_out_; }
   /// The last of those whose actions have run. Clients are told of no other.

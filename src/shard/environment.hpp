@@ -56,9 +56,13 @@ class Observer {
   /// Now, on the clock that times releases.
   [[nodiscard]] virtual Time release_time() { return {}; }
   /// A federate with a budget has had its work for `tag` committed, and released `at` that time. For a sink
-  /// that is when the callback that succeeded began. After a crash the same tag may be reported again.
+  /// that is when the callback that succeeded began. What an earlier leader let out in its last moment may be
+  /// reported again.
   virtual void released(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/, Time /*at*/) {}
-  /// These three records have been let out. After a crash the same one may be reported again.
+  /// The same for work that an earlier leader has reported, though that report may have died with it.
+  virtual void released_again(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/,
+                              Time /*at*/) {}
+  /// These three records have been let out. They are reported as often as `released`.
   virtual void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/) {}
   virtual void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/) {}
   virtual void overran(const ShardSpec& /*shard*/, const history::Overrun& /*overrun*/) {}

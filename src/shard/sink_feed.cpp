@@ -15,9 +15,11 @@ constexpr Duration retry_delay = std::chrono::milliseconds{100};
 
 }  // namespace
 
-SinkFeed::SinkFeed(const LeaderParts& parts, Clock& clock)
+SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock)
     : parts_(parts),
       clock_(clock),
+      inherited_(parts.gate.sealed()),
+      known_committed_(parts.gate.committed()),
       sinks_(parts.spec.federates.size()),
       next_(std::max(parts.tables.sinks_done, parts.tables.sink_places.through) + 1) {
   for (const history::SinkPlace& place : parts.tables.sink_places.behind) {
@@ -47,7 +49,7 @@ void SinkFeed::prefetch_after(std::size_t sink) const {
   prefetch<3>(sinks_[sink + lead].get());
 }
 
-bool SinkFeed::deliver(const history::Effect& effect) {
+bool SinkFeed::deliver(const history::Effect& effect, bool again) {
   if (parts_.state.members[effect.federate].quarantined) return false;
   prefetch_after(effect.federate);
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
@@ -63,7 +65,7 @@ bool SinkFeed::deliver(const history::Effect& effect) {
     sink->deliver({input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload,
                    spec.deadline});
   });
-  if (timed && !failure) parts_.observer.released(parts_.spec, effect.federate, effect.tag, began);
+  if (timed && !failure) report_release(effect.federate, effect.tag, began, again);
   unrecorded_ |= !failure;
   if (failure && failure->abandoned) {
     parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
@@ -73,6 +75,18 @@ bool SinkFeed::deliver(const history::Effect& effect) {
                                      spec.name, failure->reason));
   }
   return !failure;
+}
+
+/// A leader reports an entry as it commits it. A process that has restarted has forgotten what was committed.
+bool SinkFeed::was_reported(const storage::Entry& entry) const {
+  if (entry.index > inherited_) return false;
+  ByteView batch = *entry.payload;
+  return entry.index <= known_committed_ || history::take_header(batch).sealed < clock_.started();
+}
+
+void SinkFeed::report_release(std::uint32_t federate, Tag tag, Time at, bool again) const {
+  if (again) return parts_.observer.released_again(parts_.spec, federate, tag, at);
+  parts_.observer.released(parts_.spec, federate, tag, at);
 }
 
 /// An overrun that lasts is reported with its first record, and not again.
@@ -89,8 +103,9 @@ void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
 
 void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
   history::Cursor cursor{entry.index};
+  const bool again = was_reported(entry);
   const auto give = [&](const history::Effect& effect) {
-    if (!retries_.contains(effect.federate) && !deliver(effect))
+    if (!retries_.contains(effect.federate) && !deliver(effect, again))
       retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
     ++cursor.taken;
   };
@@ -103,12 +118,19 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
             if (!reports_steps_[step.federate]) return;
             const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
             if (step.second_phase == has_second_phase)
-              observer.released(parts_.spec, step.federate, step.tag, observer.release_time());
+              report_release(step.federate, step.tag, observer.release_time(), again);
           },
-          [&](const history::Timeout& timeout) { observer.timed_out(parts_.spec, timeout); },
-          [&](const history::Tardy& tardy) { observer.tardy(parts_.spec, tardy); },
-          [&](const history::Overrun& overrun) { report(overrun, false); },
+          [&](const history::Timeout& timeout) {
+            if (!again) observer.timed_out(parts_.spec, timeout);
+          },
+          [&](const history::Tardy& tardy) {
+            if (!again) observer.tardy(parts_.spec, tardy);
+          },
+          [&](const history::Overrun& overrun) {
+            if (!again) report(overrun, false);
+          },
           [&](const history::Holding& holding) {
+            if (again) return;
             for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
           },
           [&](const history::StopRequest& request) {
@@ -125,7 +147,7 @@ std::size_t SinkFeed::feed_again(const storage::Entry& entry, Duration now) {
     const history::Cursor cursor{entry.index, seen++};
     const auto found = retries_.find(effect.federate);
     if (found == retries_.end() || !found->second.in_pass || cursor < found->second.cursor) return;
-    if (deliver(effect)) return found->second.failed_tag.reset();
+    if (deliver(effect, false)) return found->second.failed_tag.reset();
     found->second = {cursor, now + retry_delay, effect.tag.time};
     ++failed;
   });

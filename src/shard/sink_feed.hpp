@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "base/clock.hpp"
+#include "shard/host_clock.hpp"
 #include "shard/leader_parts.hpp"
 #include "shard/spare_time.hpp"
 
@@ -17,7 +17,7 @@ namespace tw::shard {
 /// the log until it is released.
 class SinkFeed {
  public:
-  SinkFeed(const LeaderParts& parts, Clock& clock);
+  SinkFeed(const LeaderParts& parts, HostClock& clock);
   ~SinkFeed();
   SinkFeed(const SinkFeed&) = delete;
   SinkFeed& operator=(const SinkFeed&) = delete;
@@ -38,6 +38,8 @@ class SinkFeed {
     bool inherited = false;  // This leader has not said yet why it fails.
   };
 
+  [[nodiscard]] bool was_reported(const storage::Entry& entry) const;
+  void report_release(std::uint32_t federate, Tag tag, Time at, bool again) const;
   void report(const history::Overrun& overrun, bool goes_on);
   void feed_all(const storage::Entry& entry, Duration now);
   /// Returns when to try again.
@@ -47,11 +49,13 @@ class SinkFeed {
   /// Returns how many sinks have failed, and so left the pass.
   std::size_t feed_again(const storage::Entry& entry, Duration now);
   void prefetch_after(std::size_t sink) const;
-  bool deliver(const history::Effect& effect);
+  bool deliver(const history::Effect& effect, bool again);
   void record_progress();
 
   LeaderParts parts_;
-  Clock& clock_;
+  HostClock& clock_;
+  Index inherited_;        // Earlier leaders' last entry.
+  Index known_committed_;  // When this one began.
   std::vector<std::unique_ptr<abi::Instance>> sinks_;
   std::vector<bool> reports_steps_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.

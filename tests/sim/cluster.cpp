@@ -33,6 +33,9 @@ class Cluster::Witness final : public shard::Observer {
   void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override {
     cluster_.happenings.releases.push_back({at, shard.federates[federate].id, tag});
   }
+  void released_again(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override {
+    cluster_.happenings.releases.push_back({at, shard.federates[federate].id, tag, true});
+  }
   void reviewed(const ShardSpec& shard, Time /*now*/, std::span<const protocol::Owing> behind) override {
     cluster_.happenings.behind[shard.id].assign(behind.begin(), behind.end());
   }

@@ -30,6 +30,7 @@ struct Happenings {
     Time time{};
     FederateId federate = 0;
     Tag tag;
+    bool again = false;  // The metrics leave it out.
   };
 
   struct Alarm {
