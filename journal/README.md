@@ -104,6 +104,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The documents contradicted each other](bug-documents-contradicted.md)
 - [A failover forgot that a sender had ended its stream](bug-end-of-stream-forgotten.md)
 - [A sound fail-safe was blamed for its turns with the GIL](bug-fail-safe-blamed-for-its-turns.md)
+- [A failover counted up to a second of work twice](bug-failover-counts-twice.md)
 - [A failover parted a `together` group](bug-failover-parted-a-group.md)
 - [`status`, `drain` and `restart` gave a go-ahead that lost data or stopped a shard](bug-false-go-aheads.md)
 - [A forked child's own client could hang](bug-forked-child-deadlocks.md)
