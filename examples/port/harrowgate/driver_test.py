@@ -1,8 +1,10 @@
 """Runs a small port on real processes."""
 
 import json
+import signal
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 from typing import Any
@@ -23,6 +25,29 @@ class DriverTest(unittest.TestCase):
                               capture_output=True, text=True, check=False)
         return done.returncode, done.stderr, json.loads(report.read_text() or "{}")
 
+    def run_until_the_subscriber_has(self, statements: int, *arguments: str) -> None:
+        printed = self.data / "port" / "statements.jsonl"
+        deadline = time.monotonic() + 120
+
+        def has_them() -> bool:
+            return printed.exists() and f'"number":{statements},' in printed.read_text()
+
+        if has_them():
+            return
+        with tempfile.TemporaryFile("w+") as errors, subprocess.Popen(
+                [RUN, "--data", self.data, "--verify", "--for", "forever", *arguments],
+                stdout=subprocess.DEVNULL, stderr=errors) as port:
+            while not (in_time := has_them()) and port.poll() is None and time.monotonic() < deadline:
+                time.sleep(0.05)
+            port.send_signal(signal.SIGINT)
+            code = port.wait()
+            errors.seek(0)
+            self.assertEqual((in_time, code), (True, 0), errors.read())
+
+    def test_the_subscriber_reads_on_across_a_kill(self) -> None:
+        self.run_until_the_subscriber_has(3, "--scale", "0.004", "--nodes", "3", "--free-running", "--pinned",
+                                          "--fault", "at=1s,node=1,kill=500ms")
+
     def test_the_ledger_is_checked_across_a_kill_and_a_rerun(self) -> None:
         code, errors, _ = self.run_port("--scale", "0.004", "--nodes", "3", "--unaligned", "--for", "2500ms",
                                         "--fault", "at=1s,node=1,kill=500ms")
@@ -32,6 +57,7 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(code, 0, errors)
         self.assertGreaterEqual(report["ledger"]["checked"], 3)
         self.assertGreater(report["ledger"]["moves"], 0)
+        self.run_until_the_subscriber_has(report["ledger"]["checked"])
 
         code, errors, _ = self.run_port("--seed", "2")
         self.assertEqual(code, 1)
@@ -62,6 +88,7 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(code, 0, errors)
         self.assertGreaterEqual(report["ledger"]["checked"], 3)
         self.assertGreater(report["ledger"]["moves"], 0)
+        self.run_until_the_subscriber_has(report["ledger"]["checked"])
 
     def test_a_surge_multiplies_the_readings_of_the_largest_zones_alone(self) -> None:
         code, errors, report = self.run_port("--scale", "0.002", "--nodes", "2", "--surge", "5",
@@ -99,3 +126,5 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(code, 0, errors)
         self.assertGreaterEqual(report["ledger"]["checked"], 3)
         self.assertGreater(report["ledger"]["moves"], 0)
+        if report["ledger"]["awaited"]:  # A few more give the gateways time to join that run too.
+            self.run_until_the_subscriber_has(report["ledger"]["checked"] + 3)

@@ -75,11 +75,11 @@ class Clients:
         failures = []
         for name, client in (("tail", self._tail), ("publish", self._publish)):
             client.kill()
-            code, said = client.wait(), self._log.read_text()[-500:].strip()
+            code, said = client.wait(), self._log.read_text().strip()
             # A stop does not wait for a subscriber. The ledger's check reads the rest from the log.
             left_behind = name == "tail" and code == 1 and "before this subscriber had everything" in said
             if code not in (0, -signal.SIGKILL) and not left_behind:
-                failures.append(f"{name} failed with {code}: {said}")
+                failures.append(f"{name} failed with {code}: {said[-500:]}")
         self._feeder.join()
         return failures
 

@@ -9,6 +9,10 @@ from typing import Any
 from .books import SECOND_NS, Books, Span, statement_times
 from .layout import Layout
 
+# A stop does not wait for a subscriber that is still looking for its leader, which on a busy host can take a
+# whole short run. This is when the nodes call work without a deadline overdue.
+OVERDUE_NS = 10 * SECOND_NS
+
 
 @dataclass
 class Verdict:
@@ -23,10 +27,10 @@ class Verdict:
 def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
                      gate_events_by: Callable[[int], range], suspended: bool = False,
                      works_while_stopped: bool = False, logged: Iterable[str] = ()) -> Verdict:
-    """`lines` are all that `tagwarden tail` ever printed. If the stop left it behind, those of the last
-    second may be in `logged` instead. The node stamps gate events, so only a range is known for how many came
-    by a given time. A run that was suspended may still owe statements. Machines with gateways go on moving
-    containers between runs."""
+    """`lines` are all that `tagwarden tail` ever printed. If the stop left it behind, those that are not
+    overdue may be in `logged` instead. The node stamps gate events, so only a range is known for how many
+    came by a given time. A run that was suspended may still owe statements. Machines with gateways go on
+    moving containers between runs."""
     verdict = Verdict()
     books = Books(layout, [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans)
     due = statement_times(spans)
@@ -57,12 +61,16 @@ def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
         verdict.problems += (f"{label}: {fault}" for fault in differences(statement, books, verdict.checked))
 
     verdict.awaited = len(due) - received
-    long_due = verdict.awaited > 0 and due[received] < spans[-1].stopped_ns - SECOND_NS
-    missing = due[received if long_due else verdict.checked:]
+    overdue = verdict.awaited > 0 and time_run_since(due[received], spans) > OVERDUE_NS
+    missing = due[received if overdue else verdict.checked:]
     if missing and not suspended:
         verdict.problems.append(f"{len(missing)} statements never came, from {missing[0] / SECOND_NS:g} s on")
     verdict.moves, verdict.gate_events, verdict.cents = books.moves, books.gate_events, sum(books.balances)
     return verdict
+
+
+def time_run_since(time_ns: int, spans: list[Span]) -> int:
+    return sum(max(0, span.stopped_ns - max(span.started_ns, time_ns)) for span in spans)
 
 
 def differences(statement: dict[str, Any], books: Books, number: int) -> list[str]:

@@ -1,5 +1,6 @@
 import json
 import unittest
+from collections.abc import Iterable
 from typing import Any
 
 from .books import SECOND_NS, Books, Span
@@ -10,10 +11,11 @@ LAYOUT = lay_out(0.02, 5, unaligned=True)
 SPANS = [Span(0, 3 * SECOND_NS + 5), Span(7 * SECOND_NS, 9 * SECOND_NS)]
 
 
-def honest_messages() -> list[dict[str, Any]]:
-    books = Books(LAYOUT, SPANS)
+def honest_messages(spans: list[Span] = SPANS,
+                    seconds: Iterable[int] = (1, 2, 3, 7, 8, 9)) -> list[dict[str, Any]]:
+    books = Books(LAYOUT, spans)
     messages = []
-    for number, second in enumerate([1, 2, 3, 7, 8, 9], start=1):
+    for number, second in enumerate(seconds, start=1):
         books.advance(second * SECOND_NS, gate_events=number)
         messages.append({"tag": {"time_ns": second * SECOND_NS},
                          "value": {"number": number, "moves": books.moves, "gate_events": number,
@@ -22,8 +24,8 @@ def honest_messages() -> list[dict[str, Any]]:
 
 
 def problems(messages: list[dict[str, Any]], least_events: int = 0,
-             logged: list[dict[str, Any]] | None = None) -> str:
-    verdict = check_statements(LAYOUT, SPANS, map(json.dumps, messages), lambda _: range(least_events, 9),
+             logged: list[dict[str, Any]] | None = None, spans: list[Span] = SPANS) -> str:
+    verdict = check_statements(LAYOUT, spans, map(json.dumps, messages), lambda _: range(least_events, 99),
                                logged=map(json.dumps, logged or []))
     return "\n".join(verdict.problems)
 
@@ -55,9 +57,18 @@ class StatementsTest(unittest.TestCase):
         self.assertIn("1 statements never came, from 9 s on", problems(messages[:5]))
         self.assertIn("1 statements never came", problems(messages[:4], logged=messages[:5]))
         self.assertEqual(problems(messages[:4], logged=messages[2:]), "")
-        self.assertIn("3 statements never came", problems(messages[:3], logged=messages))
         messages[5]["value"]["moves"] += 1
         self.assertIn("statement 6 at 9 s: moves", problems(messages[:4], logged=messages))
+
+    def test_a_subscriber_may_miss_a_short_run_but_not_a_long_one(self) -> None:
+        spans = [Span(0, 2 * SECOND_NS), Span(30 * SECOND_NS, 32 * SECOND_NS)]
+        messages = honest_messages(spans, (1, 2, 30, 31, 32))
+        self.assertEqual(problems([], logged=messages, spans=spans), "")
+        self.assertIn("1 statements never came, from 32 s on", problems([], logged=messages[:4], spans=spans))
+        spans = [Span(0, 13 * SECOND_NS)]
+        messages = honest_messages(spans, range(1, 14))
+        self.assertIn("12 statements never came, from 2 s on",
+                      problems(messages[:1], logged=messages, spans=spans))
 
     def test_catches_two_contents_for_one_tag(self) -> None:
         messages = honest_messages() + honest_messages()[-1:]
