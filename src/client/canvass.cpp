@@ -40,9 +40,11 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
       if (errands[i].answer) --lingering;
       finish(i);
     };
-    connections[i] = std::make_unique<Connection>(hub.io(), hub.topology().address_of(errands[i].node),
-                                                  errands[i].purpose, hub.topology().credentials,
-                                                  &hub.topology(), Connection::Handlers{on_frame, on_closed});
+    std::optional<Address>& address = errands[i].address;
+    if (!address) address = hub.topology().address_of(errands[i].node);
+    connections[i] =
+        std::make_unique<Connection>(hub.io(), *address, errands[i].purpose, hub.topology().credentials,
+                                     &hub.topology(), Connection::Handlers{on_frame, on_closed});
     append(connections[i]->outgoing(), errands[i].frames);
     moved_at = steady_now();
   };

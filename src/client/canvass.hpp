@@ -13,6 +13,7 @@ struct Errand {
   NodeId node = 0;
   Connection::Purpose purpose;
   Bytes frames;
+  std::optional<Address> address;  // Where it is called. Unless it is given, `canvass` fills in the node's.
 
   std::optional<Bytes> answer;  // The first frame back.
   std::string failure = "no answer";

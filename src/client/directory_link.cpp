@@ -32,6 +32,7 @@ DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Addr
     : io_(io),
       credentials_(std::move(credentials)),
       handlers_(std::move(handlers)),
+      seeds_(seeds),
       alarm_(io, [this] { tick(); }) {
   for (const Address& seed : seeds) candidates_.push_back({.address = seed});
   alarm_.set({});
@@ -43,6 +44,25 @@ void DirectoryLink::ask(protocol::Question question, std::function<void(protocol
   if (pending_.size() > 1) return;
   waiting_since_ = steady_now();
   alarm_.set(between_calls);
+}
+
+std::vector<Address> DirectoryLink::unlisted_seeds() const {
+  std::set<Address> unlisted{seeds_.begin(), seeds_.end()};
+  for (const protocol::NodeEntry& node : topology().nodes) unlisted.erase({node.host, node.port});
+  return {unlisted.begin(), unlisted.end()};
+}
+
+void DirectoryLink::correct(NodeId node, const Address& address) {
+  corrections_[node] = {topology().address_of(node), address};
+  apply_corrections();
+}
+
+void DirectoryLink::apply_corrections() {
+  for (const auto& [node, correction] : corrections_) {
+    if (topology_->address_of(node) != correction.wrong) continue;
+    topology_->nodes[node].host = correction.right.host;
+    topology_->nodes[node].port = correction.right.port;
+  }
 }
 
 std::string DirectoryLink::trouble() const {
@@ -121,7 +141,7 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
   for (const Pending& pending : pending_) connection.send(pending.question);
   if (topology_) {
     topology_->nodes = std::move(overview.nodes);
-    return;
+    return apply_corrections();
   }
   const protocol::Welcome& welcome = connection.welcome();
   topology_ = Topology{std::move(overview), welcome.federation, welcome.plan,

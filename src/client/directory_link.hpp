@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -32,6 +33,11 @@ class DirectoryLink {
   /// The question is asked again of other nodes until one answers.
   void ask(protocol::Question question, std::function<void(protocol::Answer)> answered);
 
+  /// The seeds that the topology has for no node.
+  [[nodiscard]] std::vector<Address> unlisted_seeds() const;
+  /// The node has answered there. A directory that gives its earlier address does not undo that.
+  void correct(NodeId node, const Address& address);
+
   [[nodiscard]] std::string trouble() const;
   /// The node that answers. Only while one does.
   [[nodiscard]] NodeId node() const { return candidates_[chosen_.value()].connection->welcome().node; }
@@ -51,20 +57,28 @@ class DirectoryLink {
     std::function<void(protocol::Answer)> answered;
   };
 
+  struct Correction {
+    Address wrong;
+    Address right;
+  };
+
   void tick();
   void call(std::size_t candidate);
   void on_answer(std::size_t candidate, protocol::Answer answer);
   void adopt(std::size_t candidate, protocol::Overview overview);
+  void apply_corrections();
   void drop(std::size_t candidate, const std::string& failure);
 
   boost::asio::io_context& io_;
   std::shared_ptr<trust::Credentials> credentials_;
   Handlers handlers_;
+  std::vector<Address> seeds_;
   std::vector<Candidate> candidates_;
   std::optional<std::size_t> chosen_;
   std::size_t calls_ = 0;  // Since the search began; candidates are called in turn.
   std::size_t first_ = 0;
   std::optional<Topology> topology_;
+  std::map<NodeId, Correction> corrections_;
   std::deque<Pending> pending_;
   Instant waiting_since_ = steady_now();
   Alarm alarm_;

@@ -58,6 +58,7 @@ class Hub {
 
   // The rest is for the hub's thread.
 
+  DirectoryLink& directory() { return directory_; }
   /// A link that pings, and reports its troubles to the user.
   std::unique_ptr<LeaderLink> link_to(ShardId shard, LeaderLink::Handlers handlers);
   void report(const std::string& trouble);

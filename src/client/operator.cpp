@@ -7,6 +7,7 @@
 
 #include "base/overloaded.hpp"
 #include "client/canvass.hpp"
+#include "client/moved_nodes.hpp"
 
 namespace tw::client {
 namespace {
@@ -73,17 +74,23 @@ Survey Operator::outline() {
 void Operator::update(Survey& survey, const std::vector<NodeId>& nodes, bool brief) {
   // A node with one stuck thread must still have time to say so.
   const protocol::Question question = protocol::GetNode{brief, hub_->options().timeout / 3 * 2};
-  std::vector<Errand> errands;
-  errands.reserve(nodes.size());
-  for (const NodeId node : nodes)
-    errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
-  canvass(*hub_, errands, hub_->options().timeout);
-
   std::map<NodeId, NodeAnswer> answers;
-  for (Errand& errand : errands) {
-    auto status = answer_to<protocol::Answer, protocol::NodeStatus>(errand);
-    answers[errand.node] = status ? NodeAnswer{std::move(*status)} : NodeAnswer{errand.failure};
-  }
+  const auto ask = [&](const std::vector<NodeId>& asked) {
+    std::vector<Errand> errands;
+    errands.reserve(asked.size());
+    for (const NodeId node : asked)
+      errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
+    canvass(*hub_, errands, hub_->options().timeout);
+    for (Errand& errand : errands) {
+      auto status = answer_to<protocol::Answer, protocol::NodeStatus>(errand);
+      answers[errand.node] = status ? NodeAnswer{std::move(*status)} : NodeAnswer{errand.failure};
+      if (!errand.address) continue;
+      survey.nodes[errand.node].entry.host = errand.address->host;
+      survey.nodes[errand.node].entry.port = errand.address->port;
+    }
+    return errands;
+  };
+  ask(find_moved_nodes(*hub_, ask(nodes), hub_->options().timeout));
   take_answers(survey, std::move(answers));
 }
 

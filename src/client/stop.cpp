@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "client/canvass.hpp"
+#include "client/moved_nodes.hpp"
 #include "client/stop_tally.hpp"
 #include "client/turnstile.hpp"
 #include "model/stop_plan.hpp"
@@ -313,8 +314,13 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
         return new Coordinator{hub, options, promise};
       }),
       on_hub_thread};
+  // A refusal at a stale address would pass for a node that has ended. Its peers know better, until they
+  // exit.
+  const std::future<void> roll = std::async(std::launch::async, [&hub] { call_the_roll(hub, exit_wait); });
   std::optional<StopResult> result = future.get();
   if (!result || !options.exit_nodes) return result.value_or(StopResult{});
+  // A suspension does not wait, since a shard that has not halted ticks on meanwhile.
+  if (result->complete) roll.wait();
   result->remaining = tell_nodes_to_exit(hub, *result, options.await_exit);
   if (!result->recorded && options.await_exit)
     result->ended_by = hub.run([&] { return coordinator->latest_time(); });

@@ -78,6 +78,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
     }
     if (const auto* asked = std::get_if<protocol::GetReading>(&question))
       return clients_.send(client, to_bytes(protocol::Answer{monitor_.read(*asked)}));
+    if (const auto* asked = std::get_if<protocol::FindNodes>(&question))
+      return clients_.send(client, to_bytes(find(*asked)));
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
     if (auto* overview = std::get_if<protocol::Overview>(&answer)) {
@@ -92,6 +94,16 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
     answer = protocol::Unknown{error.what()};
   }
   clients_.send(client, to_bytes(answer));
+}
+
+protocol::Answer DirectoryServer::find(const protocol::FindNodes& asked) const {
+  if (asked.nodes.size() > nodes_.size()) throw Error("there are only {} nodes", nodes_.size());
+  protocol::Whereabouts found{station_.node};
+  for (const NodeId node : asked.nodes) {
+    if (node >= nodes_.size()) throw Error("there is no node {}", node);
+    found.nodes.push_back({nodes_[node].name, nodes_[node].host, nodes_[node].port});
+  }
+  return found;
 }
 
 directory::Directory& DirectoryServer::directory() {

@@ -31,6 +31,7 @@ class DirectoryServer {
 
  private:
   void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
+  [[nodiscard]] protocol::Answer find(const protocol::FindNodes& asked) const;
   directory::Directory& directory();
 
   const net::Station& station_;

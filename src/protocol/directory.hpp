@@ -76,8 +76,13 @@ struct GetReading {
   std::vector<PageCursor> incidents;
 };
 
+/// The answer is Whereabouts. Unlike Describe, it does not make the node load the plan.
+struct FindNodes {
+  std::vector<NodeId> nodes;
+};
+
 using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading>;
+                              Restart, GetReading, FindNodes>;
 
 struct NodeEntry {
   std::string name;
@@ -158,11 +163,16 @@ struct Reading {
   std::vector<IncidentNews> incidents;
 };
 
+struct Whereabouts {
+  NodeId told_by = 0;
+  std::vector<NodeEntry> nodes;  // In the order asked.
+};
+
 /// The question was malformed or named something that does not exist.
 struct Unknown {
   std::string reason;
 };
 
-using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading>;
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts>;
 
 }  // namespace tw::protocol

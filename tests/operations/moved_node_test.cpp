@@ -1,0 +1,71 @@
+// An operator's commands, when the first node to answer has a replaced node's old address.
+
+#include "client/operator.hpp"
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+constexpr std::string_view two_pairs = R"(
+ingress.gate = { count = 2 }
+federate.ledger = { type = "Ledger", count = 2 }
+connect = [{ from = "gate", to = "ledger", apart = true }]
+)";
+
+class MovedNode : public BooksTest {
+ protected:
+  static constexpr NodeId with_shards = 3;
+  static constexpr NodeId without_shards = 5;  // So it has no links either.
+
+  void SetUp() override {
+    BooksTest::SetUp();
+    launch(7, two_pairs);
+  }
+
+  void replace_elsewhere(NodeId node, NodeId unaware) {
+    nodes_[node]->await_text("ticket is ");
+    kill_node(node);
+    const std::string said = nodes_[node]->err();
+    const std::size_t from = said.find("ticket is ") + 10;
+    const std::string ticket = said.substr(from, said.find('\n', from) - from);
+    Cluster cluster = config::read_cluster(folder_ / "cluster.toml");
+    cluster.nodes[node].port = ports_.emplace_back(io_).number();
+    write("cluster.toml", config::cluster_file_text(cluster));
+    const std::string name = fmt::format("--name=node{}", node);
+    ASSERT_EQ(command({"init", "books.toml", "--data=spare", name, "--replace", ticket}).exit_code(), 0);
+    nodes_[node] = &command({"node", "books.toml", "--data=spare", name, "--no-realtime"});
+    address_ = fmt::format("{}:{}", cluster.nodes[node].host, cluster.nodes[node].port);
+    await("its copies", [&] {
+      return start({"status", "--copies", "--connect", address_}).exit_code() == 0;
+    });
+
+    client::Operator stale{{addresses_[unaware]}, {.timeout = long_enough}};
+    ASSERT_EQ(stale.outline().nodes[node].address(), addresses_[node]);
+  }
+
+  void expect_to_be_seen_and_stopped(NodeId node, const std::string& where) {
+    Program& status = start({"status", "--json", "--timeout=90s", where});
+    status.exit_code();
+    const json seen = json::parse(status.out());
+    EXPECT_TRUE(seen["nodes"][node]["up"].get<bool>());
+    EXPECT_EQ(seen["nodes"][node]["address"], address_);
+    Program& stop = start({"stop", "--timeout=90s", where});
+    EXPECT_EQ(stop.exit_code(), 0) << stop.err();
+    EXPECT_EQ(nodes_[node]->exit_code(), 0);
+  }
+
+  std::string address_;
+};
+
+TEST_F(MovedNode, IsFoundThroughTheNodesThatItSharesShardsWith) {
+  replace_elsewhere(with_shards, without_shards);
+  expect_to_be_seen_and_stopped(with_shards, "--connect=" + addresses_[without_shards]);
+}
+
+TEST_F(MovedNode, IsFoundThroughTheClusterFile) {
+  replace_elsewhere(without_shards, 0);
+  expect_to_be_seen_and_stopped(without_shards, "--cluster=cluster.toml");
+}
+
+}  // namespace
+}  // namespace tw::test
