@@ -32,6 +32,21 @@ A model that tested this fix found two mistakes in it.
 | `fix4-clients-sent-to-dead-address` | The address was noted at each call, so the last caller's stood although the link went to another process. | It is noted as a link comes up, in either direction. |
 | `fix4-rivals-end-each-other` | Each shard is claimed by itself, and losing one ended the node. Two processes that started together each won some, and both ended. | A claim says when its process started. One that loses to an earlier process restarts and claims again, so only the earlier ends. Safety does not rest on those clocks. |
 
+## Commands missed a replacement that had moved
+
+A model testing the operator's tools found `admin-stop-misses-moved-replacement`. A command took every address from the first node to answer. If that had no link to the replacement, `status` called it down, and `stop` took the refusal at the old address for its end, and exited with 0.
+
+A command now looks for each node that does not answer (`client/moved_nodes.hpp`). It asks the nodes that share a shard with it, and those of its own addresses that the directory does not list. It takes an address only once the node has answered there.
+`stop` calls every node as it begins, since nobody is left to ask after the exit.
+
+| Option | Verdict |
+|---|---|
+| Prefer the cluster file | That may be the stale one, and `--connect` has none. |
+| Ask the peers with `Describe` | Each dead node would make its peers load the whole plan. |
+
+Protocol 3 gains the question `FindNodes`. A stop makes one more call to each node, and a silent one can put the exit off by 2 s. Both `MovedNode.*` tests fail without the search.
+Publishers, subscribers and the page do not search, and a suspension does not wait for the search. A node with no shards is found only through a cluster file that has it.
+
 ## Cost
 
 A start needs a sync of its own and one on each peer, so a peer whose disk stands still holds it up. Format 3 adds the roster, and the copies' messages and the greeting changed.

@@ -45,3 +45,5 @@ To move a suspended stop's tag past the nodes' exit was turned down. Each stop w
 | No gap if a shard with timers was out of reach | Every meter would then bill the whole pause, also when that node was merely dead. |
 | At the next start, begin the gap where the last shard stopped ticking | Bills would be whole, but hold the pause, and all timers would wait for every node. |
 | Drop what the stray ticks sent | It was saved, and the sender's state and sinks have it. |
+
+A second reading of both cases found no way round the argument under **Cause**, and nothing was built. The second case also came with no partition: three nodes on one starved core, of which none answered `stop` in time, ran a tick past the suspended stop's tag.
