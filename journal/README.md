@@ -184,6 +184,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`tail` and `stop` exited with 0 too soon](bug-stop-passes-for-finished.md)
 - [A node exited with 1 after a stop, so systemd started the federation again](bug-stop-undone-by-service-manager.md)
 - [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
+- [The port's driver called statements lost that its subscriber had yet to read](bug-the-port-called-late-statements-lost.md)
 - [The run report counted work as missing that was never owed](bug-the-report-owed-what-nobody-did.md)
 - [`2.000` was read as 2 inside a list, a record or a cycle](bug-thousands-read-as-fraction.md)
 - [Timers that were out of reach of a stop tick through its pause](bug-timers-out-of-reach-of-a-stop.md)

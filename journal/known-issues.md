@@ -20,4 +20,3 @@ Lost data, wrong answers and aborts came first, and the time ran out before thes
 |---|---|---|
 | Long turns | `stress-k30-large-state-endless-elections`, `stress-large-entry-starves-heartbeats`, `core-slow-backlog-deposes-every-leader` | Each is a leader whose heartbeats wait behind its work. Signs of life on a lane of their own may close all three. |
 | Backlogs on a shared thread | `stress-k28-pause-outlasts-its-cause`, `core-others-backlog-blinds-healthy-guard`, `core-tardy-backlog-blocks-the-thread` | |
-| A moved host | `admin-stop-misses-moved-replacement` | A command takes every address from the first node that answers. Preferring its own file would be wrong whenever that is the stale one, so it must try both. |
