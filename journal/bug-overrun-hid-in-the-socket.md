@@ -20,4 +20,7 @@ The first version did that however long after the outage the message came. In 4 
 **Tried since.** Going on while such messages come at most a maxwait apart mends the restart, but not the backlog, which has longer gaps. With 500 ms in place of the maxwait, both finds' scripts pass.
 Either way the simulator's check of overruns must change, since it allows none later than a maxwait after the outage: the first form failed 5 of 400 seeds.
 
+A whole fix was built, and is not in the tree, because nobody else had checked its change to that fault test. `Recorder` keeps two small objects, for the last takeover and the last stall. Each holds when its outage ended and when it last heard a message of that outage from another shard, and is over after 500 ms of silence.
+`Dispatch::route` counts a message as held if that still lasts and it was due before the outage ended. The simulator's check follows the same arrivals in the log, and allows a step 5 ms after its own message, for that federate and tag alone. 12,401 seeds and both scripts passed.
+
 **Tests.** `OverrunWithNoTimer.*`, and `Overrun.IsRecordedForAClientsMessageThatWaitedThroughAPause`. A worker used to look at its clocks only for a peer's frame, so a client's was taken in before the stall was known.

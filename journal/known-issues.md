@@ -20,3 +20,35 @@ Lost data, wrong answers and aborts came first, and the time ran out before thes
 |---|---|---|
 | Long turns | `stress-k30-large-state-endless-elections`, `stress-large-entry-starves-heartbeats`, `core-slow-backlog-deposes-every-leader` | Each is a leader whose heartbeats wait behind its work. Signs of life on a lane of their own may close all three. |
 | Backlogs on a shared thread | `stress-k28-pause-outlasts-its-cause`, `core-others-backlog-blinds-healthy-guard`, `core-tardy-backlog-blocks-the-thread` | |
+
+## Finds of the last testers
+
+Three models tested 4a8eaf1 from outside: one the clients and connectors, one the operator's tools, and one a record of clients' requests under faults. No fix was tried for these. The causes come from reading, and not from a patched build.
+
+| Find | Cause |
+|---|---|
+| `python-stuck-on-lapse-leaves-brake-off` | `Supervisor::fire` only notes the lapse, so the C++ watchdog takes the fail-safe for finished and calls commands fresh. The next lapse queues behind the stuck call. |
+| `helper-thread-crash-skips-fail-safes` | `on_crash` and `exit_by` skip the last duty on a thread that has no trap. |
+| `restart-ignores-harm-beside-old-trouble` | `explains` lets an earlier trouble excuse later ones of its kind anywhere, and nearly any excuse `overdue`. |
+| `stop-all-lost-at-destruction` | `keep_time` leaves on `closing_` without looking at `ending_`. 488 of 500 with no patience. |
+| `hangup-skips-fail-safes` | Only SIGINT and SIGTERM are heeded, and `up`'s nodes get SIGKILL when it dies. |
+| `python-take-interrupt-skips-batch` | The place moves by up to 1,000 messages after the last look at signals. The batch could be kept until the Python wrapper has it. |
+| `new-delayed-input-halves-picture` | `fill_new_input` leaves out what was sent in the last `after` before the stop, and the guard of `complete` federates ignores delays. A refusal would do. |
+| `python-take-drops-sound-messages` | `take` drops the batch with the bad message. It could return the sound ones first. |
+| `replaced-disks-lose-earlier-incidents` | Borrowing knows only the current generation, and `find_generations` skips one with no folder. |
+| `merge-false-loss-after-busy-stop` | `compare_ends` counts messages that are tagged past the stop. `verify` does not. |
+| `replay-faults-earlier-generation` | It looks for `code` only in the named folder, and counts missing code as a difference. |
+| `publish-slow-reader-exits-2` | Printing receipts blocks the client's thread, which counts as no progress. |
+| `sigterm-of-all-repeats-to-sinks` | A follower retires at once, so the leader's last `SinksDone` finds no majority. |
+| `older-publisher-wins-within-250ms` | The margin of doubt is fixed, however quick the round trip. |
+
+The record had 45 runs and 1.58 million receipts, with 538 power cuts of disks, 70 stops, 53 changes and 49 replaced or restored disks. No saved message was lost, doubled or reordered. Four runs did not settle within 60 s, so their last check did not run: two had too small a quota, and two looked starved of CPU. It left out clock steps, failed syncs, fail-safes and Python federates.
+
+### Leads with no script
+
+- A backup copied over a folder can leave a damaged segment that `status --copies` passes until the first scrub, 10 s after a start. Restoring three nodes in turn might lose entries; three tries did not.
+- Slow Python `on_lapse` calls add up, at 5 ms each: the last of 400 came after 2.1 s.
+- `tail` prints a duration near the least `int64` that `publish` refuses.
+- With a shard's copy deleted, `verify` fails but `sum-up` and `merge` pass. `sum-up` calls an earlier generation frozen, and `history` says after a change that an entry was trimmed.
+- The packages have neither the changelog nor the known issues, and no page says how to take a backup.
+- Once, on one core of a very busy machine, a stop was suspended at 40.94 s and a statement at 41 s existed. It looks like `cut-off-shard-ticks-through-pause` with no partition.
