@@ -23,6 +23,7 @@ Each cell has three runs of the port for 20 s, in turn with the other build on a
 |---|---|---|---|---|
 | 3e69f83 | 1.40 times | 99.2, 100, 93.3 | 99.5, 96.5, 99.3 | 100 |
 | 18355a5 | 1.34 times | 99.6, 99.9, 68.2 | 99.6, 96.3, 97.8 | 100 |
+| e7993ce | 1.36 times | 99.99, 93.0, 99.99 | 99.9, 98.6, 99.0 | 100 |
 
 b8dfaeb was 100% on time in every one of these runs. So nearly all of the cost is that of ending leases.
-The run of 68% is the worst of nine on one disk since then, and was not traced. It may have been the disk, which has other tenants, or a later fix.
+The run of 68% is the worst of twelve on one disk since then, and was not traced. It may have been the disk, which has other tenants, or a later fix.

@@ -52,3 +52,27 @@ The record had 45 runs and 1.58 million receipts, with 538 power cuts of disks, 
 - With a shard's copy deleted, `verify` fails but `sum-up` and `merge` pass. `sum-up` calls an earlier generation frozen, and `history` says after a change that an entry was trimmed.
 - The packages have neither the changelog nor the known issues, and no page says how to take a backup.
 - Once, on one core of a very busy machine, a stop was suspended at 40.94 s and a statement at 41 s existed. It looks like `cut-off-shard-ticks-through-pause` with no partition.
+
+## Finds against the last fixes
+
+Three models tested the fixes up to e7993ce, and ran each find on 4a8eaf1 too. There was no time to mend these. Five are regressions.
+
+| Find | Regression of | Cause |
+|---|---|---|
+| `python-conditional-precision-lost` | 6567a11 | `_contexts.py` checks what a file consulted only for the keys that it changed. Traps have a like gap. |
+| `python-shared-context-changes-other-module` | 6567a11 | The object stays the first module's live context. |
+| `python-default-context-refused` | 6567a11 | The file's own change is taken for the second module's setting. |
+| `look-ahead-convicts-sound-members` | 7cb625e | The look-ahead runs in the damaged process, and every abort has the same place in libc. Any verdict after a process's first crash should be a suspicion, to be tried again in a fresh process. |
+| `drain-leaves-releases-uncounted` | 2044a57 | A leader that has parted stops polling its sinks, and its successor takes those entries for counted. |
+| `enum-grown-in-sender-alone-misread` | | A sink is compared only with kept versions of its own type, and never with its senders'. Storing the facts would close it. |
+| `stop-misses-paused-moved-node` | | An address that is silent is dropped. A node should count as ended only if every known address refuses. |
+| `drain-misses-moved-node` | | It calls `set_drained` before any `look()`. |
+
+The three fixes were kept. Before 6567a11, plain imports made a guard say "go" over its limit. Before 7cb625e, mended code could not be released, whereas the sound members can. Before 2044a57, a failover counted 100 releases as 153.
+
+**Leads.** A driver that calls `advance` while it waits over a minute to throw is never a trouble. Expired MQTT messages of 30 KB were saved 8.7 s old after a pause, on a busy machine. In 3 of 15 runs with a crashing bank on two overloaded cores, a sink got hundreds of messages again, on both builds. Renaming the data folder itself ends the node at its next restart.
+
+**Two replaced fault tests**, as judged by a model that wrote neither:
+
+- The port's check of its subscriber (7133c65) was wrong, but the new one is not quite as strict. Its kill test should also run with unaligned tags and with gateways, its helper should assert `checked <= statements + 10`, and the surge test should wait for its statements.
+- `segfault_in_load` asserts what it did in b8dfaeb. But no test has new code that crashes in `load` on a sound state. By hand, on one node and on three, that code was refused and nothing was lost.
