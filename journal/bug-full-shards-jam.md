@@ -47,7 +47,7 @@ Each has a test in `Fence.*` that fails without its repair. A review of a full s
 A waiter with more than an eighth of the waiting inputs still pauses a neighbour's backlog. So does a full receiver whose own backlog waits.
 A link is held only as a whole, so a ledger that waits at the limit of its disk can stop a sender with deadlines that has room (`fixf-waiting-ledger-stops-remote-guard`).
 
-`absent-reader-stops-brakes` still shows. Its lidar saves 8 MB/s for a reader that never comes, on a disk of 160 MiB. Saved messages may not go, so the lidar must stop, and the brake is then blind at best.
+`stress-k35-absent-reader-stops-brakes` still shows, and its test is `load/absent-reader-stops-brakes`. Its lidar saves 8 MB/s for a reader that never comes, on a disk of 160 MiB. Saved messages may not go, so the lidar must stop, and the brake is then blind at best.
 Letting it decide blind would still add a header for each of its entries, and only puts the end off. The shard now stops while it has room to commit, and goes on by itself when the reader is back.
 
 A drain that writes far more than it reads can still fill a disk. So can a sender's whole backlog, if its link has a quiet channel, since a backlog carries no frontiers. Progress that is behind more than a publisher's window still needs a publisher of its own.

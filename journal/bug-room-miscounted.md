@@ -12,7 +12,7 @@ The quota took the leader's log for what is owed, and for all that takes room. I
 | A backlog filled both followers' smaller disks. | Only the leader's free space counted. | Acknowledgements carry it. The limit goes by the lesser of the leader and the best follower. | `Quota.ABacklogLeavesRoomOnTheFollowersDisks` |
 | A copy whose log had filled its disk never came back. | A skip, which drops the log, waited for room. | It no longer does on a full disk. | `Quota.OneSmallDisk...` |
 | A full btrfs disk halted a copy. | Overwriting the state file needs space there. | The save is tried again, and nothing that rests on it is reported or written meanwhile. | `SimulatedLog.WhereAFullDiskCannotOverwrite...` |
-| 1.4 MB for 200 waiting readers filled 300 MiB. | The shelf was outside the quota, and each round copied up to 256 KiB for each reader. | The shelf counts. A round's share of short backlogs is an eighth of the quota. | `Quota.TheShelfCounts` |
+| 1.4 MB for 200 waiting readers filled 300 MiB. This closes `stress-backlog-copied-per-reader`. | The shelf was outside the quota, and each round copied up to 256 KiB for each reader. | The shelf counts. A round's share of short backlogs is an eighth of the quota. | `Quota.TheShelfCounts` |
 | A restart brought 40% of a backlog into memory. | Replay outran the shelf's writer. | It waits while 16 MiB are queued. A failed write does not count, or a full disk would have no leader. | `Resources.AReplayWaitsForTheShelf` |
 
 Each test fails with its fix taken out. Retired files, which no quota counts, are also no longer kept on a disk with under 512 MiB free.

@@ -1,6 +1,6 @@
 # A client that reaches the followers but not the leader
 
-`load/client-cut-from-leader` is open. These designs were weighed, and none was built.
+`stress-k31-client-cut-from-leader` is open, and its test is `load/client-cut-from-leader`. These designs were weighed, and none was built.
 
 | Design | What stands in the way |
 |---|---|
