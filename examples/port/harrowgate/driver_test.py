@@ -27,6 +27,7 @@ class DriverTest(unittest.TestCase):
 
     def run_until_the_subscriber_has(self, statements: int, *arguments: str) -> None:
         printed = self.data / "port" / "statements.jsonl"
+        report = self.data / "report.json"
         deadline = time.monotonic() + 120
 
         def has_them() -> bool:
@@ -35,7 +36,7 @@ class DriverTest(unittest.TestCase):
         if has_them():
             return
         with tempfile.TemporaryFile("w+") as errors, subprocess.Popen(
-                [RUN, "--data", self.data, "--verify", "--for", "forever", *arguments],
+                [RUN, "--data", self.data, "--report", report, "--verify", "--for", "forever", *arguments],
                 stdout=subprocess.DEVNULL, stderr=errors) as port:
             while not (in_time := has_them()) and port.poll() is None and time.monotonic() < deadline:
                 time.sleep(0.05)
@@ -43,10 +44,20 @@ class DriverTest(unittest.TestCase):
             code = port.wait()
             errors.seek(0)
             self.assertEqual((in_time, code), (True, 0), errors.read())
+        self.assertLessEqual(json.loads(report.read_text())["ledger"]["checked"], statements + 10)
 
     def test_the_subscriber_reads_on_across_a_kill(self) -> None:
         self.run_until_the_subscriber_has(3, "--scale", "0.004", "--nodes", "3", "--free-running", "--pinned",
                                           "--fault", "at=1s,node=1,kill=500ms")
+
+    def test_the_subscriber_reads_on_across_a_kill_with_unaligned_tags(self) -> None:
+        self.run_until_the_subscriber_has(3, "--scale", "0.004", "--nodes", "3", "--unaligned",
+                                          "--fault", "at=1s,node=1,kill=500ms")
+
+    def test_the_subscriber_reads_on_across_a_kill_with_gateways(self) -> None:
+        self.run_until_the_subscriber_has(
+            3, "--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned",
+            "--fault", "at=1s,node=1,kill=500ms", "--fault", "at=0s,federates=lidar[0..1],delay=1s")
 
     def test_the_ledger_is_checked_across_a_kill_and_a_rerun(self) -> None:
         code, errors, _ = self.run_port("--scale", "0.004", "--nodes", "3", "--unaligned", "--for", "2500ms",
@@ -103,6 +114,7 @@ class DriverTest(unittest.TestCase):
             self.assertEqual([bool(line["value"]["layers"]) for line in surged], [layered] * scans)
         self.assertEqual(report["budgets"]["outside"]["owed"] * (len(quiet.machines) + len(busy.machines)),
                          report["budgets"]["avoid"]["owed"] * len(quiet.machines))
+        self.run_until_the_subscriber_has(report["ledger"]["checked"])
 
     def test_gateways_are_refused_with_other_sensors(self) -> None:
         for flag in ("--free-running", "--surge"):
