@@ -140,10 +140,12 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A client of 0.1.0 loaded the new library, and booked charges twice](bug-old-client-takes-new-library.md)
 - [A session from an earlier release was closed in part](bug-old-session-closed-in-part.md)
 - [Old steps were made again by new code, and 1,000 was billed as 2,000](bug-old-steps-made-by-new-code.md)
+- [An older publisher took a session back, if the two were made within 250 ms](bug-older-publisher-within-the-margin.md)
 - [One broken path stopped the work between two shards](bug-one-broken-path-stops-work.md)
 - [One device's failure killed its node, or restarted it for ever](bug-one-device-takes-its-node-down.md)
 - [One device's fail-safe, a blocked driver or a throw left a device running](bug-one-fail-safe-holds-all.md)
 - [A federate with no timer was held for 2 s, and no overrun was recorded](bug-overrun-hid-in-the-socket.md)
+- [`publish` exited with 2, though every line was saved](bug-own-stall-called-an-outage.md)
 - [A reaction that slept passed for a paused host](bug-sleep-passed-for-a-pause.md)
 - [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
 - [The page's figures misled](bug-page-figures-misled.md)

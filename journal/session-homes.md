@@ -5,7 +5,7 @@ A session used to be whatever each shard happened to hold under its name. Nothin
 Now the name picks one shard, whose log has the holder's **epoch** and **lists** the other shards. The home is an ordinary lane of the publisher, and its record an ordinary `Session`, so commits, checkpoints and takeovers needed nothing new.
 
 1. The publisher asks the home for its time and the holder's epoch. That changes nothing, so a dead publisher's late question evicts nobody.
-2. Its epoch is the time at which it was made, or the holder's plus one unless it is clearly (250 ms) the older. It opens the home with that. Every shard refuses a lower epoch.
+2. Its epoch is the time at which it was made, or the holder's plus one unless it is surely the older. It opens the home with that. Every shard refuses a lower epoch.
 3. It opens every listed shard, and has a new one listed before it opens that.
 4. Closing takes effect at the home, first. The others are then closed too. If the closer dies, each discards its counts when it next sees another **birth**, the first epoch since the name was closed, and `change` leaves them behind.
 

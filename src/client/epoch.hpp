@@ -19,18 +19,20 @@ class EpochChoice {
 
   /// It may still have no value, and the question is then to be asked again.
   void hear(const protocol::Epoch& told, Duration now) {
-    // A question that was long on its way makes the publisher seem younger than it is.
-    if (now - asked_ > doubt && slow_answers_++ < most_slow_answers) return;
-    const Time made = told.now - (asked_ - made_);
-    const bool older = of(made + doubt) < told.holders && told.holders <= of(told.now);
-    value_ = older ? of(made) : std::max(of(made), told.holders + 1);
+    if (now - asked_ > slow && slow_answers_++ < most_slow_answers) return;
+    // The home read its clock at some point of the round trip. An epoch is the earliest that this allows, so
+    // only one that is surely older finds the holder's above its own latest.
+    const std::uint64_t earliest = of(told.now - (now - made_));
+    const std::uint64_t latest = of(told.now - (asked_ - made_));
+    const bool older = latest < told.holders && told.holders <= of(told.now);
+    value_ = older ? earliest : std::max(earliest, told.holders + 1);
   }
 
   /// Zero until it is chosen.
   [[nodiscard]] std::uint64_t value() const { return value_; }
 
  private:
-  static constexpr Duration doubt = std::chrono::milliseconds{250};
+  static constexpr Duration slow = std::chrono::milliseconds{250};
   static constexpr int most_slow_answers = 2;
 
   /// Times before the origin are negative.

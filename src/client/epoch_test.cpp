@@ -24,7 +24,20 @@ TEST(Epoch, OneThatWasLongInAskingIsStillTheOlder) {
 TEST(Epoch, AClockThatWasAheadLocksNoName) {
   const std::uint64_t ahead = epoch_of(1ms, 1h);
   EXPECT_GT(epoch_of(1ms, -5s, ahead), ahead);
-  EXPECT_GT(epoch_of(100ms, 1h, ahead), ahead);
+  EXPECT_GT(epoch_of(100ms, 1h - 50ms, ahead), ahead);
+}
+
+TEST(Epoch, OnlyTheRoundTripLeavesTheOrderInDoubt) {
+  const std::uint64_t newer = epoch_of(1ms, 10s);
+  EXPECT_LT(epoch_of(1s + 5ms, 11s, newer), newer);
+  EXPECT_GT(epoch_of(1s + 1500us, 11s, newer), newer);
+}
+
+TEST(Epoch, AHolderThatWasSlowToAskDoesNotSeemYounger) {
+  EpochChoice slow{0s};
+  slow.asked(0s);
+  slow.hear({0, 10s + 200ms}, 200ms);
+  EXPECT_GT(epoch_of(1s - 10ms, 11s, slow.value()), slow.value());
 }
 
 TEST(Epoch, ASlowAnswerIsAskedForAgainButNotForEver) {

@@ -126,6 +126,15 @@ void Hub::require_operator() const {
     throw ClientError(fmt::format("{} is not an operator", credentials_->holder().label()));
 }
 
+bool Hub::within_timeout(const std::function<bool(Instant)>& came_by) {
+  constexpr int parts = 8;
+  for (int part = 0; part < parts; ++part) {
+    if (came_by(instant_in(options_.timeout / parts))) return true;
+    run([] {});
+  }
+  return came_by(steady_now());
+}
+
 template <class Expected>
 Expected Hub::ask(protocol::Question question) {
   if (to_bytes(question).size() > protocol::max_request_bytes) throw ClientError("the names are too long");
@@ -136,7 +145,7 @@ Expected Hub::ask(protocol::Question question) {
     directory_.ask(std::move(question),
                    [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });
   });
-  if (future.wait_until(instant_in(options_.timeout)) != std::future_status::ready) {
+  if (!within_timeout([&](Instant until) { return future.wait_until(until) == std::future_status::ready; })) {
     throw Unavailable(run([&] { return directory_.trouble(); }));
   }
   protocol::Answer answer = future.get();

@@ -2,6 +2,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
+#include <condition_variable>
 #include <future>
 #include <map>
 #include <stop_token>
@@ -50,6 +51,21 @@ class Hub {
     auto result = task.get_future();
     boost::asio::post(io_, [task = std::move(task)]() mutable { task(); });
     return result.get();
+  }
+
+  /// Whether something came within the timeout. `came_by(instant)` waits for it. Time in which this process
+  /// is paused, or the hub's thread is in a callback, hardly counts, since no node could be heard then.
+  bool within_timeout(const std::function<bool(Instant)>& came_by);
+  template <class Predicate>
+  bool within_timeout(std::condition_variable& changed, std::unique_lock<std::mutex>& lock, Predicate done) {
+    if (done()) return true;
+    lock.unlock();
+    const bool came = within_timeout([&](Instant until) {
+      std::unique_lock held(*lock.mutex());
+      return changed.wait_until(held, until, done);
+    });
+    lock.lock();
+    return came || done();
   }
 
   /// Each waits for the directory. They throw ClientError for an unknown name or a port of another type.

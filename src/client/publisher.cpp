@@ -512,10 +512,8 @@ class SessionPublisher final : public BookmarkingPublisher {
       send_gathered();
       if (lane->dead()) std::rethrow_exception(lane->failure);
       const std::uint64_t before = lane->progress;
-      if (changed_.wait_until(lock, instant_in(hub_->options().timeout),
-                              [&] { return lane->progress != before || blocker() != lane; })) {
+      if (hub_->within_timeout(changed_, lock, [&] { return lane->progress != before || blocker() != lane; }))
         continue;
-      }
       const Lane* const cause = obstacle_to(*lane);
       const std::string refusal = cause->temporary_refusal;
       lock.unlock();

@@ -220,8 +220,7 @@ class ShardSubscription final : public Subscription {
 
   template <class Predicate>
   void wait(std::unique_lock<std::mutex>& lock, const Lane& lane, Predicate done) {
-    changed_.wait_until(lock, instant_in(hub_->options().timeout),
-                        [&] { return done() || failure_ || lane.ended; });
+    hub_->within_timeout(changed_, lock, [&] { return done() || failure_ || lane.ended; });
     flushing_ = false;
     if (done()) return;
     if (failure_) throw ClientError(*failure_);

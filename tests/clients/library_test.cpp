@@ -221,6 +221,15 @@ TEST_F(Library, AFullWindowPushesBackUntilTheNodeReturns) {
   expect_balances(*patient.subscribe<Balance>({.durable = "books"}), 1, taken + 1);
 }
 
+TEST_F(Library, TimeInTheClientsOwnCallbackIsNoOutage) {
+  launch(1);
+  Client client = connect(1s);
+  const auto publisher = client.publisher({.on_saved = [](Receipt) { std::this_thread::sleep_for(1500ms); }});
+  publisher->publish(publisher->port<Charge>("gate"), {1});
+  publisher->flush();
+  EXPECT_EQ(publisher->saved(), 1);
+}
+
 TEST_F(Library, AFullQuotaIsATemporaryRefusal) {
   launch(1, std::string{two_ledgers} + R"(
     [subscriber.charges]
