@@ -15,12 +15,11 @@ The first version did that however long after the outage the message came. In 4 
 
 **Cost.** After an outage such a federate logs an overrun for each tag, as one with a timer does. A client that is late just after a stall of the node can get an overrun no longer than that stall.
 
-**Left.** If a link takes longer than the maxwait to come back after a restart, its messages count as late events, and no overrun is recorded. So do those of a backlog that takes longer than the maxwait to read after a pause, as a model that tested this fix found with 1,000 sensors. The grace should go on while such messages keep coming, and the simulator's check of overruns would have to know that too. `verify` has no evidence of when a message was ready, so it would not notice if these records went missing.
+**A maxwait was too short.** Models testing this fix found that a link can take longer to come back (`restart-leaves-no-overrun`), and a backlog longer to read (`backlog-understates-overruns`).
+Now a message from another shard also counts for as long as those of the outage keep coming, at most 500 ms apart. Gaps of a maxwait mended the restart, but not the backlog of 1,000 sensors.
 
-**Tried since.** Going on while such messages come at most a maxwait apart mends the restart, but not the backlog, which has longer gaps. With 500 ms in place of the maxwait, both finds' scripts pass.
-Either way the simulator's check of overruns must change, since it allows none later than a maxwait after the outage: the first form failed 5 of 400 seeds.
+The simulator's check allowed no overrun later than a maxwait after its outage, which is the bug itself for such a message. It now follows those arrivals in the log by itself, and allows a step 5 ms after its own message, for that federate and tag alone. 10,900 seeds passed.
 
-A whole fix was built, and is not in the tree, because nobody else had checked its change to that fault test. `Recorder` keeps two small objects, for the last takeover and the last stall. Each holds when its outage ended and when it last heard a message of that outage from another shard, and is over after 500 ms of silence.
-`Dispatch::route` counts a message as held if that still lasts and it was due before the outage ended. The simulator's check follows the same arrivals in the log, and allows a step 5 ms after its own message, for that federate and tag alone. 12,401 seeds and both scripts passed.
+**Left.** A link that is silent for over 500 ms, and over the maxwait, brings late events and no overruns. `verify` has no evidence of when a message was ready, so it would not notice if these records went missing.
 
-**Tests.** `OverrunWithNoTimer.*`, and `Overrun.IsRecordedForAClientsMessageThatWaitedThroughAPause`. A worker used to look at its clocks only for a peer's frame, so a client's was taken in before the stall was known.
+**Tests.** `OverrunWithNoTimer.*`, `Overrun.IsRecordedForAllOfABacklogThatTakesLongToRead`, and `Overrun.IsRecordedForAClientsMessageThatWaitedThroughAPause`. A worker used to look at its clocks only for a peer's frame, so a client's was taken in before the stall was known.

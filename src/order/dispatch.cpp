@@ -48,17 +48,18 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   ChannelState& state = state_.channels[channel];
   frontiers_.count_message(state);
   subscribed_messages_ += state.subscribed ? 1 : 0;
-  const history::Stall unheard = recorder_.unheard(tag.time);
+  const Unheard unheard = recorder_.unheard(tag.time);
   Shipment fresh{state_.pool, recorder_.logged_time(), payload};
   Shipment kept_waiting{state_.pool, recorder_.logged_time() - unheard.length(), payload};
   for (const Reader& reader : state.readers) {
-    // One that misses even the grace after an outage is late for a reason of its own.
+    const Tag due = reader.delay.apply(tag);
+    // One that misses both the aftermath of an outage and its grace is late for a reason of its own.
     const bool was_held =
-        unheard.length() > Duration{} && recorder_.now() - unheard.until - history::hold_tolerance / 2 <=
-                                             state_.members[reader.federate].patience();
+        unheard.length() > Duration{} && ((unheard.in_aftermath && due.time < unheard.until) ||
+                                          recorder_.now() - unheard.until - history::hold_tolerance / 2 <=
+                                              state_.members[reader.federate].patience());
     Shipment& shipment = was_held ? kept_waiting : fresh;
     Input& input = *reader.input;
-    const Tag due = reader.delay.apply(tag);
     if (reader.fan_in != nullptr) reader.fan_in->queued.fell(input, due);
     agenda_[reader.federate] = true;
     if (due >= input.known) [[likely]] {

@@ -24,12 +24,17 @@ void Recorder::state_bearing() {
   batch_.note(stated);
 }
 
-history::Stall Recorder::part_of_outage(Time tag) const {
+Unheard Recorder::part_of_outage(Time tag) {
   // Only a shard says when its message was ready. Any other is taken to have been punctual.
   const Time ready = passage_ ? std::max(tag, passage_->sent - passage_->offset.value) : tag;
-  if (passage_ && ready < started_ && stall_.until <= started_) return {ready, started_};
-  const history::Stall part{std::max(stall_.from, ready), std::min(stall_.until, now_)};
-  return now_ - stall_.until < stall_.length() && part.from < part.until ? part : history::Stall{};
+  Unheard stalled;
+  if (const history::Stall part{std::max(stall_.from, ready), std::min(stall_.until, now_)};
+      now_ - stall_.until < stall_.length() && part.from < part.until)
+    stalled = {part, passage_ && after_stall_.prolong(part.until, now_)};
+  if (!passage_ || ready >= started_) return stalled;
+  const Unheard absent{{ready, started_}, after_takeover_.prolong(started_, now_)};
+  return stall_.until <= started_ || (absent.in_aftermath && absent.length() > stalled.length()) ? absent
+                                                                                                 : stalled;
 }
 
 void Recorder::note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway) {

@@ -5,9 +5,15 @@
 
 #include "history/batch.hpp"
 #include "history/room.hpp"
+#include "order/aftermath.hpp"
 #include "order/mishaps.hpp"
 
 namespace tw::order {
+
+/// The part of its shard's last stall or takeover for which a message has waited.
+struct Unheard : history::Stall {
+  bool in_aftermath = false;
+};
 
 /// The engine's view of local time, and the batch that it writes. Time is logged only when a record needs it.
 class Recorder {
@@ -49,9 +55,8 @@ class Recorder {
   [[nodiscard]] history::Passage passage() const { return passage_.value_or(from_nearby(now_)); }
   /// For a message that was waiting when this leader began.
   [[nodiscard]] history::Passage inherited_passage() const { return from_nearby(started_); }
-  /// How long a message for `tag` that arrives now has waited for this shard's last stall or takeover, and
-  /// when that ended.
-  [[nodiscard]] history::Stall unheard(Time tag) const {
+  /// Call for each message that arrives, with its tag.
+  Unheard unheard(Time tag) {
     if (!passage_ && now_ - stall_.until >= stall_.length()) [[likely]]
       return {};
     return part_of_outage(tag);
@@ -74,7 +79,7 @@ class Recorder {
   }
   /// Logs it, unless the batch has one that still holds.
   void state_bearing();
-  [[nodiscard]] history::Stall part_of_outage(Time tag) const;
+  Unheard part_of_outage(Time tag);
 
   history::Writer& batch_;
   Time started_;
@@ -87,6 +92,8 @@ class Recorder {
   std::optional<history::Passage> passage_;
   bool passage_stated_ = false;
   history::Stall stall_;
+  Aftermath after_takeover_;
+  Aftermath after_stall_;
   Mishaps mishaps_;
 };
 

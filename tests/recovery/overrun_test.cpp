@@ -92,6 +92,28 @@ TEST_F(OverrunWithNoTimer, IsRecordedForWhatWaitedThroughARestart) {
   expect_overruns_until(1400ms, history::OverrunCause::recovering);
 }
 
+TEST_F(OverrunWithNoTimer, IsRecordedThoughTheLinkTakesLongerThanTheMaxwaitToComeBack) {
+  relay_.run_until(505ms);
+  relay_.kill(1);
+  relay_.run_until(1505ms);
+  relay_.isolate(0);
+  relay_.start(1);
+  relay_.run_until(1705ms);
+  relay_.heal();
+  expect_overruns_until(1400ms, history::OverrunCause::recovering);
+}
+
+TEST_F(OverrunWithNoTimer, IsNotMadeOfALinkThatStaysDown) {
+  relay_.run_until(505ms);
+  relay_.kill(1);
+  relay_.run_until(1505ms);
+  relay_.isolate(0);
+  relay_.start(1);
+  relay_.run_until(2300ms);
+  relay_.heal();
+  EXPECT_TRUE(overruns().empty());
+}
+
 TEST_F(OverrunWithNoTimer, IsNotMadeOfASendersOwnPause) {
   relay_.run_until(505ms);
   relay_.host(0).pause();
@@ -102,6 +124,37 @@ TEST_F(OverrunWithNoTimer, IsNotMadeOfASendersOwnPause) {
   relay_.run_until(1505ms);
   relay_.host(0).resume();
   EXPECT_TRUE(overruns().empty());
+}
+
+TEST(Overrun, IsRecordedForAllOfABacklogThatTakesLongToRead) {
+  const abi::Catalog catalog = catalog_of<Counter, Adder>();
+  const sim::Cluster cluster{R"(federate.counter = { type = "Counter", pin = 0 }
+                                federate.adder = { type = "Adder", pin = 1, maxwait = "20ms" }
+                                connect = [{ from = "counter.count", to = "adder" }])",
+                             catalog, 2, 1};
+  const ShardSpec& shard = cluster.plan().shards[cluster.find("adder").shard];
+  storage::SimShelf shelf;
+  order::State state{shard, catalog, shelf};
+  history::Writer batch;
+  order::Engine engine{state, batch, 0ms};
+  engine.set_time(5s);
+  engine.excuse(history::OverrunCause::frozen, 4s);
+  engine.set_stall({1s, 5s});
+  for (Time tag = 1s; tag < 4s; tag += 100ms) {
+    engine.set_time(engine.now() + 50ms);
+    engine.set_passage(history::Passage{.sender = 0, .sent = tag, .arrived = engine.now()});
+    engine.arrive(shard.inbound[0].first_channel, Tag{tag}, to_bytes(std::uint64_t{1}));
+    engine.set_passage(std::nullopt);
+    while (engine.run(engine.now())) {
+    }
+  }
+  std::size_t overruns = 0;
+  history::scan_records(batch.view(), [&](const history::Overrun& overrun) {
+    ++overruns;
+    EXPECT_EQ(overrun.held, 5s - overrun.tag.time);
+    EXPECT_EQ(overrun.cause, history::OverrunCause::frozen);
+  });
+  EXPECT_EQ(overruns, 30U);
 }
 
 TEST(Overrun, IsRecordedForAClientsMessageThatWaitedThroughAPause) {
