@@ -56,7 +56,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       subscriptions_(parts_, seat.node, seat.trimmer),
       pacer_(parts_, subscriptions_),
       ticks_(parts_, links_),
-      sinks_(parts_, seat.clock),
+      sinks_(parts_, seat.clock, replayed_->ends_with_places()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       stops_(parts_, seat.options, seat.stop_line, seat.started, replayed_->last_sealed()),
       lost_(seat.clock.lost()),
@@ -153,7 +153,7 @@ void Leader::work(Time heard) {
 
 void Leader::part() {
   parted_ = true;
-  sinks_.record_places();
+  sinks_.part();
   seal();
 }
 

@@ -58,6 +58,7 @@ bool Replayer::can_use(const storage::Entry& entry) const {
 void Replayer::feed(const storage::Entry& entry) {
   released_.clear();
   last_term_ = entry.term;
+  ends_with_places_ = false;
   ByteView batch = *entry.payload;
   last_sealed_ = history::take_header(batch).sealed;
   const Overloaded visit{
@@ -93,7 +94,8 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::SinksDone& done) {
         tables_.sinks_done = done.index;
-        if (done.places.through > 0) tables_.sink_places = done.places;
+        ends_with_places_ = done.places.through > 0;
+        if (ends_with_places_) tables_.sink_places = done.places;
       },
       [&]<class Record>(const Record& record) requires Replayed<Record> ||
           Checked<Record>{if constexpr (Checked<Record>){if (check_)(*check_)(record);

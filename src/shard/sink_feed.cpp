@@ -15,10 +15,10 @@ constexpr Duration retry_delay = std::chrono::milliseconds{100};
 
 }  // namespace
 
-SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock)
+SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, bool handed_over)
     : parts_(parts),
       clock_(clock),
-      inherited_(parts.gate.sealed()),
+      maybe_reported_(handed_over ? 0 : parts.gate.sealed()),
       known_committed_(parts.gate.committed()),
       sinks_(parts.spec.federates.size()),
       next_(std::max(parts.tables.sinks_done, parts.tables.sink_places.through) + 1) {
@@ -79,7 +79,7 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
 
 /// A leader reports an entry as it commits it. A process that has restarted has forgotten what was committed.
 bool SinkFeed::was_reported(const storage::Entry& entry) const {
-  if (entry.index > inherited_) return false;
+  if (entry.index > maybe_reported_) return false;
   ByteView batch = *entry.payload;
   return entry.index <= known_committed_ || history::take_header(batch).sealed < clock_.started();
 }
@@ -196,6 +196,9 @@ Duration SinkFeed::feed_retries(Duration now) {
 }
 
 Duration SinkFeed::poll(Duration now) {
+  // A handover has failed, so the log must no longer end with its record.
+  if (std::exchange(parted_in_, std::nullopt))
+    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
   Duration wake = forever;
   for (std::size_t bytes = 0; next_ <= parts_.gate.let_out(); ++next_) {
     if (bytes >= bytes_per_poll) {
@@ -238,6 +241,20 @@ void SinkFeed::record_progress() {
 void SinkFeed::record_places() {
   if (std::exchange(unrecorded_, false))
     parts_.engine.note(history::SinksDone{parts_.tables.sinks_done, parts_.tables.sink_places});
+}
+
+void SinkFeed::part() {
+  const bool log_stands = parts_.gate.batch().empty();
+  const Index sealed = parts_.gate.sealed();
+  // With nothing left over it adds no entry for this, since it may have no majority to commit one.
+  const bool leaves_nothing = log_stands && next_ > sealed;
+  if (leaves_nothing || next_ <= maybe_reported_) return record_places();
+  if (log_stands && parted_in_ == sealed) return;
+  history::SinkPlaces places{next_ - 1};
+  for (const auto& [sink, retry] : retries_) places.behind.push_back({sink, retry.cursor, retry.failed_tag});
+  parts_.engine.note(history::SinksDone{parts_.tables.sinks_done, std::move(places)});
+  unrecorded_ = false;
+  parted_in_ = parts_.gate.open_index();
 }
 
 }  // namespace tw::shard

@@ -17,15 +17,16 @@ namespace tw::shard {
 /// the log until it is released.
 class SinkFeed {
  public:
-  SinkFeed(const LeaderParts& parts, HostClock& clock);
+  /// `handed_over`: the log ends with what the last leader wrote in `part`.
+  SinkFeed(const LeaderParts& parts, HostClock& clock, bool handed_over);
   ~SinkFeed();
   SinkFeed(const SinkFeed&) = delete;
   SinkFeed& operator=(const SinkFeed&) = delete;
 
   /// Returns when to call it again.
   Duration poll(Duration now);
-  /// Logs how far each sink has got, unless the log says so.
-  void record_places();
+  /// Logs exactly where it has got to, so that the next leader delivers and reports all the rest.
+  void part();
   /// The tag time of the message that the sink has failed on, until it succeeds.
   [[nodiscard]] std::optional<Time> stuck_at(std::uint32_t sink) const;
 
@@ -51,11 +52,14 @@ class SinkFeed {
   void prefetch_after(std::size_t sink) const;
   bool deliver(const history::Effect& effect, bool again);
   void record_progress();
+  /// Logs how far each sink has got, unless the log says so.
+  void record_places();
 
   LeaderParts parts_;
   HostClock& clock_;
-  Index inherited_;        // Earlier leaders' last entry.
+  Index maybe_reported_;   // The last entry that an earlier leader may have reported.
   Index known_committed_;  // When this one began.
+  std::optional<Index> parted_in_;
   std::vector<std::unique_ptr<abi::Instance>> sinks_;
   std::vector<bool> reports_steps_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.

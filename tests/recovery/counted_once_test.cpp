@@ -46,6 +46,23 @@ TEST(Counting, AFailoverRepeatsOnlyWhatItsFollowersDidNotKnowToBeCommitted) {
   }
 }
 
+TEST(Counting, AHandoverCountsEverythingOnce) {
+  for (Time at = 500ms; at < 511ms; at += 500us) {
+    CountedOnce relay{3, ""};
+    relay.run_until(at);
+    for (const bool drained : {true, false}) {
+      relay.host(relay.home_of("adder")).post_to_all([=](shard::Worker& worker) {
+        worker.set_drained(drained);
+      });
+      relay.run_for(700ms);
+      ASSERT_EQ(relay.leader_of(relay.find("adder").shard) != relay.home_of("adder"), drained);
+    }
+    const std::map<Time, int> counts = relay.counts();
+    ASSERT_GT(counts.rbegin()->first, 1800ms);
+    ASSERT_THAT(counts, Each(Pair(testing::_, 1))) << at.count();
+  }
+}
+
 TEST(Counting, ARestartRepeatsNothing) {
   for (const std::uint32_t copies : {1, 3}) {
     CountedOnce relay{copies, "pin = 1\n"};
