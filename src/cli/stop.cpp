@@ -32,6 +32,11 @@ void stop(const StopCommandOptions& options) {
     remark(fmt::format("a shard had passed {}, or another stop chose another tag", to_text(*request.at)));
   }
   for (const std::string& node : result.remaining) remark(fmt::format("{} may still be running", node));
+  for (const std::string& node : result.untraceable) {
+    remark(fmt::format(
+        "{} is not at its known address. It has no shards, so only --cluster can tell whether it has moved",
+        node));
+  }
   if (!result.recorded) {
     remark("the shard that decides stops was out of reach, so at the next start timers will catch up");
     if (result.ended_by)

@@ -1,7 +1,5 @@
 #include "client/moved_nodes.hpp"
 
-#include <set>
-
 namespace tw::client {
 namespace {
 
@@ -23,7 +21,8 @@ std::optional<protocol::Whereabouts> whereabouts_in(const Errand& errand) {
   }
 }
 
-std::vector<Errand> inquiries(Hub& hub, const std::vector<NodeId>& missing, const std::set<NodeId>& present) {
+std::vector<Errand> ask_witnesses(Hub& hub, const std::vector<NodeId>& missing,
+                                  const std::set<NodeId>& present) {
   std::set<NodeId> witnesses;
   for (const protocol::ShardEntry& shard : hub.topology().shards) {
     if (std::ranges::find_first_of(shard.copies, missing) == shard.copies.end()) continue;
@@ -33,8 +32,6 @@ std::vector<Errand> inquiries(Hub& hub, const std::vector<NodeId>& missing, cons
   std::vector<Errand> errands;
   errands.reserve(witnesses.size());
   for (const NodeId witness : witnesses) errands.push_back(ask_for(missing, witness));
-  for (const Address& seed : hub.run([&] { return hub.directory().unlisted_seeds(); }))
-    errands.push_back(ask_for(missing, missing.front(), seed));
   return errands;
 }
 
@@ -58,9 +55,15 @@ std::vector<Errand> leads_from(const std::vector<Errand>& inquiries,
   return errands;
 }
 
-}  // namespace
+std::vector<NodeId> untraceable(Hub& hub, std::vector<NodeId> missing) {
+  if (hub.run([&] { return hub.directory().seed_count() >= hub.topology().nodes.size(); })) return {};
+  for (const protocol::ShardEntry& shard : hub.topology().shards) {
+    for (const NodeId node : shard.copies) std::erase(missing, node);
+  }
+  return missing;
+}
 
-std::vector<NodeId> find_moved_nodes(Hub& hub, const std::vector<Errand>& errands, Duration timeout) {
+Search search_for_missing(Hub& hub, const std::vector<Errand>& errands, Duration timeout) {
   std::set<NodeId> present;
   std::map<NodeId, Address> failed;
   for (const Errand& errand : errands) {
@@ -75,28 +78,45 @@ std::vector<NodeId> find_moved_nodes(Hub& hub, const std::vector<Errand>& errand
   missing.reserve(failed.size());
   for (const auto& [node, called] : failed) missing.push_back(node);
 
-  std::vector<Errand> asked = inquiries(hub, missing, present);
+  std::vector<Errand> asked = ask_witnesses(hub, missing, present);
+  const std::size_t witnesses = asked.size();
+  for (const Address& seed : hub.run([&] { return hub.directory().unlisted_seeds(); }))
+    asked.push_back(ask_for(missing, missing.front(), seed));
   canvass(hub, asked, timeout);
   std::vector<Errand> leads = leads_from(asked, failed);
   canvass(hub, leads, timeout);
 
-  std::vector<NodeId> moved;
+  Search search;
   for (const Errand& lead : leads) {
+    search.elsewhere[lead.address.value()].insert(lead.node);
     const std::optional<protocol::Whereabouts> told = whereabouts_in(lead);
     if (!told || told->told_by != lead.node || failed.erase(lead.node) == 0) continue;
     hub.run([&] { hub.directory().correct(lead.node, lead.address.value()); });
-    moved.push_back(lead.node);
+    search.moved.push_back(lead.node);
   }
-  return moved;
+  std::erase_if(missing, [&](NodeId node) { return !failed.contains(node); });
+  for (const Errand& seed : std::span{asked}.subspan(witnesses)) {
+    // A seed that does not say whose it is may be any missing node's, unless a peer has said so.
+    if (!seed.answer && !missing.empty())
+      search.elsewhere.try_emplace(seed.address.value(), missing.begin(), missing.end());
+  }
+  search.untraceable = untraceable(hub, std::move(missing));
+  return search;
 }
 
-void call_the_roll(Hub& hub, Duration timeout) {
+}  // namespace
+
+std::vector<NodeId> find_moved_nodes(Hub& hub, const std::vector<Errand>& errands, Duration timeout) {
+  return search_for_missing(hub, errands, timeout).moved;
+}
+
+Search call_the_roll(Hub& hub, Duration timeout) {
   const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
   std::vector<Errand> errands;
   errands.reserve(nodes);
   for (NodeId node = 0; node < nodes; ++node) errands.push_back(ask_for({}, node));
   canvass(hub, errands, timeout);
-  find_moved_nodes(hub, errands, timeout);
+  return search_for_missing(hub, errands, timeout);
 }
 
 }  // namespace tw::client

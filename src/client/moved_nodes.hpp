@@ -2,9 +2,21 @@
 
 // A node learns a replacement's address only over a link to it, so a directory may give one that is stale.
 
+#include <map>
+#include <set>
+
 #include "client/canvass.hpp"
 
 namespace tw::client {
+
+struct Search {
+  std::vector<NodeId> moved;
+  /// Each other address that a missing node may have, whether or not it answered there.
+  std::map<Address, std::set<NodeId>> elsewhere;
+  /// Missing nodes that could have moved with nobody knowing: they have no shards, and so no links, and the
+  /// seeds are not a whole cluster file's.
+  std::vector<NodeId> untraceable;
+};
 
 /// Looks for the nodes whose errands got no answer. It asks those that did answer and share a shard with one,
 /// and the seeds that the directory does not list. The hub takes an address once the node has answered there.
@@ -12,6 +24,6 @@ namespace tw::client {
 std::vector<NodeId> find_moved_nodes(Hub& hub, const std::vector<Errand>& errands, Duration timeout);
 
 /// Calls every node, and looks for those that do not answer.
-void call_the_roll(Hub& hub, Duration timeout);
+Search call_the_roll(Hub& hub, Duration timeout);
 
 }  // namespace tw::client

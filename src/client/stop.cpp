@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <numeric>
 #include <set>
 #include <thread>
 
@@ -279,30 +278,52 @@ bool has_ended(const Errand& errand) {
   return errand.closed && (errand.answer || errand.failure == refused.message());
 }
 
-/// Returns the nodes that may still be running.
-std::vector<std::string> tell_nodes_to_exit(Hub& hub, const StopResult& result, bool awaits) {
-  const protocol::Question exit = protocol::Exit{{result.tag, result.complete}};
-  const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
-  std::vector<NodeId> to_call(nodes.size());
-  std::iota(to_call.begin(), to_call.end(), 0);
-  std::set<NodeId> remaining;
+/// Returns the calls after which a process may still be running there.
+std::vector<Errand> call_to_exit(Hub& hub, std::vector<Errand> calls, bool awaits) {
+  const Duration wait = exit_wait + exit_wait_per_node * calls.size();
+  std::vector<Errand> remaining;
   // One that another coordinator has told may hang up without a word, and is then called again.
-  for (int calls_left = awaits ? most_exit_calls : 1; calls_left > 0 && !to_call.empty(); --calls_left) {
-    std::vector<Errand> errands;
-    for (const NodeId node : std::exchange(to_call, {}))
-      errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, exit));
-    canvass(hub, errands, exit_wait + exit_wait_per_node * nodes.size(), awaits ? longest_exit : Duration{});
-    for (const Errand& errand : errands) {
-      remaining.erase(errand.node);
-      if (!awaits || has_ended(errand)) continue;
-      remaining.insert(errand.node);
-      if (errand.closed) to_call.push_back(errand.node);
+  for (int calls_left = awaits ? most_exit_calls : 1; calls_left-- > 0 && !calls.empty();) {
+    std::vector<Errand> errands = calls;
+    canvass(hub, errands, wait, awaits ? longest_exit : Duration{});
+    std::vector<Errand> again;
+    for (std::size_t i = 0; i < errands.size(); ++i) {
+      if (awaits && !has_ended(errands[i]))
+        (errands[i].closed && calls_left > 0 ? again : remaining).push_back(std::move(calls[i]));
     }
-    if (!to_call.empty()) std::this_thread::sleep_for(between_exit_calls);
+    calls = std::move(again);
+    if (!calls.empty()) std::this_thread::sleep_for(between_exit_calls);
   }
-  std::vector<std::string> names;
-  std::ranges::transform(remaining, std::back_inserter(names), [&](NodeId node) { return nodes[node].name; });
-  return names;
+  return remaining;
+}
+
+/// A node has ended only if nothing runs at any address that it may have.
+void tell_nodes_to_exit(Hub& hub, std::future<Search> roll, bool awaits, StopResult& result) {
+  const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
+  const auto exit_call = [&](NodeId node) {
+    return make_errand(node, protocol::DirectoryPurpose{},
+                       protocol::Question{protocol::Exit{{result.tag, result.complete}}});
+  };
+  // A suspension does not wait, since a shard that has not halted ticks on meanwhile.
+  if (result.complete) roll.wait();
+  std::vector<Errand> listed;
+  listed.reserve(nodes.size());
+  for (NodeId node = 0; node < nodes.size(); ++node) listed.push_back(exit_call(node));
+  std::set<NodeId> remaining;
+  for (const Errand& call : call_to_exit(hub, std::move(listed), awaits)) remaining.insert(call.node);
+
+  Search search = roll.get();
+  std::vector<Errand> unlisted;
+  unlisted.reserve(search.elsewhere.size());
+  for (const auto& [address, suspects] : search.elsewhere)
+    unlisted.emplace_back(exit_call(*suspects.begin())).address = address;
+  for (const Errand& call : call_to_exit(hub, std::move(unlisted), awaits))
+    remaining.merge(search.elsewhere.at(call.address.value()));
+  if (!awaits) return;
+  for (const NodeId node : search.untraceable) {
+    if (remaining.insert(node).second) result.untraceable.push_back(nodes[node].name);
+  }
+  for (const NodeId node : remaining) result.remaining.push_back(nodes[node].name);
 }
 
 StopResult coordinate(Hub& hub, const StopOptions& options) {
@@ -316,12 +337,10 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
       on_hub_thread};
   // A refusal at a stale address would pass for a node that has ended. Its peers know better, until they
   // exit.
-  const std::future<void> roll = std::async(std::launch::async, [&hub] { call_the_roll(hub, exit_wait); });
+  std::future<Search> roll = std::async(std::launch::async, [&hub] { return call_the_roll(hub, exit_wait); });
   std::optional<StopResult> result = future.get();
   if (!result || !options.exit_nodes) return result.value_or(StopResult{});
-  // A suspension does not wait, since a shard that has not halted ticks on meanwhile.
-  if (result->complete) roll.wait();
-  result->remaining = tell_nodes_to_exit(hub, *result, options.await_exit);
+  tell_nodes_to_exit(hub, std::move(roll), options.await_exit, *result);
   if (!result->recorded && options.await_exit)
     result->ended_by = hub.run([&] { return coordinator->latest_time(); });
   return *result;

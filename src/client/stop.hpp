@@ -41,6 +41,8 @@ struct StopResult {
   std::optional<Time> ended_by;  // Then, with `await_exit`: a time that no node reached before it ended.
   std::vector<std::string> obstacles;  // If suspended: the unreachable shards, and who waits for whom.
   std::vector<std::string> remaining;  // With `await_exit`: nodes that may still be running.
+  /// Those of them that are gone from their address, and whose move only a cluster file could tell of.
+  std::vector<std::string> untraceable;
 };
 
 /// Brings every shard to one tag, waits until all are drained, and tells the nodes to exit. It blocks.

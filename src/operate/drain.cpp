@@ -151,6 +151,7 @@ Lines Neighbourhood::await_handback(Duration limit, bool bulk_too) {
 
 DrainResult drain(client::Operator& federation, const std::string& node, Duration limit, Progress progress) {
   Neighbourhood around{federation, node, std::move(progress)};
+  around.look();  // This finds it, if it has moved.
   around.set_drained(true);
   Lines obstacles = around.await_handover(limit);
   if (obstacles.empty()) obstacles = around.watch_for_overload(trial);
@@ -161,6 +162,7 @@ DrainResult drain(client::Operator& federation, const std::string& node, Duratio
 
 Lines undrain(client::Operator& federation, const std::string& node, Duration limit, Progress progress) {
   Neighbourhood around{federation, node, std::move(progress)};
+  around.look();
   around.set_drained(false);
   return around.await_handback(limit, true);
 }

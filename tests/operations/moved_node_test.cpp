@@ -54,6 +54,12 @@ class MovedNode : public BooksTest {
     EXPECT_EQ(nodes_[node]->exit_code(), 0);
   }
 
+  void expect_stop_to_name(NodeId node, const std::string& where) {
+    Program& stop = start({"stop", "--json", "--timeout=90s", where});
+    EXPECT_EQ(stop.exit_code(), 2);
+    EXPECT_EQ(json::parse(stop.out())["remaining"], json::array({fmt::format("node{}", node)}));
+  }
+
   std::string address_;
 };
 
@@ -65,6 +71,41 @@ TEST_F(MovedNode, IsFoundThroughTheNodesThatItSharesShardsWith) {
 TEST_F(MovedNode, IsFoundThroughTheClusterFile) {
   replace_elsewhere(without_shards, 0);
   expect_to_be_seen_and_stopped(without_shards, "--cluster=cluster.toml");
+}
+
+TEST_F(MovedNode, MayStillRunIfItIsSilentWhereItsPeersHaveIt) {
+  replace_elsewhere(with_shards, without_shards);
+  nodes_[with_shards]->signal(SIGSTOP);
+  expect_stop_to_name(with_shards, "--connect=" + addresses_[without_shards]);
+}
+
+TEST_F(MovedNode, MayStillRunIfItIsSilentWhereTheClusterFileHasIt) {
+  replace_elsewhere(without_shards, 0);
+  nodes_[without_shards]->signal(SIGSTOP);
+  expect_stop_to_name(without_shards, "--cluster=cluster.toml");
+}
+
+TEST_F(MovedNode, MayStillRunIfNobodyKnowsWhereItIs) {
+  replace_elsewhere(without_shards, 0);
+  expect_stop_to_name(without_shards, "--connect=" + addresses_[0]);
+}
+
+TEST_F(MovedNode, HasEndedIfEveryAddressRefuses) {
+  replace_elsewhere(with_shards, without_shards);
+  kill_node(with_shards);
+  kill_node(without_shards);
+  Program& stop = command({"stop", "--timeout=90s"});
+  EXPECT_EQ(stop.exit_code(), 0) << stop.err();
+}
+
+TEST_F(MovedNode, CanBeDrained) {
+  replace_elsewhere(with_shards, without_shards);
+  const std::string node = fmt::format("node{}", with_shards);
+  const std::string where = "--connect=" + addresses_[without_shards];
+  Program& drain = start({"drain", node, "--timeout=90s", where});
+  EXPECT_EQ(drain.exit_code(), 0) << drain.err();
+  Program& undo = start({"drain", node, "--undo", "--timeout=90s", where});
+  EXPECT_EQ(undo.exit_code(), 0) << undo.err();
 }
 
 }  // namespace
