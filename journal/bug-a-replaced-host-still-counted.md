@@ -45,7 +45,18 @@ A command now looks for each node that does not answer (`client/moved_nodes.hpp`
 | Ask the peers with `Describe` | Each dead node would make its peers load the whole plan. |
 
 Protocol 3 gains the question `FindNodes`. A stop makes one more call to each node, and a silent one can put the exit off by 2 s. Both `MovedNode.*` tests fail without the search.
-Publishers, subscribers and the page do not search, and a suspension does not wait for the search. A node with no shards is found only through a cluster file that has it.
+Publishers, subscribers and the page do not search, and a suspension does not wait for the search.
+
+A model that tested this found `stop-misses-paused-moved-node` and `drain-misses-moved-node`.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `stop` exited with 0 while the replacement was paused | An address was dropped unless the node answered there. | The search keeps every address that it hears of. After the listed ones, `stop` calls these too, and a node has ended only if all refuse. A silent address in the cluster file, which no peer has put a name to, counts against every missing node. |
+| The same with `--connect`, for a moved node with no shards | It has no links, so no peer knows its address. | It cannot be told from a dead one, so `stop` names it, points to `--cluster` and exits with 2. A link kept only for its address would be exact, but such a node has no worker to keep one. |
+| `drain` called the old address | It gave its order before any search. | It looks first. |
+
+So `stop` now exits with 2 where it cannot know: under `--connect` while a node with no shards is down, and if a stale cluster file names a silent host while a node is down. A silent neighbour delays `drain`'s order by one timeout.
+A node with no shards that has moved is still missed if the cluster file is stale too. `MovedNode.MayStillRun*` and `MovedNode.CanBeDrained` fail without these fixes.
 
 ## Cost
 

@@ -21,3 +21,17 @@ So no successor can be right for both, and to tell followers sooner would only m
 **Cost.** Work that was in flight goes uncounted if its leader's process is restarted and leads again. So does a delivery that a leader had committed and not yet made when it died.
 
 **Tests.** `Counting.*` in `tests/recovery/counted_once_test.cpp`. Both fail without the fix.
+
+## A handover then counted too little
+
+A model that tested the fix found `drain-leaves-releases-uncounted`: 15 to 101 releases were missing after 16 handovers. A leader that parts reports nothing more, but it commits all its entries before it hands over. So its successor knew them to be committed, and left them out.
+
+A parting leader now ends its log with a `SinksDone` that has `places`, and the successor of such a log counts everything past that place. If the handover fails, the leader logs a plain `SinksDone`, so the log no longer ends so.
+
+| Option | Verdict |
+|---|---|
+| Let the parted leader go on reporting | Its successor makes the deliveries, and could not tell them from repeats. |
+| Always log the record | A node that leaves with no majority would wait for it. It is logged only if something is left to report. |
+| A field that says "parting" | It changes the record's layout. Without it, a log that ends at a stop while a sink fails looks the same, and its last entries may be counted twice. |
+
+It costs at most one small entry for each handover. `Counting.AHandoverCountsEverythingOnce` fails without it. The find's script now counts 25,695 of 25,695.

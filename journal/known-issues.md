@@ -63,10 +63,7 @@ Three models tested the fixes up to e7993ce, and ran each find on 4a8eaf1 too. T
 | `python-shared-context-changes-other-module` | 6567a11 | The object stays the first module's live context. |
 | `python-default-context-refused` | 6567a11 | The file's own change is taken for the second module's setting. |
 | `look-ahead-convicts-sound-members` | 7cb625e | The look-ahead runs in the damaged process, and every abort has the same place in libc. Any verdict after a process's first crash should be a suspicion, to be tried again in a fresh process. |
-| `drain-leaves-releases-uncounted` | 2044a57 | A leader that has parted stops polling its sinks, and its successor takes those entries for counted. |
 | `enum-grown-in-sender-alone-misread` | | A sink is compared only with kept versions of its own type, and never with its senders'. Storing the facts would close it. |
-| `stop-misses-paused-moved-node` | | An address that is silent is dropped. A node should count as ended only if every known address refuses. |
-| `drain-misses-moved-node` | | It calls `set_drained` before any `look()`. |
 
 The three fixes were kept. Before 6567a11, plain imports made a guard say "go" over its limit. Before 7cb625e, mended code could not be released, whereas the sound members can. Before 2044a57, a failover counted 100 releases as 153.
 
