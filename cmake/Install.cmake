@@ -18,6 +18,7 @@ install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tagwarde
 install(DIRECTORY packaging/template DESTINATION share/tagwarden COMPONENT runtime PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY monitoring DESTINATION share/tagwarden COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/tagwarden/manual COMPONENT runtime)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/tagwarden COMPONENT runtime)
 install(DIRECTORY include/tagwarden DESTINATION include COMPONENT dev)
 
 set(config_folder lib/cmake/Tagwarden)
