@@ -97,6 +97,7 @@ class Vigil {
   ~Vigil() {
     {
       const std::scoped_lock lock(mutex_);
+      if (ending_) owe_last_calls();  // The timekeeper may not have got to it.
       closing_ = true;
       wake_at(boot_time());
     }
@@ -113,13 +114,14 @@ class Vigil {
     Duration now = boot_time();
     // After a pause of the whole process this can win the race with the timekeeper. The lapse still counts.
     if (device.timer.expire(now)) owe(position);
-    if (device.stopping) {
-      await_stop(lock, device);
+    const auto is_stopping = [&] { return device.stopping || (lingers && lingers(position)); };
+    if (is_stopping()) {
+      await_stop(lock, device, is_stopping);
       lock.lock();
       now = boot_time();
     }
     // A device whose fail-safe is stuck could not be stopped again.
-    if (device.stopping || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
+    if (is_stopping() || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
     if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
     ++unsettled_;
     return device.stops;
@@ -127,10 +129,11 @@ class Vigil {
 
   void end_command(std::size_t position, std::optional<std::uint64_t> stops) {
     std::unique_lock lock(mutex_);
-    const bool undone = stops && *stops != devices_[position].stops;
+    const Device& device = devices_[position];
+    const bool undone = stops && *stops != device.stops;
     if (undone) owe(position);
     --unsettled_;
-    if (undone) await_stop(lock, devices_[position]);
+    if (undone) await_stop(lock, device, [&] { return device.stopping.load(); });
   }
 
   void fire(std::size_t position) {
@@ -151,6 +154,7 @@ class Vigil {
   }
 
   std::function<void(Duration)> nap = [](Duration time) { std::this_thread::sleep_for(time); };
+  std::function<bool(std::size_t)> lingers;
 
  private:
   /// A call that has waited this long for its turn gets more threads.
@@ -177,13 +181,17 @@ class Vigil {
 
   // The rest need the lock, or take it.
 
-  void wake_at(Duration time) { set_alarm(wakes_at_ = time); }
+  void wake_at(Duration time) {
+    set_alarm(wakes_at_ = time);
+    if (ending_ && !ended_) set_alarm(boot_time());  // That may have replaced the alarm of `stop_all`.
+  }
 
   /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
-  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device) const {
+  template <class Test>
+  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device, const Test& is_stopping) const {
     const Duration give_up = device.stopping_since + longest_stop;
     lock.unlock();
-    while (device.stopping && boot_time() < give_up) nap(between_looks);
+    while (is_stopping() && boot_time() < give_up) nap(between_looks);
   }
 
   void owe(std::size_t position) {
@@ -197,6 +205,12 @@ class Vigil {
     if (queue_.size() > 1) return;
     work_.notify_one();
     if (device.stopping_since + longest_turn < wakes_at_) wake_at(device.stopping_since + longest_turn);
+  }
+
+  void owe_last_calls() {
+    if (ended_) return;
+    for (std::size_t position = 0; position < devices_.size(); ++position) owe(position);
+    ended_ = true;
   }
 
   void call() {
@@ -235,13 +249,12 @@ class Vigil {
     std::unique_lock lock(mutex_);
     while (!closing_ || !queue_.empty()) {
       const Duration now = boot_time();
-      const bool ends = ending_;
+      if (ending_) owe_last_calls();
       Duration earliest = forever;
       for (std::size_t position = 0; position < devices_.size() && !ended_; ++position) {
-        if (devices_[position].timer.expire(now) || ends) owe(position);
+        if (devices_[position].timer.expire(now)) owe(position);
         earliest = std::min(earliest, devices_[position].timer.due());
       }
-      ended_ = ends;
       if (!queue_.empty()) {
         if (now - devices_[queue_.front()].stopping_since >= longest_turn) add_callers();
         earliest = std::min(earliest, boot_time() + longest_turn);
@@ -316,6 +329,10 @@ class Watchdog {
   /// How a command sleeps while it waits for a fail-safe, if its thread has a lock to let go of. Call it
   /// first.
   void nap_with(std::function<void(Duration)> nap) { vigil().nap = std::move(nap); }
+
+  /// For a fail-safe that leaves work to another thread: to commands, it runs for as long as `lingers` says.
+  /// That must not block. Call it first.
+  void linger_while(std::function<bool(std::size_t)> lingers) { vigil().lingers = std::move(lingers); }
 
   /// Has that device's fail-safe called soon, lapse or not.
   void fire(std::size_t device = 0) { vigil().fire(device); }

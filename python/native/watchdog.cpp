@@ -4,8 +4,11 @@
 namespace tw::python {
 namespace {
 
-/// Period, deadline, and a descriptor (or -1) with the bytes that stop the device.
-using Device = std::tuple<Duration, Duration, int, std::string>;
+/// Period, deadline, a descriptor (or -1) with the bytes that stop the device, and whether it has `on_lapse`.
+using Device = std::tuple<Duration, Duration, int, std::string, bool>;
+
+/// For each device, the calls of `on_lapse` that are owed or under way.
+using OpenCalls = std::vector<std::atomic<std::size_t>>;
 
 /// A device's position and its write's errno, for each lapse. The last has no position.
 using Lapses = std::vector<std::pair<std::optional<std::size_t>, int>>;
@@ -14,13 +17,20 @@ using Lapses = std::vector<std::pair<std::optional<std::size_t>, int>>;
 /// thread through the pipe `wake`, which it owns.
 class Supervisor {
  public:
-  Supervisor(std::vector<Device> devices, std::shared_ptr<Mailbox<Lapses>> lapses, int wake)
-      : devices_(std::move(devices)), lapses_(std::move(lapses)), wake_(wake) {
+  Supervisor(std::vector<Device> devices, std::shared_ptr<Mailbox<Lapses>> lapses,
+             std::shared_ptr<OpenCalls> open_calls, int wake)
+      : devices_(std::move(devices)),
+        lapses_(std::move(lapses)),
+        open_calls_(std::move(open_calls)),
+        wake_(wake) {
     std::vector<CommandSchedule> schedules;
     schedules.reserve(devices_.size());
-    for (const auto& [period, deadline, file, bytes] : devices_) schedules.push_back({period, deadline});
+    for (const auto& [period, deadline, file, bytes, has_on_lapse] : devices_)
+      schedules.push_back({period, deadline});
     watchdog_ = std::make_unique<Watchdog>(schedules, [this](std::size_t device) { fire(device); });
     watchdog_->nap_with([](Duration time) { unlocked([&] { std::this_thread::sleep_for(time); }); });
+    // If `fire` waited for `on_lapse`, later writes would wait for the GIL.
+    watchdog_->linger_while([this](std::size_t device) { return (*open_calls_)[device] > 0; });
   }
 
   Supervisor(const Supervisor&) = delete;
@@ -51,9 +61,10 @@ class Supervisor {
   /// A line that has backed up is a likely cause of the lapse, so the write waits for room. `on_lapse` does
   /// not.
   void fire(std::size_t device) const {
-    const auto& [period, deadline, file, bytes] = devices_[device];
+    const auto& [period, deadline, file, bytes, has_on_lapse] = devices_[device];
     std::string_view rest = bytes;
     int error = write_some(file, rest);
+    if (has_on_lapse) ++(*open_calls_)[device];
     tell(device, error);
     while (error == EAGAIN && boot_time() < give_up_at_.load()) {
       pollfd room{.fd = file, .events = POLLOUT, .revents = 0};
@@ -80,6 +91,7 @@ class Supervisor {
 
   std::vector<Device> devices_;
   std::shared_ptr<Mailbox<Lapses>> lapses_;
+  std::shared_ptr<OpenCalls> open_calls_;
   int wake_;
   std::atomic<Duration> give_up_at_ = forever;
   tw::detail::HomeProcess home_;
@@ -88,6 +100,7 @@ class Supervisor {
 
 struct PythonWatchdog {
   std::shared_ptr<Mailbox<Lapses>> lapses;
+  std::shared_ptr<OpenCalls> open_calls;
   Closable<Supervisor> supervisor;
 };
 
@@ -97,8 +110,11 @@ void bind_watchdog(py::module_& core) {
   py::class_<PythonWatchdog>(core, "Watchdog")
       .def(py::init([](std::vector<Device> devices, int wake) {
         const auto lapses = std::make_shared<Mailbox<Lapses>>();
-        return PythonWatchdog{lapses,
-                              {"watchdog", std::make_shared<Supervisor>(std::move(devices), lapses, wake)}};
+        const auto open_calls = std::make_shared<OpenCalls>(devices.size());
+        return PythonWatchdog{
+            lapses,
+            open_calls,
+            {"watchdog", std::make_shared<Supervisor>(std::move(devices), lapses, open_calls, wake)}};
       }))
       .def("supervise",
            [](const PythonWatchdog& self, Tag tag, Duration lag, std::optional<Duration> as_of,
@@ -110,6 +126,7 @@ void bind_watchdog(py::module_& core) {
            [](const PythonWatchdog& self) {
              return self.lapses->open([](Lapses& all) { return std::exchange(all, {}); });
            })
+      .def("end_call", [](const PythonWatchdog& self, std::size_t device) { --self.open_calls->at(device); })
       .def("close", [](PythonWatchdog& self) {
         if (!self.supervisor.is_open()) return;
         if (self.supervisor.get().use_count() > 1) {

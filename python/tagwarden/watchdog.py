@@ -3,8 +3,10 @@
 import errno
 import logging
 import os
-import queue
+import select
 import threading
+import time
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -32,7 +34,7 @@ class Device:
     write: tuple[int, bytes] | None = None
     """At a lapse, these bytes go to this non-blocking descriptor, whatever the interpreter is doing."""
     on_lapse: Callable[[], object] | None = None
-    """Is called next, on another thread, as soon as that gets the GIL."""
+    """Is called next, on another thread, as soon as that gets the GIL. Commands wait for it."""
 
     def __post_init__(self) -> None:
         if not all(isinstance(span, int) and span > 0 for span in (self.period, self.deadline)):
@@ -43,33 +45,78 @@ class Device:
             raise ValueError("a write that blocks would hold up the watchdog: use os.set_blocking(fd, False)")
 
 
-class _Caller(threading.Thread):
-    """Calls `on_lapse`. While it is busy it serves only the same device, so that it holds up no other."""
+class _Callers:
+    """Threads that call `on_lapse`, in turn until they fall behind. One device's calls never overlap."""
 
-    def __init__(self) -> None:
-        super().__init__(name="fail-safe", daemon=True)
-        self.position = 0
-        self.done = threading.Event()  # Of the last call.
-        self._calls: queue.SimpleQueue[tuple[Callable[[], object], threading.Event] | None]
-        self._calls = queue.SimpleQueue()
-        self.start()
+    def __init__(self, call: Callable[[int], None]) -> None:
+        self._call = call
+        self._work = threading.Condition()
+        self._waiting: deque[tuple[int, float]] = deque()  # Devices with no thread yet, and since when.
+        self._owed: Counter[int] = Counter()  # The calls that have not returned, by device.
+        self._threads: list[threading.Thread] = []
+        self._busy: set[int] = set()  # The devices whose call is under way.
+        self._closing = False
 
-    def call(self, position: int, on_lapse: Callable[[], object]) -> None:
-        self.position, self.done = position, threading.Event()
-        self._calls.put((on_lapse, self.done))
+    def ask(self, position: int) -> None:
+        with self._work:
+            self._owed[position] += 1
+            if self._owed[position] == 1:
+                self._waiting.append((position, time.monotonic()))
+                if len(self._waiting) == 1 and not self._busy:
+                    self._work.notify()
+        if not self._threads:
+            self._add(1)
+
+    def catch_up(self) -> bool:
+        """Returns whether calls wait. Doubling gets past any number of slow ones in a few turns."""
+        with self._work:
+            waiting = len(self._waiting)
+            if not waiting or time.monotonic() - self._waiting[0][1] < TURN:
+                return waiting > 0
+            self._work.notify_all()
+        if len(self._busy) == len(self._threads):
+            self._add(min(max(len(self._threads), 1), waiting))
+        return True
+
+    def has_this_thread(self) -> bool:
+        return threading.current_thread() in self._threads
 
     def finish(self) -> None:
-        self._calls.put(None)
-        self.join()
+        while self.catch_up():
+            time.sleep(TURN)
+        with self._work:
+            self._closing = True
+            self._work.notify_all()
+        for thread in self._threads:
+            thread.join()
 
-    def run(self) -> None:
-        while call := self._calls.get():
-            on_lapse, done = call
+    def _add(self, count: int) -> None:
+        for _ in range(count):
+            self._threads.append(threading.Thread(target=self._serve, name="fail-safe", daemon=True))
             try:
-                on_lapse()
-            except BaseException:
-                log.exception("the fail-safe of device %d failed", self.position)
-            done.set()
+                self._threads[-1].start()
+            except RuntimeError:  # The next turn tries again.
+                self._threads.pop()
+                return
+
+    def _serve(self) -> None:
+        while True:
+            with self._work:
+                self._work.wait_for(lambda: self._waiting or self._closing)
+                if not self._waiting:
+                    return
+                position, _ = self._waiting.popleft()
+            while self._call_once(position):
+                pass
+
+    def _call_once(self, position: int) -> bool:
+        """Returns whether the device is owed another."""
+        self._busy.add(position)
+        self._call(position)
+        self._busy.remove(position)
+        with self._work:
+            self._owed[position] -= 1
+            return self._owed[position] > 0
 
 
 class Watchdog(Scoped):
@@ -79,9 +126,9 @@ class Watchdog(Scoped):
         self._devices = devices
         woken, wake = os.pipe()
         os.set_blocking(wake, False)
-        self._core = _core.Watchdog([(device.period, device.deadline, *(device.write or (-1, b"")))
-                                     for device in devices], wake)
-        self._callers: list[_Caller] = []
+        self._core = _core.Watchdog([(device.period, device.deadline, *(device.write or (-1, b"")),
+                                      device.on_lapse is not None) for device in devices], wake)
+        self._callers = _Callers(self._call)
         self._commanding: list[int] = []  # The threads that are in `supervise`.
         self._closers: set[int] = set()  # Those of them that have called `close` there.
         self._reader = threading.Thread(target=self._read, args=[woken], name="lapses", daemon=True)
@@ -107,32 +154,36 @@ class Watchdog(Scoped):
         self._core.close()
         if threading.get_ident() in self._commanding:
             self._closers.add(threading.get_ident())  # The last calls come after its command.
-        elif not isinstance(threading.current_thread(), _Caller):
+        elif not self._callers.has_this_thread():
             self._reader.join()
 
     def _read(self, woken: int) -> None:
+        news = select.poll()
+        news.register(woken, select.POLLIN)
         watching = True
-        while watching and os.read(woken, 65536):
+        while watching:
+            if news.poll(TURN * 1000 if self._callers.catch_up() else None):
+                os.read(woken, 65536)
             for position, error in self._core.take_lapses():
                 if position is None:
                     watching = False
                 else:
                     self._heed(position, error)
         os.close(woken)
-        for caller in self._callers:
-            caller.finish()
+        self._callers.finish()
 
     def _heed(self, position: int, error: int) -> None:
         if error == errno.EAGAIN:
             log.error("the line of device %d is full, so its fail-safe waits for room", position)
         elif error:
             log.error("the fail-safe of device %d could not write: %s", position, os.strerror(error))
-        if not (on_lapse := self._devices[position].on_lapse):
-            return
-        fit = ([each for each in self._callers if each.position == position and not each.done.is_set()]
-               or [each for each in self._callers if each.done.is_set()])
-        if not fit:
-            fit = [_Caller()]
-            self._callers += fit
-        fit[0].call(position, on_lapse)
-        fit[0].done.wait(TURN)
+        if self._devices[position].on_lapse is not None:
+            self._callers.ask(position)
+
+    def _call(self, position: int) -> None:
+        try:
+            if (on_lapse := self._devices[position].on_lapse) is not None:
+                on_lapse()
+        except BaseException:
+            log.exception("the fail-safe of device %d failed", position)
+        self._core.end_call(position)

@@ -1,8 +1,10 @@
 import ctypes
+import itertools
 import os
 import queue
 import select
 import threading
+import time
 import unittest
 
 import tagwarden as tw
@@ -26,8 +28,8 @@ class WatchdogTest(unittest.TestCase):
         fresh = []
         with tw.Watchdog(tw.Device(period=HOUR, deadline=tw.ms, on_lapse=lambda: lapses.put("slow")),
                          tw.Device(period=tw.ms, deadline=tw.ms, on_lapse=lambda: lapses.put("fast"))) as dog:
-            for time, lag in (1, 0), (1, 0), (2, 2 * tw.ms), (3, 0):
-                dog.supervise(tw.Tag(time), lag, fresh.append)
+            for at, lag in (1, 0), (1, 0), (2, 2 * tw.ms), (3, 0):
+                dog.supervise(tw.Tag(at), lag, fresh.append)
             self.assertEqual(fresh, [True, False, False, True])
             self.assertEqual(lapses.get(timeout=PATIENCE), "fast")
             with self.assertRaises(ZeroDivisionError):
@@ -41,6 +43,46 @@ class WatchdogTest(unittest.TestCase):
         with tw.Watchdog(tw.Device(period=1, deadline=1, on_lapse=lambda: seen.put(other.wait(PATIENCE))),
                          tw.Device(period=1, deadline=1, on_lapse=other.set)):
             self.assertTrue(seen.get())
+
+    def test_no_command_is_fresh_until_on_lapse_has_returned(self):
+        answered = threading.Event()
+        tags, verdicts = map(tw.Tag, itertools.count(1)), []
+
+        def is_fresh(lag=0):
+            dog.supervise(next(tags), lag, verdicts.append)
+            return verdicts[-1]
+
+        with tw.Watchdog(tw.Device(period=1, deadline=HOUR, on_lapse=lambda: answered.wait(PATIENCE))) as dog:
+            try:
+                self.assertTrue(is_fresh(HOUR))  # It lapses at once.
+                self.assertEqual([is_fresh(), is_fresh()], [False, False])
+            finally:
+                answered.set()
+            wait_for("a fresh command", is_fresh)
+
+    def test_a_command_that_overlaps_a_lapse_is_followed_by_the_write_though_on_lapse_is_stuck(self):
+        device, wire = os.pipe()
+        os.set_blocking(wire, False)
+        lapsed, answered = threading.Event(), threading.Event()
+        with tw.Watchdog(tw.Device(period=1, deadline=HOUR, write=(wire, b"S"),
+                                   on_lapse=lambda: (lapsed.set(), answered.wait(PATIENCE)))) as dog:
+            dog.supervise(tw.Tag(1), HOUR, lambda _: lapsed.wait(PATIENCE) and os.read(device, 1))
+            written = select.select([device], [], [], PATIENCE / 2)[0]
+            answered.set()
+        self.assertTrue(written)
+
+    def test_calls_that_are_each_too_brief_to_count_as_blocked_do_not_add_up(self):
+        running, overlaps = [], []
+
+        def brake():
+            running.append(1)
+            time.sleep(0.001)
+            overlaps.append(len(running))
+            running.pop()
+
+        tw.Watchdog(*[tw.Device(period=HOUR, deadline=1, on_lapse=brake)] * 2000).close()
+        self.assertEqual(len(overlaps), 2000)
+        self.assertGreater(sum(each > 1 for each in overlaps), 1000)
 
     def test_the_write_waits_for_room(self):
         device, wire = os.pipe()

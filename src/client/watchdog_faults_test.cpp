@@ -70,5 +70,27 @@ TEST(Watchdog, StoppingAllOutlastsACommandAndTakesNoMore) {
   EXPECT_FALSE(watchdog.feed(Tag{2s}, 0s));
 }
 
+TEST(Watchdog, StoppingAllWithNoPatienceOutlastsTheWatchdog) {
+  for (int round = 0; round < 500; ++round) {
+    std::atomic<int> fired = 0;
+    Watchdog(std::vector{patient, patient}, [&](std::size_t /*device*/) { ++fired; }).stop_all(0s);
+    ASSERT_EQ(fired, 2);
+  }
+}
+
+TEST(Watchdog, StoppingAllIsHeardWhileTheTimersAreBeingLookedAt) {
+  constexpr int devices = 5000;
+  for (int round = 0; round < 100; ++round) {
+    std::atomic<int> fired = 0;
+    std::atomic<int> threads = 0;
+    Watchdog watchdog(
+        std::vector(devices, patient), [&](std::size_t /*device*/) { ++fired; }, [&] { ++threads; });
+    while (threads < 2) std::this_thread::yield();
+    for (const Duration until = boot_time() + round * 200ns; boot_time() < until;) continue;
+    watchdog.stop_all(0s);
+    ASSERT_TRUE(comes_true([&] { return fired == devices; }));
+  }
+}
+
 }  // namespace
 }  // namespace tw
