@@ -59,7 +59,7 @@ void add_node(CLI::App& app) {
 
   command.footer(R"(Example: tagwarden node port.toml --cluster cluster.toml --name quay
 
-Exit codes: 0 after a stop, SIGTERM or Ctrl-C; 1 it could not start, or a shard halted;
+Exit codes: 0 after a stop, SIGTERM, SIGHUP or Ctrl-C; 1 it could not start, or a shard halted;
 3 as 1, but the federation has stopped, so it must not be restarted.)");
   command.callback([options] {
     discard_closed_output();

@@ -53,7 +53,8 @@ class Legacy {
   /// How many processes in a row that port's driver has soon crashed in.
   void set_driver_crashes(FederateId port, std::uint32_t count);
   [[nodiscard]] std::uint32_t driver_crashes(FederateId port) const;
-  /// A call has been abandoned in this very process.
+  /// A call or a thread has been abandoned in this very process.
+  void taint() { tainted_ = true; }
   [[nodiscard]] bool tainted() const { return tainted_; }
 
   /// That shard's copy was a full member when it was closed, so the next process need not doubt that log.
@@ -71,8 +72,9 @@ class Legacy {
 
   /// Replaces the process with a fresh one that has the same id, arguments and working folder.
   [[noreturn]] void restart();
-  /// For `restart`. It may be null.
+  /// It may be null.
   void set_last_duty(LastDuty* duty) { last_duty_ = duty; }
+  [[nodiscard]] LastDuty* last_duty() const { return last_duty_; }
   /// The node has been told to leave. From now on `restart` exits instead.
   void forbid_restart() { forbidden_ = true; }
 

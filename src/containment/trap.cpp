@@ -6,6 +6,8 @@
 #include <array>
 #include <thread>
 
+#include "containment/offspring.hpp"
+
 namespace tw::containment {
 namespace {
 
@@ -14,12 +16,14 @@ using namespace std::chrono_literals;
 constexpr std::array crash_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT};
 /// The thread sanitizer holds most other signals back until the thread calls the C library.
 constexpr int interrupt_signal = SIGSYS;
-constexpr std::size_t signal_stack_bytes = 256 * std::size_t{1024};
 /// Past this many in one round of the loop, the process restarts at once.
 constexpr std::size_t most_verdicts = 4096;
 constexpr int careful_tries = 200;
+/// An orderly restart that takes longer is waiting for the thread that was lost.
+constexpr auto longest_restart = 20s;
 
 constinit thread_local Trap* own_trap = nullptr;
+pid_t guarded_process = 0;  // A child that the module has forked has a copy of all this.
 Legacy* process_legacy = nullptr;
 abi::Interpreter* process_interpreter = nullptr;
 std::array<struct sigaction, NSIG> earlier_actions;
@@ -51,8 +55,44 @@ void handle(int signal, void (*handler)(int, siginfo_t*, void*)) {
   ::sigaction(signal, &action, &earlier_actions.at(signal));
 }
 
+/// Returns only if nobody answers for the calling thread.
+void abandon_thread(Offence offence, const void* place) {
+  Guardian* const guardian = own_guardian();
+  if (guardian == nullptr || guarded_process != ::getpid()) return;
+  order::memory_suspect = true;
+  process_legacy->taint();
+  guardian->lose_thread(offence, place);
+  std::this_thread::sleep_for(longest_restart);
+  process_legacy->restart();
+}
+
+/// The calling thread is about to end the process.
+void do_last_duty() {
+  LastDuty* const duty = guarded_process == ::getpid() ? process_legacy->last_duty() : nullptr;
+  if (duty == nullptr) return;
+  order::memory_suspect = true;
+  if (process_interpreter != nullptr) process_interpreter->abandon("");  // The duty may need the GIL.
+  duty->discharge();
+}
+
+/// An earlier handler may report it, but the process cannot go on after its last duty.
+void die_of(int signal, siginfo_t* info, void* context) {
+  const int error = errno;
+  do_last_duty();
+  const struct sigaction& earlier = earlier_actions.at(signal);
+  if (earlier.sa_handler != SIG_DFL && earlier.sa_handler != SIG_IGN) {
+    (earlier.sa_flags & SA_SIGINFO) != 0 ? earlier.sa_sigaction(signal, info, context)
+                                         : earlier.sa_handler(signal);
+  }
+  std::signal(signal, SIG_DFL);
+  ::raise(signal);
+  errno = error;
+}
+
 [[noreturn]] void exit_by(const char* function, int code, const void* caller) {
   Trap::spring(Offence::exited, caller);
+  abandon_thread(Offence::exited, caller);
+  do_last_duty();
   std::bit_cast<void (*)(int)>(::dlsym(RTLD_NEXT, function))(code);
   __builtin_unreachable();
 }
@@ -62,21 +102,18 @@ void handle(int signal, void (*handler)(int, siginfo_t*, void*)) {
 void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
   process_interpreter = interpreter;
   process_legacy = &legacy;
+  guarded_process = ::getpid();
+  follow_new_threads();
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
   for (const int signal : crash_signals) handle(signal, on_crash);
   handle(interrupt_signal, on_interrupt);
+  struct sigaction on_quit {};
+  if (::sigaction(SIGQUIT, nullptr, &on_quit) == 0 && on_quit.sa_handler == SIG_DFL) handle(SIGQUIT, die_of);
 }
 
-Trap::Trap(Legacy& legacy) : legacy_(legacy), signal_stack_(signal_stack_bytes), verdicts_(most_verdicts) {
-  const stack_t stack{.ss_sp = signal_stack_.data(), .ss_size = signal_stack_.size()};
-  ::sigaltstack(&stack, &earlier_stack_);
-  own_trap = this;
-}
+Trap::Trap(Legacy& legacy) : legacy_(legacy), verdicts_(most_verdicts) { own_trap = this; }
 
-Trap::~Trap() {
-  own_trap = nullptr;
-  ::sigaltstack(&earlier_stack_, nullptr);
-}
+Trap::~Trap() { own_trap = nullptr; }
 
 std::vector<Verdict> Trap::take_verdicts() {
   if (!own_trap->has_verdicts()) return {};
@@ -106,12 +143,12 @@ void Trap::spring(Offence offence, const void* place) {
 void Trap::on_crash(int signal, siginfo_t* info, void* context) {
   const bool by_fault = info->si_code > 0;
   if (by_fault || info->si_pid == ::getpid()) {
-    spring_from_handler(offence_of(signal), *static_cast<ucontext_t*>(context));
-    if (process_legacy->tainted()) process_legacy->restart();
+    const ucontext_t& failed = *static_cast<ucontext_t*>(context);
+    spring_from_handler(offence_of(signal), failed);
+    abandon_thread(offence_of(signal), place_of(failed));
+    if (guarded_process == ::getpid() && process_legacy->tainted()) process_legacy->restart();
   }
-  // No federate is to blame. A fault will happen again on return.
-  ::sigaction(signal, &earlier_actions.at(signal), nullptr);
-  if (!by_fault || signal == SIGTRAP) ::raise(signal);
+  die_of(signal, info, context);  // No federate is to blame.
 }
 
 void Trap::on_interrupt(int /*signal*/, siginfo_t* /*info*/, void* context) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "containment/legacy.hpp"
+#include "containment/signal_stack.hpp"
 #include "order/user_code.hpp"
 
 namespace tw::containment {
@@ -45,8 +46,7 @@ class Trap {
   order::Calls& calls_ = order::calls;
   pthread_t thread_ = ::pthread_self();
   pid_t process_ = ::getpid();
-  std::vector<std::byte> signal_stack_;
-  stack_t earlier_stack_{};
+  SignalStack signal_stack_;
   std::vector<Verdict> verdicts_;  // Of a fixed size.
   std::atomic<std::size_t> untaken_ = 0;
   std::atomic<std::uint64_t> doomed_call_ = 0;

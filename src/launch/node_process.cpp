@@ -5,6 +5,8 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <thread>
+
 #include "base/error.hpp"
 #include "node/meter.hpp"
 #include "os/system_clock.hpp"
@@ -14,6 +16,8 @@ namespace {
 
 constexpr int status_fd = 3;
 constexpr std::size_t max_bulletin_bytes = 4096;
+constexpr Duration time_to_leave = std::chrono::seconds{15};
+constexpr Duration between_looks = std::chrono::milliseconds{10};
 
 Duration to_duration(timeval time) {
   return std::chrono::seconds{time.tv_sec} + std::chrono::microseconds{time.tv_usec};
@@ -53,8 +57,17 @@ NodeProcess::NodeProcess(boost::asio::io_context& io, std::vector<std::string> a
       reader_(max_bulletin_bytes) {}
 
 NodeProcess::~NodeProcess() {
+  if (!running()) return;
+  // It takes the end of its pipe for that of this process, and stops its devices.
+  boost::system::error_code ignored;
+  std::ignore = bulletins_.close(ignored);
+  signal(SIGCONT);
+  for (Duration waited{}; waited < time_to_leave; waited += between_looks) {
+    if (::waitpid(pid_, nullptr, WNOHANG) != 0) return;
+    std::this_thread::sleep_for(between_looks);
+  }
   signal(SIGKILL);
-  if (running()) ::waitpid(pid_, nullptr, 0);
+  ::waitpid(pid_, nullptr, 0);
 }
 
 void NodeProcess::start() {

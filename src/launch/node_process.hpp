@@ -21,7 +21,7 @@ class NodeProcess {
   };
 
   NodeProcess(boost::asio::io_context& io, std::vector<std::string> arguments, Handlers handlers);
-  /// Kills the process if it still runs.
+  /// Ends the process if it still runs.
   ~NodeProcess();
   NodeProcess(const NodeProcess&) = delete;
   NodeProcess& operator=(const NodeProcess&) = delete;

@@ -1,6 +1,7 @@
 #include "node/drivers.hpp"
 
 #include "base/text.hpp"
+#include "containment/offspring.hpp"
 #include "model/member_name.hpp"
 #include "node/failure_streak.hpp"
 #include "node/logging.hpp"
@@ -40,6 +41,45 @@ void save_what_is_left(Publisher& publisher, const std::stop_token& stop) {
 
 }  // namespace
 
+/// A driver's crashes, on its own thread or on one that it started. Those may outlive the drivers.
+class Drivers::Record final : public containment::Guardian {
+ public:
+  Record(containment::Legacy& legacy, FederateId port)
+      : legacy_(legacy), port_(port), earlier_crashes_(legacy.driver_crashes(port)) {}
+
+  [[nodiscard]] std::uint32_t earlier_crashes() const { return earlier_crashes_; }
+
+  void begin() {
+    legacy_.set_driver_crashes(port_, 0);  // A restart for another reason owes it no pause.
+    began_ = std::chrono::steady_clock::now();
+  }
+
+  void count_crash() {
+    legacy_.set_driver_crashes(
+        port_, std::chrono::steady_clock::now() - began_ > long_run ? 1 : earlier_crashes_ + 1);
+  }
+
+  void lose_thread(containment::Offence offence, const void* place) override {
+    if (has_lost_thread_.exchange(true)) return;
+    count_crash();
+    loss_ = {port_, offence, place};
+    is_loss_untold_ = true;
+  }
+
+  std::optional<containment::Verdict> take_loss() {
+    return is_loss_untold_.exchange(false) ? std::optional{loss_} : std::nullopt;
+  }
+
+ private:
+  containment::Legacy& legacy_;
+  FederateId port_;
+  std::uint32_t earlier_crashes_;
+  std::chrono::steady_clock::time_point began_;
+  std::atomic<bool> has_lost_thread_ = false;
+  std::atomic<bool> is_loss_untold_ = false;
+  containment::Verdict loss_;
+};
+
 Drivers::Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catalog, NodeId self,
                  std::string address, std::filesystem::path identity, std::function<Time()> now,
                  containment::Legacy& legacy, Overseer& overseer)
@@ -54,9 +94,10 @@ Drivers::Drivers(const std::vector<ShardSpec>& shards, const abi::Catalog& catal
       const abi::TypeInfo& info = shard.types[shard.federates[federate].type];
       const abi::Type* type = info.kind == abi::Kind::ingress ? catalog.find(info.name) : nullptr;
       if (type == nullptr) continue;
-      running_.push_back({shard.federates[federate].name, std::async(std::launch::async, [=, this, &shard] {
-                            keep_running(shard, federate, *type);
-                          })});
+      const auto record = std::make_shared<Record>(legacy_, shard.federates[federate].id);
+      running_.push_back({shard.federates[federate].name, record,
+                          std::async(std::launch::async,
+                                     [=, this, &shard] { keep_running(shard, federate, *type, record); })});
     }
   }
 }
@@ -69,11 +110,22 @@ std::optional<std::string> Drivers::stuck_after(Duration wait) {
   return std::nullopt;
 }
 
-void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type) {
+void Drivers::heed_lost_threads() {
+  for (const Running& running : running_) {
+    const std::optional<containment::Verdict> loss = running.record->take_loss();
+    if (!loss) continue;
+    spdlog::error("a thread of the driver of {} was stopped at {}: {}", running.port,
+                  containment::locate(loss->place), describe(loss->offence));
+    overseer_.memory_suspect({});
+  }
+}
+
+void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
+                           const std::shared_ptr<Record>& record) {
   ::pthread_setname_np(::pthread_self(), "driver");
   const containment::Trap trap{legacy_};
   const FederateSpec& port = shard.federates[federate];
-  const std::uint32_t crashes = legacy_.driver_crashes(port.id);
+  const std::uint32_t crashes = record->earlier_crashes();
   if (crashes > 1) {
     // Each crash costs a restart of the whole node.
     const Duration pause = std::min(pause_after_two_crashes * (1 << std::min(crashes - 2, 10U)), long_run);
@@ -84,8 +136,8 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
     overseer_.device_faults().raise(shard, federate, text, pause + FailureStreak::proving_time);
     if (!os::rest(pause, stop_.get_token())) return;
   }
-  legacy_.set_driver_crashes(port.id, 0);  // A restart for another reason owes it no pause.
-  const auto began = std::chrono::steady_clock::now();
+  record->begin();
+  containment::appoint(record);
   const auto shared = std::make_shared<SharedStreak>();
   const auto on_saved = [shared, &faults = overseer_.device_faults(), &shard, federate](Receipt) {
     const std::scoped_lock lock{shared->mutex};
@@ -96,8 +148,7 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
     const auto failure = order::attempt(port.id, [&] { run_once(shard, federate, type, options); });
     if (failure && failure->abandoned) {
       legacy_.pardon(port.id);  // Its port is sound, and the next process tries it again.
-      legacy_.set_driver_crashes(port.id,
-                                 std::chrono::steady_clock::now() - began > long_run ? 1 : crashes + 1);
+      record->count_crash();
       return spdlog::error("the driver of {} was stopped at {}: {}", port.name, heed_side_trap(overseer_),
                            failure->reason);
     }

@@ -29,13 +29,20 @@ class Drivers {
   /// The name of a port whose driver has not returned within `wait`. Destroying this would wait for it.
   std::optional<std::string> stuck_after(Duration wait);
 
+  /// Names each driver that has lost a thread of its own since the last call, and has the node restart.
+  void heed_lost_threads();
+
  private:
+  class Record;
+
   struct Running {
     std::string port;
+    std::shared_ptr<Record> record;
     std::future<void> thread;
   };
 
-  void keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type);
+  void keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
+                    const std::shared_ptr<Record>& record);
   void run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
                 const PublisherOptions& options);
   Client& client();

@@ -34,6 +34,8 @@ class FailSafes : containment::LastDuty {
   /// The catalog for the node's workers.
   [[nodiscard]] const abi::Catalog& catalog() const { return catalog_; }
 
+  [[nodiscard]] bool has_devices() const { return !watched_.empty(); }
+
   /// Fires every fail-safe, unless it has before, and no command is fresh from now on. Returns whether all
   /// have ended within `patience`.
   bool stop_devices(Duration patience);

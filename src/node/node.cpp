@@ -27,6 +27,7 @@
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
 #include "os/forks.hpp"
+#include "os/signals.hpp"
 #include "storage/followed_folders.hpp"
 
 namespace tw::node {
@@ -76,7 +77,7 @@ class Node final : Overseer {
   Logging& logging_;
   Duration began_ = os::wall_time();
   net::EventLoop loop_;
-  net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM};
+  net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM, os::is_ignored(SIGHUP) ? SIGTERM : SIGHUP};
   Setup setup_;
   const NodeSpec& self_;
   containment::Containment containment_;
@@ -142,6 +143,8 @@ std::optional<int> Node::run() {
   for (auto& [number, worker] : workers_) {
     for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
   }
+  // From here on devices may move, so the node must outlive its parent. `tell` notices that it has gone.
+  if (options_.status_fd && fail_safes_.has_devices()) ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   for (auto& [number, worker] : workers_) worker.start();
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
@@ -251,6 +254,7 @@ void Node::memory_suspect(Duration delay) {
 
 void Node::tick() {
   containment_.still_alive();
+  drivers_->heed_lost_threads();
   const bool recovered =
       std::ranges::all_of(workers_, [](auto& worker) { return worker.second.recovered(); });
   service_.reach(recovered && !failed_ ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
@@ -267,7 +271,9 @@ void Node::tell(const Bulletin& bulletin) {
   if (!options_.status_fd) return;
   Bytes frame;
   framing::append_frame(frame, bulletin);
-  if (::write(*options_.status_fd, frame.data(), frame.size()) < 0 && errno == EPIPE) quit();
+  if (::write(*options_.status_fd, frame.data(), frame.size()) >= 0 || errno != EPIPE) return;
+  stay_down();
+  quit();
 }
 
 void Node::tell_counters() {

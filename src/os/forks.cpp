@@ -10,13 +10,15 @@
 #include <csignal>
 #include <cstring>
 
+#include "os/signals.hpp"
+
 namespace tw::os {
 namespace {
 
 /// The mark is the signal for O_ASYNC, which we never turn on. It goes when the descriptor is closed, whereas
 /// a table of numbers would have to be told.
 constexpr int mark = SIGSTKFLT;
-constexpr std::array ending_signals{SIGINT, SIGTERM};
+constexpr std::array ending_signals{SIGHUP, SIGINT, SIGTERM};
 
 thread_local sigset_t mask_before_fork;
 
@@ -53,7 +55,9 @@ void let_go_of_parent() {
     if (::fcntl(number, F_GETSIG) == mark) ::dup3(nothing, number, O_CLOEXEC);
   });
   ::close(nothing);
-  for (const int signal : ending_signals) std::signal(signal, SIG_DFL);
+  for (const int signal : ending_signals) {
+    if (!is_ignored(signal)) std::signal(signal, SIG_DFL);
+  }
   let_signals_in();
 }
 

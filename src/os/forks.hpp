@@ -8,8 +8,8 @@ namespace tw::os {
 /// Marks a descriptor as one that a forked child must not keep. It may be invalid.
 void withhold_from_forks(int descriptor);
 
-/// From now on a forked child has /dev/null in place of each marked descriptor, and dies of SIGINT and
-/// SIGTERM.
+/// From now on a forked child has /dev/null in place of each marked descriptor, and dies of SIGHUP,
+/// SIGINT and SIGTERM, unless they are ignored.
 void cut_forks_loose();
 
 }  // namespace tw::os

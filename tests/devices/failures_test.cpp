@@ -10,6 +10,12 @@ class Pumps : public BooksTest {
   /// With the default period a pump never lapses.
   void run(const std::string& period = "1h", const std::string& deadline = "1h",
            const std::string& limit = "2s") {
+    prepare(period, deadline, limit);
+    run_node(0);
+  }
+
+  void prepare(const std::string& period = "1h", const std::string& deadline = "1h",
+               const std::string& limit = "2s") {
     create(1, fmt::format(R"(
 ingress.to_a = {{}}
 ingress.to_b = {{}}
@@ -18,7 +24,6 @@ federate.a = {{ type = "Pump", pin = 0, command_period = "{0}", deadline = "{1}"
 federate.b = {{ type = "Pump", pin = 0, command_period = "{0}", deadline = "{1}" }}
 connect = [{{ from = "to_a", to = "a" }}, {{ from = "to_b", to = "b" }}])",
                           period, deadline, limit));
-    run_node(0);
   }
 
   Program& node() { return *nodes_[0]; }
@@ -42,6 +47,10 @@ connect = [{{ from = "to_a", to = "a" }}, {{ from = "to_b", to = "b" }}])",
 
   void await_health() {
     await("a healthy status", [&] { return command({"status"}).exit_code() == 0; });
+  }
+
+  void expect_both_stopped() {
+    EXPECT_THAT(node().out(), testing::AllOf(HasSubstr("a stopped"), HasSubstr("b stopped")));
   }
 
   int terminate() {
@@ -167,6 +176,80 @@ TEST_F(Pumps, ADriverThatKeepsCrashingIsTriedEverMoreRarely) {
   node().await_text("the driver of gauge has crashed 2 times in a row, and is next tried in 10s");
   order("b", 1);
 }
+
+class LostThread : public Pumps, public testing::WithParamInterface<std::string> {
+ protected:
+  void lose_listener_of(const std::string& owner) {
+    write("listeners", "");
+    write(owner + ".listener." + GetParam(), "");
+    run();
+    order("b", 1);
+    write(owner + ".listener", "");
+  }
+};
+
+TEST_P(LostThread, OfADriverIsNamedAndTheNodeStopsItsDevicesAndRestarts) {
+  lose_listener_of("gauge");
+  node().await_text("a thread of the driver of gauge was stopped at ");
+  await("the driver's next run", [&] { return node().out().ends_with("stopped\ngauge runs\n"); });
+  expect_both_stopped();
+  order("b", 2);
+  write("gauge.listener", "");
+  node().await_text("the driver of gauge has crashed 2 times in a row");
+  order("b", 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThread, testing::Values("throws", "crashes", "exits", "overflows"));
+
+using LostThreadOfASink = LostThread;
+
+TEST_P(LostThreadOfASink, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
+  lose_listener_of("a");
+  EXPECT_NE(node().exit_code(), 0);
+  expect_both_stopped();
+}
+
+// A sanitizer would report an overflow that ends the process.
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink, testing::Values("throws", "crashes", "exits"));
+
+class Signalled : public Pumps, public testing::WithParamInterface<int> {};
+
+TEST_P(Signalled, ANodeStopsItsDevices) {
+  prepare();
+  next_wrapper_ = {"--default-signal"};
+  run_node(0);
+  order("b", 1);
+  node().signal(GetParam());
+  EXPECT_EQ(node().exit_code() == 0, GetParam() == SIGHUP);
+  expect_both_stopped();
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, Signalled, testing::Values(SIGHUP, SIGQUIT));
+
+TEST_F(Pumps, SignalsThatWereIgnoredAtTheStartStaySo) {
+  prepare();
+  next_wrapper_ = {"--ignore-signal=HUP,QUIT"};
+  run_node(0);
+  order("b", 1);
+  for (const int signal : {SIGHUP, SIGQUIT}) node().signal(signal);
+  order("b", 2);
+  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
+}
+
+using UpSignalled = Signalled;
+
+TEST_P(UpSignalled, ItsNodesStopTheirDevicesAndEnd) {
+  prepare();
+  next_wrapper_ = {"--default-signal"};
+  Program& up = start({"up", "books.toml", "--nodes=1", "--data=local", "--no-realtime"});
+  up.await_text("ready after");
+  const pid_t child = std::stoi(read_text(fmt::format("/proc/{0}/task/{0}/children", up.pid())));
+  up.signal(GetParam());
+  await("the node's end", [&] { return read_text(fmt::format("/proc/{}/cmdline", child)).empty(); });
+  EXPECT_THAT(up.out(), testing::AllOf(HasSubstr("a stopped"), HasSubstr("b stopped")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, UpSignalled, testing::Values(SIGHUP, SIGQUIT, SIGKILL));
 
 }  // namespace
 }  // namespace tw::test

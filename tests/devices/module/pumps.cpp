@@ -2,8 +2,10 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <tagwarden/module.hpp>
+#include <thread>
 
 namespace {
 
@@ -11,12 +13,31 @@ void say(const std::string& line) {
   std::ignore = ::write(STDOUT_FILENO, (line + "\n").data(), line.size() + 1);
 }
 
+int descend(const volatile char* above) {  // NOLINT(misc-no-recursion)
+  std::array<volatile char, 2048> frame{*above};
+  return frame[0] != 0 ? descend(frame.data()) + frame[1] : 0;
+}
+
 void fail_as_told(const std::string& place) {
   const auto told = [&](const char* how) { return ::access((place + how).c_str(), F_OK) == 0; };
   while (told(".hangs")) ::usleep(10'000);
   if (told(".crashes")) std::abort();
+  if (told(".exits")) std::_Exit(7);
+  if (told(".overflows")) descend(".");
   if (told(".throws")) throw std::runtime_error("no such device");
 }
+
+/// As a vendor's library does, it starts a thread which starts another. That fails once PLACE is there.
+std::jthread listen(const std::string& place) {
+  return std::jthread{[place](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (::unlink(place.c_str()) == 0) std::thread{fail_as_told, place}.join();
+      ::usleep(10'000);
+    }
+  }};
+}
+
+bool has_listeners() { return ::access("listeners", F_OK) == 0; }
 
 }  // namespace
 
@@ -24,10 +45,12 @@ struct Pump : tw::Sink {
   struct Params {};
   tw::Input<std::int64_t> command{this, "command"};
   std::string name;
+  std::jthread listener;
 
   void open(const Params& /*params*/, const tw::Self& self) {
     name = self.name;
     fail_as_told(name + ".open");
+    if (has_listeners()) listener = listen(name + ".listener");
   }
 
   void declare(tw::Deliveries& deliver) {
@@ -52,6 +75,9 @@ struct Gauge : tw::Driver<std::int64_t> {
       say("gauge gives up");
     }
     fail_as_told("gauge");
+    if (!has_listeners()) return;
+    const std::jthread listener = listen("gauge.listener");
+    while (feed.sleep(std::chrono::hours{1})) continue;
   }
 };
 

@@ -1,0 +1,28 @@
+#pragma once
+
+// Threads that users' code starts have no call that a trap could abandon.
+
+#include <memory>
+
+#include "containment/verdict.hpp"
+
+namespace tw::containment {
+
+/// Answers for some threads.
+class Guardian {
+ public:
+  virtual ~Guardian() = default;
+  /// Is called on a thread that has failed, and will never go on. It must be safe in a signal handler.
+  virtual void lose_thread(Offence offence, const void* place) = 0;
+};
+
+/// From now on each new thread has a signal stack, and the guardian of the thread that started it.
+void follow_new_threads();
+
+/// For the threads that the calling one starts from now on, and for theirs.
+void appoint(std::shared_ptr<Guardian> guardian);
+
+/// That of the calling thread, or null. It is safe in a signal handler.
+Guardian* own_guardian();
+
+}  // namespace tw::containment
