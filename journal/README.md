@@ -137,6 +137,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Newer tagged messages overtook RabbitMQ's resends](bug-mqtt-takeover-drops-tagged-messages.md)
 - [A chain of 1 ns delays never ended](bug-nanosecond-chain.md)
 - [New code that crashed as it started a federate had that quarantined](bug-new-code-crashes-as-it-starts.md)
+- [A library's thread or a closed terminal ended a node with no fail-safe](bug-node-ends-without-fail-safes.md)
 - [A client of 0.1.0 loaded the new library, and booked charges twice](bug-old-client-takes-new-library.md)
 - [A session from an earlier release was closed in part](bug-old-session-closed-in-part.md)
 - [Old steps were made again by new code, and 1,000 was billed as 2,000](bug-old-steps-made-by-new-code.md)
@@ -183,8 +184,10 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
 - [A state that was saved could not be loaded](bug-state-cannot-load.md)
+- [`stop_all` with no patience could stop nothing](bug-stop-all-lost.md)
 - [`tail` and `stop` exited with 0 too soon](bug-stop-passes-for-finished.md)
 - [A node exited with 1 after a stop, so systemd started the federation again](bug-stop-undone-by-service-manager.md)
+- [A Python `on_lapse` that blocked let commands release the brake](bug-stuck-on-lapse-leaves-brake-off.md)
 - [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
 - [The port's driver called statements lost that its subscriber had yet to read](bug-the-port-called-late-statements-lost.md)
 - [The run report counted work as missing that was never owed](bug-the-report-owed-what-nobody-did.md)

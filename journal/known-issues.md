@@ -27,11 +27,7 @@ Three models tested 4a8eaf1 from outside: one the clients and connectors, one th
 
 | Find | Cause |
 |---|---|
-| `python-stuck-on-lapse-leaves-brake-off` | `Supervisor::fire` only notes the lapse, so the C++ watchdog takes the fail-safe for finished and calls commands fresh. The next lapse queues behind the stuck call. |
-| `helper-thread-crash-skips-fail-safes` | `on_crash` and `exit_by` skip the last duty on a thread that has no trap. |
 | `restart-ignores-harm-beside-old-trouble` | `explains` lets an earlier trouble excuse later ones of its kind anywhere, and nearly any excuse `overdue`. |
-| `stop-all-lost-at-destruction` | `keep_time` leaves on `closing_` without looking at `ending_`. 488 of 500 with no patience. |
-| `hangup-skips-fail-safes` | Only SIGINT and SIGTERM are heeded, and `up`'s nodes get SIGKILL when it dies. |
 | `python-take-interrupt-skips-batch` | The place moves by up to 1,000 messages after the last look at signals. The batch could be kept until the Python wrapper has it. |
 | `new-delayed-input-halves-picture` | `fill_new_input` leaves out what was sent in the last `after` before the stop, and the guard of `complete` federates ignores delays. A refusal would do. |
 | `python-take-drops-sound-messages` | `take` drops the batch with the bad message. It could return the sound ones first. |
@@ -47,7 +43,6 @@ The record had 45 runs and 1.58 million receipts, with 538 power cuts of disks, 
 ### Leads with no script
 
 - A backup copied over a folder can leave a damaged segment that `status --copies` passes until the first scrub, 10 s after a start. Restoring three nodes in turn might lose entries; three tries did not.
-- Slow Python `on_lapse` calls add up, at 5 ms each: the last of 400 came after 2.1 s.
 - `tail` prints a duration near the least `int64` that `publish` refuses.
 - With a shard's copy deleted, `verify` fails but `sum-up` and `merge` pass. `sum-up` calls an earlier generation frozen, and `history` says after a change that an entry was trimmed.
 - The packages have neither the changelog nor the known issues, and no page says how to take a backup.
