@@ -52,3 +52,31 @@ A file that reads a field and then sets it, or calls `setcontext`, might do othe
 `pickle` finds a class by its plain name, so bytes that name a companion give earlier code the present class.
 
 **Tests.** `contexts_test.py` compares a second module's context with plain Python's. In `loading_test.py`: `test_a_later_module_gets_the_same_copy_...`, `test_modules_share_a_file_that_has_a_standard_name` and `test_rounding_that_an_installed_package_sets_...`. The three failed before, and so did `contexts_test.py`.
+
+## Steps on objects, in place of values
+
+A model testing that fix from outside found three regressions. All came from repeating only the values that a file had left in the context.
+
+| Find | How it showed | Now |
+|---|---|---|
+| `python-conditional-precision-lost` | `if prec < 40: prec = 40` set nothing for its first importer, so the second kept 28 digits. A trap was missed likewise. | Each reading is a step, whether or not anything is set. The second module is refused if it would have read something else. |
+| `python-shared-context-changes-other-module` | A module set `money.CONTEXT.prec`, and changed the other module's arithmetic and not its own. | `setcontext` is repeated with the same object, and each module keeps a copy once its top level ends. |
+| `python-default-context-refused` | A file that set `DefaultContext` was refused for the second module, which found it changed already. | Each top level finds `DefaultContext`, and every context that was installed, as they were at first. Afterwards they have what was last assigned, like any global. |
+
+The rule is the old one, that a module's context is what it would be if the module were loaded alone. But a trace now has what the file did, in order: it took the context in force, read, assigned, copied or installed.
+A reading that comes out otherwise is the only reason to refuse, so `setcontext(Context(...))` is no longer refused where the result is known. `contexts_test.py` had asserted that refusal, and now asserts plain Python's result.
+
+| Option | Why not |
+|---|---|
+| Run the file again in a forked child, to ask it | A node has threads, and the file's effects outside the process would happen twice. |
+| Refuse only a reader that could set something | It may do so through a helper or a conditional import. So only a reading that goes straight into a name which its file never uses is let pass. |
+| One object as every module's first context | A module that keeps its own `getcontext()` would see it changed by an unrelated one. So a file's `CONTEXT = getcontext()` stands for the present module's own. |
+
+Random programs of three shared files and three modules were compared with plain Python. They showed that a file's `CONTEXT = getcontext()` may be an object that its first importer had installed, and may equally be reached by that one's name. A later module that uses such a one is refused.
+
+**Cost.** A shared file that uses `prec` to compute a constant is now refused where its importers' precisions differ; the constant was wrong for one of them. That holds for earlier code and an installed package too.
+A change to `DefaultContext` no longer reaches the federates of a module that does not import it. `getcontext`, `localcontext`, `copy` and reading a trap run a Python function.
+
+**Left.** A file that learns the precision by arithmetic or from another file's constant, or that assigns to `traps` as a whole what it already holds, is not noticed. A context that was changed before any module installed it is a global like any other.
+
+**Tests.** Six in `contexts_test.py`, of which five failed before. The other guards against putting back too much.

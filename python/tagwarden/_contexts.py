@@ -1,82 +1,80 @@
-"""Gives a module's context what its imports set, such as `decimal`'s rounding.
+"""Gives a module the context that it would have if it were loaded alone, such as `decimal`'s rounding.
 
-Python runs a file for the first to import it. So what it sets is noted then, and set again for the others.
+Python runs a file for the first to import it. So what it does to contexts is noted then, and done again for
+the others, to the same objects. Each top level finds those as they were before any module changed them.
 """
 
 import contextvars
 import dataclasses
 import decimal
+import dis
 import functools
 import importlib.util
 import sys
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from decimal import Context
 from importlib.machinery import ModuleSpec
-from types import ModuleType
-from typing import Any, NamedTuple
+from types import CodeType, FrameType, ModuleType
+from typing import Any
 
+from . import _decimals as plain
 from ._core import set_on_type
+from ._decimals import FIELDS, TEMPLATES, TRAPS, Key, Settings, in_force, settings_of
 from .errors import DeclarationError
 
-FIELDS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
-TRAPS = tuple(decimal.DefaultContext.traps)
-UNSET = object()
 
-Key = Any
-"""One of FIELDS or TRAPS, or a ContextVar."""
+@dataclasses.dataclass(frozen=True)
+class Took:
+    """The file asked for the context in force. For another module, the later steps mean that one's."""
+
+    context: Context
 
 
-class Change(NamedTuple):
+@dataclasses.dataclass(frozen=True)
+class Found:
+    context: Context
     key: Key
-    before: object
-    after: object
+    value: object
 
 
-@dataclasses.dataclass
-class Trace:
-    """What one file did as it ran."""
-
-    steps: list[Change | str] = dataclasses.field(default_factory=list)  # A str is an import.
-    assigned: set[Key] = dataclasses.field(default_factory=set)
-    consulted: set[Key] = dataclasses.field(default_factory=set)  # What it set may depend on what it found.
+@dataclasses.dataclass(frozen=True)
+class Assigned:
+    context: Context
+    settings: Settings
 
 
-traces: dict[str, Trace] = {}
+@dataclasses.dataclass(frozen=True)
+class Copied:
+    context: Context
+    copy: Context
 
 
-def variable_of_decimal() -> contextvars.ContextVar[decimal.Context]:
-    empty = contextvars.Context()
-    empty.run(decimal.getcontext)
-    return next(iter(empty))
+@dataclasses.dataclass(frozen=True)
+class Installed:
+    context: Context
 
 
-DECIMALS = variable_of_decimal()
+@dataclasses.dataclass(frozen=True)
+class Bound:
+    variable: contextvars.ContextVar[Any]
+    value: object
 
 
-def decimal_context() -> decimal.Context | None:
-    """`getcontext` would make one, and a later change to `DefaultContext` would then miss it."""
-    return DECIMALS.get(None)
+Step = Took | Found | Assigned | Copied | Installed | Bound | str  # A str is an import.
+
+traces: dict[str, list[Step]] = {}
+originals: dict[Context, Settings] = {each: settings_of(each) for each in TEMPLATES}
+"""The contexts that are watched, as they were when that began."""
+owners = {id(each.traps): each for each in TEMPLATES}
+implicit: set[Context] = set()
+"""Those that `decimal` made for a module that had none."""
 
 
-def settings() -> dict[Key, object]:
-    context = decimal_context() or decimal.DefaultContext
-    found: dict[Key, object] = {name: plain_fields[name].__get__(context) for name in FIELDS}
-    found.update(context.traps.copy().items())
-    found.update(each for each in contextvars.copy_context().items() if each[0] is not DECIMALS)
-    return found
-
-
-def assign(key: Key, value: Any) -> None:
-    if key in FIELDS:
-        plain_fields[key].__set__(decimal.getcontext(), value)
-    elif key in TRAPS:
-        plain_set_trap(decimal.getcontext().traps, key, value)
-    else:
-        key.set(value)
-
-
-def is_same(key: Key, one: object, other: object) -> bool:
-    return one is other or (key in FIELDS and one == other)
+def learn(context: Context) -> None:
+    if context not in originals:
+        originals[context] = settings_of(context)
+        owners[id(context.traps)] = context
 
 
 class Run:
@@ -84,65 +82,200 @@ class Run:
 
     def __init__(self) -> None:
         self.imported: set[str] = set()
-        self.trace = Trace()  # Of the innermost file.
+        self.steps: list[Step] = []  # Of the innermost file.
+        self.recent: set[Step] = set()  # What would tell nothing new.
+        self.meanings: dict[Context, set[Context]] = {}  # Of what files took while another module ran.
+        self.has_lent = False
+        self.to_put_back = {each: settings_of(each) for each in originals if each not in implicit}
+        for context in self.to_put_back:
+            plain.put(context, originals[context])
+            context.clear_flags()
         self.look()
+
+    def finish(self) -> None:
+        """The module keeps a copy, since other modules may reach the object through a global."""
+        self.note_changes()
+        plain.setcontext(plain.copy(plain.getcontext()))
+        for context, settings in self.to_put_back.items():
+            plain.put(context, settings)
 
     def look(self) -> None:
-        self.context, self.settings = decimal_context(), settings()
-        self.replaced = False
-        self.assignments: set[tuple[decimal.Context | None, Key]] = set()  # Some are to a `localcontext`.
+        self.context = in_force()
+        self.settings = {each: settings_of(each) for each in (decimal.DefaultContext, self.context) if each}
+        self.variables = contextvars.copy_context()
+
+    def note(self, step: Step) -> None:
+        if not isinstance(step, (Took, Found)):
+            self.recent.clear()
+        elif step in self.recent:
+            return
+        else:
+            self.recent.add(step)
+        self.steps.append(step)
+
+    def note_assigned(self, context: Context, keys: Iterable[Key]) -> None:
+        meant = self.meaning_of(context)
+        settings = {key: plain.get(meant, key) for key in keys}
+        self.note(Assigned(context, settings))
+        self.settings.get(meant, {}).update(settings)
+        for key in settings:
+            self.to_put_back.get(meant, {}).pop(key, None)
+
+    def note_found(self, context: Context, keys: Iterable[Key] = (*FIELDS, *TRAPS)) -> None:
+        for key in keys:
+            self.note(Found(context, key, plain.get(self.meaning_of(context), key)))
 
     def note_changes(self) -> None:
-        assigned = {key for context, key in self.assignments if context is decimal_context()}
-        self.trace.assigned |= assigned
-        if self.replaced or self.context not in (None, decimal_context()):
-            assigned.update(FIELDS)
-            self.trace.consulted.update(FIELDS)  # It may be a copy of the old one, or give way to that again.
-        for key, after in settings().items():
-            before = self.settings.get(key, UNSET)
-            if key in assigned or not is_same(key, before, after):
-                self.trace.steps.append(Change(key, before, after))
+        """Those that cannot be watched, as by arithmetic, `localcontext` or an assignment to `traps`."""
+        for context, before in self.settings.items():
+            if changed := [key for key, value in settings_of(context).items() if value != before[key]]:
+                self.note_assigned(context, changed)
+        if (now := in_force()) and now is not self.context:
+            if not self.context and now not in originals:
+                implicit.add(now)
+            learn(now)
+            self.note(Took(self.context or now))
+            if self.context:
+                self.note(Installed(now))
+        for variable, value in contextvars.copy_context().items():
+            if variable is not plain.VARIABLE and self.variables.get(variable, self) is not value:
+                self.note(Bound(variable, value))
         self.look()
 
-    def note_reading(self, key: Key) -> None:
-        if key not in self.trace.assigned and (decimal_context(), key) not in self.assignments:
-            self.trace.consulted.add(key)
+    def catch_up(self) -> None:
+        """A `localcontext` leaves nothing behind, so it is not watched unless a file is imported in it."""
+        if not self.context or in_force() in originals:
+            self.note_changes()
+
+    def take(self) -> Context:
+        self.catch_up()
+        context = plain.getcontext()
+        if not self.context:
+            self.note_changes()
+        if context in originals:
+            self.note(Took(context))
+        return context
+
+    def meaning_of(self, context: Context) -> Context:
+        """A file may have kept what `getcontext` gave it while another module ran."""
+        meanings = self.meanings.get(context, ())
+        if not meanings or context is in_force():
+            return context
+        if context in implicit and len(meanings) == 1:
+            return next(iter(meanings))
+        raise DeclarationError("a shared file keeps this context from what it finds, and it ran for another "
+                               "module: use decimal.getcontext() instead of a global that keeps its result")
+
+    def read(self, context: Context, key: Key, reader: FrameType) -> object:
+        if context in originals and not is_only_kept(reader.f_code, reader.f_lasti):
+            self.catch_up()
+            self.note_found(context, [key])
+        return plain.get(self.meaning_of(context), key)
+
+    def write(self, context: Context, settings: Settings) -> None:
+        self.catch_up()
+        plain.put(self.meaning_of(context), settings)
+        plain.put(context, settings)
+        if context in originals:
+            self.note_assigned(context, settings)
+
+    def copy(self, context: Context) -> Context:
+        copy = plain.copy(self.meaning_of(context))
+        if context in originals:
+            self.catch_up()
+            learn(copy)
+            self.note(Copied(context, copy))
+        return copy
+
+    def install(self, context: Context) -> None:
+        self.note_changes()
+        if context in TEMPLATES:
+            context = self.copy(context)
+            context.clear_flags()
+        elif context not in originals:  # Its fields may come from these.
+            self.note_found(decimal.DefaultContext)
+            if self.has_lent and self.context:
+                self.note(Took(self.context))
+                self.note_found(self.context)
+            learn(context)
+        plain.setcontext(self.meaning_of(context))
+        self.note(Installed(context))
+        self.look()
 
     def execute(self, spec: ModuleSpec) -> ModuleType:
         self.note_changes()
         self.imported.add(spec.name)
-        importer, traces[spec.name] = self.trace, Trace()
-        importer.steps.append(spec.name)
-        self.trace = traces[spec.name]
+        self.note(spec.name)
+        importer = self.steps, self.has_lent
+        self.steps = traces[spec.name] = []
+        self.has_lent = False
         try:
             return plain_execute(spec)
         finally:
             self.note_changes()
-            self.trace = importer
+            self.steps, self.has_lent = importer
+            self.recent.clear()
 
     def meet(self, name: str) -> None:
         if name in traces and name in sys.modules:
             self.note_changes()
-            self.trace.steps.append(name)
-            self.repeat(name)
-            self.look()
+            self.note(name)
+            try:
+                self.repeat(name)
+            finally:
+                self.look()
 
     def repeat(self, name: str) -> None:
         if name in self.imported:
             return
         self.imported.add(name)
-        trace = traces[name]
-        for step in trace.steps:
-            if isinstance(step, str):
-                self.repeat(step)
-                continue
-            depends = step.key in FIELDS and (step.key in trace.consulted or step.key not in trace.assigned)
-            if depends and (found := settings()[step.key]) != step.before:
-                raise DeclarationError(
-                    f"{name} works out decimal's {step.key} from what it finds. It runs once, and found "
-                    f"{step.before}, but here that is {found}: import it before {step.key} is set, in every "
-                    "module")
-            assign(step.key, step.after)
+        taken: dict[Context, Context] = {}
+
+        def here(context: Context) -> Context:
+            return taken.get(context) or self.meaning_of(context)
+
+        for step in traces[name]:
+            match step:
+                case str():
+                    self.repeat(step)
+                case Took(context):
+                    if not in_force():
+                        learn(plain.getcontext())
+                        implicit.add(plain.getcontext())
+                    taken[context] = plain.getcontext()
+                    if taken[context] is not context and (context in implicit or keeps(name, context)):
+                        self.meanings.setdefault(context, set()).add(taken[context])
+                case Found(context, key, value) if (found := plain.get(here(context), key)) != value:
+                    setting = key if key in FIELDS else f"the trap {key.__name__}"
+                    raise DeclarationError(
+                        f"{name} may work out decimal's context from what it finds. It runs once, and found "
+                        f"{value} for {setting}, but here that is {found}: import it before {setting} is "
+                        "set, in every module")
+                case Assigned(context, settings):
+                    plain.put(here(context), settings)
+                case Copied(context, copy):
+                    plain.put(copy, settings_of(here(context)))
+                case Installed(context):
+                    plain.setcontext(here(context))
+                case Bound(variable, value):
+                    variable.set(value)
+
+
+def keeps(name: str, context: Context) -> bool:
+    return any(each is context for each in getattr(sys.modules.get(name), "__dict__", {}).values())
+
+
+def mentions(code: CodeType, name: str) -> int:
+    return ([each.argval for each in dis.get_instructions(code)].count(name)
+            + sum(mentions(each, name) for each in code.co_consts if isinstance(each, CodeType)))
+
+
+@functools.cache
+def is_only_kept(code: CodeType, offset: int) -> bool:
+    """Whether what is read there goes into a constant that its file never uses, and so decides nothing."""
+    after = next((each for each in dis.get_instructions(code) if each.offset > offset), None)
+    return bool(code.co_name == "<module>" and after and after.opname == "STORE_NAME"
+                and mentions(code, after.argval) == 1)
 
 
 class Thread(threading.local):
@@ -152,9 +285,6 @@ class Thread(threading.local):
 thread = Thread()
 bootstrap: Any = getattr(importlib, "_bootstrap")  # Only there does every kind of import run a file.
 plain_execute: Callable[[ModuleSpec], ModuleType] = bootstrap._load_unlocked
-plain_fields = {name: vars(decimal.Context)[name] for name in FIELDS}
-plain_set_trap: Any = type(decimal.DefaultContext.traps).__setitem__
-plain_setcontext = decimal.setcontext
 
 
 def execute(spec: ModuleSpec) -> ModuleType:
@@ -162,48 +292,87 @@ def execute(spec: ModuleSpec) -> ModuleType:
 
 
 def watched_field(name: str) -> property:
-    def read(context: decimal.Context) -> object:
-        if thread.run and context is decimal_context():
-            thread.run.note_reading(name)
-        return plain_fields[name].__get__(context)
+    field = plain.fields[name]
 
-    def write(context: decimal.Context, value: object) -> None:
-        plain_fields[name].__set__(context, value)
+    def read(context: Context) -> object:
+        return thread.run.read(context, name, sys._getframe(1)) if thread.run else field.__get__(context)
+
+    def write(context: Context, value: object) -> None:
         if thread.run:
-            thread.run.assignments.add((context, name))
+            thread.run.write(context, {name: value})
+        else:
+            field.__set__(context, value)
 
     return property(read, write)
 
 
+def get_trap(traps: object, signal: Key) -> object:
+    if thread.run and id(traps) in owners and signal in TRAPS:
+        return thread.run.read(owners[id(traps)], signal, sys._getframe(1))
+    return plain.get_trap(traps, signal)
+
+
 def set_trap(traps: object, signal: Key, value: bool) -> None:
-    plain_set_trap(traps, signal, value)
-    if thread.run and (context := decimal_context()) and traps is context.traps:
-        thread.run.assignments.add((context, signal))
+    if thread.run and id(traps) in owners and signal in TRAPS:
+        thread.run.write(owners[id(traps)], {signal: value})
+    else:
+        plain.set_trap(traps, signal, value)
 
 
-def setcontext(context: decimal.Context, /) -> None:
-    if thread.run and context is not decimal_context():
-        thread.run.replaced = True
-    plain_setcontext(context)
+def clear_traps(context: Context) -> None:
+    for signal in TRAPS:
+        set_trap(context.traps, signal, False)
+
+
+def copy(context: Context) -> Context:
+    return thread.run.copy(context) if thread.run else plain.copy(context)
+
+
+def reduce(context: Context) -> object:
+    if thread.run and context in originals:
+        thread.run.note_found(context)
+        context = thread.run.meaning_of(context)
+    return plain.reduce(context)
+
+
+def getcontext() -> Context:
+    return thread.run.take() if thread.run else plain.getcontext()
+
+
+def setcontext(context: Context, /) -> None:
+    if thread.run and isinstance(context, Context):
+        thread.run.install(context)
+    else:
+        plain.setcontext(context)
+
+
+def localcontext(*arguments: Any, **settings: Any) -> object:
+    if thread.run:
+        thread.run.take()
+        thread.run.has_lent = True
+    return plain.localcontext(*arguments, **settings)
 
 
 @functools.cache
 def watch() -> None:
     """Comparing before and after would miss a file that sets what its first importer had set already."""
     bootstrap._load_unlocked = execute
-    setattr(decimal, "setcontext", setcontext)
-    setattr(type(decimal.DefaultContext.traps), "__setitem__", set_trap)
-    for name in FIELDS:
-        set_on_type(decimal.Context, name, watched_field(name))
+    for function in getcontext, setcontext, localcontext:
+        setattr(decimal, function.__name__, function)
+    plain.Traps.__getitem__, plain.Traps.__setitem__ = get_trap, set_trap
+    methods = {"copy": copy, "__copy__": copy, "__reduce__": reduce, "clear_traps": clear_traps}
+    for name, attribute in (methods | {name: watched_field(name) for name in FIELDS}).items():
+        set_on_type(Context, name, attribute)
 
 
 def run_top_level(code: Callable[[], None]) -> None:
     watch()
-    thread.run = Run()
+    run = thread.run = Run()
     try:
         code()
     finally:
         thread.run = None
+        run.finish()
 
 
 def modules_named(name: str, fromlist: Sequence[str]) -> Iterator[str]:

@@ -21,6 +21,21 @@ FILES = {
     "money/euro.py": "from . import cents",
     "more.py": "import decimal\ndecimal.getcontext().prec += 2",
     "whole.py": "import decimal\ndecimal.setcontext(decimal.Context(rounding='ROUND_UP'))",
+    "bare.py": "from decimal import *\nsetcontext(Context(prec=12, traps=[]))",
+    "clear.py": "from decimal import *\ngetcontext().clear_traps()",
+    "copied.py": "from decimal import *\nmine = getcontext().copy()\nmine.prec = 7\nsetcontext(mine)",
+    "back.py": "from decimal import *\nold = getcontext()\nsetcontext(Context(prec=3))\nsetcontext(old)",
+    "within.py": "from decimal import *\nwith localcontext() as inner:\n    inner.prec += 2\n    import up",
+    "least.py": "from decimal import *\nif getcontext().prec < 20:\n    getcontext().prec = 20",
+    "later.py": "from decimal import *\nFOUND = getcontext().prec\nif FOUND < 20:\n    import usual",
+    "range.py": "from decimal import *\ngetcontext().Emax = getcontext().prec * 10",
+    "lax.py": "from decimal import *\nif getcontext().traps[FloatOperation]:\n    import clear",
+    "keeps.py": "from decimal import *\nCONTEXT = Context(prec=12)\nsetcontext(CONTEXT)",
+    "takes.py": "from decimal import *\nCONTEXT = getcontext()\nCONTEXT.prec = 12",
+    "offers.py": "from decimal import *\nCONTEXT = Context(prec=12)",
+    "default.py": "from decimal import *\nDefaultContext.prec = 12",
+    "threads.py": "from decimal import *\nDefaultContext.prec = 12\nsetcontext(DefaultContext)",
+    "fresh.py": "from decimal import *\nDefaultContext.prec = 12\nsetcontext(Context())",
 }
 OWN = ("import decimal; c = decimal.getcontext(); c.prec = 9; c.rounding = 'ROUND_FLOOR'\n"
        "c.traps[decimal.FloatOperation] = True\n")
@@ -34,8 +49,11 @@ print(sorted((each.name, str(value)) for each, value in contextvars.copy_context
 LOAD = """
 import sys, pathlib
 from tagwarden._versions import Version
-for name in sys.argv[1:]:
-    Version.present(pathlib.Path(name).absolute()).run()
+versions = [Version.present(pathlib.Path(name).absolute()) for name in sys.argv[2:]]
+for version in versions:
+    version.run()
+for version in versions:
+    version.context.run(exec, sys.argv[1], {})
 """
 
 
@@ -50,16 +68,17 @@ class ContextsTest(unittest.TestCase):
         return subprocess.run([sys.executable, "-B", *arguments], cwd=self.folder, capture_output=True,
                               text=True)
 
-    def load(self, first, second):
-        (self.folder / "first.py").write_text(first)
-        (self.folder / "second.py").write_text(second + SHOW)
-        return self.python("-c", LOAD, "first.py", "second.py")
+    def load(self, first, second, then=SHOW):
+        (self.folder / "first.py").write_text(first + "\n# The first.")
+        (self.folder / "second.py").write_text(second)
+        return self.python("-c", LOAD, then, "first.py", "second.py")
 
     def expect_as_if_alone(self, first, second):
         with self.subTest(first=first, second=second):
-            loaded, alone = self.load(first, second), self.python("second.py")
-            self.assertEqual(loaded.stderr + alone.stderr, "")
-            self.assertEqual(loaded.stdout, alone.stdout)
+            loaded = self.load(first, second)
+            alone = [self.python("-c", module + SHOW) for module in (first, second)]
+            self.assertEqual("".join(each.stderr for each in (loaded, *alone)), "")
+            self.assertEqual(loaded.stdout, "".join(each.stdout for each in alone))
 
     def test_what_an_import_sets_is_set_for_a_later_module(self):
         imports = ["import also_up", "import usual, strict", "import via", "import up, via", "import unit",
@@ -70,9 +89,46 @@ class ContextsTest(unittest.TestCase):
             self.expect_as_if_alone(first + EVERYTHING, second + line)
 
     def test_what_builds_on_the_context_is_repeated_on_the_same_one_and_refused_on_another(self):
-        for line in "import more", "import whole":
+        for line in "import more", "import least", "import later", "import range", "import lax":
             self.expect_as_if_alone(line, line)
-            self.assertIn("import it before prec is set", self.load(line, OWN + line).stderr)
+            setting = "the trap FloatOperation" if "lax" in line else "prec"
+            for first, second in (line, OWN + line), (OWN + line, line):
+                with self.subTest(first=first):
+                    self.assertIn(f"import it before {setting} is set", self.load(first, second).stderr)
+
+    def test_a_context_that_a_file_installs_is_installed_for_a_later_module(self):
+        untrapped = "import decimal; decimal.getcontext().clear_traps()\n"
+        for name in "whole", "bare", "clear", "copied", "back", "within":
+            for first, second in ("", ""), (OWN, ""), ("", OWN), (untrapped, ""):
+                self.expect_as_if_alone(f"{first}import {name}", f"{second}import {name}")
+
+    def test_a_context_that_a_file_keeps_is_each_modules_own(self):
+        for start in ("import keeps as kept", "import takes as kept",
+                      "import decimal, offers as kept\ndecimal.setcontext(kept.CONTEXT)"):
+            for change in ("kept.CONTEXT.prec -= 8", "import decimal\ndecimal.getcontext().prec = 4",
+                           "kept.CONTEXT.clear_traps()"):
+                self.expect_as_if_alone(start, f"{start}\n{change}")
+                self.expect_as_if_alone(f"{start}\n{change}", start)
+
+    def test_a_kept_context_itself_is_a_global_like_any_other(self):
+        for name in "keeps", "takes", "offers":
+            modules = [f"import {name}", f"import {name}\n{name}.CONTEXT.prec = 4"]
+            for first, second in itertools.permutations(modules):
+                loaded = self.load(first, second, then=f"import {name}\nprint({name}.CONTEXT.prec)")
+                self.assertEqual(loaded.stdout, "4\n4\n", loaded.stderr)
+
+    def test_the_use_of_a_context_that_may_be_another_modules_is_refused(self):
+        for use in "takes.CONTEXT.prec = 4", "print(takes.CONTEXT.prec)":
+            loaded = self.load("import whole, takes", f"import takes\n{use}")
+            self.assertIn("use decimal.getcontext() instead", loaded.stderr)
+
+    def test_the_default_context_is_changed_for_the_modules_that_import_the_change(self):
+        used = "import decimal; decimal.Decimal(1)\n"
+        for name in "default", "threads", "fresh":
+            self.expect_as_if_alone(f"import {name}", "")
+            self.expect_as_if_alone("", f"import {name}")
+            for first, second in itertools.product(["", used], repeat=2):
+                self.expect_as_if_alone(f"{first}import {name}", f"{second}import {name}")
 
     def test_the_default_context_can_still_be_changed(self):
         self.expect_as_if_alone("", "import decimal, money\ndecimal.DefaultContext.prec = 7")
