@@ -13,7 +13,7 @@ The list begins with a mark of 8 bytes. Without it, `saved.read` of a type that 
 
 **Cost.** Saving looks each tuple up in a hash table, as it did each list. A state with aliases has 8 bytes more for each, and is read twice.
 
-**Left.** `self.state.job is IDLE`, for a constant `IDLE`, is still false after a restart. A snapshot would have to name constants, and new code may rename them. Equal content cannot stand in for a name, since two sentinels are equal.
+**Left.** `self.state.job is IDLE`, for a constant `IDLE`, was still false after a restart, until [later](#a-constant-came-back-as-a-copy). A snapshot would have to name constants, and new code may rename them. Equal content cannot stand in for a name, since two sentinels are equal.
 
 ## A list of items that take no bytes was saved, and did not load
 
@@ -22,9 +22,9 @@ A message with such a list was sent, and stopped its reader for good. Now `set` 
 
 **Tests.** In `codec_test.py`: `test_shared_tuples_...`, `test_items_that_take_no_bytes_come_back` and `test_a_list_that_nobody_could_read_is_refused`. In `loading_test.py`: `test_a_shared_frozen_record_outlives_a_restart_...`. All failed before.
 
-## Open: a constant comes back as a copy
+## A constant came back as a copy
 
-That is `python-constant-lost-at-restart`. The states `State(IDLE)` and `State(Job(0))` answer `job is IDLE` differently and are saved as the same bytes. So no way of loading can be right for both, and a fix must store more. These were worked out on paper, and none was built.
+That is `python-constant-lost-at-restart`. The states `State(IDLE)` and `State(Job(0))` answer `job is IDLE` differently and are saved as the same bytes. So no way of loading can be right for both, and a fix must store more.
 
 | Without storing more | Why not |
 |---|---|
@@ -32,6 +32,15 @@ That is `python-constant-lost-at-restart`. The states `State(IDLE)` and `State(J
 | Copy the state after each step, so that `is` is always false | Each step would cost as much as a snapshot, and programs that work until a restart would never work. |
 | Refuse a state that holds a constant | Every default and every literal tuple is one, and most programs compare with `==`. |
 
-What would do it is a second list after the aliases, with a mark of its own: for each frozen object that is a constant, its number and a name, such as `kinds.IDLE`, `Crane.State.job` or `params.home`.
-The names come from a walk of the module's and its companions' globals and classes, into tuples and frozen records, once the top level has run. They must not hold a private package's name.
-Loading takes the named object only if it is saved as the same bytes, and else keeps the copy, so new code may rename or change a constant. `Codec::matches` already ignores all that follows the values.
+**Fix.** A state is followed by a list of the constants that it holds: for each, its number among the frozen objects, and a path such as `.kinds.IDLE`, `.Crane.PARKED` or `params.home`.
+`_constants.py` finds the paths by walking the module once its top level has run: globals, companions, classes, containers and functions' defaults. No path has a private package's name.
+Loading takes the named object only if it is saved as the same bytes, and else keeps the copy, so new code may rename or change a constant. A replay ignores the list, as it does the aliases. `saved.read` and a tardy handler's copy heed it.
+
+The list stands before the aliases, which run to the end. What lies within a named constant is not listed, or a state that holds one large table would grow several times over.
+
+**Cost.** A state has 8 bytes and a path for each constant. Loading one that has any encodes it once more. A module whose states have tuples or frozen records is walked as it loads, in time and memory that grow with its globals.
+
+**Left.** These still come back as copies: a constant that can be changed, such as a plain dataclass, which is a global that federates would share; one in a state that an earlier release saved; one of a file that only a handler imports.
+So do all of a state's, if one of them has a list that another field shares, since only a copy keeps that.
+
+**Tests.** `constants_test.py`, of which three failed before. The fourth guards the shared list.

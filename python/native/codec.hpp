@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "native/constants.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/schema.hpp"
 
@@ -53,11 +54,12 @@ class Codec {
   [[nodiscard]] py::object decode(ByteView bytes, Strays strays = Strays::kept) const;
 
   /// A state must come back from its bytes such that no handler can tell. So only exact types are taken, a
-  /// float keeps all its bits, an int in its place stays an int, and what is shared stays shared.
-  void save(Bytes& out, py::handle state) const;
-  [[nodiscard]] py::object restore(ByteView bytes) const;
+  /// float keeps all its bits, an int in its place stays an int, and what is shared stays shared. One of
+  /// the constants comes back as the one that then has its name, if that is equal to it.
+  void save(Bytes& out, py::handle state, const Constants& constants = {}) const;
+  [[nodiscard]] py::object restore(ByteView bytes, const Constants& constants = {}) const;
   /// Whether the state was saved as those bytes, whichever tuples and frozen records are one object. That may
-  /// differ between sound copies: a restored one shares none with the module's constants.
+  /// differ between sound copies: one that an earlier release saved has no constants.
   [[nodiscard]] bool matches(py::handle state, ByteView saved) const;
 
  private:

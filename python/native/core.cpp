@@ -70,14 +70,14 @@ void bind_codec(py::module_& core) {
       .value("dataclass", Form::dataclass)
       .value("frozen", Form::frozen);
 
-  const auto writing = [](auto method) {
-    return [method](const Codec& codec, py::handle value) {
+  const auto writing = [](auto method, const auto&... more) {
+    return [=](const Codec& codec, py::handle value) {
       Bytes out;
-      (codec.*method)(out, value);
+      (codec.*method)(out, value, more...);
       return bytes_of(out);
     };
   };
-  const auto reading = [](auto method, auto... more) {
+  const auto reading = [](auto method, const auto&... more) {
     return
         [=](const Codec& codec, const py::bytes& bytes) { return (codec.*method)(view_of(bytes), more...); };
   };
@@ -85,8 +85,8 @@ void bind_codec(py::module_& core) {
       .def(py::init<std::string, py::handle>())
       .def("encode", writing(&Codec::encode))
       .def("decode", reading(&Codec::decode, Strays::kept))
-      .def("save", writing(&Codec::save))
-      .def("restore", reading(&Codec::restore));
+      .def("save", writing(&Codec::save, Constants{}))
+      .def("restore", reading(&Codec::restore, Constants{}));
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ class Declaration {
   py::type type;
   SharedCodec params;
   SharedCodec state;
+  std::optional<Constants> constants;  // Of its module, if its state could hold any.
   std::vector<SharedCodec> inputs;
   std::vector<SharedCodec> outputs;
   std::vector<SharedCodec> actions;

@@ -13,16 +13,18 @@ class Decoder {
   static constexpr bool exact = For == Purpose::state;
 
  public:
-  Decoder(ByteView bytes, Strays strays) : in_(bytes), strays_(strays) {}
+  Decoder(ByteView bytes, Strays strays, const Constants* constants = nullptr)
+      : in_(bytes), strays_(strays), constants_(constants) {}
 
   py::object run(const Shape& shape) {
     const ByteView all = in_;
     py::object value = read(shape);
-    if (exact &&
-        std::ranges::equal(in_.first(std::min(in_.size(), aliases_mark.size())), view_of(aliases_mark))) {
-      // Only a first reading can tell where the aliases begin.
-      aliases_ = in_.subspan(aliases_mark.size());
-      in_ = all.first(all.size() - in_.size());
+    // Only a first reading can tell where the values end.
+    const ByteView values = all.first(all.size() - in_.size());
+    if (exact && skip(constants_mark)) tw::decode(in_, namings_);
+    if (exact && skip(aliases_mark)) aliases_ = std::exchange(in_, {});
+    if (in_.empty() && (!aliases_.empty() || !namings_.empty())) {
+      in_ = values;
       value = {};
       seen_.clear();
       value = read(shape);
@@ -32,7 +34,15 @@ class Decoder {
     return value;
   }
 
+  [[nodiscard]] bool took_a_constant() const { return took_a_constant_; }
+
  private:
+  bool skip(std::string_view mark) {
+    if (!std::ranges::equal(in_.first(std::min(in_.size(), mark.size())), view_of(mark))) return false;
+    in_ = in_.subspan(mark.size());
+    return true;
+  }
+
   template <class T>
   T next() {
     T value{};
@@ -41,7 +51,8 @@ class Decoder {
   }
 
   py::object read(const Shape& shape) {
-    if (!aliases_.empty() && is_frozen(shape)) return read_frozen(shape);
+    if (exact && (!aliases_.empty() || next_naming_ < namings_.size()) && is_frozen(shape))
+      return read_frozen(shape);
     if (!exact || !is_mutable(shape)) return read_content(shape);
     if (const auto earlier = next<std::uint32_t>()) {
       if (earlier > seen_.size() || !seen_[earlier - 1]) throw DecodeError("a reference leads nowhere");
@@ -57,14 +68,26 @@ class Decoder {
     const std::size_t number = frozen_.size();
     ByteView rest = aliases_;
     Alias alias;
-    tw::decode(rest, alias);
-    const bool is_alias = alias.later == number;
+    if (!rest.empty()) tw::decode(rest, alias);
+    const bool is_alias = !aliases_.empty() && alias.later == number;
     if (is_alias) aliases_ = rest;
+    const py::object constant = constant_at(number);
     frozen_.emplace_back();
     py::object value = read_content(shape);
-    if (!is_alias) return frozen_[number] = std::move(value);
-    if (alias.earlier >= number || !frozen_[alias.earlier]) throw DecodeError("a reference leads nowhere");
-    return frozen_[alias.earlier];
+    if (is_alias && (alias.earlier >= number || !frozen_[alias.earlier]))
+      throw DecodeError("a reference leads nowhere");
+    py::object& kept = is_alias ? frozen_[alias.earlier] : (frozen_[number] = std::move(value));
+    if (constant && are_saved_alike(shape, constant, kept)) {
+      kept = constant;
+      took_a_constant_ = true;
+    }
+    return kept;
+  }
+
+  py::object constant_at(std::size_t number) {
+    if (next_naming_ == namings_.size() || namings_[next_naming_].frozen != number) return {};
+    const std::string& name = namings_[next_naming_++].name;
+    return constants_ == nullptr ? py::object{} : constants_->find(name);
   }
 
   py::object read_content(const Shape& shape) {
@@ -169,9 +192,13 @@ class Decoder {
 
   ByteView in_;
   Strays strays_;
+  const Constants* constants_;
   std::vector<py::object> seen_;
   ByteView aliases_;  // Those that are still to come.
   std::vector<py::object> frozen_;
+  std::vector<Naming> namings_;
+  std::size_t next_naming_ = 0;
+  bool took_a_constant_ = false;
 };
 
 }  // namespace
@@ -180,7 +207,11 @@ py::object Codec::decode(ByteView bytes, Strays strays) const {
   return Decoder<Purpose::message>{bytes, strays}.run(root_);
 }
 
-py::object Codec::restore(ByteView bytes) const {
+py::object Codec::restore(ByteView bytes, const Constants& constants) const {
+  Decoder<Purpose::state> decoder{bytes, Strays::kept, &constants};
+  py::object state = decoder.run(root_);
+  if (!decoder.took_a_constant() || matches(state, bytes)) return state;
+  // A constant has a list that another field shares, and only a copy can keep that.
   return Decoder<Purpose::state>{bytes, Strays::kept}.run(root_);
 }
 

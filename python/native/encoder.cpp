@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <utility>
 
@@ -46,7 +47,7 @@ class Encoder {
   static constexpr bool exact = For == Purpose::state;
 
  public:
-  explicit Encoder(Bytes& out) : out_(out) {}
+  explicit Encoder(Bytes& out, const Constants* constants = nullptr) : out_(out), constants_(constants) {}
 
   void run(const std::string& name, const Shape& shape, py::handle value) {
     try {
@@ -60,7 +61,11 @@ class Encoder {
     }
   }
 
-  void write_aliases() {
+  void write_identities() {
+    if (!namings_.empty()) {
+      append(out_, view_of(constants_mark));
+      tw::encode(out_, namings_);
+    }
     if (!aliases_.empty()) append(out_, view_of(aliases_mark));
     for (const Alias& alias : aliases_) tw::encode(out_, alias);
   }
@@ -68,7 +73,14 @@ class Encoder {
  private:
   void write(const Shape& shape, py::handle value) {
     if (exact && is_mutable(shape) && refer_back(value)) return;
-    if (exact && is_frozen(shape)) note_frozen(value);
+    if (!exact || !is_frozen(shape)) return write_content(shape, value);
+    const Constants* const constants = constants_;
+    if (note_frozen(value)) constants_ = nullptr;
+    write_content(shape, value);
+    constants_ = constants;
+  }
+
+  void write_content(const Shape& shape, py::handle value) {
     switch (shape.kind) {
       case Kind::boolean:
         return write_bool(value);
@@ -99,11 +111,18 @@ class Encoder {
     return !added;
   }
 
-  void note_frozen(py::handle value) {
+  /// Returns whether it is a constant.
+  bool note_frozen(py::handle value) {
     const auto number = static_cast<std::uint32_t>(frozen_.size() + aliases_.size());
     const auto [earlier, added] = frozen_.try_emplace(value.ptr(), number);
-    if (added) return kept_.push_back(py::reinterpret_borrow<py::object>(value));
-    aliases_.push_back({number, earlier->second});
+    if (added) {
+      kept_.push_back(py::reinterpret_borrow<py::object>(value));
+    } else {
+      aliases_.push_back({number, earlier->second});
+    }
+    const std::string* const name = constants_ == nullptr ? nullptr : constants_->name_of(value);
+    if (name != nullptr && named_.insert(name).second) namings_.push_back({number, *name});
+    return name != nullptr;
   }
 
   static py::object value_of_member(const Shape& shape, py::handle value) {
@@ -300,10 +319,13 @@ class Encoder {
   }
 
   Bytes& out_;
+  const Constants* constants_;  // None within a constant.
   boost::unordered_flat_map<PyObject*, std::uint32_t> seen_;
   boost::unordered_flat_map<PyObject*, std::uint32_t> frozen_;
   std::vector<py::object> kept_;  // So that no other object gets the address of one that was seen.
   std::vector<Alias> aliases_;
+  std::vector<Naming> namings_;
+  boost::unordered_flat_set<const std::string*> named_;
   std::size_t least_size_ = 0;  // A message's reader wants a byte for each item of a list.
 };
 
@@ -313,10 +335,21 @@ void Codec::encode(Bytes& out, py::handle value) const {
   Encoder<Purpose::message>{out}.run(schema_.name, root_, value);
 }
 
-void Codec::save(Bytes& out, py::handle state) const {
-  Encoder<Purpose::state> encoder{out};
+bool are_saved_alike(const Shape& shape, py::handle one, py::handle other) {
+  std::array<Bytes, 2> saved;
+  try {
+    Encoder<Purpose::state>{saved[0]}.run({}, shape, one);
+    Encoder<Purpose::state>{saved[1]}.run({}, shape, other);
+  } catch (const py::builtin_exception&) {
+    return false;
+  }
+  return saved[0] == saved[1];
+}
+
+void Codec::save(Bytes& out, py::handle state, const Constants& constants) const {
+  Encoder<Purpose::state> encoder{out, &constants};
   encoder.run(schema_.name, root_, state);
-  encoder.write_aliases();
+  encoder.write_identities();
 }
 
 bool Codec::matches(py::handle state, ByteView saved) const {

@@ -31,6 +31,11 @@ class PythonFederate final : public abi::Instance, public StateJudge {
     furnish(self_, seat_);
     given_ = py::set{self_.attr("__dict__")};
     if (!declared.state) return;
+    if (declared.constants) {
+      const py::object params = declared.params ? py::object{self_.attr("params")} : py::none();
+      const py::module_ names = py::module_::import("tagwarden._constants");
+      seat_->constants = Constants{names.attr("constants_in")(params, "params"), &*declared.constants};
+    }
     put(self_, "state", self_.attr("initial")());
     saved(self_.attr("state"));  // A state that does not fit its hints fails now, and not at a snapshot.
   }
@@ -62,7 +67,7 @@ class PythonFederate final : public abi::Instance, public StateJudge {
   void save(Bytes& out) const override {
     call_python([&] {
       refuse_other_attributes();
-      if (declared_.state) declared_.state->save(out, self_.attr("state"));
+      if (declared_.state) declared_.state->save(out, self_.attr("state"), seat_->constants);
     });
   }
 
@@ -79,13 +84,19 @@ class PythonFederate final : public abi::Instance, public StateJudge {
     call_python([&] {
       const InContext scope{context_};
       if (version == declared_.info.state_version) {
-        if (declared_.state) put(self_, "state", declared_.state->restore(state));
+        if (declared_.state) put(self_, "state", declared_.state->restore(state, seat_->constants));
         return;
       }
       if (version > declared_.info.state_version || !declared_.state || !py::hasattr(self_, "migrate"))
         detail::refuse_state(declared_.info, version);
-      const py::object old = py::module_::import("tagwarden.federate").attr("Saved")(bytes_of(state));
-      put(self_, "state", declared_.state->restore(saved(self_.attr("migrate")(version, old))));
+      const py::cpp_function restore{[seat = seat_](const Codec& codec, const py::bytes& bytes) {
+        return codec.restore(view_of(bytes), seat->constants);
+      }};
+      const py::object old =
+          py::module_::import("tagwarden.federate").attr("Saved")(bytes_of(state), restore);
+      Bytes migrated;
+      declared_.state->save(migrated, self_.attr("migrate")(version, old), seat_->constants);
+      put(self_, "state", declared_.state->restore(migrated, seat_->constants));
     });
   }
 

@@ -28,6 +28,18 @@ struct Alias {
   std::uint32_t earlier = 0;
 };
 
+/// If a state holds constants, `constants_mark` and a list of these, in order, come before any aliases. What
+/// lies within such a constant is left out.
+struct Naming {
+  std::uint32_t frozen = 0;
+  std::string name;
+};
+
+inline constexpr std::string_view constants_mark = "constants:";
+
+/// Whether both would be saved as the same values in a state.
+bool are_saved_alike(const Shape& shape, py::handle one, py::handle other);
+
 /// In a state, a stray byte and the character that stands for it are not the same.
 constexpr const char* unicode_errors(Purpose purpose) {
   return purpose == Purpose::state ? "surrogatepass" : "surrogateescape";

@@ -117,8 +117,8 @@ void bind_reading(py::module_& core, const char* name, CodecOf codec_of) {
 py::object copy_of_state(const Seat& seat) {
   if (!seat.hidden_state) throw py::attribute_error("there is no state yet, or the class declares none");
   Bytes saved;
-  seat.declared.state->save(saved, seat.hidden_state);
-  return seat.declared.state->restore(saved);
+  seat.declared.state->save(saved, seat.hidden_state, seat.constants);
+  return seat.declared.state->restore(saved, seat.constants);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ struct Seat {
   detail::Frame* frame = nullptr;  // These two are set while a handler runs.
   const Declaration::Handler* handler = nullptr;
   py::object hidden_state;  // While a tardy handler runs.
+  Constants constants;      // Those in its params, and its module's.
 
   /// Throws ReactionError outside a handler.
   [[nodiscard]] detail::Frame& any_turn() const;

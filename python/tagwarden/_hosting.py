@@ -7,9 +7,10 @@ import os
 import traceback
 import typing
 from pathlib import Path
-from types import TracebackType
+from types import ModuleType, TracebackType
 from typing import Any
 
+from ._constants import constants_for
 from ._core import Cause, Declaration, Role
 from ._facts import facts_of
 from ._shapes import codec_of, hints_of
@@ -72,13 +73,13 @@ def load(file: bytes, home: bytes, catalog: object) -> str | None:
         present[path] = version, set(classes)
     for given in dict.fromkeys(classes.values()):
         try:
-            declare(given, version.context).add_to(catalog)
+            declare(given, module, version.context).add_to(catalog)
         except Exception as error:
             return f"in the type {given.__name__}, {error}"
     return None if classes else "it has no subclass of tagwarden.Federate or tagwarden.Sink"
 
 
-def declare(given: Any, context: contextvars.Context) -> Declaration:
+def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Declaration:
     is_sink = issubclass(given, Sink)
     attributes = {name: value for base in reversed(given.__mro__) for name, value in vars(base).items()}
     params, state = hint_of(given, "params"), None if is_sink else hint_of(given, "state")
@@ -91,6 +92,7 @@ def declare(given: Any, context: contextvars.Context) -> Declaration:
             raise DeclarationError("`state` takes only a type hint: make the first state in initial()")
         given._state_type = state
         given._context = context
+        given._constants = constants_for(state, module)
     declaration = Declaration(given, vars(given).get("type_name", given.__name__), is_sink,
                               params and codec_of(params), params and defaults_of(params),
                               state and codec_of(state), 1 if is_sink else given.state_version)

@@ -1,6 +1,7 @@
 """A federate: a deterministic state machine."""
 
 import decimal
+from collections.abc import Callable
 from contextvars import Context
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Generic, NamedTuple, TypeVar
@@ -27,10 +28,11 @@ class Saved:
     """A state that older code wrote."""
 
     encoded: bytes
+    _restore: Callable[[_core.Codec, bytes], Any] = lambda codec, encoded: codec.restore(encoded)
 
     def read(self, old_type: type[T]) -> T:
         hint: Any = old_type
-        state: T = codec_of(hint).restore(self.encoded)
+        state: T = self._restore(codec_of(hint), self.encoded)
         return state
 
 
@@ -61,6 +63,7 @@ class Federate:
     _seat: _core.Seat
     _state_type: ClassVar[type]
     _context: ClassVar[Context]
+    _constants: ClassVar[dict[str, object] | None]
 
     if not TYPE_CHECKING:
         state = StateCopy()

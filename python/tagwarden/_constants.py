@@ -1,0 +1,109 @@
+"""Names a module's tuples and frozen dataclasses, so that a saved state can say which of them it holds."""
+
+import collections
+import contextlib
+import functools
+import sys
+from collections.abc import Iterator
+from types import CodeType, FunctionType, MappingProxyType, ModuleType
+from typing import Any
+
+from ._core import Form
+from ._facts import parts_of as shapes_in
+from ._shapes import name_of, shape_of
+from ._versions import LIBRARY
+
+PLAIN = {bool, int, float, str, bytes, type(None)}
+COLLECTIONS: tuple[Any, ...] = (tuple, list, set, frozenset)
+
+
+def is_frozen(kind: type) -> bool:
+    return issubclass(kind, tuple) or getattr(vars(kind).get("__dataclass_params__"), "frozen", False)
+
+
+def attributes_of(value: Any) -> Any:
+    """It runs none of the object's own code."""
+    with contextlib.suppress(AttributeError, TypeError):
+        return object.__getattribute__(value, "__dict__")
+    return {}
+
+
+def is_own(kind: type) -> bool:
+    return LIBRARY in attributes_of(sys.modules.get(kind.__module__))
+
+
+def members_of(attributes: Any) -> Iterator[tuple[str, Any]]:
+    return ((f".{name}", value) for name, value in list(attributes.items())
+            if name == "__init__" or not str(name).startswith("__"))
+
+
+def parts_of(value: Any) -> Iterator[tuple[str, Any]]:
+    kind = type(value)
+    if issubclass(kind, ModuleType):
+        yield from parts_of_module(attributes_of(value))
+    elif issubclass(kind, type):
+        for base in value.__mro__:
+            yield from (part for part in members_of(vars(base)) if is_own(base) or is_frozen(type(part[1])))
+    elif kind is FunctionType:
+        if LIBRARY in value.__globals__:
+            yield from ((f"().default[{n}]", each) for n, each in enumerate(value.__defaults__ or ()))
+            yield from members_of(value.__kwdefaults__ or {})
+            yield from (("()", value.__code__), ("().module", sys.modules.get(value.__globals__["__name__"])))
+    elif kind is CodeType:
+        yield from ((f"[{n}]", each) for n, each in enumerate(value.co_consts))
+    elif kind in (staticmethod, classmethod, property):
+        yield "", value.fget if kind is property else value.__func__
+    elif issubclass(kind, dict) or kind is MappingProxyType:
+        for n, (key, each) in enumerate(list(dict.items(value) if issubclass(kind, dict) else value.items())):
+            yield f".key[{n}]", key
+            yield f"[{key!a}]" if type(key) is str else f"[{n}]", each
+    elif base := next((each for each in COLLECTIONS if issubclass(kind, each)), None):
+        yield from ((f"[{n}]", each) for n, each in enumerate(list(base.__iter__(value))))
+    elif hasattr(kind, "__dataclass_fields__"):
+        for name in kind.__dataclass_fields__:
+            with contextlib.suppress(AttributeError):
+                yield f".{name}", object.__getattribute__(value, name)
+    elif is_own(kind):
+        yield from members_of(attributes_of(value))
+
+
+def parts_of_module(attributes: Any) -> Iterator[tuple[str, Any]]:
+    """An installed package is only skimmed, or the walk would cover the whole interpreter."""
+    inside = f"{attributes.get('__name__')}."
+    for name, value in members_of(attributes):
+        kind = type(value)
+        if (LIBRARY in attributes or is_frozen(value if issubclass(kind, type) else kind)
+                or kind is ModuleType and str(vars(value).get("__name__")).startswith(inside)):
+            yield name, value
+
+
+def constants_in(root: object, name: str) -> dict[str, object]:
+    """By their paths from the root, the shortest first. One may have several."""
+    constants = {name: root} if is_frozen(type(root)) else {}
+    seen = {id(root): root}
+    unread = collections.deque([(name, root)])
+    while unread:
+        path, whole = unread.popleft()
+        for step, part in parts_of(whole):
+            if type(part) in PLAIN:
+                continue
+            if is_frozen(type(part)):
+                constants.setdefault(path + step, part)
+            if id(part) not in seen:
+                seen[id(part)] = part
+                unread.append((path + step, part))
+    return constants
+
+
+@functools.cache
+def constants_of(module: ModuleType) -> dict[str, object]:
+    return constants_in(module, "")
+
+
+def constants_for(state: Any, module: ModuleType) -> dict[str, object] | None:
+    """Those that a state of that type could hold. None if it has no place for any."""
+    kinds = {shape.python_type or tuple for _, shape in shapes_in(shape_of(state, name_of(state), ()), "")
+             if shape.form in (Form.tuple, Form.frozen)}
+    if not kinds:
+        return None
+    return {name: value for name, value in constants_of(module).items() if type(value) in kinds}
