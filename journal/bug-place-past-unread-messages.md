@@ -25,3 +25,21 @@ Python copies each payload once more. A subscription from the start waits for th
 ## Tests
 
 `tests/clients/places_test.cpp` and `python/tests/interruptions_test.py`. A first form of the latter raised the signal from a dataclass's `__post_init__`, which decoding never calls.
+
+## Python's `take` still skipped messages
+
+Found by a model testing the clients from outside.
+
+| Find | How it showed | Cause |
+|---|---|---|
+| `python-take-interrupt-skips-batch` | One Ctrl-C in twelve moved the cursor past 1,000 messages. | Moving the place took long, and a signal in that time was raised in the Python wrapper, which dropped the list. |
+| `python-take-drops-sound-messages` | One message that could not be decoded took the 90 before it along. | The whole batch was dropped for the exception. |
+
+**Fix.** The extension only offers messages. The wrapper then sets `given` and returns, and the place moves at the start of the next call. CPython runs handlers at calls and loops, but not at an assignment or a return, so `batch = books.take()` has either the batch or the old place.
+`next` and iteration had the same window, though a short one. A batch now ends before a message that cannot be decoded, and the next call raises for that one alone.
+
+Giving the program the extension's method with no wrapper would only have moved the loss into the program's own frame.
+
+**Cost.** A batch counts towards the subscription's window until the next call.
+
+**Tests.** `test_a_busy_reader_that_is_interrupted_...` in `interruptions_test.py`, and `test_a_message_that_cannot_be_decoded_...` in `client_test.py`. Both failed before, the first for all three ways to read.

@@ -1,5 +1,6 @@
 #include "client/alarm.hpp"
 #include "native/client.hpp"
+#include "tagwarden/codec.hpp"
 
 namespace tw::python {
 namespace {
@@ -21,15 +22,14 @@ class PythonSubscription {
   }
 
   /// None if `wait` passes first, or the subscription has ended.
-  py::object next(Duration wait) {
-    const py::list one = take(1, wait);
+  py::object offer_one(Duration wait) {
+    const py::list one = offer(1, wait);
     return one.empty() ? py::none() : py::object{one[0]};
   }
 
-  /// Waits for the first, and adds those that are there already. The place moves last, after all that a
-  /// signal's handler could interrupt.
-  py::list take(std::size_t most, Duration wait) {
-    const auto subscription = subscription_.get();
+  /// Waits for the first, and adds those that are there already. They are offered again until `given` is set.
+  py::list offer(std::size_t most, Duration wait) {
+    const auto subscription = settled();
     std::vector<Received> came = subscription->peek(most, Duration{});
     const client::Instant deadline = client::instant_in(wait);
     while (came.empty() && most > 0 && !ended() && client::steady_now() < deadline) {
@@ -37,39 +37,61 @@ class PythonSubscription {
       const Duration slice = std::min<Duration>(between_signal_checks, deadline - client::steady_now());
       came = unlocked([&] { return subscription->peek(most, slice); });
     }
-    check_signals();
     py::list messages;
     for (const Received& received : came) {
       try {
         messages.append(message_of(received));
       } catch (...) {
-        if (!decodes(received)) drop(received, messages.size() + 1);
+        if (was_interrupted(received)) throw;
+        if (!messages.empty()) break;  // The next call meets it first.
+        dropped_ = received.id();
+        subscription->next(Duration{});
         throw;
       }
     }
-    check_signals();
-    for (std::size_t left = came.size(); left > 0; --left) subscription->next(Duration{});
+    offered_ = messages.size();
     return messages;
   }
 
-  [[nodiscard]] bool ended() const { return subscription_.get()->ended(); }
+  [[nodiscard]] bool ended() { return settled()->ended(); }
   [[nodiscard]] const std::vector<py::object>& ports() const { return names_; }
-  [[nodiscard]] std::string cursor() const { return intact()->cursor(); }
+  [[nodiscard]] std::string cursor() { return intact()->cursor(); }
   void acknowledge() { intact()->acknowledge(); }
   void flush() {
     interruptibly([subscription = subscription_.get()] { subscription->flush(); });
   }
   void close() { subscription_.close(); }
 
+  /// The program has what was last offered.
+  bool given = false;
+
  private:
-  [[nodiscard]] Subscription* intact() const {
-    if (dropped_.empty()) return subscription_.get().get();
+  std::shared_ptr<Subscription> settled() {
+    auto subscription = subscription_.get();
+    if (std::exchange(given, false)) {
+      for (; offered_ > 0; --offered_) subscription->next(Duration{});
+    }
+    return subscription;
+  }
+
+  [[nodiscard]] Subscription* intact() {
+    if (dropped_.empty()) return settled().get();
     throw ClientError(dropped_ +
                       " could not be decoded, so the subscription's place is past a message that "
                       "the program has not seen");
   }
 
-  /// If a second try works, it was a signal's handler that ended the first.
+  /// Whether it was a signal's handler that ended the decoding, whose exception is in hand.
+  bool was_interrupted(const Received& received) {
+    try {
+      throw;
+    } catch (const py::error_already_set& error) {
+      return !error.matches(PyExc_Exception) || decodes(received);
+    } catch (const DecodeError&) {
+      return false;
+    }
+  }
+
   bool decodes(const Received& received) {
     try {
       message_of(received);
@@ -77,11 +99,6 @@ class PythonSubscription {
     } catch (const std::exception&) {
       return false;
     }
-  }
-
-  void drop(const Received& undecodable, std::size_t count) {
-    dropped_ = undecodable.id();
-    for (; count > 0; --count) subscription_.get()->next(Duration{});
   }
 
   py::object message_of(const Received& received) {
@@ -98,6 +115,7 @@ class PythonSubscription {
   py::type message_type_;
   std::vector<py::object> names_;  // These two are by source.
   std::vector<SharedCodec> codecs_;
+  std::size_t offered_ = 0;
   std::string dropped_;
 };
 
@@ -118,8 +136,9 @@ void bind_subscription(py::module_& core) {
             Codecs{std::move(declared)},
             std::move(message_type)};
       }))
-      .def("next", &PythonSubscription::next)
-      .def("take", &PythonSubscription::take)
+      .def("offer_one", &PythonSubscription::offer_one)
+      .def("offer", &PythonSubscription::offer)
+      .def_readwrite("given", &PythonSubscription::given)
       .def("ended", &PythonSubscription::ended)
       .def("ports", &PythonSubscription::ports)
       .def("cursor", &PythonSubscription::cursor)

@@ -31,19 +31,27 @@ class Subscription(Scoped, Generic[T]):
         self._core = core
         self.ports = core.ports()
 
+    # Python runs signals' handlers at calls and loops, but not at an assignment or a return. So nothing can
+    # come between `given` and the caller's having the messages.
+
     def __iter__(self) -> Iterator[Message[T]]:
         """Ends only with `until_stop`."""
-        take = self._core.next
-        while message := take(forever):
+        core = self._core
+        while message := core.offer_one(forever):
+            core.given = True
             yield message
 
     def next(self, timeout: float | None = None) -> Message[T] | None:
         """None if `timeout` seconds pass first, or the subscription has ended."""
-        return self._core.next(wait_of(timeout))
+        message = self._core.offer_one(wait_of(timeout))
+        self._core.given = True
+        return message
 
     def take(self, most: int = 1000, timeout: float | None = None) -> list[Message[T]]:
         """Waits for one message as `next` does, and adds those that have come already."""
-        return self._core.take(most, wait_of(timeout))
+        messages = self._core.offer(most, wait_of(timeout))
+        self._core.given = True
+        return messages
 
     @property
     def ended(self) -> bool:

@@ -28,6 +28,24 @@ connect = [{ from = "gate", to = "ledger.charge" }, { from = "meter", to = "mete
            { from = "camera", to = "mirror.cloud" }]
 """
 
+RELAY = """
+from dataclasses import dataclass
+import tagwarden as tw
+
+@dataclass
+class Fee:
+    key: int
+    value: int
+
+class Relay(tw.Federate):
+    keys = tw.Input(list[int])
+    fees = tw.Output(list[Fee])
+
+    @tw.on(keys, writes=[fees])
+    def relay(self, keys):
+        self.fees.set([Fee(key, 0) for key in keys])
+"""
+
 
 @dataclass(frozen=True)
 class Balance:
@@ -46,6 +64,29 @@ class ClientTest(unittest.TestCase):
     def start(self, *options):
         self.cluster = self.enterContext(cluster_of(FEDERATION))
         self.client = self.enterContext(self.cluster.start(*options))
+
+    def test_a_message_that_cannot_be_decoded_takes_no_other_with_it(self):
+        cluster = self.enterContext(cluster_of("""
+            module = "relay.py"
+            ingress.gate = {}
+            federate.relay.type = "Relay"
+            connect = [{ from = "gate", to = "relay" }]"""))
+        (cluster.folder / "relay.py").write_text(RELAY)
+        client = self.enterContext(cluster.start())
+        with client.publisher() as publisher:
+            publisher.port("gate").publish_many([[1], [2], [3, 3], [4]])
+        first(client.subscribe("relay", from_start=True), 4)
+        fees = client.subscribe("relay", from_start=True, of=dict[int, int])
+        got = []
+        while len(got) < 2:
+            got += fees.take(timeout=PATIENCE)
+        self.assertEqual([each.value for each in got], [{1: 0}, {2: 0}])
+        self.assertEqual(len(client.subscribe("relay", cursor=fees.cursor).next(PATIENCE).value), 2)
+        with self.assertRaisesRegex(tw.DecodeError, "the key 3 twice"):
+            fees.take(timeout=PATIENCE)
+        self.assertEqual(fees.next(PATIENCE).value, {4: 0})
+        with self.assertRaisesRegex(tw.ClientError, "could not be decoded"):
+            fees.cursor
 
     def test_values_cross_to_cpp_and_back(self):
         self.start()

@@ -1,3 +1,4 @@
+import itertools
 import os
 import signal
 import threading
@@ -7,6 +8,10 @@ import tagwarden as tw
 from client_test import FEDERATION, Balance, pause
 from federates import Charge
 from local_cluster import PATIENCE, cluster_of
+
+
+def interrupt(number, frame):
+    raise KeyboardInterrupt
 
 
 class InterruptionsTest(unittest.TestCase):
@@ -59,6 +64,42 @@ class InterruptionsTest(unittest.TestCase):
                 with self.client.subscribe(durable="books", of=Balance) as books:
                     self.assertEqual(books.next(PATIENCE).value.amount, amount)
                     books.acknowledge()
+
+    def test_a_busy_reader_that_is_interrupted_again_and_again_misses_nothing(self):
+        def by_take():
+            while len(got) < total:
+                got[len(got):] = books.take(timeout=PATIENCE)
+
+        def by_next():
+            while len(got) < total:
+                got.append(books.next(PATIENCE))
+
+        def by_iteration():
+            for message in books:
+                got.append(message)
+                if len(got) >= total:
+                    break
+
+        total = 20_000
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, interrupt))
+        with self.client.publisher() as publisher:
+            # There are enough for a reader that skips some.
+            publisher.port("gate", Charge).publish_many(map(Charge, range(10 * total)))
+        for read in by_take, by_next, by_iteration:
+            got = []
+            with self.subTest(read.__name__), self.client.subscribe("ledger", from_start=True,
+                                                                    of=Balance) as books:
+                delays = itertools.cycle(range(20, 3000, 70))
+                while len(got) < total:
+                    try:
+                        signal.setitimer(signal.ITIMER_REAL, next(delays) / 1e6)
+                        read()
+                        signal.setitimer(signal.ITIMER_REAL, 0)
+                    except KeyboardInterrupt:
+                        pass
+                self.assertEqual([n for n, each in enumerate(got) if each.value.amount != n][:1], [])
+                with self.client.subscribe("ledger", cursor=books.cursor, of=Balance) as resumed:
+                    self.assertEqual(resumed.next(PATIENCE).value.amount, len(got))
 
 
 if __name__ == "__main__":
