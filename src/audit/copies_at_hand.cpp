@@ -29,28 +29,33 @@ bool lacks_log(const fs::path& directory) {
 }
 
 CopiesAtHand take_stock(const Plan& plan, const std::vector<fs::path>& paths) {
+  std::vector<Holding> holdings;
+  for (const folder::FolderView& folder : folder::find_folders(paths)) {
+    Holding& holding =
+        holdings.emplace_back(Holding{folder.node(), folder::is_in_use(folder.path()), folder.shard_ids()});
+    std::ranges::copy_if(holding.shards, std::back_inserter(holding.lacking),
+                         [&](ShardId shard) { return lacks_log(folder.log_path(shard)); });
+  }
+  return take_stock(plan, holdings);
+}
+
+CopiesAtHand take_stock(const Plan& plan, const std::vector<Holding>& holdings) {
   CopiesAtHand copies;
   std::vector<Stock> stocks(plan.shards.size());
   std::vector<std::string> running;
-  for (const folder::FolderView& folder : folder::find_folders(paths)) {
-    const bool runs = folder::is_in_use(folder.path());
-    if (runs) running.push_back(folder.node_name());
-    std::vector<ShardId> lacking;
-    for (const ShardId shard : folder.shard_ids()) {
+  for (const auto& [node, runs, shards, lacking] : holdings) {
+    const std::string& name = plan.cluster.nodes.at(node).name;
+    if (runs) running.push_back(name);
+    for (const ShardId shard : shards) {
       if (runs) copies.open_ended.insert(shard);
-      if (lacks_log(folder.log_path(shard))) {
-        lacking.push_back(shard);
-      } else {
-        ++stocks.at(shard).logs;
-      }
+      if (std::ranges::count(lacking, shard) == 0) ++stocks.at(shard).logs;
     }
     // A replacement has no log at all until its node runs, and then opens them one by one.
-    const bool may_be_replacement = runs || lacking.size() == folder.shard_ids().size();
+    const bool may_be_replacement = runs || lacking.size() == shards.size();
     for (const ShardId shard : lacking) {
-      stocks.at(shard).empty.push_back(folder.node_name());
+      stocks.at(shard).empty.push_back(name);
       if (!may_be_replacement)
-        copies.lost.add(
-            {Promise::delivery, shard, 0, fmt::format("the copy on {} is gone", folder.node_name())});
+        copies.lost.add({Promise::delivery, shard, 0, fmt::format("the copy on {} is gone", name)});
     }
   }
   if (!running.empty()) {

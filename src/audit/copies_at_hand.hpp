@@ -15,6 +15,16 @@ struct CopiesAtHand {
   Violations lost;
 };
 
+/// What one node's folder has of its shards.
+struct Holding {
+  NodeId node = 0;
+  bool runs = false;
+  std::vector<ShardId> shards;
+  std::vector<ShardId> lacking;  // Those of them that it has no log of.
+};
+
+CopiesAtHand take_stock(const Plan& plan, const std::vector<Holding>& holdings);
+
 /// Call it before the logs are read. Each path is a node's folder, or holds nodes' folders. Throws Error.
 CopiesAtHand take_stock(const Plan& plan, const std::vector<std::filesystem::path>& paths);
 

@@ -35,11 +35,11 @@ void compare_ends(const ShardSpec& sender, ShardId to, audit::Bundle sent, audit
 
 }  // namespace
 
-DigestReader::DigestReader(const ShardSpec& shard, bool changed)
+DigestReader::DigestReader(const ShardSpec& shard, bool changed, Tag stop)
     : wiring_(shard),
       changed_(changed),
-      digests_{std::vector<audit::Bundle>(shard.outbound.size()),
-               std::vector<audit::Bundle>(shard.inbound.size())} {}
+      digests_{std::vector<LinkEnd>(shard.outbound.size()), std::vector<LinkEnd>(shard.inbound.size()),
+               stop} {}
 
 void DigestReader::mark(const storage::Entry& entry) {
   const Mark before = latest_.empty() ? Mark{} : latest_.back();
@@ -63,10 +63,12 @@ void DigestReader::feed(const storage::Entry& entry) {
   if (entry.thin) return;
   if (digests_.whole) mark(entry);
 
-  const auto add = [&](std::vector<audit::Bundle>& links, const auto& message) {
-    for (const audit::LinkSlot& slot : wiring_.route(message.channel).links)
-      links[slot.link].add(
-          {1, audit::fingerprint(audit::fingerprint(message.payload), message.tag, slot.position)});
+  const auto add = [&](std::vector<LinkEnd>& links, const auto& message) {
+    for (const audit::LinkSlot& slot : wiring_.route(message.channel).links) {
+      LinkEnd& end = links[slot.link];
+      audit::Bundle& bundle = message.tag <= digests_.stop ? end.through_stop : end.past_stop;
+      bundle.add({1, audit::fingerprint(audit::fingerprint(message.payload), message.tag, slot.position)});
+    }
   };
   const auto is_own = [&](Channel channel) { return wiring_.route(channel).writer != none; };
   history::scan_records(records, Overloaded{[&](const history::Emit& emit) {
@@ -96,7 +98,7 @@ void compare_copies(ShardId shard, const Digests& one, const Digests& other, con
 void compare_links(const Plan& plan, std::span<const Digests* const> shards, bool stop_completed,
                    audit::Findings& findings) {
   const auto usable = [&](ShardId shard) { return shards[shard] != nullptr && shards[shard]->whole; };
-  std::map<std::pair<ShardId, ShardId>, audit::Bundle> sent;
+  std::map<std::pair<ShardId, ShardId>, LinkEnd> sent;
   for (const ShardSpec& shard : plan.shards) {
     for (std::size_t link = 0; usable(shard.id) && link < shard.outbound.size(); ++link)
       sent[{shard.id, shard.outbound[link].to}] = shards[shard.id]->sent.at(link);
@@ -104,12 +106,18 @@ void compare_links(const Plan& plan, std::span<const Digests* const> shards, boo
   for (const ShardSpec& shard : plan.shards) {
     for (std::size_t link = 0; shards[shard.id] != nullptr && link < shard.inbound.size(); ++link) {
       const ShardId from = shard.inbound[link].from;
-      const audit::Bundle received = shards[shard.id]->received.at(link);
-      if (usable(from) && usable(shard.id)) {
-        compare_ends(plan.shards[from], shard.id, sent.at({from, shard.id}), received, stop_completed,
-                     findings);
+      const LinkEnd& received = shards[shard.id]->received.at(link);
+      if (!usable(from) || !usable(shard.id)) {
+        findings.shards[shard.id].messages_unchecked += received.all().count;
+        continue;
+      }
+      const ShardSpec& sender = plan.shards[from];
+      const LinkEnd& emitted = sent.at({from, shard.id});
+      if (stop_completed && shards[from]->stop == shards[shard.id]->stop) {
+        compare_ends(sender, shard.id, emitted.through_stop, received.through_stop, true, findings);
+        compare_ends(sender, shard.id, emitted.past_stop, received.past_stop, false, findings);
       } else {
-        findings.shards[shard.id].messages_unchecked += received.count;
+        compare_ends(sender, shard.id, emitted.all(), received.all(), stop_completed, findings);
       }
     }
   }

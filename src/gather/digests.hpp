@@ -21,9 +21,22 @@ struct Mark {
   std::uint64_t digest = 0;
 };
 
+/// The messages at one end of a link.
+struct LinkEnd {
+  audit::Bundle through_stop;
+  audit::Bundle past_stop;  // Clients go on publishing, so these may be on their way when the nodes exit.
+
+  [[nodiscard]] audit::Bundle all() const {
+    audit::Bundle both = through_stop;
+    both.add(past_stop);
+    return both;
+  }
+};
+
 struct Digests {
-  std::vector<audit::Bundle> sent;  // In the order of the shard's links.
-  std::vector<audit::Bundle> received;
+  std::vector<LinkEnd> sent;  // In the order of the shard's links.
+  std::vector<LinkEnd> received;
+  Tag stop = Tag::never();       // The last in the log.
   std::vector<Mark> marks;       // Ascending: one now and then, and the last few.
   bool whole = true;             // No entry was trimmed. Otherwise only `received` is of use, to be counted.
   Time seeded_at = Time::min();  // The stop that a change started this log from.
@@ -32,7 +45,7 @@ struct Digests {
 class DigestReader {
  public:
   /// `changed`: the log began with the seed of a change. All links start afresh after that.
-  explicit DigestReader(const ShardSpec& shard, bool changed = false);
+  explicit DigestReader(const ShardSpec& shard, bool changed = false, Tag stop = Tag::never());
 
   void feed(const storage::Entry& entry);
   [[nodiscard]] Digests take();
@@ -52,7 +65,8 @@ void compare_copies(ShardId shard, const Digests& one, const Digests& other, con
                     audit::Findings& findings);
 
 /// P2: what arrived on each link is what was sent. `shards` has null for one with no history at hand.
-/// Without a completed stop messages may be on their way, and then that link's are counted as unchecked.
+/// Messages may be on their way unless a completed stop covers their tags, and then such messages of that
+/// link are counted as unchecked.
 void compare_links(const Plan& plan, std::span<const Digests* const> shards, bool stop_completed,
                    audit::Findings& findings);
 

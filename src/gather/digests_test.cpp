@@ -13,7 +13,7 @@ using testing::HasSubstr;
 class DigestsTest : public testing::Test {
  protected:
   [[nodiscard]] Digests digest(ShardId shard, std::size_t trimmed = 0) const {
-    DigestReader reader{plan_.shards[shard]};
+    DigestReader reader{plan_.shards[shard], false, stop_};
     for (const storage::Entry& entry : logs_.at(shard).entries()) {
       if (entry.index > trimmed) reader.feed(entry);
     }
@@ -28,6 +28,7 @@ class DigestsTest : public testing::Test {
     return findings;
   }
 
+  Tag stop_{30ms};
   Plan plan_ = plan();
   std::array<Log, 2> logs_ = honest_logs();
 };
@@ -49,6 +50,17 @@ TEST_F(DigestsTest, AMissingMessageIsLostAfterAStopAndPendingOtherwise) {
   EXPECT_EQ(links(false).violations.count, 0);
   EXPECT_EQ(links(false).pending, 1);
   EXPECT_EQ(links(false).shards[1].messages_unchecked, 3);
+}
+
+TEST_F(DigestsTest, AMessagePastTheStopMayBeOnItsWayButNotChanged) {
+  stop_ = {25ms};
+  logs_[1].at<Arrive>(3).payload = byte(9);
+  EXPECT_EQ(links(true).violations.count, 1);
+  logs_[1].erase<Arrive>(3);
+  EXPECT_EQ(links(true).violations.count, 0);
+  EXPECT_EQ(links(true).pending, 1);
+  logs_[1].erase<Arrive>(2);
+  EXPECT_EQ(links(true).violations.count, 1);
 }
 
 TEST_F(DigestsTest, ATrimmedSenderLeavesItsLinksUnchecked) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "audit/copies_at_hand.hpp"
 #include "base/error.hpp"
 #include "base/scratch_directory.hpp"
 #include "report/build.hpp"
@@ -61,6 +62,18 @@ report::RunRecord record_run(const Plan& plan, const std::vector<Summary>& summa
   }
   run.absences = report::find_absences(plan, ends);
   return run;
+}
+
+audit::Violations lost_copies(const Plan& plan, const std::vector<Summary>& summaries) {
+  std::vector<audit::Holding> holdings;
+  for (const Summary& summary : summaries) {
+    audit::Holding& holding = holdings.emplace_back(audit::Holding{summary.node});
+    for (const CopySummary& copy : summary.copies) {
+      holding.shards.push_back(copy.shard);
+      if (copy.lacks_log) holding.lacking.push_back(copy.shard);
+    }
+  }
+  return audit::take_stock(plan, holdings).lost;
 }
 
 /// By shard; null where no copy has an entry. The others are compared with it.
@@ -149,6 +162,7 @@ Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions&
     findings.pending += copy->pending;
     require_whole_log(plan.shards[copy->shard], copy->digests, findings);
   }
+  findings.violations.add(lost_copies(plan, summaries));
   compare_links(plan, digests, run.stop_completed, findings);
 
   const ScratchDirectory scratch;

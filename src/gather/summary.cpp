@@ -1,5 +1,6 @@
 #include "gather/summary.hpp"
 
+#include "audit/copies_at_hand.hpp"
 #include "audit/stored_history.hpp"
 #include "audit/verifier.hpp"
 #include "folder/packed_file.hpp"
@@ -17,6 +18,16 @@ struct CopyReader {
   Index last = 0;
 };
 
+/// By shard. It takes a pass of its own, since a message may be logged long before the stop that it is past.
+std::vector<Tag> last_stops(const std::filesystem::path& node_folder) {
+  audit::StoredHistory history{{node_folder}, false};
+  std::vector<Tag> stops(history.plan().shards.size(), Tag::never());
+  history.finish([&](ShardId shard, const storage::Entry& entry) {
+    history::scan_batch(*entry.payload, [&](const history::StopAt& stop) { stops[shard] = stop.tag; });
+  });
+  return stops;
+}
+
 }  // namespace
 
 Summary sum_up(const std::filesystem::path& node_folder) {
@@ -26,6 +37,7 @@ Summary sum_up(const std::filesystem::path& node_folder) {
                   .releases = ReleaseColumns::read(releases_in(node_folder)),
                   .readings = read_usage(node_folder)};
 
+  const std::vector<Tag> stops = last_stops(node_folder);
   audit::StoredHistory history{{node_folder}, false};
   const Plan& plan = history.plan();
   const audit::Graph graph{plan};
@@ -34,7 +46,8 @@ Summary sum_up(const std::filesystem::path& node_folder) {
   std::map<ShardId, CopyReader> readers;
   const bool changed = folder.identity().generation > 0;
   for (const ShardId id : folder.shard_ids())
-    readers.emplace(id, CopyReader{{graph, plan.shards[id], &paths}, DigestReader{plan.shards[id], changed}});
+    readers.emplace(
+        id, CopyReader{{graph, plan.shards[id], &paths}, DigestReader{plan.shards[id], changed, stops[id]}});
   summary.damage = history.finish([&](ShardId shard, const storage::Entry& entry) {
     verifier.feed(shard, entry);
     CopyReader& reader = readers.at(shard);
@@ -49,7 +62,8 @@ Summary sum_up(const std::filesystem::path& node_folder) {
     const bool stop_completed = last.stop_completed && !reader.tally.tally().went_on_after(last.stopped);
     audit::Findings findings = verifier.finish_alone(id, stop_completed);
     summary.copies.push_back({id, reader.last_term, reader.last, reader.tally.take(), findings.shards[id],
-                              std::move(findings.violations), findings.pending, reader.digests.take()});
+                              std::move(findings.violations), findings.pending, reader.digests.take(),
+                              audit::lacks_log(folder.log_path(id))});
   }
   return summary;
 }

@@ -20,6 +20,7 @@ struct CopySummary {
   audit::Violations violations;
   std::uint64_t pending = 0;
   Digests digests;
+  bool lacks_log = false;
 };
 
 struct Summary {

@@ -65,5 +65,61 @@ TEST_F(Merge, DoesNotTakeAnEarlierRunsStopForThatOfTheLast) {
   EXPECT_EQ(merge(0)["stop_completed"], false);
 }
 
+class MergeOfCopies : public BooksTest {
+ protected:
+  MergeOfCopies() {
+    create(3, R"(
+ingress.gate = {}
+federate.ledger = { type = "Ledger" }
+connect = [{ from = "gate", to = "ledger", apart = true }]
+retention.replay_window = "forever"
+)");
+  }
+
+  void run() {
+    for (NodeId node = 0; node < 3; ++node)
+      nodes_[node] =
+          &command({"node", "books.toml", fmt::format("--name=node{}", node), "--no-realtime", "--measure"});
+  }
+
+  void stop() {
+    ASSERT_EQ(command({"stop", "--timeout=90s"}).exit_code(), 0);
+    for (Program* node : nodes_) ASSERT_EQ(node->exit_code(), 0);
+  }
+
+  std::string merge(int exit_code) {
+    for (const std::string node : {"node0", "node1", "node2"})
+      EXPECT_EQ(start({"sum-up", "tagwarden-data/" + node, "--out=" + node}).exit_code(), 0);
+    Program& merging = start({"merge", "node0", "node1", "node2", "--pack=tagwarden-data/node0"});
+    EXPECT_EQ(merging.exit_code(), exit_code) << merging.out();
+    return merging.out();
+  }
+};
+
+TEST_F(MergeOfCopies, PassesAStopThatAClientPublishesThrough) {
+  run();
+  Client client = connect();
+  const auto publisher = client.publisher();
+  charge(*publisher, 1, 1);
+  const auto gate = publisher->port<Charge>("gate");
+  Program& stopping = command({"stop", "--timeout=90s"});
+  // Fewer than would fill its window, for which it would wait.
+  for (int left = 20'000; left > 0 && stopping.out().empty(); --left) {
+    publisher->publish(gate, {1});
+    std::this_thread::sleep_for(100us);
+  }
+  ASSERT_EQ(stopping.exit_code(), 0);
+  merge(0);
+}
+
+TEST_F(MergeOfCopies, FindsThatOneIsGone) {
+  run();
+  await_health();
+  stop();
+  merge(0);
+  ASSERT_GT(fs::remove_all(folder_ / "tagwarden-data/node1/shard-0"), 0);
+  EXPECT_THAT(merge(1), HasSubstr("the copy on node1 is gone"));
+}
+
 }  // namespace
 }  // namespace tw::test
