@@ -6,16 +6,19 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "base/text.hpp"
-#include "cli/command.hpp"
+#include "cli/connect.hpp"
 #include "cli/stored_options.hpp"
 #include "folder/data_folder.hpp"
 #include "report/incident_records.hpp"
+#include "report/lost_generations.hpp"
 #include "report/trace.hpp"
 
 namespace tw::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr int exit_incomplete = 2;
 
 struct Options {
   std::vector<std::filesystem::path> folders;
@@ -134,10 +137,12 @@ void show_incidents(const Options& options) {
   const std::size_t number = std::max(options.list, options.trace);
   Json all = Json::array();
   Json long_holds = Json::array();
+  report::LostGenerations lost{options.folders};
   for (const auto& folders : folder::find_generations(options.folders)) {
     audit::IncidentHistory history{folders};
     const audit::Graph graph{history.plan()};
     const std::vector<report::Tally> tallies = read_tallies(history, graph);
+    for (const std::string& text : lost.add(folders, history.plan(), tallies)) remark(text);
     const std::vector<report::Incident> incidents = report::find_incidents(
         history.plan(), tallies, Time::min(), report::read_absences(history.plan(), folders));
     if (number > 0 && number <= all.size() + incidents.size()) {
@@ -149,6 +154,7 @@ void show_incidents(const Options& options) {
   }
   if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
   print_incidents(all, long_holds, options.json);
+  if (lost.are_within_retention()) throw CLI::RuntimeError(exit_incomplete);
 }
 
 }  // namespace
@@ -170,7 +176,8 @@ void add_incidents(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   command.footer(R"(Example: tagwarden incidents tagwarden-data --list 1
 
-Exit codes: 0 listed, whether or not there are any; 1 an error.)");
+Exit codes: 0 listed, whether or not there are any; 1 an error; 2 listed, but these folders have lost an earlier
+generation whose records have not expired.)");
   command.callback([options] { show_incidents(*options); });
 }
 

@@ -10,6 +10,7 @@
 #include "cli/arithmetic.hpp"
 #include "cli/connect.hpp"
 #include "cli/stored_options.hpp"
+#include "folder/archive.hpp"
 #include "folder/kept_code.hpp"
 #include "module/load.hpp"
 #include "replay/shard_replay.hpp"
@@ -50,6 +51,7 @@ void print_json(const replay::Outcome& outcome) {
                                     {"from_start", outcome.from_start},
                                     {"from_snapshot", outcome.from_snapshot},
                                     {"not_rerun", outcome.not_rerun},
+                                    {"without_code", outcome.without_code},
                                     {"steps", outcome.steps},
                                     {"messages", outcome.messages}}));
 }
@@ -65,7 +67,7 @@ void replay_history(const Options& options) {
       std::ranges::copy(change::stand_ins(shard.types).types, std::back_inserter(catalog.types));
     folder::KeptCode::Options where{.warn = remark};
     for (const folder::FolderView& view : folder::find_folders(options.folders))
-      where.folders.push_back(view.path());
+      where.folders.push_back(folder::keeper_of(view).value_or(view.path()));
     kept.emplace(abi::Catalog{}, std::move(where));
   }
   std::deque<replay::ShardReplay> shards;
@@ -83,6 +85,11 @@ void replay_history(const Options& options) {
   replay::Outcome outcome;
   for (replay::ShardReplay& shard : shards) outcome.add(shard.finish());
   options.json ? print_json(outcome) : print(outcome);
+  if (outcome.without_code > 0) {
+    throw Error(
+        "{} federates could not be rerun: these folders lack code that they ran. Give it with --module",
+        outcome.without_code);
+  }
   if (!outcome.differences.empty() || outcome.from_start + outcome.from_snapshot == 0)
     throw CLI::RuntimeError(1);
 }

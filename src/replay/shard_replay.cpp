@@ -10,6 +10,7 @@ void Outcome::add(const Outcome& more) {
   from_start += more.from_start;
   from_snapshot += more.from_snapshot;
   not_rerun += more.not_rerun;
+  without_code += more.without_code;
   differences.insert(differences.end(), more.differences.begin(), more.differences.end());
   std::ranges::sort(differences, {}, [](const Difference& it) { return std::pair{it.tag, it.federate}; });
 }
@@ -31,7 +32,11 @@ void ShardReplay::feed(const storage::Entry& entry) {
   }
   replayer_->feed(entry);
   // A Release later in the log clears a federate's mark, so note it now.
-  broken_.insert(replayer_->state().broken.begin(), replayer_->state().broken.end());
+  const order::State& state = replayer_->state();
+  for (const auto& [federate, mark] : state.broken) {
+    const bool is_first = broken_.try_emplace(federate, mark).second;
+    if (is_first && state.lacking.contains(federate)) without_code_.insert(federate);
+  }
 }
 
 void ShardReplay::retire_replayer() {
@@ -44,6 +49,10 @@ void ShardReplay::retire_replayer() {
 Outcome ShardReplay::finish() {
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (!chosen_[federate]) continue;
+    if (without_code_.contains(federate)) {
+      ++outcome_.without_code;
+      continue;
+    }
     const bool ran = replayer_ && replayer_->state().members[federate].health != order::Health::dormant;
     ++(!ran ? outcome_.not_rerun : first_ == 1 ? outcome_.from_start : outcome_.from_snapshot);
     if (const auto broken = broken_.find(federate); broken != broken_.end()) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,8 @@ struct Outcome {
   std::uint64_t messages = 0;
   std::uint64_t from_start = 0;  // Federates rerun from their initial state,
   std::uint64_t from_snapshot = 0;
-  std::uint64_t not_rerun = 0;  // and those with no snapshot in what is left of the log.
+  std::uint64_t not_rerun = 0;     // and those with no snapshot in what is left of the log.
+  std::uint64_t without_code = 0;  // Those that came to a step whose code is not kept, with no difference.
   std::vector<Difference> differences;
 
   /// Keeps the differences in tag order.
@@ -57,6 +59,7 @@ class ShardReplay {
   Index first_ = 0;
   Outcome outcome_;
   std::map<std::uint32_t, history::Quarantine> broken_;
+  std::set<std::uint32_t> without_code_;
 };
 
 }  // namespace tw::replay

@@ -1,4 +1,4 @@
-"""After a change, replacing the disks one at a time loses the earlier timeout and tardy records, unsaid."""
+"""After a change, replacing the disks one at a time loses the earlier timeout and tardy records."""
 import json
 import shutil
 import time
@@ -14,7 +14,7 @@ connect = [{ from = "gate", to = "biller" }, { from = "meter", to = "biller" }]
 
 
 def records():
-    done = tw("incidents", "data", "--json")
+    done = tw("incidents", "data", "--json", ok=(0, 2))
     found = json.loads(done.stdout)["incidents"]
     return sum(each["timeouts"] for each in found), sum(each["tardy"] for each in found), done.stderr.strip()
 
