@@ -124,6 +124,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [After a long stop, reports took memory for each second of the pause](bug-long-stop-exhausts-memory.md)
 - [A release ran the code that had crashed as it started, and not its fix](bug-mended-code-never-released.md)
 - [`merge` compared no links and no copies after a change or a trim](bug-merge-compared-nothing-after-a-change.md)
+- [`merge` called messages lost after a busy stop, and passed a deleted copy](bug-merge-misjudged-stops-and-copies.md)
+- [`replay` and `incidents` misread earlier generations](bug-earlier-generations-misread.md)
 - [What Mosquitto had sent to a frozen bridge died with it](bug-mqtt-broker-dies-with-frozen-bridge.md)
 - [A killed Mosquitto lost all that was in flight](bug-mqtt-broker-loses-in-flight.md)
 - [The bridge dropped good messages, missed a gap, and stamped expired readings](bug-mqtt-drops-and-gaps.md)

@@ -31,9 +31,6 @@ Three models tested 4a8eaf1 from outside: one the clients and connectors, one th
 | `python-take-interrupt-skips-batch` | The place moves by up to 1,000 messages after the last look at signals. The batch could be kept until the Python wrapper has it. |
 | `new-delayed-input-halves-picture` | `fill_new_input` leaves out what was sent in the last `after` before the stop, and the guard of `complete` federates ignores delays. A refusal would do. |
 | `python-take-drops-sound-messages` | `take` drops the batch with the bad message. It could return the sound ones first. |
-| `replaced-disks-lose-earlier-incidents` | Borrowing knows only the current generation, and `find_generations` skips one with no folder. |
-| `merge-false-loss-after-busy-stop` | `compare_ends` counts messages that are tagged past the stop. `verify` does not. |
-| `replay-faults-earlier-generation` | It looks for `code` only in the named folder, and counts missing code as a difference. |
 | `publish-slow-reader-exits-2` | Printing receipts blocks the client's thread, which counts as no progress. |
 | `sigterm-of-all-repeats-to-sinks` | A follower retires at once, so the leader's last `SinksDone` finds no majority. |
 | `older-publisher-wins-within-250ms` | The margin of doubt is fixed, however quick the round trip. |
@@ -44,7 +41,7 @@ The record had 45 runs and 1.58 million receipts, with 538 power cuts of disks, 
 
 - A backup copied over a folder can leave a damaged segment that `status --copies` passes until the first scrub, 10 s after a start. Restoring three nodes in turn might lose entries; three tries did not.
 - `tail` prints a duration near the least `int64` that `publish` refuses.
-- With a shard's copy deleted, `verify` fails but `sum-up` and `merge` pass. `sum-up` calls an earlier generation frozen, and `history` says after a change that an entry was trimmed.
+- `sum-up` calls an earlier generation frozen, and `history` says after a change that an entry was trimmed.
 - The packages have neither the changelog nor the known issues, and no page says how to take a backup.
 - Once, on one core of a very busy machine, a stop was suspended at 40.94 s and a statement at 41 s existed. It looks like `cut-off-shard-ticks-through-pause` with no partition.
 
