@@ -1,5 +1,6 @@
 #include "net/conduit.hpp"
 
+#include "net/flow.hpp"
 #include "shard/environment.hpp"
 
 namespace tw::net {
@@ -84,7 +85,8 @@ void Conduit::end(const std::string& reason, bool fault) {
 }
 
 void Conduit::send(Flow flow, ByteView head, const SharedBytes& body) {
-  if (courier_.held() > max_unsent_bytes) return;
+  // One entry can be over the limit by itself.
+  if (courier_.held() > max_unsent_bytes && !is_sign_of_life(flow)) return;
   courier_.send(flow, head, body);
   due_ = Duration::min();
 }
@@ -141,6 +143,15 @@ void Conduit::receive(ByteView packet, Route route, Duration now, Duration unrea
 
 void Conduit::flush() {
   pump(monotonic());
+  connection_->flush();
+}
+
+void Conduit::send_at_once(Flow flow, ByteView frame) {
+  if (closed_ || connection_->has_lapsed()) return;
+  send(flow, frame, nullptr);
+  const Duration now = monotonic();
+  release_held(now);
+  write_packets(now);
   connection_->flush();
 }
 

@@ -46,6 +46,8 @@ class Conduit : public EventLoop::Member, public std::enable_shared_from_this<Co
   void start(ByteView secret, trust::Session::Side side);
   /// Queues a frame for the end of the round, unless too much is waiting already.
   void send(Flow flow, ByteView head, const SharedBytes& body);
+  /// For the middle of a round. It calls no handler, and gives nothing up, since answers may lie unread.
+  void send_at_once(Flow flow, ByteView frame);
   /// Writes what is to be written, and returns when it next has to be called.
   Duration pump(Duration now);
   /// After a change to the exchange's impairment.

@@ -12,6 +12,10 @@ inline Flow flow_of(ByteView head) {
   return Flow{static_cast<std::uint8_t>(envelope.kind)} << 56U ^ Flow { envelope.to } << 28U ^ envelope.from;
 }
 
+inline bool is_sign_of_life(Flow flow) {
+  return static_cast<shard::Envelope::Kind>(flow >> 56U) == shard::Envelope::Kind::sign_of_life;
+}
+
 /// Copies of one shard get round a broken path by electing, which its neighbours cannot.
 inline bool may_take_detour(Flow flow) {
   using Kind = shard::Envelope::Kind;

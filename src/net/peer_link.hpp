@@ -28,6 +28,10 @@ class PeerLink {
 
   /// The frame waits while a call is under way. It is dropped if the call fails or the queue is full.
   void send(Flow flow, ByteView head, const SharedBytes& body);
+  /// The frame is dropped unless there is a connection.
+  void send_at_once(Flow flow, ByteView frame) {
+    if (connection_) connection_->send_at_once(flow, frame);
+  }
   /// Connects now and after every loss, whether or not there is anything to send.
   void keep_connected();
   /// Takes a call from the peer, whose Hello has been checked.

@@ -39,6 +39,7 @@ void Transport::answer_client(ShardId shard, Stream stream, std::shared_ptr<cons
 }
 
 void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
+  const auto lock = deputy_.hold_off();
   if (to.node != self_.node) {
     if (to.node >= station_.cluster.nodes.size()) return;
     const Flow flow = flow_of_(head);
@@ -53,6 +54,21 @@ void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
   encode(frames, static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
   append(frames, head);
   if (body) append(frames, *body);
+}
+
+void Transport::send(shard::ClientId to, ByteView frame) {
+  const auto lock = deputy_.hold_off();
+  clients_.send(to, frame);
+}
+
+void Transport::send_signs(const std::vector<shard::Sign>& signs) {
+  const auto lock = deputy_.hold_off();
+  for (const shard::Sign& sign : signs) send_sign(sign);
+}
+
+void Transport::send_sign(const shard::Sign& sign) {
+  if (const auto link = links_.find(sign.to); link != links_.end())
+    link->second.send_at_once(flow_of_(sign.frame), sign.frame);
 }
 
 Duration Transport::flush() {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "net/client_table.hpp"
+#include "net/deputy.hpp"
 #include "net/detours.hpp"
 #include "shard/environment.hpp"
 
@@ -28,8 +29,12 @@ class Transport final : public shard::Network {
   void answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit);
 
   void send(WorkerAddress to, ByteView head, const SharedBytes& body) override;
-  void send(shard::ClientId to, ByteView frame) override { clients_.send(to, frame); }
+  void send(shard::ClientId to, ByteView frame) override;
   [[nodiscard]] std::size_t unsent(shard::ClientId to) const override { return clients_.unsent(to); }
+
+  void send_signs(const std::vector<shard::Sign>& signs) override;
+  void repeat_signs(const std::vector<shard::Sign>& signs) override { deputy_.begin(signs); }
+  void stop_repeating() override { deputy_.end(); }
 
   /// Ends the round: everything sent in it leaves. Returns how soon there must be another.
   Duration flush();
@@ -43,6 +48,7 @@ class Transport final : public shard::Network {
   };
 
   PeerLink& link_to(WorkerAddress peer);
+  void send_sign(const shard::Sign& sign);
   void post_frames(WorkerAddress from, Bytes frames);
 
   EventLoop& loop_;
@@ -56,6 +62,7 @@ class Transport final : public shard::Network {
   Detours detours_;
   std::map<std::uint32_t, Neighbour> neighbours_;
   std::atomic<std::size_t> posted_bytes_ = 0;  // From neighbours, and not yet delivered.
+  Deputy deputy_{std::bind_front(&Transport::send_sign, this)};
 };
 
 }  // namespace tw::net

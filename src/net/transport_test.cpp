@@ -575,6 +575,42 @@ TEST_P(EitherNetwork, DatagramsHideTheirFramesAndForgedOrReplayedOnesChangeNothi
   EXPECT_THAT(node(1).events, ElementsAre("connected 0"));
 }
 
+TEST_P(EitherNetwork, SignsAreRepeatedWhileTheirWorkerTakesNoTurn) {
+  connect(0, 1);
+  frozen_ = &node(0);
+  node(0).transport.repeat_signs(
+      {{{1, 0}, copy_of(view("alive")), forever}, {{1, 0}, copy_of(view("spent")), 1ns}});
+  node(0).send(1, "meanwhile");
+  run_until([&] { return node(1).frames.size() > 10; });
+  node(0).transport.stop_repeating();
+  node(0).transport.send_signs({{{1, 0}, copy_of(view("last"))}});
+  frozen_ = nullptr;
+  run_until([&] { return std::ranges::count(node(1).frames, "0.0: last") > 0; });
+  for (int round = 0; round < 3; ++round) std::this_thread::sleep_for(shard::between_signs);
+  node(0).send(1, "end");
+  run_until([&] { return node(1).frames.back() == "0.0: end"; });
+  EXPECT_EQ(node(1).frames.end()[-2], "0.0: last");
+  EXPECT_THAT(node(1).frames, AllOf(Contains("0.0: meanwhile"), testing::Not(Contains("0.0: spent"))));
+}
+
+TEST_F(SecureNetwork, SignsAreRepeatedOverTcpToo) {
+  Middleman middleman{cluster_.nodes[1].port};
+  node(0).station.cluster.nodes[1].port = middleman.port();
+  const auto relay = [&] { middleman.relay([](const Bytes& /*datagram*/) { return std::vector<Bytes>{}; }); };
+  run_until([&] {
+    relay();
+    node(0).send(1, "ping");
+    return !node(0).warnings.empty() && !node(1).frames.empty();
+  });
+  frozen_ = &node(0);
+  node(0).transport.repeat_signs({{{1, 0}, copy_of(view("alive")), forever}});
+  run_until([&] {
+    relay();
+    return std::ranges::count(node(1).frames, "0.0: alive") > 10;
+  });
+  node(0).transport.stop_repeating();
+}
+
 TEST_F(SecureNetwork, WhereDatagramsAreBlockedFramesStillArriveAndTheCauseIsNamed) {
   Middleman middleman{cluster_.nodes[1].port};
   node(0).station.cluster.nodes[1].port = middleman.port();

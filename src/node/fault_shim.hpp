@@ -20,6 +20,13 @@ class FaultShim final : public shard::Network {
   void send(WorkerAddress to, ByteView head, const SharedBytes& body) override;
   void send(shard::ClientId to, ByteView frame) override { transport_.send(to, frame); }
   [[nodiscard]] std::size_t unsent(shard::ClientId to) const override { return transport_.unsent(to); }
+  void send_signs(const std::vector<shard::Sign>& signs) override {
+    if (!cut_) transport_.send_signs(signs);
+  }
+  void repeat_signs(const std::vector<shard::Sign>& signs) override {
+    if (!cut_) transport_.repeat_signs(signs);
+  }
+  void stop_repeating() override { transport_.stop_repeating(); }
 
  private:
   shard::Network& transport_;

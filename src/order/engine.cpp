@@ -62,7 +62,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
   skip_missed_ticks(forever);
 }
 
-bool Engine::run(Time heard) {
+bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
   if (!recorder_.has_room() || run_urgent(heard)) return true;
   bool stepped = false;
   for (int visits = 0; visits < visits_per_run; ++visits) {
@@ -74,7 +74,7 @@ bool Engine::run(Time heard) {
       scout_.begin_sweep(next);
     }
     const auto federate = static_cast<std::uint32_t>(next);
-    if (stepped && state_.members[federate].maxwait != forever) {
+    if (stepped && (state_.members[federate].maxwait != forever || (is_out_of_time && is_out_of_time()))) {
       if (cursor_ == Agenda::npos && federate > 0) cursor_ = federate - 1;
       return true;
     }

@@ -33,7 +33,9 @@ class Engine {
   ///
   /// All that reached this host by `heard` has been passed in. Only deadlines up to then can time out, so a
   /// host that was paused does not blame a sender for what sits in its own socket.
-  bool run(Time heard);
+  ///
+  /// Between two steps it asks `is_out_of_time`, if there is one, since any step may be slow.
+  bool run(Time heard, const std::function<bool()>& is_out_of_time = {});
   /// Ticks up to this time have been let through. It is behind the clock while the shard catches up.
   [[nodiscard]] Time horizon() const { return horizon_; }
   /// So far that it meets no deadline anyway.

@@ -28,6 +28,7 @@ class Backlog {
     for (; !items_.empty() && items_.back().index > index; items_.pop_back()) bytes_ -= items_.back().cost;
   }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t first_bytes() const { return items_.empty() ? 0 : items_.front().cost; }
 
  private:
   struct Item {

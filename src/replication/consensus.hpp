@@ -71,6 +71,9 @@ class Consensus {
   /// Call after `poll` when the thread has time to spare. Returns whether it sent a copy some old entries.
   virtual bool catch_up(Duration /*now*/) { return false; }
 
+  /// Gives `send` the messages that stand for this copy's heartbeats or answers while it cannot be polled.
+  virtual void write_signs_of_life(const Send& /*send*/) const {}
+
   [[nodiscard]] virtual bool leading() const = 0;
   [[nodiscard]] virtual Term term() const = 0;
   [[nodiscard]] virtual std::optional<CopyId> leader() const = 0;

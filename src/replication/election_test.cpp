@@ -117,6 +117,63 @@ TEST_F(StarvedLeaders, AreNotConfusedWithRepeatedOutages) {
   EXPECT_TRUE(fails_over_in_time());
 }
 
+/// The leader has just begun to send an entry that takes 800 ms to arrive.
+class LargeEntry : public sim::Scenario {
+ protected:
+  void SetUp() override {
+    found();
+    group.weather.per_byte = 200ns;
+    group.payload_bytes = 4'000'000;
+    group.step();
+    large = log(0).last();
+    group.payload_bytes = 16;
+  }
+
+  Index large = 0;
+};
+
+TEST_F(LargeEntry, SetsOffNoElection) {
+  ASSERT_TRUE(group.run_until([&] { return group.committed() > large; }));
+  EXPECT_TRUE(becomes_healthy());
+  EXPECT_EQ(group[1].term(), 1);
+}
+
+TEST_F(LargeEntry, DoesNotShieldALeaderThatIsPaused) {
+  group.run(300ms);
+  ASSERT_EQ(group[1].term(), 1);
+  group.member(0).paused = true;
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 70ms));
+}
+
+TEST_F(LargeEntry, DoesNotShieldALeaderThatCannotHear) {
+  group.run(300ms);
+  ASSERT_EQ(group[1].term(), 1);
+  group.cut(1, 0);
+  group.cut(2, 0);
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 170ms));
+}
+
+TEST_F(Elections, ALeaderWhoseLineOnlyTricklesIsReplaced) {
+  found();
+  group.weather.per_byte = 100us;
+  group.payload_bytes = 100'000;
+  group.step();
+  group.proposals_per_step = 0;
+  group.weather.per_byte = {};
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 170ms));
+}
+
+TEST_F(Elections, SignsOfLifeOfAnEarlierTermKeepNobodyLoyal) {
+  found();
+  group.isolate(0);
+  ASSERT_TRUE(becomes_leader(1));
+  group.run(20ms);
+  Bytes sign;
+  write_message(sign, SignOfLife{.term = 1, .leads = true});
+  group[2].receive(0, sign, group.now());
+  EXPECT_EQ(group[2].leader(), 1);
+}
+
 TEST_F(Elections, CopiesThatWereAllPausedBlameNobody) {
   found();
   group.member(1).paused = group.member(2).paused = true;

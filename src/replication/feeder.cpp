@@ -16,6 +16,8 @@ constexpr Duration pacing_step = 1ms;
 /// A peer is catching up once it is this many entries behind the commit index.
 constexpr Index catch_up_lag = 64;
 constexpr int entries_per_poll = 256;
+/// A line that is slower than this counts as broken, and another copy should lead.
+constexpr Duration slowest_time_per_byte = 1us;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ bool Feeder::on_ack(const Ack& ack) {
   peer_has_room_ = ack.has_room;
   peer_is_hurried_ = ack.hurried;
   in_flight_.drop_through(ack.synced);
+  in_transit_.drop_through(ack.received);
   if (ack.pass < pass_) return true;
   if (ack.resend_after) {
     go_to(first_difference(local_.log(), *ack.resend_after));
@@ -44,7 +47,7 @@ bool Feeder::on_ack(const Ack& ack) {
 }
 
 void Feeder::start_over() {
-  in_flight_.drop_after(0);
+  forget_sent_after(0);
   go_to(local_.log().last() + 1);
   first_valid_pass_ = pass_;
   suspect();
@@ -52,10 +55,15 @@ void Feeder::start_over() {
 
 void Feeder::go_to(Index next) {
   next_ = next;
-  in_flight_.drop_after(next - 1);
+  forget_sent_after(next - 1);
   skipped_to_.reset();
   ++pass_;
   sent_at_ = long_ago;
+}
+
+void Feeder::forget_sent_after(Index index) {
+  in_flight_.drop_after(index);
+  in_transit_.drop_after(index);
 }
 
 bool Feeder::responsive() const { return local_.now() - heard_at_ < local_.settings().election_timeout; }
@@ -63,7 +71,7 @@ bool Feeder::responsive() const { return local_.now() - heard_at_ < local_.setti
 // Skipping costs the peer its whole log, so it skips nothing that this one holds.
 void Feeder::skip_trimmed_entries() {
   if (next_ >= local_.log().first()) return;
-  in_flight_.drop_after(0);
+  forget_sent_after(0);
   next_ = local_.log().first();
   skipped_to_ = next_;
 }
@@ -105,12 +113,24 @@ void Feeder::poll(Pacing pacing) {
     append.entry = {entry->term, entry->needed_from, entry->thin};
     send(append, entry->payload);
     const std::size_t cost = cost_of(entry->payload);
+    in_transit_.add(next_, cost);
     in_flight_.add(next_++, cost);
     if (!paced) continue;
     credit_ -= static_cast<std::int64_t>(cost);
     local_.allowance().bytes -= static_cast<std::int64_t>(cost);
   }
   if (local_.due(sent_at_ + local_.settings().heartbeat)) send_heartbeat(false);
+  if (pull_ == from_leader) show_life_beside_entry();
+}
+
+// Heartbeats wait behind the entry that is on its way, and must: each names the one before it.
+void Feeder::show_life_beside_entry() {
+  const Duration heartbeat = local_.settings().heartbeat;
+  const Duration may_take = slowest_time_per_byte * static_cast<std::int64_t>(in_transit_.first_bytes());
+  if (may_take < 2 * heartbeat || local_.now() > heard_at_ + may_take) return;
+  if (!local_.due(std::max(heard_at_, showed_life_at_) + heartbeat)) return;
+  local_.send(to_, SignOfLife{local_.term(), true});
+  showed_life_at_ = local_.now();
 }
 
 void Feeder::send_heartbeat(bool take_over) {

@@ -31,6 +31,8 @@ class Feeder {
  private:
   void skip_trimmed_entries();
   void go_to(Index next);
+  void forget_sent_after(Index index);
+  void show_life_beside_entry();
   void earn_credit();
   bool may_send(bool paced);
   [[nodiscard]] Append next_head() const;
@@ -43,12 +45,14 @@ class Feeder {
   std::optional<Index> skipped_to_;
   std::uint64_t pass_ = 1;
   std::uint64_t first_valid_pass_ = 1;
-  Backlog in_flight_;  // Sent, and not known to be synced.
+  Backlog in_flight_;   // Sent, and not known to be synced.
+  Backlog in_transit_;  // Sent, and not known to have arrived.
   bool peer_has_room_ = true;
   bool peer_is_hurried_ = false;
   bool heir_ = false;
   Duration heard_at_;
   Duration sent_at_ = long_ago;
+  Duration showed_life_at_ = long_ago;
 
   std::int64_t credit_ = 0;  // Bytes of catch-up that may be sent now.
   Duration credited_at_;

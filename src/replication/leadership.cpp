@@ -38,7 +38,7 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
   if (!peer.feeder.on_ack(ack)) return;
   peer.latest = ack;
   if (!ack.counts) return;
-  supported_at_ = local_.now();
+  on_support();
   peer.counted = std::max(peer.counted, ack.synced);
   if (peer.counted >= peer.goal) {
     peer.goal = local_.log().last();

@@ -12,6 +12,8 @@ class Leadership {
   explicit Leadership(Local& local);
 
   void on_ack(CopyId from, const Ack& ack);
+  /// A follower that counts has shown that it is alive.
+  void on_support() { supported_at_ = local_.now(); }
   void on_restarted(CopyId copy);
   void suspect(CopyId copy);
   /// Returns false once the leader is cut off, and must step down.

@@ -53,8 +53,9 @@ void Local::heard(CopyId from, const Message& message) {
   const Expected expected = std::exchange(expected_.at(from), {});
   if (term() <= expected.through) patience_.note_silence(awake_ - expected.since, awake_);
   // A follower turns to the next leader, but a leader goes on until it hears of one.
-  if (std::holds_alternative<Ack>(message)) expected_.at(from) = {awake_, term()};
-  if (std::holds_alternative<Append>(message))
+  const auto* sign = std::get_if<SignOfLife>(&message);
+  if (std::holds_alternative<Ack>(message) || sign != nullptr) expected_.at(from) = {awake_, term()};
+  if (std::holds_alternative<Append>(message) || (sign != nullptr && sign->leads))
     expected_.at(from) = {awake_, std::numeric_limits<Term>::max()};
 }
 

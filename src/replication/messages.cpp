@@ -38,11 +38,16 @@ bool possible(const Message& message) {
           },
           [](const Pull& pull) { return pull.nonce != from_leader; },
           [](const Superseded&) { return true; },
+          [](const SignOfLife&) { return true; },
       },
       message);
 }
 
 }  // namespace
+
+bool is_sign_of_life(ByteView head) {
+  return head.front() == boost::mp11::mp_find<Message, SignOfLife>::value;
+}
 
 StartNumber* start_of(Message& message) {
   return std::visit(

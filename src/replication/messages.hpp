@@ -108,7 +108,19 @@ struct Superseded {
   std::optional<Time> started;  // When that process did.
 };
 
-using Message = std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded>;
+/// Between a leader and its follower, when all else waits behind a large entry or long work. It only puts off
+/// timeouts, and says nothing of the log, so it may overtake any other message.
+struct SignOfLife {
+  Term term = 0;
+  bool leads = false;
+  StartNumber start = 0;
+};
+
+using Message =
+    std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded, SignOfLife>;
+
+/// Of a message that `write_message` wrote.
+bool is_sign_of_life(ByteView head);
 
 /// Null if that kind of message has none.
 StartNumber* start_of(Message& message);

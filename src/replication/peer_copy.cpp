@@ -127,6 +127,24 @@ void PeerCopy::on(CopyId from, const Ack& ack) {
   }
 }
 
+void PeerCopy::on(CopyId from, const SignOfLife& sign) {
+  if (sign.term != term() || sign.leads == leading()) return;
+  if (sign.leads) {
+    election_.follow(from);
+    local_.send(from, SignOfLife{term()});
+  } else if (sign.start != 0) {
+    leadership_->on_support();
+  }
+}
+
+void PeerCopy::write_signs_of_life(const Send& send) const {
+  Bytes head;
+  write_message(head, SignOfLife{term(), leading(), local_.start()});
+  for (const CopyId peer : local_.peers()) {
+    if (leading() || election_.leader() == peer) send(peer, head, nullptr);
+  }
+}
+
 void PeerCopy::on(CopyId from, const VoteRequest& request) {
   if (recovery_) return;
   if (!request.trial) adopt(request.term);

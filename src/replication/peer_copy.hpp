@@ -20,6 +20,7 @@ class PeerCopy final : public Consensus {
   void suspect(CopyId copy, Duration now) override;
   Duration poll(Duration now) override;
   bool catch_up(Duration now) override;
+  void write_signs_of_life(const Send& send) const override;
 
   [[nodiscard]] bool leading() const override { return leadership_.has_value(); }
   [[nodiscard]] Term term() const override { return local_.term(); }
@@ -56,6 +57,7 @@ class PeerCopy final : public Consensus {
   void on(CopyId from, const Report& report);
   void on(CopyId from, const Pull& pull);
   void on(CopyId from, const Superseded& superseded);
+  void on(CopyId from, const SignOfLife& sign);
 
   /// Returns false, and says so to the sender, if a later start has shut it out.
   bool admits(CopyId from, StartNumber start);

@@ -13,7 +13,8 @@ void BeaconNetwork::send(WorkerAddress to, ByteView head, const SharedBytes& bod
   frame_.clear();
   encode(frame_, Envelope::Kind::beacon);
   skew::pack(frame_, *beacon);
-  const bool to_copy = !head.empty() && Envelope::Kind{head.front()} == Envelope::Kind::consensus;
+  const auto kind = head.empty() ? Envelope::Kind::beacon : Envelope::Kind{head.front()};
+  const bool to_copy = kind == Envelope::Kind::consensus || kind == Envelope::Kind::sign_of_life;
   (to_copy ? counters_.copy_bytes : counters_.progress_bytes) += frame_.size();
   append(frame_, head);
   network_.send(to, frame_, body);

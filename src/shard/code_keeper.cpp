@@ -87,7 +87,7 @@ Duration CodeKeeper::poll(Duration now) {
     const std::uint32_t federate = *next++;
     if (!has_remade(federate)) continue;
     behind_.erase(federate);
-    move_on(federate);
+    parts_.long_work.save([&] { move_on(federate); });
     left = clock_.monotonic() - now < portion_time ? left - 1 : 0;
   }
   if (behind_.empty()) parts_.engine.before_each_step(nullptr);

@@ -21,6 +21,7 @@ struct Envelope {
     code,
     stop_question,
     stop_answer,
+    sign_of_life,  // Of the consensus, but in a lane where no entry is ahead of it.
     beacon
   };
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "history/notes.hpp"
@@ -21,6 +22,16 @@ using ClientId = std::uint64_t;
 /// No frame between workers is larger.
 inline constexpr std::size_t max_peer_frame_bytes = std::size_t{256} << 20U;
 
+/// A frame that tells a worker on another node that this one is alive.
+struct Sign {
+  WorkerAddress to;
+  Bytes frame;
+  Duration repeat_for{};
+};
+
+/// Half of the shortest heartbeat.
+inline constexpr Duration between_signs = std::chrono::milliseconds{5};
+
 /// No call blocks, and none calls back into the worker.
 class Network {
  public:
@@ -32,6 +43,13 @@ class Network {
   virtual void send(ClientId to, ByteView frame) = 0;
   /// Bytes given to `send` that the client has not taken yet.
   [[nodiscard]] virtual std::size_t unsent(ClientId to) const = 0;
+
+  /// Other frames leave when the worker's turn ends. These leave at once.
+  virtual void send_signs(const std::vector<Sign>& /*signs*/) {}
+  /// Sends each again and again while the worker's thread is at other work, until its time is up or
+  /// `stop_repeating` is called, which must be in the same turn.
+  virtual void repeat_signs(const std::vector<Sign>& /*signs*/) {}
+  virtual void stop_repeating() {}
 };
 
 /// Running totals for one copy since its process started.

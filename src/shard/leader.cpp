@@ -43,8 +43,8 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       gate_(seat.consensus, seat.log.last(), round),
       engine_(replayed_->state(), first_batch(gate_, seat, *replayed_, seat.clock.local()),
               seat.clock.local()),
-      parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,
-             gate_,     seat.log,           seat.network,        seat.observer},
+      parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,       gate_,
+             seat.log,  seat.network,       seat.observer,       seat.long_work},
       lease_bound_(parts_),
       code_keeper_(parts_, seat.roll, seat.clock.source()),
       clock_log_(parts_, seat.clock),
@@ -110,7 +110,11 @@ void Leader::run_federates(Time heard, Time start) {
   clock_log_.update();
   ticks_.hold_if_buried();
   const Slice slice = slice_from(admit(start));
-  for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard)); ++runs) {
+  const std::function<bool()> is_out_of_time = [this, end = monotonic() + usual_slice] {
+    return monotonic() >= end;
+  };
+  for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard, is_out_of_time));
+       ++runs) {
     // After a crash no step counts, but those that are due may crash too, and this is the last slice.
     const bool is_last = order::memory_suspect;
     if (is_last) heard = Time::min();
@@ -170,7 +174,9 @@ void Leader::seal() {
       has_work_ = true;
     });
   }
-  const std::size_t bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now());
+  std::size_t bytes = 0;
+  seat_.long_work.handle_entry(gate_.batch().size(),
+                               [&] { bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now()); });
   pacer_.sealed(bytes, now);
   // An idle shard would otherwise look drained before the stop itself is committed.
   const bool stop_moved = std::exchange(sealed_stop_, parts_.state.stop) != parts_.state.stop;

@@ -37,6 +37,7 @@ struct Seat {
   Observer& observer;
   Counters& counters;
   StopLine& stop_line;
+  LongWork& long_work;
 };
 
 /// A shard at work, for as long as this copy leads it. When it is deposed it is thrown away whole, with all

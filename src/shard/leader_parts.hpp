@@ -4,6 +4,7 @@
 #include "protocol/client_messages.hpp"
 #include "shard/commit_gate.hpp"
 #include "shard/environment.hpp"
+#include "shard/long_work.hpp"
 #include "shard/tables.hpp"
 
 namespace tw::shard {
@@ -22,6 +23,7 @@ struct LeaderParts {
   storage::Log& log;
   Network& network;
   Observer& observer;
+  LongWork& long_work;
 
   /// Runs `action` once an entry that is written after this call is committed, even if the shard is idle.
   void after_fresh_commit(std::function<void()> action) const {

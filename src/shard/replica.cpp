@@ -5,6 +5,7 @@
 #include "base/code_advice.hpp"
 #include "base/error.hpp"
 #include "replication/disk_state.hpp"
+#include "replication/messages.hpp"
 
 namespace tw::shard {
 namespace {
@@ -23,7 +24,8 @@ std::string describe_lack(CodeId code) {
 
 Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
                  const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock,
-                 Pressure& pressure, Network& network, StopLine& stop_line, Observer& observer)
+                 Pressure& pressure, Network& network, StopLine& stop_line, Presence& presence,
+                 Observer& observer)
     : spec_(spec),
       self_(self),
       options_(options),
@@ -33,6 +35,7 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       network_(network),
       stop_line_(stop_line),
       observer_(observer),
+      long_work_(presence, clock.source(), spec.heartbeat()),
       consensus_(make_consensus()),
       roll_(spec, self, options.codes, network),
       shelf_(shelf),
@@ -68,10 +71,29 @@ replication::CopyId Replica::copy_at(WorkerAddress address) const {
   return found == spec_.copies.end() ? none : static_cast<replication::CopyId>(found - spec_.copies.begin());
 }
 
-void Replica::send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body) {
+void Replica::pack_for_copy(ByteView head) {
+  const auto kind =
+      replication::is_sign_of_life(head) ? Envelope::Kind::sign_of_life : Envelope::Kind::consensus;
   frame_.clear();
-  Envelope{Envelope::Kind::consensus, spec_.id, spec_.id}.pack(frame_);
+  Envelope{kind, spec_.id, spec_.id}.pack(frame_);
   append(frame_, head);
+}
+
+void Replica::add_signs(std::vector<Sign>& signs, Duration repeat_for) {
+  if (!takes_part()) return;
+  // A shard that has no long work of its own is better off on another node, where it would start at once.
+  if (consensus_->leading() && repeat_for > Duration{}) {
+    repeat_for = std::min(repeat_for, long_work_.allowance());
+    if (repeat_for == Duration{}) return;
+  }
+  consensus_->write_signs_of_life([&](replication::CopyId to, ByteView head, const SharedBytes& /*body*/) {
+    pack_for_copy(head);
+    signs.push_back({spec_.copies[to], frame_, repeat_for});
+  });
+}
+
+void Replica::send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body) {
+  pack_for_copy(head);
   counters_.copy_bytes += frame_.size() + (body ? body->size() : 0);
   network_.send(spec_.copies[to], frame_, body);
 }
@@ -112,7 +134,7 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     return;
   }
   const Duration now = monotonic();
-  consensus_->receive(copy, message, now);
+  long_work_.handle_entry(message.size(), [&] { consensus_->receive(copy, message, now); });
   if (consensus_->leader() == copy) standby_.on_leader_heard(now);
   step_down_if_deposed();
 }
@@ -244,7 +266,8 @@ bool Replica::feed_lagging_copies() {
 
 bool Replica::stand_by() {
   if (!takes_part() || consensus_->leading()) return false;
-  const bool more = standby_.poll(monotonic());
+  bool more = false;
+  long_work_.replay([&] { more = standby_.poll(monotonic()); });
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
   review_reluctance();
   return more;
@@ -252,7 +275,9 @@ bool Replica::stand_by() {
 
 bool Replica::take_over() {
   leader_term_ = consensus_->term();
-  if (rebuilder_.replay_through(log_.last())) return true;
+  bool more = false;
+  long_work_.replay([&] { more = rebuilder_.replay_through(log_.last()); });
+  if (more) return true;
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
   if (rebuilder_.lacking_code()) {
     if (!roll_.lacking()) keep_code(monotonic());
@@ -264,7 +289,7 @@ bool Replica::take_over() {
   const Seat seat{
       spec_,       self_.node, options_, clock_.started(), log_,     room_,     housekeeper_.trimmer(),
       *consensus_, roll_,      clock_,   pressure_,        network_, observer_, counters_,
-      stop_line_};
+      stop_line_,  long_work_};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);

@@ -19,7 +19,7 @@ class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
           const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock, Pressure& pressure,
-          Network& network, StopLine& stop_line, Observer& observer);
+          Network& network, StopLine& stop_line, Presence& presence, Observer& observer);
 
   /// Throws DecodeError.
   void on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
@@ -48,6 +48,9 @@ class Replica {
   /// Whether any shard that this thread leads is far behind.
   void set_hurried(bool hurried);
 
+  /// Adds its signs of life, to be repeated for at most that long.
+  void add_signs(std::vector<Sign>& signs, Duration repeat_for);
+
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, std::string reason);
   [[nodiscard]] bool has_joined() const;
@@ -63,6 +66,7 @@ class Replica {
   [[nodiscard]] bool takes_part() const { return !halted_ && !mender_.is_in_doubt(); }
   Duration monotonic() { return clock_.source().monotonic(); }
   [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
+  void pack_for_copy(ByteView head);
   void send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body);
   std::unique_ptr<replication::Consensus> make_consensus();
   /// Replays a little as a follower. Returns whether there is more.
@@ -92,6 +96,7 @@ class Replica {
   Observer& observer_;
   Counters counters_;
   Bytes frame_;
+  LongWork long_work_;
   std::unique_ptr<replication::Consensus> consensus_;
   CodeRoll roll_;
   CountedShelf shelf_;

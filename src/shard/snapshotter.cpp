@@ -123,8 +123,12 @@ Duration Snapshotter::poll(bool hurry, bool full, Duration now) {
   if (batch.empty() && !hurry && now < due_at(written_) + patience) return due_at(written_) + patience;
 
   const std::size_t start = batch.size();
-  while (written_ < all && has_room() && due_at(written_) <= now && batch.size() - start < bytes_per_poll)
-    write(written_++);
+  if (written_ < all && due_at(written_) <= now) {
+    parts_.long_work.save([&] {
+      while (written_ < all && has_room() && due_at(written_) <= now && batch.size() - start < bytes_per_poll)
+        write(written_++);
+    });
+  }
   round_bytes_ += batch.size() - start;
   if (written_ < all) return hurry ? now : due_at(written_) + patience;
   finish();

@@ -13,6 +13,7 @@ Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Cl
       clock_(clock, node_clock, self),
       network_(network, clock_),
       stop_line_(network),
+      presence_(network, clock, std::bind_front(&Worker::gather_signs, this)),
       observer_(observer) {}
 
 Worker::~Worker() = default;
@@ -23,7 +24,7 @@ void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions&
   clock_.node().declare(spec.max_skew, !clock_witnesses(spec, self_.node).empty());
   stop_line_.open(options.stop_plan, options.resume_at, options.seed);
   replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_,
-                                                 pressure_, network_, stop_line_, observer_);
+                                                 pressure_, network_, stop_line_, presence_, observer_);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -71,6 +72,12 @@ void Worker::review_clocks() {
   for (auto& [shard, replica] : replicas_) replica->step_down();
 }
 
+std::vector<Sign> Worker::gather_signs(Duration repeat_for) {
+  std::vector<Sign> signs;
+  for (auto& [shard, replica] : replicas_) replica->add_signs(signs, repeat_for);
+  return signs;
+}
+
 bool Worker::use_spare_time() {
   bool worked = false;
   const bool hurried =
@@ -78,6 +85,7 @@ bool Worker::use_spare_time() {
   for (auto& [shard, replica] : replicas_) {
     replica->set_hurried(hurried);
     worked |= replica->catch_up(heard_);
+    presence_.show_if_turn_is_long();
   }
   // Federates wait for that work, and nobody for a third copy.
   const bool feeds_copies = copies_share_.takes_turn(worked);
@@ -110,7 +118,11 @@ Duration Worker::poll() {
     return rest;
   }
   Duration sleep = std::chrono::seconds{1};
-  for (auto& [shard, replica] : replicas_) sleep = std::min(sleep, replica->poll(heard_));
+  presence_.begin_turn();
+  for (auto& [shard, replica] : replicas_) {
+    sleep = std::min(sleep, replica->poll(heard_));
+    presence_.show_if_turn_is_long();
+  }
   sleep = std::min(sleep, stop_line_.poll(clock_.source().monotonic()));
   if (const Duration start = clock_.source().monotonic(); spare_time_.available(sleep > Duration{}, start)) {
     if (use_spare_time()) sleep = {};

@@ -13,6 +13,7 @@
 #include "shard/beacon_network.hpp"
 #include "shard/environment.hpp"
 #include "shard/host_clock.hpp"
+#include "shard/presence.hpp"
 #include "shard/pressure.hpp"
 #include "shard/spare_time.hpp"
 #include "shard/stop_line.hpp"
@@ -99,6 +100,7 @@ class Worker {
 
  private:
   void review_clocks();
+  std::vector<Sign> gather_signs(Duration repeat_for);
   /// Returns whether there was anything to do.
   bool use_spare_time();
 
@@ -114,6 +116,7 @@ class Worker {
   bool far_off_ = false;
   BeaconNetwork network_;
   StopLine stop_line_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
+  Presence presence_;
   Observer& observer_;
   std::map<ShardId, std::unique_ptr<Replica>> replicas_;
 };

@@ -34,10 +34,7 @@ class Host::Thread final : public Clock, public shard::Network {
   }
 
   Time local() override {
-    if (in_turn) {
-      worked_in_all_ += host_.work_per_reading;
-      free_at = now() + host_.work_per_reading;
-    }
+    if (in_turn) spend(host_.work_per_reading);
     return now() + host_.clock_offset;
   }
   Duration monotonic() override { return now() + booted_before; }
@@ -62,11 +59,37 @@ class Host::Thread final : public Clock, public shard::Network {
   void send(shard::ClientId to, ByteView frame) override { host_.around_.send(to, copy_of(frame)); }
   [[nodiscard]] std::size_t unsent(shard::ClientId /*to*/) const override { return 0; }
 
+  void send_signs(const std::vector<shard::Sign>& signs) override {
+    for (const shard::Sign& sign : signs) send_at(now(), sign);
+  }
+  void repeat_signs(const std::vector<shard::Sign>& signs) override {
+    repeated_ = signs;
+    repeated_since_ = now();
+  }
+  void stop_repeating() override {
+    for (const shard::Sign& sign : std::exchange(repeated_, {})) {
+      const Time end = std::min(now(), repeated_since_ + sign.repeat_for);
+      for (Time time = repeated_since_ + shard::between_signs; time < end; time += shard::between_signs)
+        send_at(time, sign);
+    }
+  }
+
+  void spend(Duration time) {
+    worked_in_all_ += time;
+    free_at = now() + time;
+  }
+
  private:
+  void send_at(Time time, const shard::Sign& sign) {
+    host_.schedule(time, [this, sign] { host_.around_.send(self_, sign.to, sign.frame); });
+  }
+
   Host& host_;
   WorkerAddress self_;
   Duration worked_in_all_{};
   std::vector<std::pair<WorkerAddress, Bytes>> unflushed_;
+  std::vector<shard::Sign> repeated_;
+  Time repeated_since_{};
 
  public:
   bool in_turn = false;
@@ -305,15 +328,21 @@ void Host::wake(Thread& thread, Time time) {
   });
 }
 
+void Host::spend(Duration time) {
+  if (at_work_ != nullptr) at_work_->spend(time);
+}
+
 void Host::take_turn(Thread& thread) {
   thread.next_turn = forever;
   if (thread.free_at > timeline_.now()) return wake(thread, thread.free_at);
   thread.in_turn = true;
+  at_work_ = &thread;
   for (const auto& input : std::exchange(thread.inbox, {})) input(thread.worker);
   // Its time may fall back on what it knew before those frames, and then leap on what they say.
   if (on_time_read) on_time_read();
   const Duration rest = std::max(turn, thread.worker.poll());
   thread.in_turn = false;
+  at_work_ = nullptr;
   thread.flush();
   wake(thread, later_by(thread.now(), rest));
   if (on_time_read) on_time_read();

@@ -73,6 +73,9 @@ class Host {
   /// As a node does, it replaces a damaged log with an empty one if other copies can refill it.
   void repair_if_damaged(ShardId shard);
 
+  /// For a federate's code to call: the thread that runs it takes that long over it.
+  static void spend(Duration time);
+
   /// For its next start. With `unknown_code` it runs as 0.1.0 did, and logs nothing about code.
   Module module;
   Code::Kept kept_code;
@@ -105,6 +108,8 @@ class Host {
   void wake(Thread& thread, Time time);
   void take_turn(Thread& thread);
   void drive_disk(Jobs& jobs);
+
+  static inline thread_local Thread* at_work_ = nullptr;
 
   NodeId id_;
   const Plan& plan_;

@@ -79,7 +79,8 @@ void Group::transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& b
   sent = std::max(sent, now_) + weather.per_byte * (body ? std::ssize(*body) : 0);
   const auto arrival = [&] {
     const Duration most = chance(weather.straying) ? 6 * election_timeout : weather.most_delay;
-    return sent + Duration{std::uniform_int_distribution(weather.least_delay.count(), most.count())(random_)};
+    return (is_sign_of_life(head) ? now_ : sent) +
+           Duration{std::uniform_int_distribution(weather.least_delay.count(), most.count())(random_)};
   };
   if (chance(weather.doubling)) inboxes_[to].emplace(arrival(), packet);
   inboxes_[to].emplace(arrival(), std::move(packet));

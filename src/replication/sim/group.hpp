@@ -26,7 +26,7 @@ struct Weather {
   double loss = 0;
   double doubling = 0;
   double straying = 0;  // The chance that a message takes several election timeouts.
-  Duration per_byte{};  // Of an entry. What is sent after it waits for it.
+  Duration per_byte{};  // Of an entry. What is sent after it waits for it, except signs of life.
 };
 
 /// One copy with its disk, and an owner that proposes, trims and thins as a shard would.
