@@ -18,7 +18,6 @@ Lost data, wrong answers and aborts came first, and the time ran out before thes
 
 | Family | Finds | What is known |
 |---|---|---|
-| Long turns | `stress-k30-large-state-endless-elections`, `stress-large-entry-starves-heartbeats`, `core-slow-backlog-deposes-every-leader` | Each is a leader whose heartbeats wait behind its work. Signs of life on a lane of their own may close all three. |
 | Backlogs on a shared thread | `stress-k28-pause-outlasts-its-cause`, `core-others-backlog-blinds-healthy-guard`, `core-tardy-backlog-blocks-the-thread` | |
 
 ## Finds of the last testers

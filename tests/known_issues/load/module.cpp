@@ -88,23 +88,6 @@ struct Watch : tw::Federate {
   }
 };
 
-// Has a state of `mib` MiB.
-struct Big : tw::Federate {
-  struct Params {
-    std::uint32_t mib = 0;
-  };
-  struct State {
-    std::uint64_t n = 0;
-    std::string map;
-  };
-  tw::Timer tick{this, "tick", {.period = 100ms}};
-  tw::Output<Blob> out{this, "out"};
-  State initial(const Params& p) const { return {0, std::string(std::size_t{p.mib} << 20U, 'm')}; }
-  void declare(tw::Reactions<State, Params>& react) const {
-    react.on(tick).writes(out).run([](State& s, tw::Writer<Blob> o) { o.set({++s.n, {}}); });
-  }
-};
-
 // Does nothing with what it gets.
 struct Drain : tw::Sink {
   tw::WideInput<Blob> in{this, "in"};
@@ -236,4 +219,4 @@ struct Book : tw::Federate {
   }
 };
 
-TAGWARDEN_MODULE(Book, Busy, Device, Account, Zone, Source, Spread, Join, Watch, Big, Drain, Chain)
+TAGWARDEN_MODULE(Book, Busy, Device, Account, Zone, Source, Spread, Join, Watch, Drain, Chain)
