@@ -92,6 +92,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [An only copy took a damaged last write for a torn one](bug-an-only-copy-took-damage-for-a-torn-write.md)
 - [Legal use outgrew a log entry, and nodes aborted at every start](bug-batch-outgrows-entry.md)
 - [The bridge aborted when its log's disk was full](bug-bridge-aborts-when-log-fails.md)
+- [Leaders were deposed for their own work, again and again](bug-busy-leaders-deposed.md)
 - [A change let a `complete` federate miss charges, or act on half a tag](bug-change-brings-complete-old-tags.md)
 - [A change dropped owed ticks and sessions, and listed no loss](bug-change-drops-ticks-and-sessions.md)
 - [After a clean stop, `change` delivered tardy messages a second time](bug-change-repeated-tardy-messages.md)
