@@ -13,6 +13,8 @@ def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
     for path, shape in parts_of(shape_of(hint, name_of(hint), ()), ""):
         if not port:
             yield port, path, layout_of(shape)
+        elif shape.form == Form.mapping:
+            yield port, f"{path} keys", "distinct"  # For an ingress port to check.
         members: Any = shape.python_type if shape.form == Form.member else ()
         namesakes = Counter(member.name.lower() for member in members)
         for member in members:

@@ -251,6 +251,27 @@ class LoadingTest(unittest.TestCase):
         charges[1]["key"] = "wash"
         self.assertEqual(self.ask(number=charges), "1005")
 
+    def test_so_does_a_port_for_a_type_with_dicts_within_it_whichever_reader_has_them(self):
+        top = """
+            from dataclasses import dataclass
+            @dataclass
+            class Fee:
+                key: str
+                value: int
+            @dataclass
+            class Visit:
+                lines: list[Fee]
+                days: list[%s | None]"""
+        lists = module(0, "Rail", top % "list[Fee]").replace("(int)", "(Visit)")
+        dicts = module("number.days", top=top % "dict[str, int]").replace("(int)", "(Visit)")
+        self.create({"rail.py": lists, "road.py": dicts}, ["Rail", "Road"], ["rail.py", "road.py"])
+        self.start()
+        fee = {"key": "lift", "value": 5}
+        with self.assertRaisesRegex(MessageRefused, "one key twice"):
+            self.ask(number={"lines": [], "days": [[fee], None, [fee, fee]]})
+        self.assertEqual(self.ask(number={"lines": [fee, fee], "days": [[fee], None, [fee]]}),
+                         "[{'lift': 5}, None, {'lift': 5}]")
+
     def test_zeros_of_either_sign_are_one_key(self):
         self.create({"road.py": module("len(number)").replace("(int)", "(dict[float, int])")})
         self.start()

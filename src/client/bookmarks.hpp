@@ -16,6 +16,8 @@ class BookmarkingPublisher : public Publisher {
   virtual std::uint64_t take_expired() = 0;
   /// The last that earlier publishers of the session saved there.
   virtual std::optional<history::Bookmark> bookmark_on(const RawPort& port) = 0;
+  /// For each port, where in its schema it refuses one key twice.
+  virtual std::vector<std::vector<std::uint32_t>> dicts_of(std::span<const RawPort> ports) = 0;
 };
 
 }  // namespace tw::client

@@ -48,10 +48,11 @@ void check(const RawPort& port, const Outgoing& message) {
   }
 }
 
-/// The tags that a port takes.
+/// What a port takes.
 struct Range {
   Tag first;
   Time latest{};
+  std::vector<std::uint32_t> dicts;
 };
 
 /// The session on one shard.
@@ -152,6 +153,10 @@ class SessionPublisher final : public BookmarkingPublisher {
 
   std::uint64_t send(const RawPort& port, const Outgoing& message) override {
     return send_with(std::nullopt, port, message, std::nullopt);
+  }
+
+  std::vector<std::vector<std::uint32_t>> dicts_of(std::span<const RawPort> ports) override {
+    return ask_about(ports, &Range::dicts);
   }
 
   std::optional<history::Bookmark> bookmark_on(const RawPort& port) override {
@@ -644,10 +649,10 @@ class SessionPublisher final : public BookmarkingPublisher {
 
   static void on_progress(Lane& lane, const protocol::PortProgress& told) {
     if (!std::exchange(lane.asked, false) || told.tags.size() != lane.question->federates.size() ||
-        told.latest.size() != told.tags.size())
+        told.latest.size() != told.tags.size() || told.dicts.size() != told.tags.size())
       throw DecodeError("progress came that was not asked for");
     for (std::size_t i = 0; i < told.tags.size(); ++i)
-      lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i]};
+      lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i]};
     lane.question.reset();
   }
 

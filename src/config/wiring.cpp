@@ -7,6 +7,7 @@
 #include "config/limits.hpp"
 #include "config/pairing.hpp"
 #include "config/ports.hpp"
+#include "module/conform.hpp"
 #include "module/load.hpp"
 
 namespace tw::config {
@@ -108,11 +109,16 @@ class Wiring {
     const Bank& sender = *from.end.bank;
     abi::PortInfo& output = draft_.type_of(sender).outputs[from.port];
     const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
-    if (sender.ingress && !typed(sender)) {
-      output.schema = input.schema;
+    if (sender.ingress && !sender.section.has("driver")) {
+      const bool is_first = !typed(sender);
+      if (is_first) output.schema = input.schema;
       std::map<std::string, Facts>& facts = draft_.federation.facts;
-      for (const Fact& fact : about(facts[draft_.type_of(*to.end.bank).name], input.name))
-        facts[draft_.type_of(sender).name].push_back({output.name, fact.subject, fact.sense});
+      Facts more;
+      for (const Fact& fact : about(facts[draft_.type_of(*to.end.bank).name], input.name)) {
+        if (is_first || module::marks_a_dict(fact)) more.push_back({output.name, fact.subject, fact.sense});
+      }
+      Facts& known = facts[draft_.type_of(sender).name];
+      known = with_other_subjects(known, more);
     }
     if (output.schema == input.schema) return match_meanings(sender, output, *to.end.bank, input);
     // The two languages have their own names for numbers and lists.

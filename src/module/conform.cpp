@@ -1,5 +1,6 @@
 #include "module/conform.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 
@@ -37,6 +38,8 @@ struct Checker {
   ByteView rest;
   /// If given, it gets the place of each -0.0's sign, counted back from the end.
   std::vector<std::size_t>* signs_of_zeros = nullptr;
+  /// Lists that are no value if they have one key twice.
+  std::span<const std::uint32_t> dicts;
 
   bool skip(std::size_t size) {
     if (size > rest.size()) return false;
@@ -67,6 +70,20 @@ struct Checker {
     return true;
   }
 
+  bool entries(std::size_t key, std::size_t count) {
+    std::set<std::string> keys;
+    while (keys.size() < count) {
+      std::vector<std::size_t> signs;
+      Checker after{schema, rest, &signs};
+      if (!after.value(key)) return false;
+      std::string spelling{reinterpret_cast<const char*>(rest.data()), rest.size() - after.rest.size()};
+      for (const std::size_t sign : signs) spelling.at(rest.size() - sign) = 0;  // To Python, -0.0 is 0.0.
+      rest = after.rest;
+      if (!keys.insert(std::move(spelling)).second || !value(end_of(schema, key))) return false;
+    }
+    return true;
+  }
+
   bool fields(std::size_t position, std::size_t count) {
     for (std::size_t i = 0; i < count; ++i, position = end_of(schema, position)) {
       if (!value(position)) return false;
@@ -88,6 +105,7 @@ struct Checker {
         std::uint32_t count = 0;
         if (rest.size() < sizeof count) return false;
         decode(rest, count);
+        if (std::ranges::count(dicts, position) > 0) return entries(position + 2, count);  // Past its record.
         return node.kind == Kind::string ? skip(count) : count <= rest.size() && items(position + 1, count);
       }
       case Kind::array:
@@ -100,26 +118,38 @@ struct Checker {
   }
 };
 
+void find_dicts(const Schema& schema, std::size_t position, const std::string& path,
+                const std::set<std::string>& subjects, std::vector<std::uint32_t>& dicts) {
+  const Schema::Node& node = schema.nodes.at(position);
+  if (node.kind == Kind::list && subjects.contains(path + " keys")) dicts.push_back(position);
+  ++position;
+  if (node.kind == Kind::record) {
+    for (std::size_t i = 0; i < node.count; ++i, position = end_of(schema, position))
+      find_dicts(schema, position, path + '.' + schema.nodes.at(position).field, subjects, dicts);
+  } else if (node.kind >= Kind::list) {
+    find_dicts(schema, position, path + "[]", subjects, dicts);
+  }
+}
+
 }  // namespace
 
 std::size_t plain_size(const Schema& schema) { return schema.nodes.empty() ? 0 : plain_size_at(schema, 0); }
 
-bool repeats_a_key(const Schema& schema, ByteView bytes) {
-  if (!schema.name.starts_with("dict[") || schema.nodes.at(0).kind != Kind::list) return false;
-  constexpr std::size_t key = 2;  // After the list and its record.
-  std::uint32_t count = 0;
-  decode(bytes, count);
-  std::set<std::string> keys;
-  for (Checker checker{schema, bytes}; keys.size() < count; checker.value(end_of(schema, key))) {
-    const ByteView from = checker.rest;
-    std::vector<std::size_t> signs;
-    Checker{schema, from, &signs}.value(key);
-    checker.value(key);
-    std::string spelling{reinterpret_cast<const char*>(from.data()), from.size() - checker.rest.size()};
-    for (const std::size_t sign : signs) spelling.at(from.size() - sign) = 0;  // To Python, -0.0 is 0.0.
-    if (!keys.insert(std::move(spelling)).second) return true;
+bool marks_a_dict(const Fact& fact) { return fact.subject.ends_with(" keys") && fact.sense == "distinct"; }
+
+std::vector<std::uint32_t> dicts_in(const Schema& schema, const Facts& facts) {
+  std::set<std::string> subjects;
+  for (const Fact& fact : facts) {
+    if (marks_a_dict(fact)) subjects.insert(fact.subject);
   }
-  return false;
+  if (schema.name.starts_with("dict[")) subjects.insert(" keys");  // Earlier formats have no facts.
+  std::vector<std::uint32_t> dicts;
+  if (!subjects.empty()) find_dicts(schema, 0, "", subjects, dicts);
+  return dicts;
+}
+
+bool repeats_a_key(const Schema& schema, std::span<const std::uint32_t> dicts, ByteView bytes) {
+  return !dicts.empty() && !Checker{.schema = schema, .rest = bytes, .dicts = dicts}.value(0);
 }
 
 bool conforms(const Schema& schema, ByteView bytes) {

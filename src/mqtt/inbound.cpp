@@ -56,8 +56,9 @@ class Inbound final : public Leg {
     const std::vector<Tag> progress = publisher_->progress(ports);
     const Duration asked_at = boot_time();
     const std::vector<Time> latest = publisher_->latest(ports);
+    const auto dicts = bookmarks_.dicts_of(ports);
     for (std::size_t i = 0; i < ports.size(); ++i) {
-      ranges_[ports[i].handle] = {progress[i], latest[i], asked_at};
+      ranges_[ports[i].handle] = {progress[i], latest[i], asked_at, dicts[i]};
       if (ports[i].client_tags) recent_tags_.begin(ports[i].handle, progress[i]);
     }
     subscribed_before_ =
@@ -127,11 +128,12 @@ class Inbound final : public Leg {
     Format format = Format::json;
   };
 
-  /// The tags that a port takes.
+  /// What a port takes.
   struct Range {
     Tag progress;
     Time latest{};
     Duration asked_at{};  // A boot time, before the node gave `latest`.
+    std::vector<std::uint32_t> dicts;
   };
 
   /// A message that fits its port.
@@ -418,10 +420,10 @@ class Inbound final : public Leg {
 
   /// Anything that the node would refuse is caught here. So a refusal means that the bridge is set up
   /// wrongly, and it ends with the message unacknowledged.
-  static void check(const RawPort& port, const Reading& reading) {
+  void check(const RawPort& port, const Reading& reading) const {
     if (reading.value && reading.value->size() > max_payload_bytes)
       throw Error("its value has {} bytes, and the limit is {}", reading.value->size(), max_payload_bytes);
-    if (reading.value && module::repeats_a_key(*port.schema, *reading.value))
+    if (reading.value && module::repeats_a_key(*port.schema, ranges_.at(port.handle).dicts, *reading.value))
       throw Error("it has one key twice");
     if (!port.client_tags) return;
     if (reading.value.has_value() != reading.tag.has_value() || (!reading.value && !reading.progress))

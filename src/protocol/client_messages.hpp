@@ -322,6 +322,7 @@ struct Explanation {
 struct PortProgress {
   std::vector<Tag> tags;     // For each port that was asked about, the first that it can still take.
   std::vector<Time> latest;  // And the latest time that it takes just now.
+  std::vector<std::vector<std::uint32_t>> dicts;  // And the nodes of its schema that may not repeat a key.
 };
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,

@@ -41,6 +41,7 @@ IngressDesk::IngressDesk(const LeaderParts& parts) : parts_(parts) {
     if (type.kind != abi::Kind::ingress) continue;
     port.schema = &type.outputs[0].schema;
     port.plain_size = static_cast<std::uint32_t>(module::plain_size(*port.schema));
+    port.dicts = module::dicts_in(*port.schema, parts.spec.planned_facts(of_type.size() - 1));
   }
   for (const FederateSpec& federate : parts.spec.federates) {
     Port& port = ports_.emplace_back(of_type[federate.type]);
@@ -204,7 +205,7 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   if (!item.payload && !item.progress) return std::nullopt;
   if (auto fault = fault_in_port(item.federate, permit)) return fault;
   const FederateSpec& port = parts_.spec.federates[item.federate];
-  const auto [schema, plain_size, client_tags, max_ahead] = ports_[item.federate];
+  const auto& [schema, plain_size, client_tags, max_ahead, dicts] = ports_[item.federate];
   const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
   if (!client_tags && (item.tag || promises)) {
     return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
@@ -219,7 +220,7 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   }
   if (plain_size != 0 ? item.payload->size() != plain_size : !module::conforms(*schema, *item.payload))
     return fmt::format("{} takes a {}, and this is not one", port.name, schema->name);
-  if (plain_size == 0 && module::repeats_a_key(*schema, *item.payload))
+  if (module::repeats_a_key(*schema, dicts, *item.payload))
     return fmt::format("{} takes a {}, and this has one key twice", port.name, schema->name);
   const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
   if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
@@ -307,6 +308,7 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
       return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
     answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
     answer.latest.push_back(latest_on(federate));
+    answer.dicts.push_back(ports_[federate].dicts);
   }
   // Only a commit shows that this leader has not been deposed.
   record(same_as(parts_.tables.sessions.at(connection->session)));

@@ -38,6 +38,7 @@ class IngressDesk {
     std::uint32_t plain_size = 0;    // If it is not zero, any bytes of this size are a value.
     bool client_tags = false;
     Duration max_ahead{};
+    std::vector<std::uint32_t> dicts;
   };
 
   struct Connection {

@@ -82,9 +82,9 @@ class Connection:
 
 
 class OddBrokersTest(unittest.TestCase):
-    def start(self, tags):
+    def start(self, tags, module=MODULE):
         self.cluster = self.enterContext(cluster_of(FEDERATION % tags))
-        (self.cluster.folder / "reader.py").write_text(MODULE)
+        (self.cluster.folder / "reader.py").write_text(module)
         self.client = self.enterContext(self.cluster.start("--nodes", "1"))
         self.saved = self.enterContext(self.client.subscribe("gate"))
         self.listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
@@ -147,6 +147,12 @@ class OddBrokersTest(unittest.TestCase):
         self.hold(self.start("node"), *(message(value, value) for value in range(1, 301)))
         self.accept(marked=False).send(message(1, 301))
         self.expect(list(range(1, 302)))
+
+    def test_one_key_twice_in_an_inner_dict_is_rejected_and_the_bridge_goes_on(self):
+        connection = self.start("node", MODULE.replace("(int)", "(list[dict[int, int]])"))
+        entry = {"key": 1, "value": 2}
+        connection.send(message(1, [[entry, entry]]), message(2, [[entry]]))
+        self.expect([[[entry]]])
 
     def test_a_stop_while_the_broker_is_away_saves_what_it_holds(self):
         connection = self.start("node")

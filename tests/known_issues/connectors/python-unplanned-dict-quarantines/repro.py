@@ -1,4 +1,5 @@
-"""A dict within a message has one key twice, and a sound message follows. --control: the keys differ."""
+"""New code reads a list within a message as a dict, and a message has one key twice. --control: the plan was
+made with the dict."""
 import json
 
 from rig import CONTROL, main, until
@@ -6,6 +7,11 @@ from rig import CONTROL, main, until
 MODULE = """
 from dataclasses import dataclass
 import tagwarden as tw
+
+@dataclass
+class Fee:
+    key: str
+    value: int
 
 @dataclass
 class Visit:
@@ -34,11 +40,15 @@ def visit(*fees):
 
 
 def scenario(rig):
-    rig.write("ledger.py", MODULE)
+    rig.write("ledger.py", MODULE if CONTROL else MODULE.replace("dict[str, int]", "list[Fee]"))
     rig.write("fed.toml", FILE)
     rig.create(1)
+    rig.ask("stop")
+    rig.nodes[0].wait(20)
+    rig.write("ledger.py", MODULE)
+    rig.node(0)
     books = rig.tail("--durable", "books")
-    first = visit(("lift", 5), ("wash" if CONTROL else "lift", 5))
+    first = visit(("lift", 5), ("lift", 5))
     taken = rig.ask("publish", "gate", input=first, check=False).returncode
     rig.ask("publish", "gate", input=visit(("lift", 77)))
 
