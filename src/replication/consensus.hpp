@@ -47,12 +47,13 @@ enum class Role : std::uint8_t { recovering, follower, candidate, leader, halted
 
 struct Status {
   Role role = Role::recovering;
-  std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, itself included.
+  std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, its own disk too.
   std::string detail;                // What it waits for, or why it halted.
   std::vector<CopyId> behind;        // As a leader sees it: those that are not current.
   bool vouched = false;              // An operator has just said that its disk is current.
   bool superseded = false;           // It has halted because another process has taken its place.
   bool by_earlier = false;           // That process started before this one.
+  bool has_current_follower = false;
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.

@@ -19,7 +19,8 @@ constexpr std::size_t max_leader_unsynced_bytes = 64 * mebibyte;
 
 }  // namespace
 
-Leadership::Leadership(Local& local) : local_(local), supported_at_(local.now()) {
+Leadership::Leadership(Local& local)
+    : local_(local), supported_at_(local.now()), own_goal_set_at_(local.now()) {
   for (const CopyId peer : local.peers()) {
     followers_.push_back({.id = peer,
                           .feeder = {local, peer, from_leader},
@@ -82,6 +83,10 @@ Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const 
 bool Leadership::poll(bool retiring, bool hurried) {
   if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
   advance_commit();
+  if (local_.log().synced() >= own_goal_) {
+    own_goal_ = local_.log().last();
+    own_goal_set_at_ = local_.now();
+  }
   for (Follower& peer : followers_) peer.feeder.poll(pacing_for(peer, hurried));
   if (!local_.settings().pinned) hand_over(retiring);
   return true;
@@ -161,17 +166,22 @@ std::optional<std::uint64_t> Leadership::followers_free_bytes() const {
 }
 
 Status Leadership::status() const {
-  Status status{Role::leader, 1, {}};
+  // The followers can commit without this disk, but then neither of them can be spared.
+  const bool keeps_up =
+      local_.now() - own_goal_set_at_ < greatest_current_lag * local_.settings().election_timeout;
+  Status status{Role::leader, keeps_up ? 1U : 0U, {}};
+  if (!keeps_up) status.behind.push_back(local_.settings().self);
   for (const Follower& peer : followers_) {
     if (current(peer)) {
       ++status.current_copies;
+      status.has_current_follower = true;
     } else {
       status.behind.push_back(peer.id);
     }
   }
   if (handover_) {
     status.detail = fmt::format("handing over to {}", local_.name_of(handover_->to));
-  } else if (!local_.has_room()) {
+  } else if (!local_.has_room() || !keeps_up) {
     status.detail = local_.log().disk_full() ? "its disk is full" : "its disk is far behind";
   }
   return status;

@@ -56,15 +56,24 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
   if (!is_peer(from)) throw DecodeError("a replication message came from no other copy of the shard");
   Message head = take_message(message);
   if (!begin_step(now)) return;
-  if (const StartNumber* start = start_of(head); start != nullptr && !admits(from, *start)) return;
+  if (const StartNumber* start = start_of(head)) {
+    if (trusts_rosters() && !admits(from, *start)) return;
+    if (is_shut_out(from, *start) && !std::holds_alternative<Report>(head)) return;
+  }
   local_.heard(from, head);
   std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
                         [&](const auto& other) { on(from, other); }},
              head);
 }
 
+bool PeerCopy::trusts_rosters() const { return !recovery_ || recovery_->has_claimed(); }
+
+bool PeerCopy::is_shut_out(CopyId copy, StartNumber start) const {
+  return start != 0 && start < local_.roster()[copy];
+}
+
 bool PeerCopy::admits(CopyId from, StartNumber start) {
-  if (start != 0 && start < local_.roster()[from]) {
+  if (is_shut_out(from, start)) {
     local_.send(from, Superseded{local_.roster()[from], started_[from]});
     return false;
   }
@@ -190,7 +199,7 @@ void PeerCopy::on(CopyId from, const Report& report) {
   adopt(report.term);
   // The sender's own number may be one that it has not claimed yet.
   for (const CopyId peer : local_.peers()) {
-    if (peer != from) learn_of_start(peer, report.roster[peer], report.started[peer]);
+    if (peer != from && trusts_rosters()) learn_of_start(peer, report.roster[peer], report.started[peer]);
   }
   if (recovery_->on_report(from, report)) pulls_.saw(from, report.end);
 }

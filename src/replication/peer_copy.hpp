@@ -59,6 +59,9 @@ class PeerCopy final : public Consensus {
   void on(CopyId from, const Superseded& superseded);
   void on(CopyId from, const SignOfLife& sign);
 
+  /// Until then its own may be a stranger's: it learns of no start, ends no process, and hears every report.
+  [[nodiscard]] bool trusts_rosters() const;
+  [[nodiscard]] bool is_shut_out(CopyId copy, StartNumber start) const;
   /// Returns false, and says so to the sender, if a later start has shut it out.
   bool admits(CopyId from, StartNumber start);
   void learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started);

@@ -3,6 +3,17 @@
 #include <fmt/format.h>
 
 namespace tw::replication {
+namespace {
+
+/// The high half of a start number counts starts, and the low half parts two processes that start at once.
+constexpr unsigned half = 32;
+
+/// A copy stores its number before it tells anybody, so a disk that is current has the latest.
+bool is_unknown_to(StartNumber own, StartNumber told) {
+  return told != own && told >> half >= std::max<StartNumber>(own >> half, 1);
+}
+
+}  // namespace
 
 Recovery::Recovery(Local& local, DiskState disk)
     : local_(local),
@@ -30,10 +41,11 @@ bool Recovery::on_report(CopyId from, const Report& report) {
 
   if (std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, hello_.round); })) {
     rounds_with_too_many_empty_ = too_many_empty() ? rounds_with_too_many_empty_ + 1 : 0;
+    rounds_with_a_stranger_ = stranger() ? rounds_with_a_stranger_ + 1 : 0;
     ++hello_.round;
   }
   const bool heard_all = std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, 1); });
-  if (heard_all && !joining_ && !too_many_empty()) claim();
+  if (heard_all && !joining_ && !too_many_empty() && !stranger()) claim();
   return true;
 }
 
@@ -46,8 +58,6 @@ void Recovery::claim() {
     highest = std::max(highest, peers_[peer].latest->roster[self]);
   }
   if (claim_ == 0 || highest > claim_) {
-    // The high half counts starts, and the low half parts two processes that start at once.
-    constexpr unsigned half = 32;
     claim_ = (((highest >> half) + 1) << half) | (local_.new_nonce() >> half);
     local_.save_start(self, claim_);
     shut_out_.reset();
@@ -128,6 +138,24 @@ bool Recovery::too_many_empty() const {
   return count > 1;
 }
 
+std::optional<CopyId> Recovery::stranger() const {
+  const CopyId self = local_.settings().self;
+  const auto unheard = [&](CopyId peer) { return !peers_[peer].latest; };
+  if (claim_ != 0 || local_.settings().copies < max_copies || std::ranges::any_of(local_.peers(), unheard))
+    return std::nullopt;
+  const auto roster_of = [&](CopyId copy) {
+    return copy == self ? local_.roster() : peers_[copy].latest->roster;
+  };
+  for (CopyId copy = 0; copy < max_copies; ++copy) {
+    const bool has_joined = copy != self && peers_[copy].latest->start != 0;
+    const auto surprises = [&](CopyId other) {
+      return is_unknown_to(roster_of(other)[other], roster_of(copy)[other]);
+    };
+    if (!has_joined && surprises((copy + 1) % max_copies) && surprises((copy + 2) % max_copies)) return copy;
+  }
+  return std::nullopt;
+}
+
 Status Recovery::status() const {
   const auto waiting = [](std::string detail) { return Status{Role::recovering, 0, std::move(detail)}; };
   // The answers of one round come from different moments, so it takes two to be sure.
@@ -136,6 +164,13 @@ Status Recovery::status() const {
         empty(disk_) ? Role::halted : Role::recovering, 0,
         "two of the shard's disks are empty, so saved messages may be lost: bring one back, or vouch for a "
         "disk that remains"};
+  }
+  if (const std::optional<CopyId> copy = stranger(); copy && rounds_with_a_stranger_ > 1) {
+    return {
+        copy == local_.settings().self ? Role::halted : Role::recovering, 0,
+        fmt::format("the disk of {} knows of starts that the other two never made. If it has run elsewhere, "
+                    "as a backup that was tried out, replace it. If both others are old, vouch for it",
+                    local_.name_of(*copy))};
   }
   if (joining_) return waiting("waiting for its disk to sync");
   if (const std::optional<Position> goal = target()) {

@@ -33,6 +33,8 @@ class Recovery {
   /// Returns true once the copy may vote and count toward commits.
   bool poll();
 
+  /// Until it has, a peer's roster may be a stranger's.
+  [[nodiscard]] bool has_claimed() const { return claim_ != 0; }
   /// Whether the log is known to fall short of another.
   [[nodiscard]] bool needs_entries() const;
   [[nodiscard]] Status status() const;
@@ -53,6 +55,9 @@ class Recovery {
   [[nodiscard]] bool has_history() const;
   [[nodiscard]] bool empty(DiskState disk) const;
   [[nodiscard]] bool too_many_empty() const;
+  /// A copy that knows of starts of both others which their own disks lack. Its log may be of another
+  /// history.
+  [[nodiscard]] std::optional<CopyId> stranger() const;
   [[nodiscard]] bool caught_up() const;
 
   Local& local_;
@@ -65,6 +70,7 @@ class Recovery {
   std::array<Peer, max_copies> peers_;
   std::array<Nonce, max_copies> tokens_{};
   std::uint32_t rounds_with_too_many_empty_ = 0;
+  std::uint32_t rounds_with_a_stranger_ = 0;
   bool joining_ = false;  // Only the ballot remains to be synced.
 };
 

@@ -18,6 +18,18 @@ struct Restarts : sim::Scenario {
   }
 };
 
+TEST_F(Restarts, ALeaderWhoseDiskStandsStillIsNoCurrentCopy) {
+  found();
+  ASSERT_TRUE(becomes_healthy());
+  group.member(0).disk_stuck = true;
+  group.run(500ms);
+  EXPECT_TRUE(commits());
+  EXPECT_EQ(group[0].status().current_copies, 2U);
+  EXPECT_THAT(group[0].status().behind, testing::ElementsAre(0));
+  group.member(0).disk_stuck = false;
+  EXPECT_TRUE(becomes_healthy());
+}
+
 TEST_F(Restarts, AFollowerRejoinsWithoutAnElection) {
   found();
   group.restart(1);

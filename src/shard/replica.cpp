@@ -412,7 +412,7 @@ void Replica::retire() {
   if (leader_ && !can_hand_over()) leader_->wind_down();
 }
 
-bool Replica::can_hand_over() const { return !spec_.pinned && consensus_->status().current_copies > 1; }
+bool Replica::can_hand_over() const { return !spec_.pinned && consensus_->status().has_current_follower; }
 
 bool Replica::retired() const {
   if (halted_ || !consensus_->leading()) return true;
