@@ -161,19 +161,34 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
   if (federate.failing_since != forever) {
     return Cause{
         "failing_sink",
-        fmt::format("{} fails on its message for {} again and again", federate.name,
+        fmt::format("{} fails again and again on its message of tag {}", federate.name,
                     to_text(federate.failing_since)),
         fmt::format("The log of {} has the error. Mend what the sink writes to; its messages are kept.",
                     seen.node),
         seen.node};
   }
   if (federate.ended) return std::nullopt;
+  if (shard.log_ahead > std::chrono::seconds{2}) {
+    return Cause{"log_ahead",
+                 fmt::format("shard {} has run tags {} past the time on {}", seen.shard_id,
+                             rough(shard.log_ahead), seen.node),
+                 "If that clock is behind, set it right. `tagwarden status` says what else to do.",
+                 seen.node};
+  }
   const bool waits_before_stop = federate.holds_event && federate.event <= shard.stop;
   const bool starves_before_stop = !federate.awaited.empty() && federate.awaited.front().heard <= shard.stop;
   const bool silent_before_stop =
       federate.feed == protocol::Feed::client_port && federate.floor <= shard.stop;
-  if (shard.stop && shard.stop->time < shard.now && !waits_before_stop && !starves_before_stop &&
-      !silent_before_stop) {
+  const bool stopped = shard.stop && shard.stop->time < shard.now && !waits_before_stop &&
+                       !starves_before_stop && !silent_before_stop;
+  const bool could_run = federate.holds_event && federate.awaited.empty();
+  if (shard.awaited_decider && (stopped || could_run)) {
+    return Cause{"stop",
+                 fmt::format("shard {} waits to hear from shard {}, which decides stops", seen.shard_id,
+                             *shard.awaited_decider),
+                 "Start the nodes of that shard, or mend the network to them."};
+  }
+  if (stopped) {
     return Cause{
         "stop", fmt::format("shard {} has stopped at {}", seen.shard_id, to_text(*shard.stop)),
         "A stop is under way. If nobody sees it through, the shard goes on by itself within seconds."};
@@ -183,8 +198,7 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
   if (port ? federate.floor.time >= horizon : !federate.holds_event && federate.awaited.empty())
     return std::nullopt;
   if (shard.hold == Hold::uncommitted) return cannot_commit(seen);
-  if (shard.hold == Hold::quota && (port || (federate.holds_event && federate.awaited.empty())))
-    return at_quota(seen);
+  if (shard.hold == Hold::quota && (port || could_run)) return at_quota(seen);
   if (federate.feed == protocol::Feed::client_port)
     return shard.stored_bytes >= shard.quota_bytes ? at_quota(seen) : silent_client(seen);
   if (!port) return std::nullopt;

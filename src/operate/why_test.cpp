@@ -100,6 +100,23 @@ TEST(Why, AStopExplainsOnlyWhatLiesBeyondIt) {
   EXPECT_THAT(to_text(scene.ask()), HasSubstr("Cause: the client of f1 has never been heard from"));
 }
 
+TEST(Why, NamesTheShardThatDecidesStopsWhileATimerWaitsForIt) {
+  Scene scene{2};
+  scene.told[0].shard.awaited_decider = 1;
+  EXPECT_EQ(scene.ask().state, "running");
+  scene.hold(0);
+  EXPECT_THAT(to_text(scene.ask()), HasSubstr("shard 1, which decides stops"));
+  scene.told[0].shard.stop = Tag{80s};
+  EXPECT_THAT(to_text(scene.ask()), HasSubstr("shard 1, which decides stops"));
+}
+
+TEST(Why, NothingRunsWhileTheLogIsAheadOfTheClock) {
+  Scene scene{1};
+  scene.told[0].shard.log_ahead = 30h;
+  EXPECT_EQ(scene.ask().state, "blocked");
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "log_ahead");
+}
+
 TEST(Why, SaysThatALeaseKeepsAFederateFromTimingOut) {
   Scene scene{2};
   scene.wait(0, 1);

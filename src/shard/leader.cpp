@@ -362,6 +362,9 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.tardy = engine_.mishaps().tardy;
   status.overruns = engine_.mishaps().overruns;
   if (status.serving) status.unreleased_for = status.now - std::min(status.now, gate_.waiting_since());
+  const Time reached = std::max(status.furthest.time, parts_.state.ceiling);
+  // The origin may be still to come.
+  if (status.serving && reached > std::max(status.now, Time{})) status.log_ahead = reached - status.now;
   if (brief) return;
   status.drained = sealed_through_stop() && snapshotter_.covers_everything() &&
                    parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&

@@ -105,8 +105,6 @@ class Review {
 void look_ahead(const LeaderParts& parts, protocol::ShardStatus& status) {
   const order::State& state = parts.state;
   const Time now = std::max(status.now, Time{});  // The origin may be still to come.
-  const Time reached = std::max(status.furthest.time, state.ceiling);
-  if (reached > now) status.log_ahead = reached - status.now;
   for (std::uint32_t federate = 0; federate < state.members.size() && !status.port_ahead; ++federate) {
     const order::Member& port = state.members[federate];
     if (port.type->kind != abi::Kind::ingress || port.ended) continue;
