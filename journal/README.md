@@ -186,6 +186,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Each member of a bank cost a restart if they crashed one after another](bug-staggered-crashes.md)
 - [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
+- [A leader whose disk had stalled counted as a current copy](bug-stalled-leader-counts-as-current.md)
 - [A state that was saved could not be loaded](bug-state-cannot-load.md)
 - [`stop_all` with no patience could stop nothing](bug-stop-all-lost.md)
 - [`tail` and `stop` exited with 0 too soon](bug-stop-passes-for-finished.md)
@@ -197,12 +198,14 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`2.000` was read as 2 inside a list, a record or a cycle](bug-thousands-read-as-fraction.md)
 - [Timers that were out of reach of a stop tick through its pause](bug-timers-out-of-reach-of-a-stop.md)
 - [Rows of totals and notes became federates](bug-totals-become-federates.md)
+- [A backup that had been tried out outvoted two sound disks](bug-tried-backup-outvotes-two-disks.md)
 - [New code read saved bytes as something else](bug-units-and-enums-change-unseen.md)
 - [Messages that were never sent counted as saved, and a wrong replay passed](bug-unsent-counts-as-saved.md)
 - [`verify --stopped` passed folders whose shards end at different stops](bug-verify-passes-unequal-stops.md)
 - [`verify` took whatever it could read for all that was committed](bug-verify-took-its-folders-for-the-whole.md)
 - [A live `verify` took entries for committed that a later leader replaced](bug-verify-trusts-an-old-majority.md)
 - [A `stop --at` that was waiting put off other stops, and turned `skip` off](bug-waiting-stop-gets-in-the-way.md)
+- [`why` missed two standstills that `status` knew](bug-why-misses-two-standstills.md)
 - [`why` said "running" for work that never left](bug-why-said-running.md)
 - [Two scans that grew with what merely waited](bug-work-grew-with-what-waited.md)
 - [Work left a shard before any disk had it](bug-work-left-before-its-commit.md)
