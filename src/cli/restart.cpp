@@ -47,7 +47,7 @@ void restart(RestartCommandOptions& options) {
   const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
   options.restart.find_harm =
       [&names, before = health::judge(federation.survey(), names)](const client::Survey& survey) {
-        return health::harm_since(before, health::judge(survey, names));
+        return health::harm_since(before, health::judge(survey, names), survey.shards);
       };
   const operate::RestartResult result = operate::rolling_restart(federation, options.restart);
   options.json ? fmt::print("{}\n", json_line(to_json(result))) : print(result);

@@ -64,8 +64,10 @@ Survey Operator::outline() {
   Survey survey{.name = topology.name, .federation = topology.federation};
   for (const protocol::NodeEntry& node : topology.nodes) survey.nodes.push_back({node, "not asked"});
   for (const protocol::ShardEntry& entry : topology.shards) {
-    ShardState& shard = survey.shards.emplace_back(
-        ShardState{.pinned = entry.pinned, .realtime = entry.realtime, .federates = entry.federates});
+    ShardState& shard = survey.shards.emplace_back(ShardState{.pinned = entry.pinned,
+                                                              .realtime = entry.realtime,
+                                                              .federates = entry.federates,
+                                                              .senders = entry.senders});
     for (const NodeId node : entry.copies) shard.copies.push_back({.node = node});
   }
   return survey;

@@ -30,6 +30,7 @@ struct ShardState {
   std::vector<CopyState> copies;  // The planned leader first.
   bool realtime = false;
   std::uint32_t federates = 0;
+  std::vector<ShardId> senders;
 
   /// Null if that node has none.
   [[nodiscard]] const CopyState* copy_on(NodeId node) const;

@@ -173,6 +173,7 @@ protocol::Overview Directory::overview() const {
     entry.realtime = shard.realtime;
     entry.federates = shard.federates.size();
     entry.has_ingress = has_ingress(shard);
+    for (const InboundLinkSpec& link : shard.inbound) entry.senders.push_back(link.from);
   }
   return overview;
 }

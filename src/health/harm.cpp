@@ -5,30 +5,127 @@
 namespace tw::health {
 namespace {
 
-/// These spread from any cause that lasts.
-bool is_effect(Kind kind) {
-  return kind == Kind::overdue || kind == Kind::budget_missed || kind == Kind::no_room ||
-         kind == Kind::window_cut;
+using protocol::Obstacle;
+
+/// Others may have to wait for the shards that have such a trouble.
+bool spreads(Kind kind) {
+  constexpr std::array kinds{Kind::no_leader,  Kind::quarantine, Kind::device,       Kind::log_ahead,
+                             Kind::port_ahead, Kind::stopped,    Kind::no_room,      Kind::commits,
+                             Kind::cut_off,    Kind::overdue,    Kind::budget_missed};
+  return std::ranges::count(kinds, kind) > 0;
 }
 
-bool explains(const Trouble& earlier, const Trouble& trouble) {
-  if (is_effect(trouble.kind)) return earlier.kind != Kind::earlier_code;
-  if (earlier.kind != trouble.kind) return false;
-  if (trouble.kind == Kind::quarantine) return earlier.federate == trouble.federate;
-  return (trouble.kind != Kind::unreachable && trouble.kind != Kind::halted) ||
-         earlier.nodes == trouble.nodes;
+bool is_wait(Obstacle obstacle) {
+  return obstacle == Obstacle::input || obstacle == Obstacle::lease || obstacle == Obstacle::quota;
 }
+
+/// Whether two troubles of one kind, in one shard, are the same. Leaders move, so their nodes do not count.
+bool is_same(const Trouble& earlier, const Trouble& trouble) {
+  switch (trouble.kind) {
+    case Kind::quarantine:
+    case Kind::device:
+    case Kind::port_ahead:
+      return earlier.federate == trouble.federate;
+    case Kind::unreachable:
+    case Kind::silent_worker:
+    case Kind::halted:
+    case Kind::damaged_log:
+    case Kind::copy_behind:
+      return earlier.nodes == trouble.nodes;
+    case Kind::clock:
+      return earlier.subject == trouble.subject;
+    default:
+      return true;
+  }
+}
+
+/// What the troubles from before a restart account for.
+class Excuses {
+ public:
+  Excuses(const Verdict& before, const Verdict& now, const std::vector<client::ShardState>& shards)
+      : before_(before), shards_(shards) {
+    for (const Trouble& trouble : now.troubles) {
+      if (!spreads(trouble.kind)) continue;
+      for (const ShardId shard : trouble.shards) {
+        if (was_there(trouble, shard)) held_.insert(shard);
+      }
+    }
+    // A shard that is held keeps its senders' logs from being trimmed, and a full one holds its own readers.
+    for (std::size_t known = 0; std::exchange(known, held_.size()) < held_.size();) {
+      hold_readers();
+      for (const Trouble& trouble : now.troubles) {
+        if (trouble.kind == Kind::no_room && cover(trouble))
+          held_.insert(trouble.shards.begin(), trouble.shards.end());
+      }
+    }
+  }
+
+  [[nodiscard]] bool cover(const Trouble& trouble) const {
+    if (trouble.shards.empty()) return was_there(trouble, none);
+    return std::ranges::all_of(trouble.shards, [&](ShardId shard) {
+      return was_there(trouble, shard) || is_effect(trouble, shard);
+    });
+  }
+
+ private:
+  [[nodiscard]] bool was_there(const Trouble& trouble, ShardId shard) const {
+    if (trouble.kind == Kind::overdue) return were_overdue(trouble.overdue.at(shard), shard);
+    return std::ranges::any_of(before_.troubles, [&](const Trouble& earlier) {
+      return earlier.kind == trouble.kind && (shard == none || earlier.shards.contains(shard)) &&
+             is_same(earlier, trouble);
+    });
+  }
+
+  /// A leader names only one of a class, so the rest go by their number. That of those that are merely slow
+  /// goes up and down.
+  [[nodiscard]] bool were_overdue(const protocol::Overdue& now, ShardId shard) const {
+    std::uint32_t count = 0;
+    bool was_faulty = false;
+    for (const Trouble& earlier : before_.troubles) {
+      was_faulty = was_faulty || (earlier.kind == Kind::device && earlier.federate == now.federate);
+      const auto found = earlier.overdue.find(shard);
+      if (found == earlier.overdue.end() || found->second.federate_class != now.federate_class) continue;
+      if (found->second.obstacle == now.obstacle && (now.obstacle == Obstacle::busy || is_wait(now.obstacle)))
+        return true;
+      count += found->second.count;
+    }
+    return now.count <= std::max(count, was_faulty ? 1U : 0U);
+  }
+
+  [[nodiscard]] bool is_effect(const Trouble& trouble, ShardId shard) const {
+    if (trouble.kind == Kind::no_room || trouble.kind == Kind::window_cut) {
+      return std::ranges::any_of(held_, [&](ShardId held) {
+        return held == shard ||
+               (held < shards_.size() && std::ranges::count(shards_[held].senders, shard) > 0);
+      });
+    }
+    return held_.contains(shard) &&
+           (trouble.kind == Kind::budget_missed ||
+            (trouble.kind == Kind::overdue && is_wait(trouble.overdue.at(shard).obstacle)));
+  }
+
+  void hold_readers() {
+    for (ShardId reader = 0; reader < shards_.size(); ++reader) {
+      if (std::ranges::any_of(shards_[reader].senders,
+                              [&](ShardId sender) { return held_.contains(sender); }))
+        held_.insert(reader);
+    }
+  }
+
+  const Verdict& before_;
+  const std::vector<client::ShardState>& shards_;
+  std::set<ShardId> held_;  // By an earlier trouble that has not ended.
+};
 
 }  // namespace
 
-operate::Objections harm_since(const Verdict& before, const Verdict& now) {
+operate::Objections harm_since(const Verdict& before, const Verdict& now,
+                               const std::vector<client::ShardState>& shards) {
+  const Excuses excuses{before, now, shards};
   operate::Objections harm;
   for (const Trouble& trouble : now.troubles) {
     // A node keeps its code through a restart.
-    if (trouble.kind == Kind::earlier_code) continue;
-    if (std::ranges::any_of(before.troubles,
-                            [&](const Trouble& earlier) { return explains(earlier, trouble); }))
-      continue;
+    if (trouble.kind == Kind::earlier_code || excuses.cover(trouble)) continue;
     const bool lasts = trouble.kind == Kind::quarantine || trouble.kind == Kind::halted;
     (lasts ? harm.lasting : harm.passing).push_back(trouble.text);
   }

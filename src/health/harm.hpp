@@ -6,6 +6,8 @@
 namespace tw::health {
 
 /// The troubles that a rolling restart has brought. It may be the cure for those that were there `before`.
-operate::Objections harm_since(const Verdict& before, const Verdict& now);
+/// `shards` say where those can spread.
+operate::Objections harm_since(const Verdict& before, const Verdict& now,
+                               const std::vector<client::ShardState>& shards = {});
 
 }  // namespace tw::health

@@ -5,16 +5,34 @@
 namespace tw::health {
 namespace {
 
+using protocol::Obstacle;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
 Trouble quarantine(const std::string& name) {
-  return {.kind = Kind::quarantine, .text = name, .federate = name};
+  return {.kind = Kind::quarantine, .text = name, .federate = name, .shards = {0}};
 }
 Trouble unreachable(NodeId node) {
   return {.kind = Kind::unreachable, .text = std::to_string(node), .nodes = {node}};
 }
-Trouble overdue() { return {.kind = Kind::overdue, .text = "overdue"}; }
+Trouble overdue(ShardId shard = 0, Obstacle obstacle = Obstacle::input, std::uint32_t count = 1) {
+  return {.kind = Kind::overdue,
+          .text = "overdue",
+          .shards = {shard},
+          .overdue = {{shard, {"drive", obstacle, count, "drive[0]"}}}};
+}
+Trouble in_shard(Kind kind, ShardId shard, const std::string& federate = {}) {
+  return {.kind = kind, .text = "trouble", .federate = federate, .shards = {shard}};
+}
+
+/// Shard 2 reads 1, which reads 0. Shard 3 reads 0 too, and 4 is by itself.
+std::size_t count_harm(std::vector<Trouble> before, const std::vector<Trouble>& added) {
+  std::vector<Trouble> now = before;
+  now.insert(now.end(), added.begin(), added.end());
+  return harm_since({std::move(before)}, {now},
+                    {{}, {.senders = {0}}, {.senders = {1}}, {.senders = {0}}, {}})
+      .passing.size();
+}
 
 TEST(Harm, ANewQuarantineEndsARestartAndOtherTroubleIsWaitedOut) {
   const operate::Objections harm = harm_since({}, {{quarantine("guard"), overdue()}});
@@ -28,6 +46,31 @@ TEST(Harm, EarlierTroubleExcusesItselfAndItsEffectsButNoOtherOfItsKind) {
                  {{quarantine("guard"), quarantine("drive"), unreachable(1), unreachable(2), overdue()}});
   EXPECT_THAT(harm.lasting, ElementsAre("drive"));
   EXPECT_THAT(harm.passing, ElementsAre("2"));
+}
+
+TEST(Harm, EarlierTroubleExcusesNoneOfItsKindElsewhere) {
+  EXPECT_EQ(count_harm({in_shard(Kind::device, 0, "drive[2]")}, {in_shard(Kind::device, 0, "drive[1]")}), 1U);
+  for (const Kind kind : {Kind::code, Kind::no_leader, Kind::damaged_log, Kind::commits, Kind::cut_off}) {
+    EXPECT_EQ(count_harm({in_shard(kind, 0)}, {in_shard(kind, 0)}), 0U);
+    EXPECT_EQ(count_harm({in_shard(kind, 0)}, {in_shard(kind, 1)}), 1U) << to_text(kind);
+  }
+}
+
+TEST(Harm, EffectsAreExcusedOnlyWhereALastingCauseReaches) {
+  const Trouble cause = in_shard(Kind::no_leader, 1);
+  EXPECT_EQ(count_harm({cause}, {overdue(2), in_shard(Kind::budget_missed, 2)}), 0U);
+  EXPECT_EQ(count_harm({cause}, {overdue(0), overdue(3), in_shard(Kind::no_room, 4)}), 3U);
+  EXPECT_EQ(count_harm({cause}, {in_shard(Kind::no_room, 0), overdue(3)}), 0U);
+  EXPECT_EQ(count_harm({in_shard(Kind::copy_behind, 1)}, {overdue(1)}), 1U);
+  EXPECT_THAT(harm_since({{cause}}, {{overdue(1)}}).passing, ElementsAre("overdue"));
+}
+
+TEST(Harm, OneDeviceThatIsNotServedExcusesNoSecond) {
+  for (const Obstacle obstacle : {Obstacle::no_command, Obstacle::failing_sink}) {
+    EXPECT_EQ(count_harm({overdue(0, Obstacle::failing_sink)}, {overdue(0, obstacle)}), 0U);
+    EXPECT_EQ(count_harm({overdue(0, Obstacle::failing_sink)}, {overdue(0, obstacle, 2)}), 1U);
+    EXPECT_EQ(count_harm({quarantine("guard")}, {overdue(1, obstacle)}), 1U);
+  }
 }
 
 TEST(Harm, TroubleThatHasEndedIsNone) {

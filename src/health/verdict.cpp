@@ -32,6 +32,7 @@ class Judge {
   /// Troubles with the same kind and `subject` are one, in the words of the first.
   Trouble& add(const std::string& subject, Trouble trouble) {
     const auto [place, is_new] = places_.try_emplace({trouble.kind, subject}, troubles_.size());
+    trouble.subject = subject;
     if (is_new) troubles_.push_back(std::move(trouble));
     return troubles_[place->second];
   }
@@ -134,7 +135,8 @@ class Judge {
 
   void add_budgets(Copy copy, const ShardStatus& status) {
     for (const protocol::BudgetStanding& more : status.standing.budgets) {
-      auto& [sum, missed_at] = budgets_[more.id];
+      Seen<protocol::BudgetStanding>& seen = budgets_[more.id];
+      protocol::BudgetStanding& sum = seen.sum;
       sum = {more.id,
              more.name,
              more.within,
@@ -142,7 +144,7 @@ class Judge {
              sum.on_time + more.on_time,
              sum.overdue + more.overdue,
              sum.keeps_missing.empty() ? more.keeps_missing : sum.keeps_missing};
-      if (!more.keeps_missing.empty()) missed_at.push_back(copy);
+      if (!more.keeps_missing.empty()) seen.troubled.push_back(copy);
     }
   }
 
@@ -173,12 +175,14 @@ class Judge {
   struct Seen {
     Sum sum;
     std::vector<Copy> troubled;
+    std::map<ShardId, protocol::Overdue> overdue;
   };
 
   template <class Sum>
   void add_seen(const Seen<Sum>& seen) {
     if (seen.troubled.empty()) return;
     const Trouble trouble = describe(seen.sum);
+    add(trouble.text, trouble).overdue = seen.overdue;
     for (const Copy copy : seen.troubled) add(copy, trouble.text, trouble);
   }
 
@@ -237,7 +241,8 @@ class Judge {
   }
 
   void add_overdue(Copy copy, const protocol::Overdue& more) {
-    auto& [sum, troubled] = overdue_[{more.federate_class, more.obstacle}];
+    auto& [sum, troubled, by_shard] = overdue_[{more.federate_class, more.obstacle}];
+    by_shard[copy.shard] = more;
     const std::uint32_t count = sum.count + more.count;
     if (sum.count == 0 || more.behind > sum.behind) sum = more;
     sum.count = count;

@@ -45,6 +45,8 @@ struct Trouble {
   std::string federate;  // One to ask `why` about, if there is one.
   std::set<NodeId> nodes;
   std::set<ShardId> shards;
+  std::string subject;                           // What sets it apart from the others of its kind.
+  std::map<ShardId, protocol::Overdue> overdue;  // What one of that kind is the sum of.
 };
 
 struct Verdict {

@@ -56,7 +56,7 @@ class VerdictTest : public testing::Test {
     const Verdict found = verdict();
     EXPECT_THAT(found.troubles,
                 ElementsAre(testing::FieldsAre(kind, HasSubstr(text), testing::Ne(""), testing::_,
-                                               ElementsAre(node), ElementsAre(0))));
+                                               ElementsAre(node), ElementsAre(0), testing::_, testing::_)));
     EXPECT_THAT(kinds_at_nodes(), ElementsAre(kind));
     EXPECT_EQ(survey_.copies_current(),
               kind != Kind::damaged_log && kind != Kind::code && kind != Kind::earlier_code);

@@ -5,7 +5,7 @@
 namespace tw::node {
 namespace {
 
-constexpr std::size_t most_shown = 8;
+constexpr std::size_t most_in_full = 8;
 constexpr std::size_t most_text_bytes = 1000;
 
 }  // namespace
@@ -25,9 +25,11 @@ void DeviceFaults::clear(const ShardSpec& shard, std::uint32_t federate) {
 std::vector<protocol::DeviceFault> DeviceFaults::in(ShardId shard) const {
   std::vector<protocol::DeviceFault> faults;
   const std::scoped_lock lock{mutex_};
-  for (auto each = raised_.lower_bound({shard, 0});
-       each != raised_.end() && each->first.first == shard && faults.size() < most_shown; ++each) {
-    if (boot_time() < each->second.until) faults.push_back(each->second.fault);
+  for (auto each = raised_.lower_bound({shard, 0}); each != raised_.end() && each->first.first == shard;
+       ++each) {
+    if (boot_time() >= each->second.until) continue;
+    const protocol::DeviceFault& fault = each->second.fault;
+    faults.push_back({fault.federate, faults.size() < most_in_full ? fault.text : fault.federate});
   }
   return faults;
 }

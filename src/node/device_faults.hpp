@@ -15,7 +15,7 @@ class DeviceFaults {
   /// It replaces that federate's last, and lapses after `lasts`.
   void raise(const ShardSpec& shard, std::uint32_t federate, std::string text, Duration lasts = forever);
   void clear(const ShardSpec& shard, std::uint32_t federate);
-  /// The first few.
+  /// All, though only the first few have their own text.
   [[nodiscard]] std::vector<protocol::DeviceFault> in(ShardId shard) const;
 
  private:

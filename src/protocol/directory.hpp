@@ -96,6 +96,7 @@ struct ShardEntry {
   bool realtime = false;
   std::uint32_t federates = 0;
   bool has_ingress = false;
+  std::vector<ShardId> senders;  // The other shards that it reads.
 };
 
 /// The federation's id and origin are in the handshake's Welcome.
