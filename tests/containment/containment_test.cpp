@@ -224,6 +224,45 @@ together = [{{ federates = ["counter", "domino", "printer"] }}]
   EXPECT_EQ(occurrences(run.err(), "domino[40]"), 0U);
 }
 
+TEST_P(StrayWrite, WhatACrashLeavesBehindConvictsNoSoundMemberOfItsBank) {
+  std::ofstream{folder_ / "counting.toml"} << fmt::format(R"(
+module = "{}"
+federate.counter.type = "Counter"
+federate.sloppy = {{ type = "Sloppy", count = 12 }}
+federate.printer.type = "Printer"
+connect = [{{ from = "counter", to = "printer" }}]
+together = [{{ federates = ["counter", "sloppy", "printer"] }}]
+)",
+                                                          STRAY_MODULE);
+  Program& run = up(GetParam());
+  for (int index = 0; index < 3; ++index) run.await_text(fmt::format("sloppy[{}] is quarantined", index));
+  await_sums();
+  for (int index = 3; index < 12; ++index)
+    EXPECT_EQ(occurrences(run.err(), fmt::format("sloppy[{}]", index)), 0U) << index;
+}
+
+class NewCodeCrash : public OneShard, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Copies, NewCodeCrash, testing::Values(1, 3));
+
+TEST_P(NewCodeCrash, ASegfaultInLoadingASoundStateRefusesTheCodeAndLosesNothing) {
+  const Case mischief{"segfault", "load"};
+  write(COUNTING_MODULE, mischief);
+  ASSERT_EQ(up(GetParam(), {"--for=200ms"}).exit_code(), 0);
+
+  std::ofstream{folder_ / "cursed"} << '!';
+  write(MISBEHAVING_MODULE, mischief);
+  Program& run = up(GetParam(), {"--verify"});
+  run.await_text("adder was stopped at misbehaving.so+0x");
+  await("the refusal", [&] {
+    Program& status = start({"status", "--cluster=data/cluster.toml"});
+    return status.exit_code() != 0 && occurrences(status.out(), "NEW CODE REFUSED") > 0 &&
+           occurrences(run.err(), "ready on") > std::size_t(GetParam());
+  });
+  await_sums();
+  expect_clean_stop(run);
+  EXPECT_THAT(run.err(), Not(HasSubstr("quarantined")));
+}
+
 TEST_F(OneShard, APauseInTheMiddleOfACallIsNotTheFederatesFault) {
   write(MISBEHAVING_MODULE, {"dawdle", "reaction"}, "600ms");
   Program& run = up(1, {"--fault=at=700ms,node=0,pause=1500ms"});
