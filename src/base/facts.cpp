@@ -42,4 +42,11 @@ Facts with_other_subjects(const Facts& known, const Facts& more) {
   return all;
 }
 
+Facts beyond(const Facts& known, const Facts& facts) {
+  const auto topic = [](const Fact& fact) { return std::tie(fact.port, fact.subject); };
+  Facts gained;
+  std::ranges::set_difference(facts, known, std::back_inserter(gained), {}, topic, topic);
+  return gained;
+}
+
 }  // namespace tw

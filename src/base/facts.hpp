@@ -33,4 +33,7 @@ std::optional<std::string> contradiction_in_ports(const Facts& before, const Fac
 /// `known`, and what `more` says of other subjects. All are sorted.
 Facts with_other_subjects(const Facts& known, const Facts& more);
 
+/// What `facts` say of subjects that `known` has not. Both are sorted.
+Facts beyond(const Facts& known, const Facts& facts);
+
 }  // namespace tw

@@ -12,7 +12,7 @@ namespace tw::change {
 namespace {
 
 std::set<std::string> expand(const Atlas& before, const std::vector<std::string>& patterns,
-                             bool subscribers_too) {
+                             bool subscribers_too, const std::vector<std::string>& newcomers = {}) {
   std::set<std::string> subscribers;
   for (const ShardSpec& shard : before.plan().shards) {
     for (const SubscriberSpec& subscriber : shard.subscribers) subscribers.insert(subscriber.name);
@@ -27,7 +27,26 @@ std::set<std::string> expand(const Atlas& before, const std::vector<std::string>
       names.insert(pattern);
       continue;
     }
-    for (const std::uint32_t id : config::select(federates, pattern)) names.insert(federates[id]);
+    std::exception_ptr unknown;
+    std::size_t matches = 0;
+    // Apart, since new members would change what a range means among the old.
+    for (const std::vector<std::string>* among : {&std::as_const(federates), &newcomers}) {
+      try {
+        for (const std::uint32_t id : config::select(*among, pattern)) names.insert((*among)[id]);
+        ++matches;
+      } catch (const Error&) {
+        if (!unknown) unknown = std::current_exception();
+      }
+    }
+    if (matches == 0) std::rethrow_exception(unknown);
+  }
+  return names;
+}
+
+std::vector<std::string> newcomers(const Lineage& lineage) {
+  std::vector<std::string> names;
+  for (FederateId is = 0; is < lineage.after.size(); ++is) {
+    if (lineage.predecessor(is) == none) names.push_back(lineage.after.federate(is).name);
   }
   return names;
 }
@@ -49,21 +68,63 @@ Plan with_facts_of_last_code(Plan plan, const std::vector<SavedShard>& copies) {
   return plan;
 }
 
+/// An input may hold a value that only its sender's code has a name for.
+Plan with_facts_of_senders(Plan plan) {
+  std::map<std::string, Facts> heard;
+  std::set<std::array<std::string_view, 4>> seen;
+  const Atlas atlas{plan};
+  for (FederateId id = 0; id < atlas.size(); ++id) {
+    for (const audit::Source& source : atlas.sources(id)) {
+      const abi::TypeInfo& type = atlas.type(id);
+      const abi::TypeInfo& sender = atlas.type(source.sender);
+      const std::string& input = type.inputs[source.port].name;
+      const std::string& output = sender.outputs[source.output].name;
+      if (!seen.insert({type.name, input, sender.name, output}).second) continue;
+      Facts sent;
+      for (const Fact& fact : about(atlas.facts(source.sender), output))
+        sent.push_back({input, fact.subject, fact.sense});
+      heard[type.name] = with_other_subjects(heard[type.name], sent);
+    }
+  }
+  for (ShardSpec& shard : plan.shards) {
+    for (std::size_t type = 0; type < shard.facts.size(); ++type)
+      shard.facts[type] = with_other_subjects(shard.facts[type], heard[shard.types[type].name]);
+  }
+  return plan;
+}
+
+/// A node may have refused such a value for what an earlier version made of it, so the plan must hear of it.
+std::optional<Edit> find_gained_value(const Lineage& lineage) {
+  std::set<std::string_view> seen;
+  for (FederateId is = 0; is < lineage.after.size(); ++is) {
+    const FederateId was = lineage.predecessor(is);
+    if (was == none || !seen.insert(lineage.after.type(is).name).second) continue;
+    const Facts& known = lineage.before.facts(was);
+    for (const Fact& fact : beyond(known, lineage.after.facts(is))) {
+      if (!fact.port.empty() && !about(known, fact.port).empty())
+        return Edit{"type grown", lineage.after.type(is).name,
+                    fmt::format("{}{} is {}", fact.port, fact.subject, fact.sense)};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf) {
-  const Plan before = with_facts_of_last_code(stored, copies);
+  const Plan before = with_facts_of_senders(with_facts_of_last_code(stored, copies));
   const Atlas old_atlas{before};
   const Atlas new_atlas{after};
+  const Lineage lineage{old_atlas, new_atlas};
   const std::set<std::string> states = expand(old_atlas, drops.state, false);
-  const std::set<std::string> messages = expand(old_atlas, drops.messages, true);
+  const std::set<std::string> messages = expand(old_atlas, drops.messages, true, newcomers(lineage));
   Carried carried;
   Review& review = carried.review;
-  const Lineage lineage{old_atlas, new_atlas};
   review.obstacles = find_moved_rows(lineage);
   if (review.refused()) return carried;
   review.edits = compare(lineage, Purpose::change);
+  if (auto gain = review.edits.empty() ? find_gained_value(lineage) : std::nullopt) review.edits = {*gain};
   if (review.edits.empty() && folder::fingerprint(before) == folder::fingerprint(after)) return carried;
   if (review.edits.empty())
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});

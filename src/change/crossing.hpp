@@ -47,7 +47,7 @@ void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& 
 void carry_inputs(const Crossing& crossing);
 /// Sessions and durable subscribers.
 void carry_clients(const Crossing& crossing);
-/// Finds new ways that could bring a `complete` federate a tag that it has passed.
+/// Finds new ways that could bring a `complete` federate a tag that it has passed, or half of a later one.
 void guard_complete_federates(const Crossing& crossing);
 
 }  // namespace tw::change

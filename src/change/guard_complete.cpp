@@ -48,6 +48,36 @@ std::vector<Standing> standings(const Crossing& crossing) {
   return all;
 }
 
+/// Whether it may have sent something up to the stop that `delay` would bring after it.
+bool may_be_on_its_way(const Crossing& crossing, FederateId sender, Delay delay) {
+  const FederateId was = crossing.lineage.predecessor(sender);
+  if (was == none) return false;
+  const Tag floor = crossing.still.snapshot(crossing.before, was).floor;
+  const Tag resume = crossing.still.stop.next();
+  return floor > Tag{} && delay.apply(std::min(floor, resume)) > resume;
+}
+
+/// A new connection starts empty, and its receiver would take that for the sender's silence.
+void list_missing_starts(const Crossing& crossing, const std::vector<bool>& guarded) {
+  const Atlas& after = crossing.after;
+  for (FederateId is = 0; is < after.size(); ++is) {
+    if (!guarded[is]) continue;
+    const FederateId was = crossing.lineage.predecessor(is);
+    for (std::uint32_t input = 0; input < after.sources(is).size(); ++input) {
+      const audit::Source& source = after.sources(is)[input];
+      if ((was != none && crossing.lineage.old_inputs(is)[input] != none) ||
+          !may_be_on_its_way(crossing, source.sender, source.delay))
+        continue;
+      crossing.review.losses.push_back(
+          {Saved::messages, (was == none ? after.federate(is) : crossing.before.federate(was)).name, 0,
+           fmt::format(
+               "it must miss nothing, but {} is new, and lacks what was sent in the last {} before the stop",
+               after.connection_name(is, input),
+               source.delay.microstep ? "microstep" : tw::to_text(source.delay.after))});
+    }
+  }
+}
+
 }  // namespace
 
 // A federate that always waits has not passed what may yet come by a way on which nothing has changed. It
@@ -55,6 +85,7 @@ std::vector<Standing> standings(const Crossing& crossing) {
 void guard_complete_federates(const Crossing& crossing) {
   const Atlas& after = crossing.after;
   const std::vector<bool> guarded = audit::need_the_whole_picture(after);
+  list_missing_starts(crossing, guarded);
   std::vector<std::pair<Tag, FederateId>> laggards;
   for (FederateId id = 0; id < after.size(); ++id) {
     if (const Tag cause = earliest_cause(crossing, id); guarded[id] && cause <= crossing.still.stop)

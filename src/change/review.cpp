@@ -24,9 +24,10 @@ std::vector<std::string> describe_losses(const Review& review, bool allowed) {
   std::vector<std::string> lines;
   for (const Loss& loss : review.losses) {
     if (loss.allowed != allowed) continue;
+    const std::string count = loss.messages == 0 ? "" : fmt::format("{} ", loss.messages);
     std::string line = loss.what == Saved::state
                            ? fmt::format("the state of {}: {}", loss.name, loss.reason)
-                           : fmt::format("{} messages for {}: {}", loss.messages, loss.name, loss.reason);
+                           : fmt::format("{}messages for {}: {}", count, loss.name, loss.reason);
     if (!allowed) line += fmt::format(" (--drop-{} '{}')", word_for(loss.what), loss.name);
     lines.push_back(std::move(line));
   }

@@ -21,8 +21,8 @@ enum class Saved : std::uint8_t { state, messages };
 /// Something saved that has no place after the change.
 struct Loss {
   Saved what = Saved::state;
-  std::string name;  // The federate or the durable subscriber that had it.
-  std::uint64_t messages = 0;
+  std::string name;            // The federate or the durable subscriber that had it.
+  std::uint64_t messages = 0;  // Zero if their number is not known.
   std::string reason;
   bool allowed = false;
 };

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/facts.hpp"
+#include "change/atlas.hpp"
 #include "change/misfits.hpp"
 #include "config/load.hpp"
 #include "folder/grown_facts.hpp"
@@ -47,6 +48,41 @@ void require_none(std::span<const std::string> misfits, const std::string& what)
       what, fmt::join(misfits.first(std::min(most, misfits.size())), "\n  "));
 }
 
+/// By type, the facts that its new code has and the plan has not.
+using Gains = std::map<std::string, Facts>;
+
+/// The two ends of a connection may be in different modules, and either may go on with its earlier code.
+std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::Catalog& catalog,
+                                                 const folder::DataFolder& folder, CodeStore& kept) {
+  const Plan plan = folder.load_plan();
+  const change::Atlas atlas{plan};
+  std::vector<std::string> misfits;
+  std::set<std::array<std::string_view, 4>> compared;
+  const auto compare = [&](FederateId id, const std::string& port, FederateId other_id,
+                           const std::string& other_port) {
+    const abi::TypeInfo& other = atlas.type(other_id);
+    const auto gain = gains.find(atlas.type(id).name);
+    if (gain == gains.end() || !compared.insert({gain->first, port, other.name, other_port}).second) return;
+    const std::span<const Fact> gained = about(gain->second, port);
+    if (gained.empty()) return;
+    Facts known = folder::grown_facts(folder.path(), kept, other, atlas.facts(other_id));
+    if (const abi::Type* present = catalog.find(other.name))
+      known = with_other_subjects(known, facts_of(*present));
+    if (const auto found = contradiction(about(known, other_port), gained))
+      misfits.push_back(
+          fmt::format("type changed: {}, at its connection with {} ({})", gain->first, other.name, *found));
+  };
+  for (FederateId receiver = 0; receiver < atlas.size(); ++receiver) {
+    for (const audit::Source& source : atlas.sources(receiver)) {
+      const std::string& input = atlas.type(receiver).inputs[source.port].name;
+      const std::string& output = atlas.type(source.sender).outputs[source.output].name;
+      compare(receiver, input, source.sender, output);
+      compare(source.sender, output, receiver, input);
+    }
+  }
+  return misfits;
+}
+
 }  // namespace
 
 void require_fit(const Cluster& cluster, const Cluster& before) {
@@ -61,24 +97,30 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
 }
 
 void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
-                           const std::filesystem::path& folder) {
-  folder::KeptCode kept{catalog, {.folders = {folder}}};
+                           const folder::DataFolder& folder) {
+  folder::KeptCode kept{catalog, {.folders = {folder.path()}}};
   std::vector<std::string> misfits;
   std::set<const abi::Type*> compared;
+  Gains gains;
   for (const ShardSpec& shard : shards) {
     for (std::uint32_t position = 0; position < shard.types.size(); ++position) {
       const abi::TypeInfo& info = shard.types[position];
       const abi::Type* type = catalog.find(info.name);
-      if (info.kind == abi::Kind::federate || type == nullptr || !compared.insert(type).second) continue;
+      if (type == nullptr || !compared.insert(type).second) continue;
       const Facts& planned = shard.planned_facts(position);
+      Facts gained = beyond(planned, facts_of(*type));
       // Earlier code is not loaded without need. What is kept was compared at its first start.
-      if (with_other_subjects(planned, facts_of(*type)) == planned || folder::is_kept(folder, *type))
-        continue;
-      const Facts earlier = folder::grown_facts(folder, kept, info, planned);
-      if (const auto found = contradiction_in_ports(earlier, facts_of(*type)))
+      if (gained.size() == about_state(gained).size() || folder::is_kept(folder.path(), *type)) continue;
+      const Facts earlier = folder::grown_facts(folder.path(), kept, info, planned);
+      const auto found = contradiction_in_ports(earlier, facts_of(*type));
+      if (!found) {
+        gains[info.name] = std::move(gained);
+      } else if (info.kind != abi::Kind::federate) {  // A federate just keeps its earlier code.
         misfits.push_back(fmt::format("type changed: {} ({})", info.name, *found));
+      }
     }
   }
+  if (misfits.empty() && !gains.empty()) misfits = misfits_with_other_ends(gains, catalog, folder, kept);
   require_none(misfits, "the modules' code");
 }
 

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "folder/data_folder.hpp"
 #include "model/plan.hpp"
 #include "tagwarden/abi.hpp"
 
@@ -19,9 +20,10 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
                                  std::span<const ShardSpec> shards);
 
 /// Sinks and drivers take new code at once, so it must also agree with what their earlier code has added to
-/// the plan's facts. Call it before the catalog's modules are kept. Throws Error.
+/// the plan's facts. What any type adds must agree with every version at the other ends of its connections.
+/// Call it before the catalog's modules are kept. Throws Error.
 void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
-                           const std::filesystem::path& folder);
+                           const folder::DataFolder& folder);
 
 struct Code {
   abi::Catalog catalog;

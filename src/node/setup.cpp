@@ -89,7 +89,7 @@ Code load_code(const Options& options, const Setup& setup, const Cluster& planne
     code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
                         std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
   }
-  require_fit_with_kept(code.catalog, setup.shards, setup.folder.path());
+  require_fit_with_kept(code.catalog, setup.shards, setup.folder);
   folder::keep_code(setup.folder, code.catalog);
   return code;
 }

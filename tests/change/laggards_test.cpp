@@ -134,6 +134,28 @@ TEST_F(Laggards, ANewCompleteFederateIsNotBroughtHalfATagFromBeforeTheStop) {
               ElementsAre(HasSubstr("to invoicer")));
 }
 
+TEST_F(Laggards, WhatANewDelayedConnectionLacksIsALossToACompleteFederate) {
+  const std::string file = "[ingress.meter]\n[federate.idle]\ntype = 'Biller'\n" + wire("meter", "idle") +
+                           "[ingress.gate]\n" + account("ledger", "complete = true", "gate");
+  const std::string delay = "after = '100ms'\n";
+  start(file);
+  expect_clean_stop(*cluster_, 1s);
+  const change::Drops slots{.slots = {"ledger"}};
+  EXPECT_FALSE(review(file + wire("meter", "ledger"), slots).refused());
+  EXPECT_FALSE(review(file + wire("idle", "ledger") + delay, slots).refused()) << "it has made no step";
+  EXPECT_FALSE(review(file + account("glance", "maxwait = '5ms'", "meter") + delay).refused());
+
+  const std::map<std::string, std::string> additions{{"ledger", wire("meter", "ledger")},
+                                                     {"audit", account("audit", "complete = true", "meter")}};
+  for (const auto& [name, addition] : additions) {
+    const std::string edited = fmt::format("{}{}{}", file, addition, delay);
+    EXPECT_THAT(
+        to_text(review(edited, slots)),
+        testing::AllOf(HasSubstr("messages for " + name), HasSubstr("last 100ms"), HasSubstr("Refused")));
+    EXPECT_FALSE(review(edited, {.messages = {name}, .slots = {"ledger"}}).refused());
+  }
+}
+
 TEST_F(Laggards, TicksThatAChangedTimerOwesAreALoss) {
   start(truck + account("rent", "complete = true"));
   ASSERT_FALSE(cluster_->stop_at({1s}, 1s));

@@ -239,5 +239,75 @@ TEST_P(GrownSink, ThatValueGetsAnotherMeaningOnlyByAChange) {
   expect_refusal(5, "stays.kind value 2 was fine, and is now gift");
 }
 
+/// The sender's enum has gained a value since the plan, and its sink is in another module.
+class GrownSender : public BooksTest {
+ protected:
+  GrownSender() {
+    put(1, 1);
+    write_cluster(1);
+    write("books.toml", R"(
+module = ["stays.so", "till.so"]
+ingress.stays = {}
+federate.desk.type = "Desk"
+federate.till.type = "Till"
+connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
+)");
+    EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+    nodes_.resize(1);
+    run_all();
+    restart_with(6, 1);
+  }
+
+  void put(int desk, int till) const {
+    for (const auto& [name, version] : {std::pair{"stays", desk}, std::pair{"till", till}}) {
+      fs::copy_file(fmt::format(VERSIONS "/{}_{}.so", name, version), folder_ / fmt::format("{}.so", name),
+                    fs::copy_options::overwrite_existing);
+    }
+  }
+
+  void restart_with(int desk, int till) {
+    put(desk, till);
+    Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
+    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
+  }
+
+  void expect_that_only_a_change_brings(int desk, int till) {
+    EXPECT_EQ(command({"stop"}).exit_code(), 0);
+    nodes_[0]->exit_code();
+    put(desk, till);
+    run_node(0);
+    await("a verdict", [&] {
+      const std::string said = nodes_[0]->err();
+      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
+    });
+    ASSERT_THAT(nodes_[0]->err(),
+                AllOf(HasSubstr("with Desk"), HasSubstr("value 2 was fine, and is now gift")));
+    EXPECT_EQ(nodes_[0]->exit_code(), 1);
+    Program& change = command({"change", "books.toml"});
+    EXPECT_EQ(change.exit_code(), 0) << change.out() << change.err();
+    ASSERT_THAT(change.out(), HasSubstr("value 2"));
+    run_node(0);
+    nodes_[0]->await_text("ready on");
+  }
+};
+
+TEST_F(GrownSender, ItsSinkMayGainTheSameValue) { restart_with(6, 6); }
+
+TEST_F(GrownSender, BothGiveThatValueAnotherMeaningOnlyByAChange) { expect_that_only_a_change_brings(5, 5); }
+
+TEST_F(GrownSender, ToAChangeTheSinksInputIsThenAnotherType) {
+  EXPECT_EQ(command({"stop"}).exit_code(), 0);
+  nodes_[0]->exit_code();
+  put(5, 5);
+  Program& change = command({"change", "books.toml"});
+  EXPECT_EQ(change.exit_code(), 0) << change.err();
+  EXPECT_THAT(change.out(), HasSubstr("Till: stays.kind value 2 was fine, and is now gift"));
+}
+
+TEST_F(GrownSender, TheSinkAloneDoesSoOnlyByAChangeAfterTheSenderHasLostIt) {
+  restart_with(1, 1);
+  expect_that_only_a_change_brings(1, 7);
+}
+
 }  // namespace
 }  // namespace tw::test

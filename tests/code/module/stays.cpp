@@ -1,6 +1,6 @@
 // Versions of a ledger whose bytes are the same, and mean something else. Version 2 has another unit of time,
 // 3 its enum in another order, and 4 its State's fields. Version 5 only renames types and adds to the enum.
-// Version 6 adds another value in the same place.
+// Version 6 adds another value in the same place, and 7 that of 5, with no renaming.
 
 #include <tagwarden/module.hpp>
 
@@ -13,6 +13,8 @@ enum class Booking : std::uint8_t { charge, refund, gift };
 using Kind = Booking;
 #elif VERSION == 6
 enum class Kind : std::uint8_t { charge, refund, fine };
+#elif VERSION == 7
+enum class Kind : std::uint8_t { charge, refund, gift };
 #else
 enum class Kind : std::uint8_t { charge, refund };
 #endif
@@ -52,8 +54,18 @@ struct Till : tw::Sink {
   }
 };
 
+struct Desk : tw::Federate {
+  struct State {};
+  tw::Input<Stay> given{this, "given"};
+  tw::Output<Stay> passed{this, "passed"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(given).writes(passed).run([](tw::Event<Stay> stay, tw::Writer<Stay> out) { out.set(*stay); });
+  }
+};
+
 #ifdef SINK_ALONE
 TAGWARDEN_MODULE(Till)
 #else
-TAGWARDEN_MODULE(Ledger)
+TAGWARDEN_MODULE(Ledger, Desk)
 #endif
