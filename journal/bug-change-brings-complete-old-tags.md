@@ -25,3 +25,25 @@ A federate that is new or newly guarded has passed the stop.
 **Cost.** More changes wait for a laggard to promise progress beyond the stop. One that never could time out is treated as if it might have.
 
 **Tests.** The first three of `tests/change/laggards_test.cpp`, which failed before.
+
+## A new connection with a delay
+
+Closes `new-delayed-input-halves-picture`. Found by a model testing the operator's tools from outside.
+
+**How it showed.** A `complete` biller got a third meter with `after = "1s"`. For a second after the stop, its bills lacked that meter.
+
+**Cause.** A new connection starts empty, and lacks what was sent in the last `after` before the stop.
+
+**Fix.** For a `complete` federate or an ancestor of one, that is listed as a loss, unless the sender is new or made no step in that time. `--drop-messages` accepts it, and may now name a new federate.
+
+| Option | Verdict |
+|---|---|
+| Copy another receiver's queue | There may be none with so long a delay, and nothing says that it is whole: it may itself be new. |
+| Read the messages from the log | It has only those that left their shard, and only for the replay window. |
+| An obstacle, with no way to accept it | No such connection could ever be added to a busy sender. |
+
+**Test.** `Laggards.WhatANewDelayedConnectionLacks...`.
+
+**Cost.** A port, or a sender whose steps wrote nothing, is taken to have sent. The loss has no count.
+
+**Left.** A longer delay on an old connection leaves a stretch with no messages too. Its receiver has had each of them, so that is no loss.

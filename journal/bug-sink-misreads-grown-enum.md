@@ -21,3 +21,23 @@ Closes `grown-enum-misread-by-sink`. Found by a model testing the [fix for units
 
 **Left.** A node knows only the versions that it still keeps, so one with a replaced disk, or one that never ran the middle version, starts. The others refuse.
 A federate is still compared only with the plan and with the code that it moves from, so a value may be lost in one version and come back under another name in the next.
+
+## One that only its sender had
+
+Closes `enum-grown-in-sender-alone-misread`. Found by a model testing the fix above from outside.
+
+**How it showed.** Only the sender's module gained `refund`. Then both modules put `fee` before it, the sender kept its code, and the sink booked refunds as fees.
+
+**Cause.** A type was compared only with earlier versions of itself.
+
+**Fix.** At a module's first start, what any port has gained since the plan is compared with every kept version at the other end of its connections, in both directions. A node does not start if they disagree.
+`change` gives each input its senders' facts, so queued messages count as another type. It takes a gained value for an edit, since it would otherwise have nothing to change and be no way out.
+Nothing stored has changed: facts in a file would outlive pruned code, but a replaced disk would lack them as well.
+
+The tests showed another gap. For a kept module that is still in use, the code store gives the types of all present modules, so a sink's new code passed for one of its own earlier versions.
+
+**Test.** `GrownSender` in tests/code/facts_test.cpp.
+
+**Cost.** Such a start loads the plan and the kept versions. A `change` with nothing but a gained value now starts a generation.
+
+**Left.** A node that runs no Python keeps no Python sender. `check`, `init` and `change` do not compare the enumerators at a connection's two ends with each other.

@@ -25,3 +25,27 @@ The script's 20 members now cost 4 restarts, and its sink fell 0.6 s behind.
 **Cost.** Such a restart takes up to 0.5 s of work longer, and 3 s on a slow host. A member that is found so is quarantined at its last committed tag, a little before the one at which it crashes.
 
 **Left.** Members that hang still cost one restart each. So do those whose inputs from other shards are not yet in the log, and crashes that are further apart than a restart takes, which build up no backlog.
+
+## The look-ahead convicted sound members
+
+Closes `look-ahead-convicts-sound-members`. Found by a model testing the fix above from outside.
+
+**How it showed.** Two of 12 members aborted and left a shared buffer dirty. All 12 were quarantined.
+
+**Cause.** The look-ahead ran in the damaged process, and took "same type, offence and place" for guilt. Damage gives just that. With three copies, the process that had lost the lead also began a replay, and convicted whoever crashed in it.
+
+**Fix.** The look-ahead has moved to the start of the next process. That rebuilds the shard once, and runs it in a fork, which ends at its first crash. That member is barred, and the next fork starts from the same clean state without it.
+A process with suspect memory replays nothing more, unless that replay has a broken federate itself.
+
+| Option | Verdict |
+|---|---|
+| Hand the later verdicts down as suspicions, and try each in a fresh node | A restart for each guilty member again. |
+| Try one suspect, and let it decide for all | A sound one may lie between two guilty ones. |
+| A new thread or a new copy of the module for each try | Leaves the heap and the libraries as they were. |
+
+**Test.** `StrayWrite.WhatACrashLeavesBehind...`, with one copy and three. `NewCodeCrash` was added with it, for new code that segfaults as it loads a sound state, and needed no fix.
+
+**Cost.** A worker starts up to about 4 s later after such a crash, and each member that is found costs a fork and the steps before its crash. The log gives no place for those.
+
+**Left.** Members that meet the damage at the crash's own tag, or in the same replay, are still convicted: that is what lets a bank with one bug cost one restart.
+A fork has one thread, so it finds nothing if a step needs another or a lock that one held, such as the GIL. Nor does it learn who called `_exit`. Those cost a restart each.

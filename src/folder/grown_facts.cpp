@@ -32,14 +32,26 @@ bool is_kept(const fs::path& folder, const abi::Type& type) {
   return source != nullptr && fs::exists(folder / code_directory / code_name(source->id));
 }
 
-Facts grown_facts(const fs::path& folder, CodeStore& codes, const abi::TypeInfo& type, const Facts& planned) {
-  Facts all = planned;
+std::vector<Facts> kept_facts(const fs::path& folder, CodeStore& codes, const abi::TypeInfo& type,
+                              const Facts& planned) {
+  std::vector<Facts> all;
   for (const auto& [used, code] : versions_in(folder, type.python)) {
     const abi::Catalog* catalog = codes.find(code);
     const abi::Type* earlier = catalog == nullptr ? nullptr : catalog->find(type.name);
+    if (earlier == nullptr) continue;
+    // For a module that is still in use, the store gives the present types of all the modules.
+    if (const module::Source* source = module::source_of(*earlier); source != nullptr && source->id != code)
+      continue;
     // One that disagrees is from before a change.
-    if (earlier != nullptr && !contradiction_in_ports(all, facts_of(*earlier)))
-      all = with_other_subjects(all, facts_of(*earlier));
+    if (!contradiction_in_ports(planned, facts_of(*earlier))) all.push_back(facts_of(*earlier));
+  }
+  return all;
+}
+
+Facts grown_facts(const fs::path& folder, CodeStore& codes, const abi::TypeInfo& type, const Facts& planned) {
+  Facts all = planned;
+  for (const Facts& version : kept_facts(folder, codes, type, planned)) {
+    if (!contradiction_in_ports(all, version)) all = with_other_subjects(all, version);
   }
   return all;
 }

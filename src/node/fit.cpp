@@ -65,12 +65,17 @@ std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::
     if (gain == gains.end() || !compared.insert({gain->first, port, other.name, other_port}).second) return;
     const std::span<const Fact> gained = about(gain->second, port);
     if (gained.empty()) return;
-    Facts known = folder::grown_facts(folder.path(), kept, other, atlas.facts(other_id));
-    if (const abi::Type* present = catalog.find(other.name))
-      known = with_other_subjects(known, facts_of(*present));
-    if (const auto found = contradiction(about(known, other_port), gained))
+    // They may disagree among themselves, since code that a federate has refused is kept too.
+    std::vector<Facts> versions = folder::kept_facts(folder.path(), kept, other, atlas.facts(other_id));
+    versions.push_back(atlas.facts(other_id));
+    if (const abi::Type* present = catalog.find(other.name)) versions.push_back(facts_of(*present));
+    for (const Facts& version : versions) {
+      const auto found = contradiction(about(version, other_port), gained);
+      if (!found) continue;
       misfits.push_back(
           fmt::format("type changed: {}, at its connection with {} ({})", gain->first, other.name, *found));
+      return;
+    }
   };
   for (FederateId receiver = 0; receiver < atlas.size(); ++receiver) {
     for (const audit::Source& source : atlas.sources(receiver)) {

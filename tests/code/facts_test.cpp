@@ -285,7 +285,7 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
     EXPECT_EQ(nodes_[0]->exit_code(), 1);
     Program& change = command({"change", "books.toml"});
     EXPECT_EQ(change.exit_code(), 0) << change.out() << change.err();
-    ASSERT_THAT(change.out(), HasSubstr("value 2"));
+    ASSERT_THAT(change.out(), HasSubstr("gift"));
     run_node(0);
     nodes_[0]->await_text("ready on");
   }
@@ -302,6 +302,12 @@ TEST_F(GrownSender, ToAChangeTheSinksInputIsThenAnotherType) {
   Program& change = command({"change", "books.toml"});
   EXPECT_EQ(change.exit_code(), 0) << change.err();
   EXPECT_THAT(change.out(), HasSubstr("Till: stays.kind value 2 was fine, and is now gift"));
+}
+
+TEST_F(GrownSender, CodeThatTheSenderHasRefusedDoesNotSpeakForIt) {
+  put(7, 1);
+  EXPECT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 2);
+  expect_that_only_a_change_brings(7, 7);
 }
 
 TEST_F(GrownSender, TheSinkAloneDoesSoOnlyByAChangeAfterTheSenderHasLostIt) {

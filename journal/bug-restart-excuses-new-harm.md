@@ -1,0 +1,24 @@
+# One old fault made `restart` blind to new harm
+
+Closes `restart-ignores-harm-beside-old-trouble`. Found by a model testing the operator's tools from outside.
+
+**How it showed.** One device was unplugged. `restart` rolled out a module whose sink could not open, left every drive without commands, and exited with 0.
+
+**Cause.** An earlier trouble excused all later ones of its kind, and nearly any excused every `overdue`, `budget_missed`, `no_room` and `window_cut`.
+
+## Fix
+
+A trouble is old only in the same shard, and at the same federate or copy. A leader names one overdue federate of a class, so failing or uncommanded sinks go by their number.
+A new wait or missed budget is an effect only downstream of an old trouble that still stands and can hold others up. A lack of room may also be one in a shard that those read.
+The directory's overview therefore gives each shard's senders. A node now names all its faulty devices, since a ninth in a shard was hidden behind the first eight.
+
+| Option | Verdict |
+|---|---|
+| Excuse no new effect | The restart that brings the cure would stop as the old trouble spreads. |
+| Follow each new wait with `why` | Exact, but a leader names only the longest wait of a class, which is the old one. |
+
+**Tests.** Three in src/health/harm_test.cpp.
+
+**Cost.** The overview has one more field, within the unreleased protocol 3. A restart stops if an old cause leaves more sinks without commands while it runs.
+
+**Left.** Paths are known by shard, so a new wait for an input or a missed budget that shares a shard with an old trouble, or is downstream of it, is excused. A new cause that is a trouble itself is not.
