@@ -47,5 +47,5 @@ A process with suspect memory replays nothing more, unless that replay has a bro
 
 **Cost.** A worker starts up to about 4 s later after such a crash, and each member that is found costs a fork and the steps before its crash. The log gives no place for those.
 
-**Left.** Members that meet the damage in the one step that each still makes after the crash, or in the same replay, are still convicted: that is what lets a bank with one bug cost one restart.
+**Left.** Members that meet the damage in the one step that each still makes after the crash, or in the same replay, are still convicted (`crash-convicts-members-at-its-tag`): that is what lets a bank with one bug cost one restart.
 A fork has one thread, so it finds nothing if a step needs another or a lock that one held, such as the GIL. Nor does it learn who called `_exit`. Those cost a restart each.

@@ -1,4 +1,5 @@
-"""Two of a bank's twelve members crash, and leave a scratch buffer dirty. --control: no buffer is shared."""
+"""Two of a bank's twelve members crash, and leave a buffer dirty that the others use at the same tag.
+--control: no buffer is shared."""
 import re
 import time
 
