@@ -81,6 +81,33 @@ TEST_P(SinkRepeats, NoneFollowARestartOrTheHandoverBack) {
   expect_each_once();
 }
 
+TEST_P(SinkRepeats, NoneFollowARestartOfAllAtOnce) {
+  const NodeId home = relay.home_of("sound");
+  for (const Duration leader_lags : {0us, 300us, 2'000us, 15'000us, 60'000us, 1'000'000us}) {
+    for (int round = 0; round < 4; ++round) {
+      relay.run_for(5s + 1700us);
+      const Time began = relay.now();
+      std::set<NodeId> told;
+      for (std::set<NodeId> running{0, 1, 2}; !running.empty(); relay.run_for(100us)) {
+        ASSERT_LT(relay.now(), began + leader_lags + 2s);
+        std::erase_if(running, [&](NodeId node) {
+          if (node == home && relay.now() < began + leader_lags) return false;
+          if (told.insert(node).second) {
+            relay.host(node).post_to_all([](shard::Worker& worker) { worker.retire(); });
+            return false;
+          }
+          if (!relay.host(node).retired()) return false;
+          relay.kill(node);
+          return true;
+        });
+      }
+      relay.start_all();
+    }
+  }
+  relay.run_for(5s);
+  expect_each_once();
+}
+
 TEST_P(SinkRepeats, NoneFollowAStop) {
   relay.run_until(405ms);
   EXPECT_EQ(relay.stop_at({450ms}, 300ms), !is_jammed);
