@@ -81,7 +81,11 @@ Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const 
 }
 
 bool Leadership::poll(bool retiring, bool hurried) {
-  if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) return false;
+  if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) {
+    // If the others have only left first, all of them take this log when they start again.
+    local_.settings().before_handover();
+    return false;
+  }
   advance_commit();
   if (local_.log().synced() >= own_goal_) {
     own_goal_ = local_.log().last();

@@ -86,6 +86,7 @@ class Leader {
   [[nodiscard]] bool settled() const {
     return gate_.released() == gate_.sealed() && (parted_ || !is_leaving());
   }
+  [[nodiscard]] bool has_wound_down() const { return winding_down_ && settled(); }
   /// A federate was released, and its state can only come from a fresh replay.
   [[nodiscard]] bool wants_replay() const { return wants_replay_ && !gate_.has_unsealed() && settled(); }
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }

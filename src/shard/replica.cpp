@@ -206,6 +206,7 @@ Duration Replica::poll(Time heard) {
     wake = poll_consensus();
   }
   if (leader_) {
+    if (retiring_ && !can_hand_over()) leader_->wind_down();  // Its heirs may have left since.
     wait = leader_->release();
     if (!serving_ && leader_->serving()) observer_.serving(spec_, serving_ = true);
     if (leader_->failure()) {
@@ -415,8 +416,11 @@ void Replica::retire() {
 bool Replica::can_hand_over() const { return !spec_.pinned && consensus_->status().has_current_follower; }
 
 bool Replica::retired() const {
-  if (halted_ || !consensus_->leading()) return true;
-  return !can_hand_over() && (!leader_ || leader_->settled());
+  if (halted_) return true;
+  if (consensus_->leading()) return !can_hand_over() && (!leader_ || leader_->has_wound_down());
+  // With no successor, this log may be the only one that says how far the sinks have got.
+  const bool led_last = leader_term_ != 0 && leader_term_ == consensus_->term();
+  return !led_last || !takes_part() || log_.disk_full() || log_.synced() >= log_.last();
 }
 
 }  // namespace tw::shard
