@@ -25,3 +25,17 @@ That covers a crash, a leader that is paused or cut off, and one whose parting c
 **Tests.** `SinkRepeats` in tests/recovery. They fail if a leader does not part, delivers after that, or the places are not replayed. They missed the places at a stop and in checkpoints, and so each now has a test that fails without it, as `change` has in `Carried`.
 
 **Cost.** Format 3: `SinkPlaces`, in `SinksDone` and `Checkpoint`. A clean restart takes one more commit. Messages that are in flight at a handover wait for the next leader.
+
+## When all nodes leave at once
+
+**Found by** a model testing the connectors from outside (`sigterm-of-all-repeats-to-sinks`): after SIGTERM to all three nodes, a sink got its last message again.
+
+**Cause.** The first guess was that the parting found no majority. It needs none, since copies that all start again take the best log. But the leader never parted:
+it waited for a handover, and once its heirs had gone it either counted as retired or gave up its lead.
+
+**Fix.** A retiring leader winds down whenever it has no heir, and not only if it had none at first. One that gives up for lack of followers parts first, and its node leaves once that is on its disk.
+Keeping the followers until the leader has gone was not needed, and would slow every restart.
+
+**Cost.** Such a node leaves up to two election timeouts and a sync later, within its 2 s. A leader that is cut off may log one more entry, which its successor overwrites.
+
+**Test.** `SinkRepeats.NoneFollowARestartOfAllAtOnce`, which failed before with three copies.

@@ -29,7 +29,6 @@ Three models tested 4a8eaf1 from outside: one the clients and connectors, one th
 | `python-take-interrupt-skips-batch` | The place moves by up to 1,000 messages after the last look at signals. The batch could be kept until the Python wrapper has it. |
 | `python-take-drops-sound-messages` | `take` drops the batch with the bad message. It could return the sound ones first. |
 | `publish-slow-reader-exits-2` | Printing receipts blocks the client's thread, which counts as no progress. |
-| `sigterm-of-all-repeats-to-sinks` | A follower retires at once, so the leader's last `SinksDone` finds no majority. |
 | `older-publisher-wins-within-250ms` | The margin of doubt is fixed, however quick the round trip. |
 
 The record had 45 runs and 1.58 million receipts, with 538 power cuts of disks, 70 stops, 53 changes and 49 replaced or restored disks. No saved message was lost, doubled or reordered. Four runs did not settle within 60 s, so their last check did not run: two had too small a quota, and two looked starved of CPU. It left out clock steps, failed syncs, fail-safes and Python federates.
