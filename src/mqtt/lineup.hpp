@@ -5,6 +5,9 @@
 // It outlasts a connection, whose messages then become *strays*: a broker that died may never have stored the
 // last of them, and one at QoS 0 never comes again. A resend takes its stray's place. A stray is lost once a
 // later message has come, or the broker has no more to send.
+//
+// Mosquitto may have more under way than there are packet identifiers, so an identifier and a content do not
+// name one message. Resends come in order, and are matched in order.
 
 #include <deque>
 #include <functional>
@@ -14,9 +17,6 @@
 #include "mqtt/repeats.hpp"
 
 namespace tw::mqtt {
-
-/// The most messages that are saved and not known to be acknowledged.
-inline constexpr std::size_t round_size = 256;
 
 class Lineup {
  public:
@@ -59,12 +59,23 @@ class Lineup {
  private:
   using Identity = std::pair<std::uint16_t, std::uint64_t>;
 
+  struct Slot : Entry {
+    std::int64_t arrival = 0;    // Counts the messages at QoS 1, in the broker's order.
+    bool is_superseded = false;  // The broker has given its identity to a new message.
+  };
+
   static Identity identity_of(const Message& message) { return {message.packet, content_of(message)}; }
+  static bool may_be_resent(const Slot& slot);
+  void append(Entry entry);
   void add_resend(Entry entry);
+  void supersede(const Identity& identity);
   void index();
 
-  std::list<Entry> entries_;
-  std::map<Identity, Entry*> awaited_;
+  std::list<Slot> entries_;
+  std::map<std::pair<Identity, std::int64_t>, Slot*> awaited_;  // By arrival too.
+  std::int64_t arrivals_ = 0;
+  std::int64_t resent_to_ = 0;        // The arrival that this connection's resends have reached.
+  bool is_past_last_round_ = true;    // This connection resends no more of it.
   std::vector<Identity> last_round_;  // The broker may resend these, which came before all strays.
   std::size_t last_round_bytes_ = 0;
 };

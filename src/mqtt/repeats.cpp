@@ -58,12 +58,14 @@ bool Repeats::is_copy(const Candidate& candidate, std::uint64_t content) {
 }
 
 void Repeats::judge(std::span<Candidate> round, bool may_be_saved) {
+  std::size_t resends = 0;
   for (std::size_t place = 0; place < round.size(); ++place) {
     Candidate& candidate = round[place];
     const Message& message = *candidate.message;
     const std::uint64_t content = content_of(message);
     if (is_copy(candidate, content)) candidate.verdict = Verdict::copy;
-    const auto mark = may_be_saved && message.resent ? marks_.find(candidate.port) : marks_.end();
+    if (!may_be_saved || !message.resent || ++resends > round_size) continue;
+    const auto mark = marks_.find(candidate.port);
     if (mark == marks_.end() || !is_open(mark->second) || mark->second.packet != message.packet ||
         mark->second.content != content)
       continue;

@@ -5,7 +5,8 @@
 // Messages are saved in rounds, and a round begins only when the broker has read the acknowledgements of the
 // last. With each message, its port saves a bookmark: the round, and the message's packet identifier and
 // hash. A broker resends in order and under the same identifiers. So if a port's bookmarked message comes
-// again, it and that port's resends before it are saved, and those after it are not.
+// again, it and that port's resends before it are saved, and those after it are not. Only the first round
+// of resends can be saved: an equal message further on has the same identifier because they have wrapped.
 
 #include <span>
 #include <unordered_map>
@@ -16,6 +17,9 @@
 namespace tw::mqtt {
 
 using PortHandle = std::uint32_t;
+
+/// The most messages that are saved and not known to be acknowledged.
+inline constexpr std::size_t round_size = 256;
 
 /// Of the topic and the payload.
 std::uint64_t content_of(const Message& message);

@@ -127,6 +127,85 @@ TEST(Lineup, ASecondBreakKeepsTheOrder) {
   EXPECT_EQ(next_round(lineup, false), "aaabc");
 }
 
+constexpr std::size_t identifiers = 65'535;
+
+/// Messages `from` to `to` of `all`, under identifiers that wrap.
+std::deque<Message> backlog(const std::string& all, std::size_t from, std::size_t to, bool again) {
+  std::deque<Message> messages;
+  for (std::size_t each = from; each < to; ++each)
+    messages.push_back((again ? resent : fresh)(each % identifiers + 1, all[each], {1}));
+  return messages;
+}
+
+std::string on_and_off(std::size_t count) {
+  std::string all;
+  for (std::uint64_t each = 0; each < count; ++each)
+    all += "ab"[content_of({.topic = std::to_string(each)}) % 2];
+  return all;
+}
+
+std::string all_rounds(Lineup& lineup) {
+  std::string letters;
+  while (!lineup.empty()) letters += next_round(lineup, true);
+  return letters;
+}
+
+TEST(Lineup, ABacklogWhoseIdentifiersWrapIsResentInItsOrder) {
+  const std::string all = on_and_off(140'000);
+  for (const std::size_t read : {1000, 70'000, 140'000}) {
+    for (const std::size_t acknowledged : {0, 100, 256}) {
+      Lineup lineup;
+      lineup.add(backlog(all, 0, round_size, false), round_size);
+      next_round(lineup, false);
+      read_and_break(lineup, backlog(all, round_size, read, false), read / 2);
+      read_and_break(lineup, backlog(all, acknowledged, read / 5, true));
+      lineup.add(backlog(all, acknowledged, all.size(), true), all.size());
+      EXPECT_TRUE(all_rounds(lineup) == all.substr(acknowledged)) << read << " " << acknowledged;
+    }
+  }
+}
+
+TEST(Lineup, ARoundIsNotResentOnItsOwnConnection) {
+  const std::string all = on_and_off(70'000);
+  Lineup lineup;
+  lineup.add(backlog(all, 0, 1000, true), 1000);
+  next_round(lineup, false);
+  lineup.add(backlog(all, 1000, all.size(), true), all.size());
+  EXPECT_TRUE(all_rounds(lineup) == all.substr(round_size));
+}
+
+TEST(Lineup, ALaterEqualResendDoesNotTakeThePlaceOfOneThatHasExpired) {
+  const std::string all = on_and_off(70'000);
+  for (const std::size_t read : {50, 1000, 70'000}) {
+    Lineup lineup;
+    read_and_break(lineup, backlog(all, 0, read, false), read);
+    lineup.add(backlog(all, 100, all.size(), true), all.size());
+    EXPECT_TRUE(all_rounds(lineup) == all.substr(100)) << read;
+  }
+}
+
+TEST(Lineup, AResendIsOfTheMessageThatWasLastGivenItsIdentifier) {
+  Lineup lineup;
+  read_and_break(lineup, {fresh(1, 'a')});
+  read_and_break(lineup, {fresh(1, 'a')}, 1);
+  lineup.add({resent(1, 'a')}, 1);
+  EXPECT_EQ(all_rounds(lineup), "aa");
+}
+
+TEST(Lineup, AnIdentifierOfTheLastRoundMayGoToTheNextMessage) {
+  Lineup lineup;
+  lineup.add({fresh(1, 'a'), fresh(2, 'a')}, 2);
+  next_round(lineup, false);
+  read_and_break(lineup, {fresh(1, 'a'), fresh(2, 'a')});
+  lineup.add({resent(1, 'a'), resent(2, 'a')}, 2);
+  EXPECT_EQ(all_rounds(lineup), "aa");
+}
+
+TEST(Repeats, ABookmarkIsNotFoundAgainAfterTheIdentifiersWrap) {
+  const std::deque<Message> all = backlog(std::string(70'000, 'a'), 0, 70'000, true);
+  EXPECT_EQ(std::ranges::count(verdicts({saved(fresh(3, 'a'))}, {all.begin(), all.end()}), 's'), 3);
+}
+
 TEST(Packets, AMessageMayNameSeveralSubscriptionsAndComeInPieces) {
   const Bytes bytes{0x3A, 12, 0, 1, 't', 1, 2, 5, 0x0B, 7, 0x0B, 0x81, 1, 'p'};
   for (std::size_t size = 0; size < bytes.size(); ++size) {
