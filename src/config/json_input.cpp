@@ -91,6 +91,8 @@ void read_field(Envelope& envelope, const std::string& field, json& value,
 }  // namespace
 
 json parse_json(std::string_view text, bool (*stays_text)(const std::string&)) {
+  // The library would take it for the end.
+  if (text.find('\0') != std::string_view::npos) throw Error("not JSON: there is a zero byte");
   try {
     json value;
     StrictBuilder builder{value, stays_text};

@@ -32,7 +32,9 @@ Reading convert(Format format, const Schema& schema, ByteView payload, const Unk
     append(value, payload);
     return {std::move(value)};
   }
-  nlohmann::json json = config::parse_json(as_text(payload));
+  // A device in C often sends its string's terminator too.
+  const std::string_view text = as_text(payload);
+  nlohmann::json json = config::parse_json(text.substr(0, text.find_last_not_of('\0') + 1));
   if (format == Format::json) return {module::from_wider_json(schema, json, unknown)};
   const config::Envelope envelope = config::open_envelope(std::move(json), unknown);
   if (!envelope.port.empty()) throw Error("the topic chooses the port, so the message names none");

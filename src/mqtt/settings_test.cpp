@@ -46,6 +46,15 @@ struct Frame {
   std::vector<std::uint8_t> bytes;
 };
 
+TEST(Payload, JsonMayHaveZeroBytesOnlyAtItsEnd) {
+  const auto read = [](const Bytes& payload) {
+    return from_bytes<std::int64_t>(*read_payload(Format::json, schema_of<std::int64_t>(), payload).value);
+  };
+  EXPECT_EQ(read({'7', '7', 0, 0}), 77);
+  EXPECT_THAT([&] { read({'1', 0, '2', 0}); }, ThrowsMessage<Error>(HasSubstr("a zero byte")));
+  EXPECT_THROW(read({0}), Error);
+}
+
 TEST(Payload, RawBytesPassUnchanged) {
   const Source source{.name = "camera", .schema = std::make_shared<Schema>(schema_of<Frame>())};
   check_format(Format::raw, *source.schema, source.name);
