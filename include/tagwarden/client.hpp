@@ -17,7 +17,8 @@ namespace tw {
 
 namespace client {
 class Hub;
-}
+class Piecemeal;
+}  // namespace client
 
 struct ClientOptions {
   /// How long a call waits on a federation that makes no progress before it throws Unavailable.
@@ -68,6 +69,8 @@ class Client {
   }
 
  private:
+  friend class client::Piecemeal;
+
   std::shared_ptr<client::Hub> hub_;
 };
 

@@ -10,6 +10,7 @@
 
 #include "base/overloaded.hpp"
 #include "client/cursor_text.hpp"
+#include "client/piecemeal.hpp"
 #include "history/releases.hpp"
 #include "protocol/client_frames.hpp"
 
@@ -49,7 +50,7 @@ struct Arrival {
   [[nodiscard]] std::size_t bytes() const { return sizeof(Arrival) + messages.size(); }
 };
 
-class ShardSubscription final : public Subscription {
+class ShardSubscription final : public PiecemealSubscription {
  public:
   ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, protocol::Ports ports)
       : hub_(std::move(hub)), options_(std::move(options)) {
@@ -82,6 +83,17 @@ class ShardSubscription final : public Subscription {
     // A cursor must not stand for "the oldest", which will be another message by the time that it is used.
     for (Lane& lane : lanes_)
       wait(lock, lane, [&] { return lane.begun && lane.received != protocol::earliest_cursor; });
+  }
+
+  void wait_until_any_has_begun() {
+    std::unique_lock lock = enter();
+    wait(lock, lanes_.front(), [&] { return std::ranges::any_of(lanes_, &Lane::begun); });
+  }
+
+  [[nodiscard]] bool has_begun() const override {
+    const std::unique_lock lock = enter();
+    if (refused_to_begin_) throw ClientError(*failure_);
+    return std::ranges::all_of(lanes_, &Lane::begun);
   }
 
   [[nodiscard]] const std::vector<Source>& sources() const override { return sources_; }
@@ -282,6 +294,7 @@ class ShardSubscription final : public Subscription {
                               temporary_refusal_ = refused.reason;
                             } else {
                               failure_ = refused.reason;
+                              refused_to_begin_ = refused_to_begin_ || !lane.begun;
                             }
                           },
                           [](auto&) {}},
@@ -398,12 +411,11 @@ class ShardSubscription final : public Subscription {
   std::optional<Cursor> acknowledged_;
   bool acknowledging_ = false;
   bool flushing_ = false;
+  bool refused_to_begin_ = false;
 };
 
-}  // namespace
-
-std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
-                                                const Schema* expected) {
+std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
+                                         const Schema* expected) {
   if (options.ports.empty() == options.durable.empty()) {
     throw ClientError("a subscription needs either ports or a durable name, and not both");
   }
@@ -414,8 +426,21 @@ std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const 
                               ? hub->find_ports(protocol::FindPorts{options.ports}, expected)
                               : hub->find_ports(protocol::FindSubscriber{options.durable}, expected);
   if (ports.ports.empty()) throw ClientError("the subscription names no port");
-  auto subscription = std::make_unique<ShardSubscription>(std::move(hub), options, std::move(ports));
+  return std::make_unique<ShardSubscription>(std::move(hub), options, std::move(ports));
+}
+
+}  // namespace
+
+std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
+                                                const Schema* expected) {
+  auto subscription = start(std::move(hub), options, expected);
   subscription->wait_until_begun();
+  return subscription;
+}
+
+std::unique_ptr<PiecemealSubscription> Piecemeal::subscribe(Client& client, const std::string& pattern) {
+  auto subscription = start(client.hub_, {.ports = {pattern}}, nullptr);
+  subscription->wait_until_any_has_begun();
   return subscription;
 }
 

@@ -1,6 +1,7 @@
 #include "mqtt/bridge.hpp"
 
 #include <future>
+#include <map>
 
 #include "mqtt/inbound.hpp"
 #include "mqtt/outbound.hpp"
@@ -12,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration reconnect_delay = 500ms;
+/// For all routes to be checked before any is served. One whose shard is down takes until that is back.
+constexpr Duration time_to_check = 2s;
 
 void keep_running(Leg& leg, const Shared& shared, const std::stop_token& stop,
                   const std::function<void()>& first_ready) {
@@ -37,34 +40,60 @@ void keep_running(Leg& leg, const Shared& shared, const std::stop_token& stop,
   leg.finish();
 }
 
+/// The routes of a durable subscriber share a connection, which has the number of the first.
+std::map<std::ptrdiff_t, std::vector<OutRoute>> by_connection(const std::vector<OutRoute>& routes) {
+  std::map<std::ptrdiff_t, std::vector<OutRoute>> connections;
+  for (auto route = routes.begin(); route != routes.end(); ++route) {
+    const auto first =
+        route->durable.empty() ? route : std::ranges::find(routes, route->durable, &OutRoute::durable);
+    connections[first - routes.begin()].push_back(*route);
+  }
+  return connections;
+}
+
 }  // namespace
 
 void run_bridge(Client& client, const Settings& settings, Counts& counts, std::stop_source stop,
                 const std::function<void(const std::string&)>& say) {
   const Shared shared{settings.broker, counts, say};
-  std::vector<std::unique_ptr<Leg>> legs;
-  legs.reserve(settings.out.size() + 1);
-  for (const OutRoute& route : settings.out)
-    legs.push_back(make_outbound(client, route,
-                                 fmt::format("{}-out{}", settings.broker.client_id, legs.size()), shared));
-  if (!settings.in.empty()) legs.push_back(make_inbound(client, settings.in, shared));
+  const auto outs = by_connection(settings.out);
+  const std::size_t legs = outs.size() + (settings.in.empty() ? 0 : 1);
+  std::atomic<std::size_t> made = 0;
+  std::atomic<std::size_t> unready = legs;
+  const auto await_made = [&, until = boot_time() + time_to_check](std::size_t count) {
+    while (made < count && boot_time() < until && os::rest(2ms, stop.get_token())) continue;
+  };
+  const auto serve = [&](const std::function<std::unique_ptr<Leg>()>& make) {
+    std::unique_ptr<Leg> leg;
+    try {
+      if (stop.stop_requested()) return;
+      leg = make();
+      ++made;
+      await_made(legs);
+      keep_running(*leg, shared, stop.get_token(), [&] {
+        if (--unready == 0) say("the bridge is ready");
+      });
+    } catch (const std::exception& error) {
+      // Another leg may be stuck in an outage, so the cause cannot wait for it.
+      if (legs > 1) say(fmt::format("stopping: {}", error.what()));
+      stop.request_stop();
+      throw;
+    }
+  };
 
-  std::atomic<std::size_t> unready = legs.size();
   std::vector<std::future<void>> threads;
-  threads.reserve(legs.size());
-  for (const std::unique_ptr<Leg>& leg : legs) {
-    threads.push_back(std::async(std::launch::async, [&] {
-      try {
-        keep_running(*leg, shared, stop.get_token(), [&] {
-          if (--unready == 0) say("the bridge is ready");
-        });
-      } catch (const std::exception& error) {
-        // Another leg may be stuck in an outage, so the cause cannot wait for it.
-        if (legs.size() > 1) say(fmt::format("stopping: {}", error.what()));
-        stop.request_stop();
-        throw;
-      }
+  threads.reserve(legs);
+  for (const auto& out : outs) {
+    threads.push_back(std::async(std::launch::async, serve, [&] {
+      return make_outbound(client, out.second, fmt::format("{}-out{}", settings.broker.client_id, out.first),
+                           shared);
     }));
+  }
+  if (!settings.in.empty()) {
+    // It takes the session from any bridge that still runs, which a wrong file must not do.
+    await_made(outs.size());
+    threads.push_back(
+        std::async(std::launch::async, serve, [&] { return make_inbound(client, settings.in, shared); }));
   }
   for (std::future<void>& thread : threads) thread.get();
 }

@@ -2,8 +2,10 @@
 
 #include <bit>
 
+#include "client/piecemeal.hpp"
 #include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
+#include "os/rest.hpp"
 
 namespace tw::mqtt {
 namespace {
@@ -15,12 +17,15 @@ constexpr std::size_t most_burst_bytes = std::size_t{1} << 20U;
 
 class Outbound final : public Leg {
  public:
-  Outbound(Client& client, OutRoute route, std::string client_id, const Shared& shared)
-      : client_(client), route_(std::move(route)), client_id_(std::move(client_id)), shared_(shared) {
+  Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, const Shared& shared)
+      : client_(client), route_(routes.front()), client_id_(std::move(client_id)), shared_(shared) {
     subscribe();
     for (const Source& source : subscription_->sources()) {
-      check_format(route_.format, *source.schema, source.name);
-      topics_.push_back(topic_for(route_.topic, source.name));
+      std::vector<Target>& targets = targets_.emplace_back();
+      for (const OutRoute& route : routes) {
+        check_format(route.format, *source.schema, source.name);
+        targets.push_back({topic_for(route.topic, source.name), route.format});
+      }
     }
   }
 
@@ -38,6 +43,11 @@ class Outbound final : public Leg {
  private:
   enum class Fate : std::uint8_t { open, oversized, done };
 
+  struct Target {
+    std::string topic;
+    Format format = Format::json;
+  };
+
   struct Event {
     Received message;
     Publication publication;
@@ -47,12 +57,18 @@ class Outbound final : public Leg {
 
   void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
     BrokerLink link(shared_.broker, client_id_);
-    // Commands that were under way when a connection broke may have got through.
-    if (commands()) burst_.clear();
-    ready();
+    if (commands()) skip_earlier_commands(stop);
+    bool is_ready = false;
+    const auto say_if_ready = [&] {
+      if (is_ready || !has_begun()) return;
+      is_ready = true;
+      ready();
+    };
+    say_if_ready();
     // If one of these broke the last connection, its answer must not drown in those after it.
     for (Event& event : burst_) send(link, {&event, 1});
     while (!stop.stop_requested()) {
+      say_if_ready();
       if (burst_.empty()) gather(100ms);
       if (commands() && !burst_.empty()) {
         // A broker that is paused or cut off would pass them on whenever it came back.
@@ -69,6 +85,18 @@ class Outbound final : public Leg {
       burst_.clear();
     }
     subscription_->flush();
+  }
+
+  /// The latest that it can be.
+  [[nodiscard]] Time node_time() const { return Time{} + client_.age(Tag{}); }
+
+  /// They may have got through, on this bridge's last connection or on that of another with the same name.
+  /// The broker has ended both by now.
+  void skip_earlier_commands(const std::stop_token& stop) {
+    burst_.clear();
+    not_before_ = node_time();
+    // So that no command is skipped once the bridge has said that it is connected.
+    os::rest(std::min<Duration>(2 * client_.clock().doubt, 1s), stop);
   }
 
   /// One from the future shows that a clock has just stepped, so its age is not known.
@@ -136,16 +164,25 @@ class Outbound final : public Leg {
 
   /// Commands start with the next one, so there is no place from which they could be read again.
   void subscribe() {
-    subscription_ = client_.subscribe_raw(commands() ? SubscriptionOptions{.ports = {route_.port}}
-                                                     : SubscriptionOptions{.durable = route_.durable});
-    if (commands()) subscribed_at_ = client_.now();
+    if (commands()) {
+      subscription_ = client::Piecemeal::subscribe(client_, route_.port);
+      not_before_ = client_.now();
+    } else {
+      subscription_ = client_.subscribe_raw({.durable = route_.durable});
+    }
   }
+
+  /// Throws a shard's refusal.
+  bool has_begun() { return dynamic_cast<client::PiecemealSubscription&>(*subscription_).has_begun(); }
 
   std::optional<Received> next(Duration wait) {
     try {
       return subscription_->next(wait);
+    } catch (const Unavailable&) {
+      throw;
     } catch (const ClientError& error) {
       if (!commands()) throw;
+      has_begun();  // A new subscription would be refused too.
       shared_.say(fmt::format("{} goes on with the next command: {}", route_.port, error.what()));
       subscribe();
       return std::nullopt;
@@ -153,24 +190,26 @@ class Outbound final : public Leg {
   }
 
   void gather(Duration wait) {
+    // It may have come from a leader whose clock was ahead.
+    if (commands()) not_before_ = std::min(not_before_, node_time());
     for (std::size_t taken = 0, bytes = 0; taken < most_in_burst && bytes < most_burst_bytes; ++taken) {
-      std::optional<Received> message = next(taken == 0 ? wait : 0ms);
+      const std::optional<Received> message = next(taken == 0 ? wait : 0ms);
       if (!message) return;
       // A deposed leader may start a subscription a little in the past, where an earlier bridge has been.
-      if (message->tag.time < subscribed_at_ || is_stale(message->tag)) {
+      if (message->tag.time < not_before_ || is_stale(message->tag)) {
         ++shared_.counts.stale;
         continue;
       }
-      Publication publication = publication_of(*message);
-      burst_.push_back({std::move(*message), std::move(publication)});
-      bytes += burst_.back().publication.payload.size();
+      for (const Target& target : targets_[message->source->index]) {
+        burst_.push_back({*message, publication_of(*message, target)});
+        bytes += burst_.back().publication.payload.size();
+      }
     }
   }
 
-  [[nodiscard]] Publication publication_of(const Received& message) const {
-    Publication publication{.topic = topics_[message.source->index],
-                            .properties = {{"id", message.id()}},
-                            .confirmed = !commands()};
+  [[nodiscard]] Publication publication_of(const Received& message, const Target& target) const {
+    Publication publication{
+        .topic = target.topic, .properties = {{"id", message.id()}}, .confirmed = !commands()};
     std::optional<std::chrono::milliseconds> unix_time;
     if (commands()) {
       // The nodes' time stays ahead of the wall clock for long after a step back, and a device goes by the
@@ -184,27 +223,27 @@ class Outbound final : public Leg {
       publication.properties.emplace_back("expires_unix_ms", std::to_string(unix_time->count()));
       publication.expiry = std::chrono::ceil<std::chrono::seconds>(left);
     }
-    publication.payload = write_payload(route_.format, message, unix_time);
+    publication.payload = write_payload(target.format, message, unix_time);
     return publication;
   }
 
   Client& client_;
-  const OutRoute route_;
+  const OutRoute route_;  // The first. The others differ only in their targets.
   const std::string client_id_;
   const Shared& shared_;
   std::unique_ptr<Subscription> subscription_;
-  Time subscribed_at_ = Time::min();
+  Time not_before_ = Time::min();
   std::uint64_t oversized_commands_ = 0;
   bool just_refused_ = false;
-  std::vector<std::string> topics_;  // By source.
-  std::vector<Event> burst_;         // Read, and not yet known to be at the broker.
+  std::vector<std::vector<Target>> targets_;  // By source.
+  std::vector<Event> burst_;                  // Read, and not yet known to be at the broker.
 };
 
 }  // namespace
 
-std::unique_ptr<Leg> make_outbound(Client& client, const OutRoute& route, std::string client_id,
+std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
                                    const Shared& shared) {
-  return std::make_unique<Outbound>(client, route, std::move(client_id), shared);
+  return std::make_unique<Outbound>(client, routes, std::move(client_id), shared);
 }
 
 }  // namespace tw::mqtt

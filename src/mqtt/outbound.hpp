@@ -7,7 +7,8 @@ namespace tw::mqtt {
 
 /// From outputs to topics. A command is sent at most once, and only before its deadline. A durable
 /// subscriber's event is sent until the broker has confirmed it.
-std::unique_ptr<Leg> make_outbound(Client& client, const OutRoute& route, std::string client_id,
+/// The routes are one for commands, or all of one durable subscriber, which has only one place to go on from.
+std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
                                    const Shared& shared);
 
 }  // namespace tw::mqtt

@@ -262,6 +262,84 @@ TEST_F(BridgeFaults, APausedBrokerIsGivenNoCommand) {
   EXPECT_EQ(json::parse(heard.front().payload).at("amount"), 4);
 }
 
+TEST_F(BridgeFaults, ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack) {
+  launch(1);
+  start_broker();
+  Device device(port_, "brake");
+  Client client = connect();
+  const auto publisher = client.publisher();
+  constexpr std::string_view route = "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n";
+  Program& old = start_bridge(route);
+  old.signal(SIGSTOP);
+  Program& next = start_bridge(route);
+  // More than the burst that the old one gives up with its connection.
+  charge(*publisher, 1, 300);
+  device.listen(300);
+  crash(next);
+  old.signal(SIGCONT);
+  old.await_text("connected to the broker");
+  charge(*publisher, 301, 301);
+  EXPECT_EQ(json::parse(device.listen(301)[300].payload).at("amount"), 301);
+}
+
+TEST_F(BridgeFaults, AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt) {
+  launch(1);
+  start_broker("allow_anonymous true\nmessage_size_limit 20");
+  Client client = connect();
+  const auto publisher = client.publisher();
+  constexpr std::string_view routes =
+      "[[out]]\ntopic = 'billing'\ndurable = 'books'\nformat = 'encoded'\n"
+      "[[out]]\ntopic = 'archive'\ndurable = 'books'\nformat = 'envelope'\n";
+  // An envelope is too large and cannot be set aside, so the second route waits.
+  write("quay-oversized", "");
+  {
+    Device billing(port_, "billing");
+    Program& bridge = start_bridge(routes);
+    charge(*publisher, 1, 1);
+    billing.listen(1);
+    bridge.await_text("its route waits");
+    counts_at_exit(bridge);
+  }
+  broker_.terminate();
+  start_broker();
+  Device archive(port_, "archive");
+  start_bridge(routes);
+  charge(*publisher, 2, 2);
+  EXPECT_EQ(json::parse(archive.listen(1).front().payload).at("value").at("amount"), 1);
+}
+
+TEST_F(BridgeFaults, ItStartsWithoutAShardThatIsDownAndTakesItUpLater) {
+  launch(3,
+         "ingress.gate = { count = 2, pin = { step = 1 } }\n"
+         "federate.ledger = { type = 'Ledger', count = 2, pin = { step = 1 } }\n"
+         "connect = [{ from = 'gate', to = 'ledger' }]\n");
+  start_broker();
+  kill_node(1);
+  Device by_bank(port_, "bank/0");
+  Device alone(port_, "alone/0");
+  Device late(port_, "+/1");
+  Program& bridge = try_bridge(
+      "[[out]]\ntopic = 'alone/1'\nport = 'ledger[1]'\ndeadline = '1h'\n"
+      "[[out]]\ntopic = 'alone/0'\nport = 'ledger[0]'\ndeadline = '1h'\n"
+      "[[out]]\ntopic = 'bank/{}'\nport = 'ledger'\ndeadline = '1h'\n"
+      "[[in]]\ntopic = 'gate'\nport = 'gate[1]'\n");
+  Client client = connect();
+  const auto publisher = client.publisher();
+  const auto gate = publisher->port<Charge>("gate[0]");
+  for (Device* device : {&by_bank, &alone}) {
+    device->listen([&](const auto& so_far) {
+      publisher->publish(gate, {1});
+      publisher->flush();
+      return !so_far.empty();
+    });
+  }
+  EXPECT_THAT(bridge.err(), testing::Not(HasSubstr("is ready")));
+  run_node(1);
+  bridge.await_text("the bridge is ready");
+  alone.publish("gate", amount(2));
+  late.listen(2);
+}
+
 TEST_F(BridgeFaults, ALogThatCannotBeWrittenStopsNothing) {
   launch(1);
   start_broker();

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "tagwarden/client.hpp"
+
+namespace tw::client {
+
+/// A subscription that begins on each shard by itself, so that one which is down holds up no other.
+class PiecemealSubscription : public Subscription {
+ public:
+  /// Whether it has begun on every shard. Throws ClientError if one has refused to begin.
+  [[nodiscard]] virtual bool has_begun() const = 0;
+};
+
+class Piecemeal {
+ public:
+  /// Returns once it has begun on any shard.
+  static std::unique_ptr<PiecemealSubscription> subscribe(Client& client, const std::string& pattern);
+};
+
+}  // namespace tw::client
