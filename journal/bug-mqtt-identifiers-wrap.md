@@ -3,13 +3,14 @@
 **Found by** a model testing the connectors from outside (`long-backlog-of-equal-readings-loses-some`, `long-backlog-of-equal-readings-reordered`).
 One broken connection lost 256 of 135,000 pulses. A clean restart changed 35,000 places of 75,000 on/off readings.
 
-**Cause.** Mosquitto 2.0 sends its whole queue after the first acknowledgement, so its 65,535 packet identifiers recur among what is under way. The bridge took an identifier and a hash for the name of one message, in three places.
+**Cause.** Mosquitto 2.0 sends its whole queue after the first acknowledgement, so its 65,535 packet identifiers recur among what is under way. The bridge took an identifier and a hash for the name of one message, in four places.
 
 | Place | Mistake | Fix |
 |---|---|---|
 | The index of held messages | It kept the last of each name. | It keeps all. A resend takes the first that is not over 32,767 behind the resend before it. |
 | The last round | Any resend with one of its names went to the front, even on the round's own connection. | Only the resends with which a later connection begins can be of it. |
 | Bookmarks | At a connection's end they were sought among all that it had brought. | Only among the first 256 resends. |
+| The saved bookmark | Only a pause closed it. After a long run of tagged or rejected messages, the next bridge took its namesake for it. | It is also closed after 16 rounds with no bookmark. |
 
 | Option | Verdict |
 |---|---|
@@ -19,10 +20,9 @@ One broken connection lost 256 of 135,000 pulses. A clean restart changed 35,000
 
 200,000 readings of 0 or 1, with 24 cuts, double cuts, stops and kills of the bridge, were all saved once and in order. So they were with a tagged route beside them, and 26 faults.
 
-**Cost.** 16 bytes for each message that is held, and 8 in the index.
+**Cost.** 16 bytes for each message that is held, and 8 in the index. At most one more commit in 16 rounds.
 
 **Left.** By reading, and not shown: a bookmark's namesake can itself be among the first 256 resends, and those up to it then count as `repeated`.
 If the 65,000 before it have expired, the bridge reads the same bytes as for a true resend. To save both would double a round of expiring messages at each ordinary break.
-If they were all rejected or for tagged ports, with no pause, the stored bookmark is still open for the next bridge. To close it every few rounds would mend that.
 
-**Tests.** `Lineup.ABacklogWhoseIdentifiersWrapIsResentInItsOrder`, `ARoundIsNotResentOnItsOwnConnection`, `ALaterEqualResendDoesNotTakeThePlaceOfOneThatHasExpired` and `Repeats.ABookmarkIsNotFoundAgainAfterTheIdentifiersWrap` failed before.
+**Tests.** `Lineup.ABacklogWhoseIdentifiersWrapIsResentInItsOrder`, `ARoundIsNotResentOnItsOwnConnection`, `ALaterEqualResendDoesNotTakeThePlaceOfOneThatHasExpired` and `Repeats.ABookmarkIsNotFoundAgainAfterTheIdentifiersWrap` failed before, as did `test_a_bookmark_does_not_stay_open_until_its_identifier_comes_round`.

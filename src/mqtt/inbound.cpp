@@ -282,6 +282,7 @@ class Inbound final : public Leg {
     for (; !stop.stop_requested() || lineup_.holds_only_copy(); is_first = false) {
       if (is_open && !inbox.settled(100ms)) continue;
       if (std::exchange(is_open, false)) repeats_.end_round();
+      if (repeats_.must_close()) publisher_->wait_saved(close_round());
       const bool is_due =
           lineup_.holds_unacknowledged() || (!lineup_.empty() && !inbox.holds_unacknowledged());
       std::deque<Message> stored = inbox.take(is_first || is_due ? 0ms : 100ms);

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t most_topics = std::size_t{1} << 20U;
 /// The copies of one message get their packet identifiers one after the other.
 constexpr int most_copies = 16;
+constexpr std::uint64_t most_rounds_open = 16;
 
 bool follows_closely(std::uint16_t packet, std::uint16_t earlier) {
   const int distance = (packet - earlier + 65'535) % 65'535;
@@ -26,6 +27,7 @@ std::uint64_t content_of(const Message& message) {
 
 void Repeats::restore(PortHandle port, const history::Bookmark& bookmark) {
   round_ = std::max(round_, (marks_[port] = std::bit_cast<Mark>(bookmark)).round);
+  if (is_open(marks_[port])) open_round_ = round_;
 }
 
 bool Repeats::in_doubt() const {
@@ -79,12 +81,16 @@ void Repeats::judge(std::span<Candidate> round, bool may_be_saved) {
 
 std::optional<history::Bookmark> Repeats::mark(PortHandle port, const Message& message) {
   if (message.packet == 0) return std::nullopt;
+  open_round_ = round_;
   const std::uint32_t subscription = message.subscriptions.empty() ? 0 : message.subscriptions.front();
   return std::bit_cast<history::Bookmark>(
       marks_[port] = {round_, content_of(message), subscription, message.packet, 1});
 }
 
+bool Repeats::must_close() const { return open_round_ && round_ - *open_round_ >= most_rounds_open; }
+
 history::Bookmark Repeats::close(PortHandle port) {
+  open_round_.reset();
   Mark& mark = marks_[port];
   mark.round = round_;
   mark.open = 0;

@@ -51,6 +51,8 @@ class Repeats {
   std::optional<history::Bookmark> mark(PortHandle port, const Message& message);
   /// The broker has read the round's acknowledgements.
   void end_round() { ++round_; }
+  /// Whether a saved bookmark has been open so long that its identifier might come round before a pause.
+  [[nodiscard]] bool must_close() const;
   /// What to save on a port, so that no later bridge takes an equal message for one of an ended round.
   history::Bookmark close(PortHandle port);
 
@@ -72,6 +74,7 @@ class Repeats {
   bool is_copy(const Candidate& candidate, std::uint64_t content);
 
   std::uint64_t round_ = 0;
+  std::optional<std::uint64_t> open_round_;  // That a later bridge would take to be in doubt.
   std::unordered_map<PortHandle, Mark> marks_;
   std::unordered_map<std::string, Copies> latest_;  // By topic, on this connection.
 };

@@ -186,6 +186,21 @@ class OddBrokersTest(unittest.TestCase):
         self.accept(message(1, 1, resent=True, expires=True), message(0, 3))
         self.expect([1, 2, 3])
 
+    def test_a_bookmark_does_not_stay_open_until_its_identifier_comes_round(self):
+        connection = self.start("node")
+        connection.link.sendall(message(1, 7) + b"".join(message(each, "bad") for each in range(2, 65536)))
+        give_up = time.monotonic() + PATIENCE
+        # It must have no pause, in which it would close the bookmark anyway.
+        while len(connection.acknowledged) < 20 * 256 and time.monotonic() < give_up:
+            time.sleep(0.001)
+        self.bridge.kill()
+        self.bridge.wait()
+        successor = subprocess.Popen(self.bridge.args, stderr=subprocess.DEVNULL)
+        self.addCleanup(successor.wait)
+        self.addCleanup(successor.kill)
+        self.accept(message(1, 7, resent=True), message(2, 8))
+        self.expect([7, 7, 8])
+
     def test_a_probe_that_is_cut_short_leaves_no_session_to_expire(self):
         """On a broker that names sessions by the login, it would be the bridge's own."""
         self.start("node")
