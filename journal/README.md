@@ -134,6 +134,11 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The bridge lost messages at QoS 0 when it connected again](bug-mqtt-hangup-loses-qos0.md)
 - [A paused broker passed on every command of its pause](bug-mqtt-held-command.md)
 - [The bridge lost, doubled or reordered what it held from a broken connection](bug-mqtt-held-messages-lost.md)
+- [A long backlog of equal readings lost some, doubled some, or changed its order](bug-mqtt-identifiers-wrap.md)
+- [The bridge read JSON only up to a zero byte](bug-mqtt-json-zero-byte.md)
+- [Two routes of one durable subscriber lost events](bug-mqtt-shared-durable.md)
+- [A bridge that started while one shard was down sent no command](bug-mqtt-start-waits-for-every-shard.md)
+- [An old and a new bridge sent the same commands](bug-mqtt-overlapping-bridges.md)
 - [With overlapping routes the bridge doubled messages, dropped them, or stood still](bug-mqtt-overlapping-routes.md)
 - [Resends under new identifiers are saved twice](bug-mqtt-renumbered-resends.md)
 - [The bridge saved messages twice](bug-mqtt-saved-twice.md)
