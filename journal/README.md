@@ -217,6 +217,9 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Work left a shard before any disk had it](bug-work-left-before-its-commit.md)
 - [A write after `end_stream()` quarantined its federate](bug-write-after-end-quarantined.md)
 - [A host's wrong clock was acted on before its peers had judged it](bug-wrong-clock-at-start.md)
+- [A sink took old commands for fresh while a clock was a few seconds off](bug-old-command-fresh-by-wrong-clock.md)
+- [A leader that had been paused followed any step of its clock](bug-paused-leader-follows-its-clock.md)
+- [A time that went on from the logs left an outage out of every age](bug-time-from-logs-omits-outage.md)
 
 ## Designs that were built and lost
 

@@ -13,6 +13,7 @@ constexpr Duration tolerance = 5ms;
 constexpr Duration longest_standstill = 1s;
 /// Several samples of each leader.
 constexpr Duration lead_lasts = 1s;
+constexpr std::size_t most_falls = 64;
 
 }  // namespace
 
@@ -35,11 +36,31 @@ void FederationClock::take(const ClockSample& sample) {
   if (known.least <= told.most && told.least <= known.most) {
     told.least = std::max(told.least, known.least);
     told.most = std::min(told.most, known.most);
+  } else {
+    note_setting(known, told);
   }
   bounds_ = told;
   if (sample.lead < lead_ && sample.heard < led_at_ + lead_lasts) return;
   lead_ = std::max(sample.lead, Duration{});
   led_at_ = sample.heard;
+}
+
+void FederationClock::note_setting(const Bounds& known, const Bounds& told) {
+  const Time now = told.as_of + told.most;
+  if (told.least > known.most) {
+    // A node that has just started tells its wall clock, until it has found its logs ahead of that.
+    for (Fall& fall : falls_) {
+      if (fall.through < fall.before.as_of + fall.before.least) fall.through = now;
+    }
+  } else if (told.most < known.least - tolerance) {
+    falls_.push_back({*bounds_, now});
+    if (falls_.size() <= most_falls) return;
+    const Fall oldest = falls_.front();
+    falls_.pop_front();
+    Fall& next = falls_.front();
+    next.before.most = std::max(next.before.most, oldest.before.at(next.before.as_of).most);
+    next.through = std::max(next.through, oldest.through);
+  }
 }
 
 FederationClock::Reading FederationClock::read() const {
@@ -51,10 +72,14 @@ FederationClock::Reading FederationClock::read() const {
   return {host, before + bounds.least, after + bounds.most};
 }
 
-Time FederationClock::latest() const {
+Time FederationClock::latest(Time tagged) const {
   const std::scoped_lock lock(mutex_);
   const Duration boot = host_.boot();
-  return boot + bounds_.value().at(boot).most + lead_;
+  Duration most = bounds_.value().at(boot).most;
+  for (const Fall& fall : falls_) {
+    if (tagged <= fall.through) most = std::max(most, fall.before.at(boot).most);
+  }
+  return boot + most + lead_;
 }
 
 Time FederationClock::now() {

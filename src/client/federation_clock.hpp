@@ -4,6 +4,7 @@
 // however the delay is divided between the two ways. The boot clock carries the bounds forward, so a step of
 // this host's wall clock shows at once.
 
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -34,7 +35,8 @@ class FederationClock {
   void take(const ClockSample& sample);
 
   /// The latest that it can be, here or at any leader that it has lately heard.
-  [[nodiscard]] Time latest() const;
+  /// With `tagged`, it goes by the time in which that tag was made, which may have fallen since.
+  [[nodiscard]] Time latest(Time tagged = forever) const;
   /// The host's clock, unless that is wrong.
   Time now();
   [[nodiscard]] ClockCheck check() const;
@@ -57,11 +59,19 @@ class FederationClock {
     [[nodiscard]] bool is_wrong() const;
   };
 
+  /// The time has lost ground against the boot clock, as when it goes on from the logs after an outage.
+  struct Fall {
+    Bounds before;
+    Time through{};  // Tags up to this may be from before it.
+  };
+
   [[nodiscard]] Reading read() const;
+  void note_setting(const Bounds& known, const Bounds& told);
 
   Host host_;
   mutable std::mutex mutex_;
   std::optional<Bounds> bounds_;
+  std::deque<Fall> falls_;
   Duration lead_{};    // The greatest of late,
   Duration led_at_{};  // and when it was seen.
   Time given_ = Time::min();

@@ -72,6 +72,33 @@ TEST_F(Clocks, AStepOfTheFederationIsFollowed) {
   }
 }
 
+TEST_F(Clocks, AnOutageThatTheTimeLeavesOutCountsForTheTagsBeforeIt) {
+  for (const Duration detour : {0s, 600s}) {
+    ping(1ms, 1ms);
+    const Time before = truth();
+    boot_ += 6s;
+    federation_ahead_of_boot_ -= 6s + detour;
+    ping(1ms, 1ms);
+    federation_ahead_of_boot_ += detour;
+    ping(1ms, 1ms);
+    boot_ += 10ms;
+    EXPECT_GE(clock_.latest(before) - before, 6s);
+    EXPECT_LT(clock_.latest(before) - before, 6100ms);
+    EXPECT_LT(clock_.latest(truth()) - truth(), 2ms);
+  }
+}
+
+TEST_F(Clocks, ATagOutlivesAnyNumberOfFalls) {
+  ping(1ms, 1ms);
+  const Time first = truth();
+  for (int outage = 0; outage < 200; ++outage) {
+    boot_ += 2s;
+    federation_ahead_of_boot_ -= 1s;
+    ping(1ms, 1ms);
+  }
+  EXPECT_GE(clock_.latest(first) - first, 400s);
+}
+
 TEST_F(Clocks, ThroughDriftAndJitterTheBoundHoldsAndTagsRise) {
   std::mt19937 random(1);
   host_ahead_ = -60s;

@@ -42,7 +42,7 @@ class FailSafes::LentSink final : public abi::Instance {
     // An earlier process may have obeyed it, and has stopped the device since.
     const bool inherited = judged.lag > as_of - owner_.started_;
     device_.bank.watchdog->supervise(
-        delivery.tag, Age{inherited ? forever : judged.lag, as_of},
+        delivery.tag, Age{inherited || delivery.stale ? forever : judged.lag, as_of},
         [&](bool fresh) {
           require_sound();  // It may have waited for a fail-safe that crashed.
           judged.stale = !fresh;

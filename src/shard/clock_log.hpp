@@ -16,6 +16,9 @@ class ClockLog {
   [[nodiscard]] Time now() const { return clock_.wound_watch().local(); }
   /// Of a parcel that has just been read.
   [[nodiscard]] history::Passage passage(WorkerAddress from, Time sent) const;
+  void hear(ShardId from, const history::Passage& passage, ByteView messages) const {
+    clock_.hear(parts_.spec, from, passage, messages);
+  }
 
  private:
   void log(history::Stall stall);

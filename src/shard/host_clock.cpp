@@ -48,14 +48,31 @@ std::vector<skew::Alarm> HostClock::review(bool leads) {
   if (auto dissent = node_.dissent(monotonic(), setting_)) watch.hear(std::move(*dissent));
   std::vector<skew::Alarm> alarms = watch.review();
   if (const std::vector<skew::Sighting> seen = watch_.take_sightings(); !seen.empty()) node_.hear(seen);
-  steer(monotonic(), leads);
+  const bool led = std::exchange(leads_, leads);
+  steer(monotonic(), leads || led);
+  if (leads != led) node_.count_leader(leads);
   return alarms;
 }
 
-void HostClock::keep_up_with(Time logged) {
+void HostClock::keep_up_with(const ShardSpec& shard, Time logged) {
   const Duration now = monotonic();
   node_.keep_up_with(logged, now);
   steer(now);
+  if (correction_ > shard.max_skew || logged > now + setting_ + correction_ + shard.max_skew)
+    ages_.doubt_log(shard.id, logged);
+}
+
+void HostClock::hear(const ShardSpec& shard, ShardId from, const history::Passage& passage,
+                     ByteView messages) {
+  ages_.hear(shard, from, passage, messages, setting_ + correction_, correction_ > shard.max_skew);
+}
+
+HostClock::Lag HostClock::lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged,
+                                 Time now) const {
+  const MessageAges::Origin origin = ages_.origin_of(shard, input, tagged);
+  const Duration own = setting_ + correction_;
+  const Duration behind = std::max({own, origin.setting, node_.setting_ahead()}) - own;
+  return {now + behind - tagged, origin.age_unknown};
 }
 
 Time HostClock::take_stock(Time wall) {

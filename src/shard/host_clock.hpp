@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.hpp"
+#include "shard/message_ages.hpp"
 #include "skew/clock_watch.hpp"
 
 namespace tw::shard {
@@ -42,7 +43,16 @@ class HostClock final : public Clock {
   /// Call at each poll. `leads` says whether this worker leads any shard.
   std::vector<skew::Alarm> review(bool leads);
   /// A shard that has got as far as `logged` is about to be led here.
-  void keep_up_with(Time logged);
+  void keep_up_with(const ShardSpec& shard, Time logged);
+  /// A parcel for the shard has just been read.
+  void hear(const ShardSpec& shard, ShardId from, const history::Passage& passage, ByteView messages);
+
+  struct Lag {
+    Duration known{};
+    bool may_be_more = false;
+  };
+  /// How long after its tag the input's message is, at the local time `now`.
+  [[nodiscard]] Lag lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged, Time now) const;
 
  private:
   static constexpr Duration noticeable = std::chrono::milliseconds{1};
@@ -60,7 +70,9 @@ class HostClock final : public Clock {
   Duration may_sleep_{};
   Duration lost_{};
   Duration slept_{};
+  bool leads_ = false;
   skew::ClockWatch watch_;
+  MessageAges ages_;
 };
 
 }  // namespace tw::shard

@@ -50,8 +50,9 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
     // loss.
     if (parts_.gate.batch().size() >= history::batch_bytes_for_parcels) return;
     const link::Parcel parcel = link::unpack_parcel(message);
-    return inbound_from(envelope.from)
-        .receive(from, parcel, message, clocks_.passage(from, envelope.sent), now);
+    const history::Passage passage = clocks_.passage(from, envelope.sent);
+    inbound_from(envelope.from).receive(from, parcel, message, passage, now);
+    return clocks_.hear(envelope.from, passage, message);
   }
   std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
                         [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },

@@ -61,9 +61,11 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
     if (!sink)
       sink =
           order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
-    const Duration lag = std::max(clock_.local(), parts_.engine.now()) - effect.tag.time;
-    sink->deliver({input.port, input.slot, effect.tag, lag, lag > spec.deadline, effect.tardy, effect.payload,
-                   spec.deadline});
+    const HostClock::Lag lag =
+        clock_.lag_of(parts_.spec, input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
+    const bool stale = (lag.may_be_more ? forever : lag.known) > spec.deadline;
+    sink->deliver(
+        {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});
   });
   if (timed && !failure) report_release(effect.federate, effect.tag, began, again);
   unrecorded_ |= !failure;

@@ -36,12 +36,26 @@ void NodeClock::declare(Duration max_skew, bool has_peers) {
 
 void NodeClock::hear(std::span<const Sighting> sightings) {
   const std::unique_lock lock{mutex_, std::try_to_lock};
-  if (!lock) return;
+  if (!lock || sightings.empty()) return;
   for (const Sighting& sighting : sightings) {
     Sighting& known = peers_.try_emplace(sighting.node, sighting).first->second;
     if (sighting.heard_at >= known.heard_at) known = sighting;
     a_peer_leads_ = a_peer_leads_ || sighting.correction > Duration{};
   }
+  find_setting_ahead(std::ranges::max(sightings, {}, &Sighting::heard_at).heard_at);
+}
+
+void NodeClock::find_setting_ahead(Duration now) {
+  votes_.clear();
+  for (const auto& [node, peer] : peers_) {
+    const history::Offset time = time_of(peer, now);
+    if (peer.heard_at >= now - stale) votes_.push_back(time.value - time.bound);
+  }
+  std::ranges::sort(votes_);
+  Duration most = votes_[(votes_.size() - 1) / 2];
+  // One peer's word is no better than our own, but it can uphold what several have said.
+  if (votes_.size() == 1) most = std::min(most, setting_ahead_.load());
+  setting_ahead_ = most > setting_.load() + tolerance_ ? most : Duration::min();
 }
 
 void NodeClock::hear_of_far_clock(const Sighting& refused) {
@@ -129,11 +143,10 @@ Duration NodeClock::lead_to_follow(Duration goal, Duration now) {
 Duration NodeClock::next_setting(Duration now, Duration wall) {
   const Duration setting = setting_;
   const Duration elapsed = std::max(now - steered_at_, Duration{});
-  const bool idle = led_at_.load() < now - idle_after;
+  const bool idle = leaders_ == 0 && led_at_.load() < now - idle_after;
   if (peers_.empty()) {
-    if (idle) return wall;
     if (has_peers_ && wall > setting + far_off && !bears_out_(wall)) return setting;
-    return std::max(wall, setting - slew_in(elapsed));
+    return idle ? wall : std::max(wall, setting - slew_in(elapsed));
   }
 
   const Duration target = goal(wall);

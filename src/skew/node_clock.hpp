@@ -67,6 +67,8 @@ class NodeClock {
   /// Call often, and as soon as the wall clock has stepped. `leads` says that the caller turns time into
   /// tags. Returns the correction. It never waits for another thread.
   Duration steer(Duration now, Duration wall, bool leads);
+  /// A thread has begun or ceased to lead. In between it may be paused, and steer nothing.
+  void count_leader(bool leads) { leaders_ += leads ? 1 : -1; }
   /// A shard that is to be led here has got as far as `logged`.
   void keep_up_with(Time logged, Duration now);
   /// Whether a shard that has no other copy may go on, `leap` after its log ends, having waited so long to
@@ -79,6 +81,8 @@ class NodeClock {
   /// As of the last steering.
   [[nodiscard]] Duration correction() const { return correction_; }
   [[nodiscard]] Duration setting() const { return setting_; }
+  /// The setting of most peers' times, if that is certainly past the declared skew ahead of ours.
+  [[nodiscard]] Duration setting_ahead() const { return setting_ahead_; }
   /// When the process started, or last leapt to a log. A time that has been set back since was ahead then.
   [[nodiscard]] Time started() const {
     return started_.load() + std::min(setting_.load(), first_setting_.load());
@@ -86,6 +90,7 @@ class NodeClock {
 
  private:
   void start(Duration now, Duration setting);
+  void find_setting_ahead(Duration now);
   [[nodiscard]] std::vector<PeerOffset> still_refused(Duration now, Duration wall);
   [[nodiscard]] Duration goal(Duration wall);
   [[nodiscard]] Duration level_of_peers(Duration now);
@@ -100,6 +105,8 @@ class NodeClock {
   std::atomic<Duration> refused_at_{Duration::min()};
   std::atomic<bool> has_peers_ = false;
   std::atomic<Duration> led_at_{Duration::min()};
+  std::atomic<int> leaders_ = 0;
+  std::atomic<Duration> setting_ahead_{Duration::min()};
 
   std::mutex mutex_;  // For all that follows, and for changing the first four.
   Duration tolerance_ = std::chrono::milliseconds{1};

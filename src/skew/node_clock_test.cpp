@@ -45,6 +45,27 @@ TEST_F(WithPeers, WhileTheyAreSilentItLeapsOnlyIfItsHostBearsThatOut) {
   EXPECT_EQ(clock.steer(2s, 1h, true), 0s);
 }
 
+TEST_F(WithPeers, APauseMakesItBelieveNoLeap) {
+  clock.declare(5ms, true);
+  clock.set_witness([](Duration /*wall*/) { return false; });
+  see(1, 0s, 0s, 0s);
+  EXPECT_EQ(clock.steer(5s, 10min, false), -10min);
+  EXPECT_EQ(clock.steer(5s, 10min, true), -10min);
+}
+
+TEST_F(WithPeers, ItTakesMostOfThemToShowThatItIsBehind) {
+  see(1, 3s, 0s, 0s);
+  EXPECT_LT(clock.setting_ahead(), 0s);
+  see(2, 0s, 0s, 0s);
+  EXPECT_LT(clock.setting_ahead(), 0s);
+  see(2, 2s, 0s, 1s);
+  EXPECT_EQ(clock.setting_ahead(), 2s);
+  see(1, 3s, 0s, 10s);
+  EXPECT_EQ(clock.setting_ahead(), 2s) << "the other has fallen silent";
+  see(1, 0s, 0s, 11s);
+  EXPECT_LT(clock.setting_ahead(), 0s);
+}
+
 TEST_F(WithPeers, ItIsOutvotedByMostOfThemIfTheyRefuseItsClockAlike) {
   const auto outvoted = [this](Duration now, Duration wall = 0s) {
     return clock.dissent(now, wall).value().outvoted;

@@ -105,6 +105,29 @@ TEST_F(Pumps, ACommandFromBeforeTheStartIsStale) {
   EXPECT_THAT(node().out(), HasSubstr("a fresh 2"));
 }
 
+TEST_F(Pumps, ACommandFromBeforeTheStartIsStaleThoughTheTimeGoesOnFromTheLog) {
+  write("a.delivery.throws", "");
+  prepare("1h", "1h", "1h");
+  nodes_[0] =
+      &command({"node", "books.toml", "--name=node0", "--no-realtime", "--fault=at=0s,node=0,skew=100s"});
+  node().await_text("ready on");
+  order("a", 1);
+  kill_node(0);
+  fs::remove(folder_ / "a.delivery.throws");
+  write("a.open.hangs", "");  // So that the process is older than the command seems.
+  run_node(0);
+  node().await_text("ready on");
+  fs::remove(folder_ / "a.open.hangs");
+  await("the repeat", [&] { return node().out().find(" 1\n") != std::string::npos; });
+  EXPECT_THAT(node().out(), HasSubstr("a stale 1"));
+  // The first stamps may be ahead of the node's time, and then look like what the log held.
+  std::int64_t number = 1;
+  await("a fresh command", [&] {
+    order("a", ++number);
+    return node().out().find("a fresh") != std::string::npos;
+  });
+}
+
 TEST_F(Pumps, OneThatCannotBeOpenedIsWatchedOnceItCan) {
   write("a.open.throws", "");
   run("10ms", "10ms");

@@ -146,6 +146,19 @@ TEST(PinnedClocks, AHostThatStoodAsideHearsFromPeersThatHaveNothingToSay) {
   EXPECT_FALSE(relay.status_of("counter").clock.far_off);
 }
 
+TEST(PausedClocks, ALoneNodeRunsOnAcrossAStepBackDuringAPause) {
+  outside = {};
+  sim::Cluster lone{relay_file(), catalog_of<Counter, Adder, Recorder>(), 1, 1};
+  lone.start_all();
+  lone.run_until(1s);
+  lone.host(0).pause();
+  lone.run_for(1500ms);
+  lone.host(0).clock_offset = -10min;
+  lone.host(0).resume();
+  lone.run_for(2s);
+  EXPECT_GT(outside.sums.rbegin()->first.time, 4s);
+}
+
 TEST(SoleCopyClocks, ASoleCopyWhosePeersAreSilentGoesOnAfterAWhile) {
   Relay relay{1};
   relay.run_until(500ms);

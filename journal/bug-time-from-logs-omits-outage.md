@@ -1,0 +1,24 @@
+# A time that went on from the logs left an outage out of every age
+
+Closes `record-old-command-fresh-after-clock-back` and `record-age-omits-outage-after-clock-back`. Found by a model that set every clock back, and later killed every node.
+
+**How it showed.** After an outage of 6 s, a drive with a deadline of 0.5 s got the commands from before it as fresh. A client gave an age of 1 s for a command that it had held for 7.
+
+**Cause.** While the logs are ahead of the clocks, a node's time goes on from their end, so the outage has no length. The sink inferred "from before this process" from a lag above its uptime. The client dropped its bounds when a sample contradicted them.
+
+## Fix
+
+- In that state a worker marks what its shard's log held at the takeover, and what each sender had when it was first heard. Those deliveries are stale. A sender's log may be up to 5 s ahead of its time, so tags that come early within that span extend the mark.
+- The client keeps its earlier bounds, for tags up to the time at which it saw the fall.
+
+| Option | Verdict |
+|---|---|
+| Compare the tag with the node's start | A sender's log may end later than the sink's, and it may start later too. |
+| Store the correction, so that the outage has its length | It changes the format, and does nothing for a clock that is set right during the outage. |
+
+**Tests.** `CommandAges.AnOutageCounts...` in tests/recovery, `Pumps.ACommandFromBeforeTheStartIsStaleThough...` in tests/devices, and `Clocks.AnOutageThatTheTimeLeavesOut...` in src/client.
+
+**Cost.** While the time is ahead, the messages that are under way at any takeover of a sink's shard are stale, whatever its deadline. So are those that come ahead of their tags in the next 5 s, such as a port's first stamps. A client's first commands after a fall may look too old.
+
+**Left.** `lag` still leaves the outage out, and only `stale` tells. If the outage outlasts the lead, nothing shows that there was one, so an unwatched sink's lag is short by the lead.
+A client that starts after the outage cannot know of it. Nor does a client count the 0.5% by which such a time runs slow.

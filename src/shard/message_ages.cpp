@@ -1,0 +1,85 @@
+#include "shard/message_ages.hpp"
+
+#include <algorithm>
+
+#include "history/batch.hpp"
+#include "skew/node_clock.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A message that is older than this is judged by the sender's later leads.
+constexpr Duration leads_kept_for = 10min;
+
+}  // namespace
+
+void MessageAges::doubt_log(ShardId shard, Time logged) {
+  doubted_logs_[shard] = logged;
+  last_affected_ = std::max(last_affected_, logged);
+}
+
+void MessageAges::hear(const ShardSpec& shard, ShardId from, const history::Passage& passage,
+                       ByteView messages, Duration setting, bool corrected) {
+  // Only what is certain, so that a slow network is not taken for a clock.
+  Duration lead = passage.sent - passage.arrived;
+  if (passage.offset.bound != forever) lead = std::max(lead, passage.offset.value - passage.offset.bound);
+
+  const auto [found, is_first] = senders_.try_emplace(from);
+  Sender& sender = found->second;
+  if (is_first) {
+    sender.first_sent = passage.sent;
+    // Each is a sign that the sender's time has gone on from its log, or waits for it.
+    if (corrected || lead > skew::far_off || doubted_logs_.contains(shard.id))
+      sender.doubted_through = passage.sent;
+  }
+  if (messages.empty()) return;
+  if (sender.doubted_through) doubt_backlog(sender, passage.sent, messages);
+  if (lead > shard.max_skew)
+    note_lead(sender, {passage.sent, setting + lead}, std::max<Duration>(shard.max_skew, 1ms));
+}
+
+// A log may be this far ahead of its leader's time, which then waits for it.
+void MessageAges::doubt_backlog(Sender& sender, Time sent, ByteView messages) {
+  Time& through = *sender.doubted_through;
+  if (const Time furthest = later_by(sender.first_sent, skew::far_off); sent < furthest) {
+    history::scan_records(messages, [&](const history::Arrive& message) {
+      const Time time = message.tag.time;
+      if (time > sent && time <= furthest) through = std::max(through, time);
+    });
+  }
+  last_affected_ = std::max(last_affected_, through);
+}
+
+void MessageAges::note_lead(Sender& sender, Lead lead, Duration grain) {
+  std::deque<Lead>& leads = sender.leads;
+  while (!leads.empty() && leads.back().setting < lead.setting + grain) {
+    lead = {std::max(lead.through, leads.back().through), std::max(lead.setting, leads.back().setting)};
+    leads.pop_back();
+  }
+  if (!leads.empty() && lead.through <= leads.back().through) return;
+  leads.push_back(lead);
+  while (later_by(leads.front().through, leads_kept_for) < lead.through) leads.pop_front();
+  last_affected_ = std::max(last_affected_, lead.through);
+}
+
+MessageAges::Origin MessageAges::origin_of(const ShardSpec& shard, const InputSpec& input, Time time) const {
+  const Time made = time - input.delay.after;
+  if (made > last_affected_) return {};
+  const auto log = doubted_logs_.find(shard.id);
+  Origin origin{.age_unknown = log != doubted_logs_.end() && time <= log->second};
+
+  const auto link =
+      std::ranges::upper_bound(shard.inbound, input.channel, {}, &InboundLinkSpec::first_channel);
+  if (link == shard.inbound.begin()) return origin;
+  const auto found = senders_.find(std::prev(link)->from);
+  if (found == senders_.end()) return origin;
+  const Sender& sender = found->second;
+  origin.age_unknown |= sender.doubted_through && time <= *sender.doubted_through;
+  const auto lead = std::ranges::lower_bound(sender.leads, made, {}, &Lead::through);
+  if (lead != sender.leads.end()) origin.setting = lead->setting;
+  return origin;
+}
+
+}  // namespace tw::shard
