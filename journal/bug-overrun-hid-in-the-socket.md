@@ -18,7 +18,9 @@ The first version did that however long after the outage the message came. In 4 
 **A maxwait was too short.** Models testing this fix found that a link can take longer to come back (`restart-leaves-no-overrun`), and a backlog longer to read (`backlog-understates-overruns`).
 Now a message from another shard also counts for as long as those of the outage keep coming, at most 500 ms apart. Gaps of a maxwait mended the restart, but not the backlog of 1,000 sensors.
 
-The simulator's check allowed no overrun later than a maxwait after its outage, which is the bug itself for such a message. It now follows those arrivals in the log by itself, and allows a step 5 ms after its own message, for that federate and tag alone. 10,900 seeds passed.
+**Half of that was undone.** It applied after a takeover too, and the simulator's check of overruns was loosened to match. A model testing the change found `fixb-restart-blamed-for-cut`: a restart of 0.1 s, just before a sender's cut of 5 s healed, got overruns of 5 s.
+A stall's length is measured, but a new leader does not know when the last one ended. An only copy that is idle writes nothing, so after a kill the two cases leave the same log. It would take a record of being alive, which is a sync at intervals in every idle shard.
+That model also judged the changed check to be less strict: it exempted federates with timers too. So the takeover's half and the change to the check are both out, and `restart-leaves-no-overrun` is open again. The earlier check passes with the stall's half (700 seeds).
 
 **Left.** A link that is silent for over 500 ms, and over the maxwait, brings late events and no overruns. `verify` has no evidence of when a message was ready, so it would not notice if these records went missing.
 

@@ -6,7 +6,7 @@
 
 namespace tw::order {
 
-/// The time after an outage in which links come back and bring what their senders kept. It lasts for as long
+/// The time after a stall in which links come back and bring what their senders kept. It lasts for as long
 /// as such messages keep coming. One that comes after it is late for a reason of its own.
 class Aftermath {
  public:
@@ -19,7 +19,7 @@ class Aftermath {
   }
 
  private:
-  /// What a new process is given to connect.
+  /// Enough for a link to connect again.
   static constexpr Duration longest_silence = std::chrono::milliseconds{500};
 
   Time ended_ = Time::min();

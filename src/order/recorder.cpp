@@ -27,14 +27,11 @@ void Recorder::state_bearing() {
 Unheard Recorder::part_of_outage(Time tag) {
   // Only a shard says when its message was ready. Any other is taken to have been punctual.
   const Time ready = passage_ ? std::max(tag, passage_->sent - passage_->offset.value) : tag;
-  Unheard stalled;
-  if (const history::Stall part{std::max(stall_.from, ready), std::min(stall_.until, now_)};
-      now_ - stall_.until < stall_.length() && part.from < part.until)
-    stalled = {part, passage_ && after_stall_.prolong(part.until, now_)};
-  if (!passage_ || ready >= started_) return stalled;
-  const Unheard absent{{ready, started_}, after_takeover_.prolong(started_, now_)};
-  return stall_.until <= started_ || (absent.in_aftermath && absent.length() > stalled.length()) ? absent
-                                                                                                 : stalled;
+  // When the last leader ended is not known, so a backlog after a takeover may be that of a sender's own cut.
+  if (passage_ && ready < started_ && stall_.until <= started_) return {{ready, started_}};
+  const history::Stall part{std::max(stall_.from, ready), std::min(stall_.until, now_)};
+  if (now_ - stall_.until >= stall_.length() || part.from >= part.until) return {};
+  return {part, passage_ && after_stall_.prolong(part.until, now_)};
 }
 
 void Recorder::note_tardy(history::Tardy tardy, Duration wait, Duration shift, Duration leeway) {

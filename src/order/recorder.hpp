@@ -92,7 +92,6 @@ class Recorder {
   std::optional<history::Passage> passage_;
   bool passage_stated_ = false;
   history::Stall stall_;
-  Aftermath after_takeover_;
   Aftermath after_stall_;
   Mishaps mishaps_;
 };

@@ -92,15 +92,16 @@ TEST_F(OverrunWithNoTimer, IsRecordedForWhatWaitedThroughARestart) {
   expect_overruns_until(1400ms, history::OverrunCause::recovering);
 }
 
-TEST_F(OverrunWithNoTimer, IsRecordedThoughTheLinkTakesLongerThanTheMaxwaitToComeBack) {
+TEST_F(OverrunWithNoTimer, IsNotMadeOfASendersCutThatEndsJustAfterARestart) {
   relay_.run_until(505ms);
+  relay_.isolate(0);
+  relay_.run_until(1455ms);
   relay_.kill(1);
   relay_.run_until(1505ms);
-  relay_.isolate(0);
   relay_.start(1);
   relay_.run_until(1705ms);
   relay_.heal();
-  expect_overruns_until(1400ms, history::OverrunCause::recovering);
+  EXPECT_TRUE(overruns().empty());
 }
 
 TEST_F(OverrunWithNoTimer, IsNotMadeOfALinkThatStaysDown) {

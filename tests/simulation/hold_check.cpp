@@ -14,8 +14,6 @@ constexpr Duration longest_handover = std::chrono::milliseconds{45};
 /// While earlier batches are uncommitted.
 constexpr Duration commit_spacing = std::chrono::milliseconds{1};
 constexpr Duration on_record_within = std::chrono::milliseconds{500};
-/// Between an outage and the messages that waited for it, and between those.
-constexpr Duration longest_silence = std::chrono::milliseconds{500};
 
 class HoldCheck {
  public:
@@ -72,21 +70,6 @@ class HoldCheck {
     world_.outcome.fail("release", "shard {} took a lease", shard_.id);
   }
 
-  /// A federate with no event of its own cannot start a tag of an outage before its message has come.
-  void operator()(const history::Arrive& message) {
-    const Time outage_ended = std::max(recovered_, last_thaw());
-    if (message.tag.time > later_by(outage_ended, history::hold_tolerance) ||
-        clock_ > std::max(outage_ended, last_of_backlog_) + longest_silence + history::clock_grain)
-      return;
-    last_of_backlog_ = clock_;
-    for (std::uint32_t federate = 0; federate < shard_.federates.size(); ++federate) {
-      for (const InputSpec& input : shard_.federates[federate].inputs) {
-        if (input.channel == message.channel)
-          backlog_came_at_.try_emplace({federate, input.delay.apply(message.tag)}, clock_);
-      }
-    }
-  }
-
   void operator()(const history::Step& step) {
     stepped_at_[step.federate] = clock_;
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
@@ -107,10 +90,8 @@ class HoldCheck {
     const std::string_view cause = audit::to_text(overrun.cause);
     world_.count(fmt::format("overruns: {}", cause));
     const Time thawed = last_thaw();
-    const auto backlog = backlog_came_at_.find({overrun.federate, overrun.tag});
-    const Time came = backlog == backlog_came_at_.end() ? Time::min() : backlog->second;
     const Time unrecorded_since =
-        std::max({clock_ - overrun.held, recovered_, thawed, came, stepped_at_[overrun.federate]});
+        std::max({clock_ - overrun.held, recovered_, thawed, stepped_at_[overrun.federate]});
     if (clock_ > unrecorded_since + on_record_within && !holding_.contains(overrun.federate))
       fail(overrun.federate, overrun.tag, "and nothing was on record while it was held");
     // Only small disks can put a fence in the way of a deadline.
@@ -125,7 +106,7 @@ class HoldCheck {
                                                                                       : Time::min();
     // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
     Time limit = wait_ends(overrun.federate, std::max({recovered_, thawed, overrun.tag.time}));
-    limit = std::max({limit, clock_ - overrun.held, came});
+    limit = std::max(limit, clock_ - overrun.held);
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
         clock_ <= later_by(limit, history::hold_tolerance))
@@ -216,8 +197,6 @@ class HoldCheck {
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
   std::vector<Time> stepped_at_;
-  std::map<std::pair<std::uint32_t, Tag>, Time> backlog_came_at_;  // By federate and tag.
-  Time last_of_backlog_ = Time::min();
   std::set<std::uint32_t> holding_;
   const Written* written_ = nullptr;
   const Written* previous_ = nullptr;
