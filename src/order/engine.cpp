@@ -350,7 +350,9 @@ void Engine::resume(const history::Gap& gap) {
 }
 
 void Engine::hold_timers(std::vector<bool> held) {
-  const bool stood_still = holds_a_tick();
+  // A hold that is renewed or widened has not ended.
+  const bool lets_go = held.empty() || !std::ranges::equal(held_timers_, held, std::less_equal{});
+  const bool stood_still = lets_go && holds_a_tick();
   const bool held_all = std::ranges::count(held_timers_, true) == std::ssize(state_.members);
   if (held_timers_.empty()) horizon_at_hold_ = horizon_;
   held_timers_ = std::move(held);

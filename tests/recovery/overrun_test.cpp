@@ -231,6 +231,38 @@ TEST(Overrun, AnOutageThatRunsIntoAnotherIsBlamedOnlyForItsOwnTags) {
   EXPECT_EQ(causes, (std::vector{recovering, recovering, capped, capped}));
 }
 
+TEST(Overrun, AFreezeThatRenewsAHoldOnTimersIsNotTheEndOfThatHold) {
+  const abi::Catalog catalog = catalog_of<Counter>();
+  const sim::Cluster cluster{R"(federate.a = { type = "Counter", maxwait = "0ms" }
+                                federate.b = { type = "Counter", maxwait = "0ms" })",
+                             catalog, 1, 1};
+  storage::SimShelf shelf;
+  order::State state{cluster.plan().shards[0], catalog, shelf};
+  ASSERT_EQ(state.members.size(), 2U);
+  history::Writer batch;
+  order::Engine engine{state, batch, 0ms};
+  const auto run = [&] {
+    while (engine.run(engine.now())) {
+    }
+  };
+  run();
+  engine.hold_timers({true, false});
+  engine.set_time(38ms);
+  engine.excuse(history::OverrunCause::frozen, 38ms);
+  engine.hold_timers({true, false});
+  run();
+  engine.set_time(39ms);
+  engine.hold_timers({});
+  run();
+  std::array<std::vector<history::OverrunCause>, 2> causes;
+  history::scan_records(batch.view(), [&](const history::Overrun& overrun) {
+    causes.at(overrun.federate).push_back(overrun.cause);
+  });
+  using enum history::OverrunCause;
+  EXPECT_EQ(causes[0], (std::vector{recovering, recovering, recovering}));
+  EXPECT_EQ(causes[1], (std::vector{frozen, frozen, frozen}));
+}
+
 /// Runs a counter whose 10 ms ticks take `work` each, and whose host stands still once, at tick `lost_at`.
 /// Returns the causes of its overruns, each run of one cause as "CAUSE:COUNT".
 std::string causes_of_overruns(Duration work, Time started, int lost_at, Duration lost) {
