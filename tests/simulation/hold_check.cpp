@@ -17,9 +17,10 @@ constexpr Duration on_record_within = std::chrono::milliseconds{500};
 
 class HoldCheck {
  public:
-  HoldCheck(World& world, const Faults& faults, const ShardSpec& shard)
+  HoldCheck(World& world, const Faults& faults, const Shortages& shortages, const ShardSpec& shard)
       : world_(world),
         faults_(faults),
+        shortages_(shortages),
         shard_(shard),
         waits_(shard.federates.size()),
         stepped_at_(shard.federates.size(), Time::min()) {
@@ -94,9 +95,10 @@ class HoldCheck {
         std::max({clock_ - overrun.held, recovered_, thawed, stepped_at_[overrun.federate]});
     if (clock_ > unrecorded_since + on_record_within && !holding_.contains(overrun.federate))
       fail(overrun.federate, overrun.tag, "and nothing was on record while it was held");
-    // Only small disks can put a fence in the way of a deadline.
-    if (overrun.cause == OverrunCause::capped && world_.scenario.disk_capacity != storage::SimDisk::unlimited)
+    if (overrun.cause == OverrunCause::capped && stood_at_fence(overrun)) {
+      world_.count("overruns: capped at the limit of a disk");
       return;
+    }
     // A leader that is still here after a handover has logged nothing for the whole of it.
     const bool may_hand_over =
         can_hand_over() && later_by(silence_ended_, history::hold_tolerance) >= overrun.tag.time;
@@ -128,6 +130,14 @@ class HoldCheck {
       if (freeze.time <= written_->time) thawed = std::max(thawed, freeze.local_time);
     }
     return thawed;
+  }
+
+  /// Room was short once the tag was due, and the tag ran within a maxwait of the end of that.
+  [[nodiscard]] bool stood_at_fence(const history::Overrun& overrun) const {
+    const Time ended = shortages_.last_end(shard_.id, written_->author, written_->time);
+    return ended >= overrun.tag.time &&
+           clock_ <= later_by(wait_ends(overrun.federate, std::max({ended, recovered_, last_thaw()})),
+                              history::hold_tolerance);
   }
 
   /// Its code was seen to run while this batch was open, no later than the log says.
@@ -193,6 +203,7 @@ class HoldCheck {
 
   World& world_;
   const Faults& faults_;
+  const Shortages& shortages_;
   const ShardSpec& shard_;
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
@@ -211,8 +222,9 @@ class HoldCheck {
 
 }  // namespace
 
-void check_holds(World& world, const Faults& faults, const ShardSpec& shard, const History& history) {
-  HoldCheck check{world, faults, shard};
+void check_holds(World& world, const Faults& faults, const Shortages& shortages, const ShardSpec& shard,
+                 const History& history) {
+  HoldCheck check{world, faults, shortages, shard};
   for (const Written& written : history.entries) check.feed(written);
 }
 

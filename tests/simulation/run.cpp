@@ -159,7 +159,7 @@ class Run {
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     if (stopped) check_room(world_, faults_);
     for (const ShardSpec& shard : world_.shards()) {
-      check_holds(world_, faults_, shard, histories[shard.id]);
+      check_holds(world_, faults_, shortages_, shard, histories[shard.id]);
       if (stopped) check_incidents(world_, faults_, shard, histories[shard.id]);
       for (const WorkerAddress copy : shard.copies) {
         sim::Host& host = world_.cluster.host(copy.node);
@@ -176,6 +176,7 @@ class Run {
   Chronicle chronicle_{world_};
   Wiretap wiretap_{world_};
   Faults faults_{world_};
+  Shortages shortages_{world_};
   std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);
   bool stopping_ = false;
   std::size_t told_ = 0;
