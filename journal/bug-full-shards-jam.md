@@ -62,4 +62,16 @@ At the quota, a federate that waits or is quarantined pauses its whole bulk shar
 Protocol 3 changes in `Ack` and `OpenSession`. A full leader scans each entry once more.
 
 What is left of the small waiter is the known issue `large-waiter-keeps-shard-full`. `waiting-ledger-stops-remote-guard` is open too, and was not tried.
-A model that reviewed the cramped seeds found their allowance for `capped` overruns too wide: it checks neither that room was short nor that the pause ends. Seven of 601 seeds need it.
+
+## The check of `capped` overruns
+
+Seeds with small disks once excused every such overrun, and a model that reviewed them found that too wide: it checked neither that room was short nor that the pause ends.
+The other seeds excused none, which was too narrow. In seed 701062 at 30afc5e, a disk filled under a shard with deadlines that was past its quota of 48 KiB, and it stood at its fence as the manual says it does.
+
+Now one rule holds for all seeds. `Shortages` looks at the simulated disks every 5 ms, and applies the manual's limit without asking the shard. The overrun must come within a maxwait of the next review of the fence after the shortage, or 600 ms later if a receiver was short.
+It overestimates what a shard stores, by whole files and the node's whole shelf, and does not ask whether that is a backlog.
+
+| Planted bug | Caught by |
+|---|---|
+| A shard with deadlines is fenced at its quota | 26 of 251 cramped seeds |
+| Its fence is reviewed only every 3 s | 3 cramped seeds, in a run of under 801; all have small disks |
