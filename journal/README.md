@@ -203,6 +203,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The run report counted work as missing that was never owed](bug-the-report-owed-what-nobody-did.md)
 - [`2.000` was read as 2 inside a list, a record or a cycle](bug-thousands-read-as-fraction.md)
 - [Timers that were out of reach of a stop tick through its pause](bug-timers-out-of-reach-of-a-stop.md)
+- [A freeze during a wait for the decider was recorded as a recovery](bug-renewed-hold-taken-for-its-end.md)
 - [Rows of totals and notes became federates](bug-totals-become-federates.md)
 - [A backup that had been tried out outvoted two sound disks](bug-tried-backup-outvotes-two-disks.md)
 - [New code read saved bytes as something else](bug-units-and-enums-change-unseen.md)
