@@ -28,3 +28,5 @@ The node checks the lists at those places. Its answer on a port's progress carri
 **Left.** The places are the plan's. A federation that an earlier version planned, or whose new code reads a list as a dict, gets the check only with a `change` that alters something else, since facts that are merely added are no edit (`python-unplanned-dict-quarantines`).
 
 **Tests.** `test_so_does_a_port_for_a_type_with_dicts_within_it_...` in `loading_test.py`, and `test_one_key_twice_in_an_inner_dict_...` in `odd_brokers_test.py`. Both failed before.
+
+A `NewType` of a dict lacks the name by which the port first knew one, but has the fact. `test_so_does_a_port_for_a_new_type_of_dict` guards that.

@@ -35,3 +35,25 @@ Swapping `sys.modules` at each call would give kept code plain names too. But ke
 **Tests.** `python/tests/loading_test.py`. Each test for these finds was seen to fail first.
 
 **Cost.** `import_module` finds a file beside the module only if an `import` statement names it too. A file beside the module now hides an installed package of its name, as in plain Python.
+
+## Files that a module reaches by way of `sys.path`
+
+**Found by** a model testing the operator's tools from outside (`ops-python-sys-path-code-rebills`). A module put its `lib` on `sys.path`. After a kill and a new `lib/tariff.py`, 99 of 270 booked units were billed again at the new price.
+
+**Cause.** Companions were sought only in the module's own folder. Other names were left to Python, which read the live file.
+
+**Fix.** While a present module loads, a name that an added entry leads to within its folder becomes a companion. Once the top level has run, so does each that its `import` statements name. They are hashed and kept under their real paths, so the stored layout is the same.
+Earlier code adds the same entry, and finds the name among its kept files. If it has none from that place, an earlier release may have kept it, and it gets the present file as it did before.
+
+| Option | Why not |
+|---|---|
+| Refuse such an import | The idiom is common, and its result can be kept. |
+| Take every `tariff.py` under the folder, before running anything | The folder may hold the data folder, with kept code, or an environment. |
+| Keep the file as if it lay beside the module | Its `__file__` would miss its data files. |
+
+**Cost.** Such a module has a new fingerprint, so an upgrade is new code. A file there that only a handler makes known, by adding the entry or by `import_module`, now raises `ModuleNotFoundError`.
+
+**Left.** A folder outside the module's, such as `../common`, counts as `PYTHONPATH` does: `code/` has no place for it. So does what pip installed within it. A file that is run by its path, as by `runpy`, is a data file.
+Earlier code whose optional import found nothing in `lib`, and which has no other file from there, cannot be told from an earlier release's, and gets a file that was added since.
+
+**Tests.** Five in `loading_test.py`, named `..._the_path...`. Four failed before. The fifth guards against a second copy of a file.

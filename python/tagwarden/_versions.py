@@ -16,6 +16,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from ._contexts import before_import, run_top_level
+from ._search_path import given_entries, places_for
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
 LIBRARY = "__tagwarden_library__"  # The global by which a module's imports are known for its own.
@@ -85,13 +86,17 @@ def name_of(companion: Path) -> str:
     return companion.parts[0].partition(".")[0]
 
 
+def is_part_of(companion: Path, name: str, place: Path) -> bool:
+    return place in companion.parents and name_of(companion.relative_to(place)) == name
+
+
 plain_import = builtins.__import__
 plain_import_module = importlib.import_module
 shared: list["Library"] = []
 """Those of present modules."""
 owners: dict[str, "Library"] = {}
 """Whose companion each plain name stands for."""
-finished: dict[str, tuple[ModuleType, contextvars.Context]] = {}
+finished: dict[str, tuple[ModuleType, "Version"]] = {}
 """By package, which only one library may have."""
 
 
@@ -101,7 +106,9 @@ def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Seq
     importer = globals if isinstance(globals, dict) else {}
     library = None if level else importer.get(LIBRARY)
     top = name.partition(".")[0]
-    if library and top in owners and top not in library.names:
+    if library:
+        library.seek(top, importer.get("__file__"))
+    if library and top in owners and top not in library.names and top not in owners[top].places:
         raise ModuleNotFoundError(f"{top!r} is part of the code in {owners[top].folder}: put a copy beside "
                                   f"{importer.get('__file__')}", name=name)
     prefix = library.prefix_of(top) if library else ""
@@ -113,8 +120,10 @@ def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Seq
 def import_module(name: str, package: str | None = None) -> ModuleType:
     """Likewise for `importlib`'s."""
     caller = sys._getframe().f_back
-    if library := caller and caller.f_globals.get(LIBRARY):
-        name = library.prefix_of(name.partition(".")[0]) + name
+    importer = caller.f_globals if caller else {}
+    if (library := importer.get(LIBRARY)) and (top := name.partition(".")[0]):
+        library.seek(top, importer.get("__file__"))
+        name = library.prefix_of(top) + name
     before_import(name, package)
     return plain_import_module(name, package)
 
@@ -131,9 +140,7 @@ class Version:
         self.source = source
         self.companions = companions
         self.shares = shares
-        # Alike on every host, since a class's name can reach a message.
-        digest = hashlib.sha256(repr([source, sorted(companions.items())]).encode())
-        self.package = f"<{digest.hexdigest()[:16]}>"
+        self.package = self.digest()
         self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
 
     @classmethod
@@ -147,6 +154,11 @@ class Version:
         return cls(file, folder, file.read_bytes(),
                    {each.relative_to(folder): each.read_bytes() for each in code_under(folder)})
 
+    def digest(self) -> str:
+        """Alike on every host, since a class's name can reach a message."""
+        digest = hashlib.sha256(repr([self.source, sorted(self.companions.items())]).encode())
+        return f"<{digest.hexdigest()[:16]}>"
+
     def likeness(self, classes: set[str]) -> tuple[int, int]:
         """How many of those names its own file binds, and how many its companions do."""
         def bound(sources: typing.Iterable[bytes]) -> int:
@@ -157,16 +169,42 @@ class Version:
 
     def run(self) -> ModuleType:
         if self.package in finished:
-            module, self.context = finished[self.package]
+            module, earlier = finished[self.package]
+            self.context, self.companions = earlier.context, earlier.companions
             return module
+        given_entries()
         setattr(builtins, "__import__", run_import)
         setattr(importlib, "import_module", import_module)
         name = f"{self.package} itself"
         module = sys.modules[name] = ModuleType(name)
-        loader = Loader(name, self.home / self.file.name, self.file, self.source, self.library())
-        self.context.run(run_top_level, lambda: loader.exec_module(module))
-        finished[self.package] = module, self.context
+        library = self.library()
+        loader = Loader(name, self.home / self.file.name, self.file, self.source, library)
+        library.is_open = self.shares
+        try:
+            self.context.run(run_top_level, lambda: loader.exec_module(module))
+            if self.shares:
+                self.gather(library)
+        finally:
+            library.is_open = False
+            library.sought.pop(None, None)
+        finished[self.package] = module, self
+        finished.setdefault(self.digest(), (module, self))
         return module
+
+    def gather(self, library: "Library") -> None:
+        """Adds what it reaches by way of `sys.path`, which is known only once its top level has run."""
+        names: set[str] = set()
+        unread = {Path(self.file.name): self.source}
+        library.sought.setdefault(str(self.home / self.file.name), set()).update(library.sought.get(None, ()))
+        while unread:
+            file, source = unread.popitem()
+            for name in {*imported_by(source), *library.sought.get(str(self.home / file), ())} - names:
+                names.add(name)
+                library.seek(name)
+                if name in library.names:
+                    files = library.files_at(name, library.places.get(name, Path()))
+                    self.companions |= files
+                    unread |= files
 
     def library(self) -> "Library":
         library = next((each for each in shared if self.shares and each.agrees_with(self)), None)
@@ -174,7 +212,7 @@ class Version:
             library = Library(self)
             if self.shares:
                 shared.append(library)
-        library.add(self)
+        library.add(set(map(name_of, self.companions)), self.companions)
         return library
 
 
@@ -188,37 +226,71 @@ class Library:
         self.folder = first.folder
         self.home = first.home
         self.package = first.package
+        self.shares = first.shares
+        self.is_open = False  # To further files, while a present module loads.
         self.companions: Files = {}
         self.names: set[str] = set()
+        self.places: dict[str, Path] = {}  # Of the names that were found by way of `sys.path`.
+        self.sought: dict[str | None, set[str]] = {}  # While it was open, by the importing file if known.
         self.folders: set[Path] = set()
         package = sys.modules[self.package] = ModuleType(self.package)
         package.__path__ = []
         sys.meta_path.insert(0, self)
 
     def agrees_with(self, version: Version) -> bool:
-        return self.folder == version.folder and all(self.companions.get(path, text) == text
-                                                     for path, text in version.companions.items())
+        return (self.folder == version.folder
+                and not any(self.places.get(name_of(path), Path()).parts for path in version.companions)
+                and all(self.companions.get(path, text) == text for path, text in version.companions.items()))
 
-    def add(self, version: Version) -> None:
-        names = set(map(name_of, version.companions)) - self.names
-        if version.shares:
-            for name in names - sys.stdlib_module_names - sys.modules.keys():
+    def add(self, names: set[str], companions: Files) -> None:
+        if self.shares:
+            for name in names - self.names - sys.stdlib_module_names - sys.modules.keys():
                 owners.setdefault(name, self)
         self.names |= names
-        self.companions |= version.companions
-        self.folders |= {folder for path in version.companions for folder in path.parents}
+        self.companions |= companions
+        self.folders |= {folder for path in companions for folder in path.parents}
+
+    def files_at(self, name: str, place: Path) -> Files:
+        return {path: text for path, text in self.companions.items() if is_part_of(path, name, place)}
+
+    def seek(self, name: str, importer: str | None = None) -> None:
+        """Makes a companion of what `sys.path` leads to within the folder, or Python would read it unhashed.
+
+        An earlier release kept nothing of such a place. Its code gets what is there now.
+        """
+        if self.is_open:
+            self.sought.setdefault(importer, set()).add(name)
+        if name in self.names:
+            return
+        is_kept = not self.shares and any(name in path.with_suffix("").parts for path in self.companions)
+        loaded = None if is_kept or name in owners else sys.modules.get(name)
+        for place in places_for(name, self.home, loaded):
+            there = files_of(name, self.home / place)
+            if self.is_open:
+                files = {file.relative_to(self.home): file.read_bytes() for file in there}
+                files = {path: self.companions.get(path, text) for path, text in files.items()}
+            else:
+                files = {} if self.shares else self.files_at(name, place)
+            if files:
+                self.places[name] = place
+                return self.add({name}, files)
+            if there and (self.shares or place.parts and place in self.folders):
+                raise ModuleNotFoundError(f"{self.home / place / name} was not read when this code was "
+                                          "loaded: import it at the top level", name=name)
 
     def prefix_of(self, name: str) -> str:
         return f"{self.package}." if name in self.names and owners.get(name) is not self else ""
 
     def find_spec(self, name: str, path: Sequence[str] | None,
                   target: ModuleType | None = None) -> importlib.machinery.ModuleSpec | None:
+        if self.is_open and path is None and name not in self.sought.get(None, ()):
+            self.seek(name)  # For other ways to import, such as `pickle`'s.
         parts = name.split(".")
         if parts[0] == self.package:
             del parts[0]
         elif owners.get(parts[0]) is not self:
             return None
-        place = Path(*parts)
+        place = Path(self.places.get(parts[0], ""), *parts)
         inside = [str(self.home / place)]
         for file in [Path(f"{stem}{suffix}") for stem in (place / "__init__", place) for suffix in SUFFIXES]:
             if file in self.companions:

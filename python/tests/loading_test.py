@@ -26,6 +26,7 @@ class {name}(tw.Federate):
         {before}
         self.answer.set(str({answer}))
 """
+BY_PATH = "import importlib, os, sys\nsys.path.insert(0, os.path.join(os.path.dirname(__file__), 'lib'))\n"
 
 
 def module(answer, name="Road", top="", before="pass", members=""):
@@ -44,7 +45,7 @@ class LoadingTest(unittest.TestCase):
     def write(self, files):
         for name, text in files.items():
             path = self.cluster.folder / name
-            path.parent.mkdir(exist_ok=True)
+            path.parent.mkdir(parents=True, exist_ok=True)
             path.write_text(text)
 
     def start(self):
@@ -69,6 +70,54 @@ class LoadingTest(unittest.TestCase):
         self.write({"tariff.py": "CENTS = 1000", "fees/night.py": "CENTS = 1000"})
         self.assertEqual(self.ask(), "25")
         self.expect_replay()
+
+    def test_earlier_code_keeps_the_files_that_it_reached_by_way_of_the_path(self):
+        top = BY_PATH + "import tariff\nfuel = importlib.import_module('fuel')"
+        self.create({"road.py": module("tariff.CENTS + fuel.CENTS + fees.night.CENTS", top=top,
+                                       before="import fees.night"),
+                     "lib/tariff.py": "from rates import CENTS", "lib/rates.py": "CENTS = 100",
+                     "lib/fuel.py": "CENTS = 20", "lib/fees/night.py": "CENTS = 3"})
+        self.start()
+        self.write({f"lib/{name}.py": "CENTS = 1000" for name in ("rates", "fuel", "fees/night")})
+        self.assertEqual(self.ask(), "123")
+        self.cluster.crash()
+        self.start()
+        while (answer := self.ask()) != "3000":
+            self.assertEqual(answer, "123")
+        self.expect_replay()
+
+    def test_each_module_gets_its_own_files_by_way_of_the_path(self):
+        answer, top = "(tariff.CENTS, hasattr(json, 'dumps'))", BY_PATH + "import json, tariff"
+        self.create({"a/road.py": module(answer, top=top), "b/rail.py": module(answer, "Rail", top),
+                     "a/lib/tariff.py": "CENTS = 20", "a/lib/json/tidy.py": "",
+                     "b/lib/tariff.py": "CENTS = 1000"}, ["Road", "Rail"], ["a/road.py", "b/rail.py"])
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["(20, True)", "(1000, True)"])
+
+    def test_a_file_on_the_path_that_a_library_imports_first_runs_once(self):
+        top = BY_PATH + "import pickle\nRate = pickle.loads(b'ctariff\\nRate\\n.')\nimport tariff"
+        self.create({"road.py": module("Rate is tariff.Rate", top=top), "lib/tariff.py": "class Rate: pass"})
+        self.start()
+        self.assertEqual(self.ask(), "True")
+
+    def test_a_file_on_the_path_that_only_a_handler_makes_known_is_not_run(self):
+        self.create({"road.py": module("importlib.import_module('tariff').CENTS", top=BY_PATH),
+                     "lib/tariff.py": "CENTS = 20"})
+        self.start()
+        with self.client.publisher() as publisher:
+            publisher.port("gate").publish(1)
+        self.assertIn("import it at the top level", self.cluster.quarantined(self.client)["Road"])
+
+    def test_code_that_was_kept_without_its_files_on_the_path_gets_the_present_ones(self):
+        self.create({"road.py": BY_PATH + "import cents, wheel_of_ours", "lib/cents.py": "CENTS = 20",
+                     "lib/wheel_of_ours.py": "", "lib/ours-1.dist-info/RECORD": "wheel_of_ours.py,,",
+                     "kept/module.py": BY_PATH + "from cents import CENTS"})
+        present = Version.present(self.cluster.folder / "road.py")
+        present.run()
+        self.assertEqual(list(present.companions), [Path("lib/cents.py")])
+        kept = Version.kept(self.cluster.folder / "kept/module.py")
+        kept.home = present.home
+        self.assertEqual(kept.run().CENTS, 20)
 
     def test_each_module_gets_the_files_beside_it(self):
         answer, top = "tariff.CENTS + calendar.DAYS", "import calendar, tariff"
@@ -271,6 +320,15 @@ class LoadingTest(unittest.TestCase):
             self.ask(number={"lines": [], "days": [[fee], None, [fee, fee]]})
         self.assertEqual(self.ask(number={"lines": [fee, fee], "days": [[fee], None, [fee]]}),
                          "[{'lift': 5}, None, {'lift': 5}]")
+
+    def test_so_does_a_port_for_a_new_type_of_dict(self):
+        top = "import typing\nFees = typing.NewType('Fees', dict[str, int])"
+        self.create({"road.py": module("number", top=top).replace("(int)", "(Fees)")})
+        self.start()
+        fee = {"key": "lift", "value": 5}
+        with self.assertRaisesRegex(MessageRefused, "one key twice"):
+            self.ask(number=[fee, fee])
+        self.assertEqual(self.ask(number=[fee]), "{'lift': 5}")
 
     def test_zeros_of_either_sign_are_one_key(self):
         self.create({"road.py": module("len(number)").replace("(int)", "(dict[float, int])")})
