@@ -80,3 +80,15 @@ A change to `DefaultContext` no longer reaches the federates of a module that do
 **Left.** A file that learns the precision by arithmetic or from another file's constant, or that assigns to `traps` as a whole what it already holds, is not noticed. A context that was changed before any module installed it is a global like any other.
 
 **Tests.** Six in `contexts_test.py`, of which five failed before. The other guards against putting back too much.
+
+## A copy that a function makes once
+
+A model testing that fix found a regression (`fixa-cached-context-loses-rounding`). A cached function copied the context and set its rounding. The second module to call it got 12 for 12.5.
+
+**Cause.** Each top level finds a watched context as it was at first, which for a copy was before it had been set up. The assignments were among the first module's own steps, which nobody repeats.
+
+**Fix.** A copy's first settings are those that it has when it is first installed, or when that top level ends. Never putting a copy back would have let one module's `getcontext().prec = 4` reach the next.
+
+**Left.** A function that runs once, and assigns to its context only after it has installed it, cannot be told from a module that changes its own. What such a function copies is its first caller's.
+
+**Test.** `test_a_context_that_a_shared_function_makes_once_...`, which failed before.

@@ -65,7 +65,7 @@ Step = Took | Found | Assigned | Copied | Installed | Bound | str  # A str is an
 
 traces: dict[str, list[Step]] = {}
 originals: dict[Context, Settings] = {each: settings_of(each) for each in TEMPLATES}
-"""The contexts that are watched, as they were when that began."""
+"""The contexts that are watched, as they were when that began, or when a copy had been set up."""
 owners = {id(each.traps): each for each in TEMPLATES}
 implicit: set[Context] = set()
 """Those that `decimal` made for a module that had none."""
@@ -86,6 +86,7 @@ class Run:
         self.recent: set[Step] = set()  # What would tell nothing new.
         self.meanings: dict[Context, set[Context]] = {}  # Of what files took while another module ran.
         self.has_lent = False
+        self.drafts: set[Context] = set()  # Copies that are still being set up.
         self.to_put_back = {each: settings_of(each) for each in originals if each not in implicit}
         for context in self.to_put_back:
             plain.put(context, originals[context])
@@ -95,9 +96,18 @@ class Run:
     def finish(self) -> None:
         """The module keeps a copy, since other modules may reach the object through a global."""
         self.note_changes()
+        for draft in list(self.drafts):
+            self.settle(draft)
         plain.setcontext(plain.copy(plain.getcontext()))
         for context, settings in self.to_put_back.items():
             plain.put(context, settings)
+
+    def settle(self, context: Context) -> None:
+        """A function may make a copy once for all its callers, and then no trace sets it up again."""
+        if context in self.drafts:
+            self.drafts.remove(context)
+            copied, originals[context] = originals[context], settings_of(context)
+            self.note_assigned(context, [key for key in copied if copied[key] != originals[context][key]])
 
     def look(self) -> None:
         self.context = in_force()
@@ -184,6 +194,7 @@ class Run:
         if context in originals:
             self.catch_up()
             learn(copy)
+            self.drafts.add(copy)
             self.note(Copied(context, copy))
         return copy
 
@@ -198,6 +209,7 @@ class Run:
                 self.note(Took(self.context))
                 self.note_found(self.context)
             learn(context)
+        self.settle(context)
         plain.setcontext(self.meaning_of(context))
         self.note(Installed(context))
         self.look()

@@ -36,6 +36,10 @@ FILES = {
     "default.py": "from decimal import *\nDefaultContext.prec = 12",
     "threads.py": "from decimal import *\nDefaultContext.prec = 12\nsetcontext(DefaultContext)",
     "fresh.py": "from decimal import *\nDefaultContext.prec = 12\nsetcontext(Context())",
+    "once.py": "import functools\nfrom decimal import *\n@functools.cache\ndef context():\n"
+               "    made = getcontext().copy()\n    made.rounding = ROUND_UP\n"
+               "    made.traps = dict.fromkeys(made.traps, False)\n    return made",
+    "calls.py": "import decimal, once\ndecimal.setcontext(once.context())",
 }
 OWN = ("import decimal; c = decimal.getcontext(); c.prec = 9; c.rounding = 'ROUND_FLOOR'\n"
        "c.traps[decimal.FloatOperation] = True\n")
@@ -109,6 +113,15 @@ class ContextsTest(unittest.TestCase):
                            "kept.CONTEXT.clear_traps()"):
                 self.expect_as_if_alone(start, f"{start}\n{change}")
                 self.expect_as_if_alone(f"{start}\n{change}", start)
+
+    def test_a_context_that_a_shared_function_makes_once_keeps_its_settings(self):
+        install = "import decimal, once\ndecimal.setcontext(once.context())"
+        uses = [install, "import calls", "import once\nonce.context()",
+                f"{install}\ndecimal.getcontext().prec = 4",
+                "import decimal, once\ndecimal.getcontext().prec = int(once.context().quantize(\n"
+                "    decimal.Decimal('12.5'), 1))"]
+        for first, second in itertools.product(uses, repeat=2):
+            self.expect_as_if_alone(first, second)
 
     def test_a_kept_context_itself_is_a_global_like_any_other(self):
         for name in "keeps", "takes", "offers":
