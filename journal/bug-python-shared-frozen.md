@@ -44,3 +44,20 @@ The list stands before the aliases, which run to the end. What lies within a nam
 So do all of a state's, if one of them has a list that another field shares, since only a copy keeps that.
 
 **Tests.** `constants_test.py`, of which three failed before. The fourth guards the shared list.
+
+### The paths were long, and changed with the imports
+
+Both were found by a model testing that fix.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `fixa-constant-walk-eats-memory`: 10,000 linked segments took 1.5 GB | Each object's whole path was kept, whatever its type. | A path of over 120 characters is replaced by its hash. Only the types that the state can hold are named, and a collection of plain values is not entered. |
+| `fixa-constant-lost-by-new-import`: one more import made `job is IDLE` false | The path was the first from the module, such as `.idle().module.IDLE`. | The walk starts from each companion too, in the order in which they finished, so it is `<jobs>.IDLE`. If new code lacks that, the module's own `.IDLE` is tried. |
+
+Storing all of a constant's paths would survive more edits, but grows each state and changes its layout.
+
+**Cost.** The walk is made once for each set of such types among a module's states. For a dict of 500,000 pairs of tuples it took 1.9 s and 35 MB, or about 150 MB in Python alone if the state can hold a tuple.
+
+**Left.** A constant that moves to another companion comes back as a copy, unless the module imports it by name.
+
+**Tests.** `test_new_code_may_reach_...`, `test_it_may_move_...` and `test_the_names_of_deep_constants_...`, which failed before.

@@ -29,10 +29,12 @@ class Constants {
     return outer_ == nullptr ? nullptr : outer_->name_of(value);
   }
 
-  /// Null if there is none.
+  /// Null if there is none. One that has left the file that `name` begins with is sought in the module.
   [[nodiscard]] py::object find(const std::string& name) const {
     if (const auto found = objects_.find(name); found != objects_.end()) return found->second;
-    return outer_ == nullptr ? py::object{} : outer_->find(name);
+    if (outer_ != nullptr) return outer_->find(name);
+    const auto moved = objects_.find(name.substr(name.starts_with('<') ? name.find('>') + 1 : 0));
+    return moved == objects_.end() ? py::object{} : moved->second;
   }
 
  private:

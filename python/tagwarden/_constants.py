@@ -3,8 +3,9 @@
 import collections
 import contextlib
 import functools
+import hashlib
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any
 
@@ -15,6 +16,7 @@ from ._versions import LIBRARY
 
 PLAIN = {bool, int, float, str, bytes, type(None)}
 COLLECTIONS: tuple[Any, ...] = (tuple, list, set, frozenset)
+LONGEST_PATH = 120
 
 
 def is_frozen(kind: type) -> bool:
@@ -77,33 +79,47 @@ def parts_of_module(attributes: Any) -> Iterator[tuple[str, Any]]:
             yield name, value
 
 
-def constants_in(root: object, name: str) -> dict[str, object]:
-    """By their paths from the root, the shortest first. One may have several."""
-    constants = {name: root} if is_frozen(type(root)) else {}
-    seen = {id(root): root}
-    unread = collections.deque([(name, root)])
+def shortened(path: str) -> str:
+    """Or the paths in a linked list would take the square of its length."""
+    if len(path) <= LONGEST_PATH:
+        return path
+    return "#" + hashlib.sha256(path.encode(errors="surrogatepass")).hexdigest()[:24]
+
+
+def constants_from(roots: dict[str, object], is_wanted: Callable[[type], bool]) -> dict[str, object]:
+    """By their paths from the roots, the shortest first. One may have several."""
+    constants = {name: root for name, root in roots.items() if is_wanted(type(root))}
+    seen = {id(root): root for root in roots.values()}
+    unread = collections.deque(roots.items())
     while unread:
         path, whole = unread.popleft()
         for step, part in parts_of(whole):
-            if type(part) in PLAIN:
+            if (kind := type(part)) in PLAIN:
                 continue
-            if is_frozen(type(part)):
-                constants.setdefault(path + step, part)
-            if id(part) not in seen:
+            if is_wanted(kind):
+                constants.setdefault(shortened(path + step), part)
+            if id(part) not in seen and not (kind in COLLECTIONS and PLAIN.issuperset(map(type, part))):
                 seen[id(part)] = part
-                unread.append((path + step, part))
+                unread.append((shortened(path + step), part))
     return constants
 
 
+def constants_in(root: object, name: str) -> dict[str, object]:
+    return constants_from({name: root}, is_frozen)
+
+
 @functools.cache
-def constants_of(module: ModuleType) -> dict[str, object]:
-    return constants_in(module, "")
+def constants_of(module: ModuleType, kinds: frozenset[type]) -> dict[str, object]:
+    """A file joins the end of `sys.modules` once it has run, so a constant's maker names it first."""
+    library = vars(module).get(LIBRARY)
+    files: dict[str, object] = {
+        f"<{name.rpartition('>.')[2]}>": each for name, each in list(sys.modules.items())
+        if library and attributes_of(each).get(LIBRARY) is library and attributes_of(each).get("__spec__")}
+    return constants_from(files | {"": module}, kinds.__contains__)
 
 
 def constants_for(state: Any, module: ModuleType) -> dict[str, object] | None:
     """Those that a state of that type could hold. None if it has no place for any."""
-    kinds = {shape.python_type or tuple for _, shape in shapes_in(shape_of(state, name_of(state), ()), "")
-             if shape.form in (Form.tuple, Form.frozen)}
-    if not kinds:
-        return None
-    return {name: value for name, value in constants_of(module).items() if type(value) in kinds}
+    shapes = shapes_in(shape_of(state, name_of(state), ()), "")
+    kinds = {shape.python_type or tuple for _, shape in shapes if shape.form in (Form.tuple, Form.frozen)}
+    return constants_of(module, frozenset(kinds)) if kinds else None

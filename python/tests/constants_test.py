@@ -4,6 +4,7 @@ import textwrap
 import unittest
 
 from local_cluster import cluster_of, first, tagwarden
+from tagwarden._constants import constants_in
 
 KINDS = """
 import enum
@@ -116,6 +117,31 @@ class ConstantsTest(unittest.TestCase):
             self.write(JOB, f"({version}, state.job is kinds.IDLE, state.job.tonnes)",
                        f"{KINDS}\nIDLE = Job({idle})")
             self.assertEqual(self.answer_of_a_run(f"({version}"), str((version, expected, 0)))
+
+    def test_new_code_may_reach_the_constant_in_another_way(self):
+        crane = CRANE.replace("import kinds\n", "import kinds as {alias}\n{more}\n")
+        for version, alias, more in (1, "a", "FIRST = a.IDLE"), (2, "b", "FIRST = b.Job(1)"), (3, "c", ""):
+            self.write(JOB, 0)
+            (self.cluster.folder / "crane.py").write_text(crane.format(
+                alias=alias, more=more, members=JOB.replace("kinds", alias),
+                answer=f"({version}, state.job is {alias}.IDLE)"))
+            self.assertEqual(self.answer_of_a_run(f"({version}"), str((version, True)))
+
+    def test_it_may_move_from_a_file_into_the_module(self):
+        self.write(JOB, 1)
+        self.answer_of_a_run()
+        (self.cluster.folder / "kinds.py").write_text(KINDS.replace("IDLE", "SPARE"))
+        (self.cluster.folder / "crane.py").write_text(CRANE.replace("HOME =", "IDLE = Job(0)\nHOME =").format(
+            members=JOB.replace("kinds.", ""), answer="(2, state.job is IDLE)"))
+        self.assertEqual(self.answer_of_a_run("(2"), "(2, True)")
+
+    def test_the_names_of_deep_constants_are_short_and_distinct(self):
+        track = None
+        for metre in range(1000):
+            track = (metre, track)
+        names = constants_in(track, "params")
+        self.assertEqual(len(names), 1000)
+        self.assertLess(max(map(len, names)), 200)
 
     def test_a_migration_keeps_it(self):
         self.write(JOB, 1)
