@@ -15,3 +15,15 @@ For the enum, refusing at the port would need the members in the schema, which i
 **Cost.** New code that drops a member no longer fails to load a state that holds it.
 
 **Not fixed then**, but [later](bug-python-repeated-key-dropped.md). `links-python-repeated-key-dropped`: a message with one key twice loses the earlier entry in a `dict`. The port cannot refuse it without a mark in the schema, and raising would stop the federate for good.
+
+## A flag dropped the bits that it lacks
+
+**Found by** a model testing the clients from outside (`python-flag-drops-unknown-bits`). Fault bit 8 arrived as no fault.
+
+**Cause.** The decoder took whatever the enum made of a number. In Python 3.11.2 a `Flag` strips unknown bits without raising, and both kinds of flag wrap a negative number.
+
+**Fix.** A flag that comes out with another number is a stray with the number that was sent, and is refused in `params`. An `Enum` whose `_missing_` picks a member still gets that one, since its author chose so.
+
+**Cost.** One attribute is read for each enum that is decoded. Steps that were made with the dropped bits may replay differently. `|`, `&` and `^` are still Python's, and drop those bits from their result.
+
+**Test.** `test_a_flag_keeps_the_bits_that_it_lacks`, which failed before.

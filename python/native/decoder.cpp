@@ -118,7 +118,9 @@ class Decoder {
 
   [[nodiscard]] py::object member_of(const py::object& type, const py::object& number) const {
     try {
-      return type(number);
+      py::object member = type(number);
+      if (py::getattr(member, "_value_", py::none()).equal(number)) return member;
+      return py::module_::import("tagwarden._shapes").attr("substitute")(type, number, member);
     } catch (const py::error_already_set& error) {
       if (strays_ == Strays::refused || !error.matches(PyExc_ValueError)) throw;
       return py::module_::import("tagwarden._shapes").attr("stray_member")(type, number);

@@ -115,9 +115,18 @@ def hints_of(record: type, fields: list[str], place: str) -> dict[str, Any]:
         raise DeclarationError(f"{place}: a field's type is unknown: {error}") from None
 
 
+def substitute(kind: type[enum.Enum], number: int, member: object) -> object:
+    """An enum may choose a member of another number. A flag does so unasked, by dropping bits."""
+    if issubclass(kind, enum.Flag):
+        raise ValueError(f"{number} is not a valid {kind.__qualname__}")
+    return member
+
+
 @functools.cache
 def stray_member(kind: type[enum.Enum], number: int) -> enum.Enum:
     """Stands for a number that a C++ enum or a client sent, and that this enum lacks."""
     member: Any = int.__new__(kind, number) if issubclass(kind, int) else object.__new__(kind)
     vars(member).update(_name_=str(number), _value_=number)
+    if issubclass(kind, enum.Flag):  # Or `~` would make this the inverse of a real member, for good.
+        member._inverted_ = kind(~number & getattr(kind, "_flag_mask_"))
     return typing.cast(enum.Enum, member)

@@ -96,6 +96,28 @@ class MessageTest(unittest.TestCase):
         self.assertIs(codec.restore(codec.save(unknown)), unknown)
         self.assertRaises(ValueError, Gear, 7)
 
+    def test_a_flag_keeps_the_bits_that_it_lacks(self):
+        for base in enum.Flag, enum.IntFlag:
+            fault = base("Fault", "HOT WET")
+            codec = codec_of(fault)
+            for number in 0, 1, 3, 8, 9, -1, -100, -2 ** 31:
+                with self.subTest(base=base, number=number):
+                    encoded = struct.pack("<i", number)
+                    got = codec.decode(encoded)
+                    self.assertEqual((got.value, fault.HOT in got), (number, bool(number & 1)))
+                    self.assertEqual(codec.encode(codec.restore(codec.save(got))), encoded)
+                    self.assertEqual(fault.WET in ~got, not number & 2)
+            self.assertIs(codec.decode(struct.pack("<i", 3)), fault.HOT | fault.WET)
+
+    def test_an_enum_may_name_a_member_for_the_numbers_that_it_lacks(self):
+        class Mode(enum.Enum):
+            OTHER = 0
+
+            @classmethod
+            def _missing_(cls, value):
+                return cls.OTHER
+        self.assertIs(codec_of(Mode).decode(struct.pack("<i", 7)), Mode.OTHER)
+
     def test_members_that_differ_only_in_case_clash_only_if_they_are_renumbered(self):
         def clash(*versions):
             facts = {fact for names in versions for fact in facts_of(enum.Enum("Unit", names), "unit")}
