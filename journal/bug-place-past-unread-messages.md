@@ -43,3 +43,14 @@ Giving the program the extension's method with no wrapper would only have moved 
 **Cost.** A batch counts towards the subscription's window until the next call.
 
 **Tests.** `test_a_busy_reader_that_is_interrupted_...` in `interruptions_test.py`, and `test_a_message_that_cannot_be_decoded_...` in `client_test.py`. Both failed before, the first for all three ways to read.
+
+### Open: a call with `**`, or through C
+
+A model testing that fix found `python-take-by-keywords-loses-batch`. CPython does not inline such a call, and runs handlers once it has returned, before the result is stored. By then none of our code is running.
+No fix was built. These were weighed:
+
+| Option | Why not |
+|---|---|
+| Give the batch again if it is freed while its caller is still at that instruction | A C caller, as in `list(map(store, iter(books.next, None)))`, frees what it has dealt with at that same instruction. It would get those twice. |
+| Trace the caller's frame until its next instruction | It displaces a debugger's or a coverage tool's trace function. |
+| Hold signals back until the next call | Ctrl-C would not reach a program that is busy with its batch. |
