@@ -38,6 +38,14 @@ std::vector<std::string> ConnectOptions::addresses() const {
   return addresses;
 }
 
+std::map<std::string, std::string> ConnectOptions::named_addresses() const {
+  if (cluster_.empty()) return {};
+  std::map<std::string, std::string> addresses;
+  for (const NodeSpec& node : config::read_cluster(cluster_).nodes)
+    addresses[node.name] = client::Address{node.host, node.port}.text();
+  return addresses;
+}
+
 Duration ConnectOptions::timeout() const {
   const Duration timeout = parse_duration(timeout_);
   if (timeout <= Duration{}) throw Error("--timeout must be above zero");

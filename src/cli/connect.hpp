@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -25,6 +26,8 @@ class ConnectOptions {
   void add_to(CLI::App& command, const std::string& default_timeout, const std::string& timeout_help);
 
   [[nodiscard]] std::vector<std::string> addresses() const;
+  /// The same by the names of their nodes. Empty without a cluster file.
+  [[nodiscard]] std::map<std::string, std::string> named_addresses() const;
   [[nodiscard]] Duration timeout() const;
   /// Empty if there are no certificates.
   [[nodiscard]] std::filesystem::path identity() const;

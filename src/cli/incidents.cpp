@@ -176,8 +176,8 @@ void add_incidents(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   command.footer(R"(Example: tagwarden incidents tagwarden-data --list 1
 
-Exit codes: 0 listed, whether or not there are any; 1 an error; 2 listed, but these folders have lost an earlier
-generation whose records have not expired.)");
+Exit codes: 0 listed, whether or not there are any; 1 an error; 2 listed, but these folders lack an earlier
+generation whose records may not have expired: it is lost, or their nodes were added after it.)");
   command.callback([options] { show_incidents(*options); });
 }
 

@@ -45,10 +45,12 @@ void restart(RestartCommandOptions& options) {
   if (!options.program.empty()) options.restart.restarter = operate::by_command(options.program);
   client::Operator federation = options.connect.as_operator();
   const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
-  options.restart.find_harm =
-      [&names, before = health::judge(federation.survey(), names)](const client::Survey& survey) {
-        return health::harm_since(before, health::judge(survey, names), survey.shards);
-      };
+  const client::Survey before = federation.survey();
+  options.restart.find_harm = [&, verdict = health::judge(before, names)](const client::Survey& survey) {
+    operate::Objections harm = health::harm_since(verdict, health::judge(survey, names), survey.shards);
+    health::add_failing_sinks(before, verdict, survey, names, harm);
+    return harm;
+  };
   const operate::RestartResult result = operate::rolling_restart(federation, options.restart);
   options.json ? fmt::print("{}\n", json_line(to_json(result))) : print(result);
   if (!result.stopped_at.empty()) throw CLI::RuntimeError(result.command_failed ? 1 : exit_unavailable);

@@ -24,10 +24,16 @@ void print(const client::StopResult& result) {
 void stop(const StopCommandOptions& options) {
   client::StopOptions request{.timeout = options.connect.timeout(),
                               .await_exit = true,
+                              .cluster_file = options.connect.named_addresses(),
                               .progress = remark,
                               .identity = options.connect.identity()};
   if (!options.at.empty()) request.at = config::parse_tag_text(options.at);
-  const client::StopResult result = client::stop_federation(options.connect.addresses(), request);
+  // The file may be a pipe, so it is read once.
+  std::vector<std::string> addresses;
+  addresses.reserve(request.cluster_file.size());
+  for (const auto& [node, address] : request.cluster_file) addresses.push_back(address);
+  if (addresses.empty()) addresses = options.connect.addresses();
+  const client::StopResult result = client::stop_federation(addresses, request);
   if (request.at && result.tag != *request.at) {
     remark(fmt::format("a shard had passed {}, or another stop chose another tag", to_text(*request.at)));
   }

@@ -33,7 +33,6 @@ class DirectoryLink {
   /// The question is asked again of other nodes until one answers.
   void ask(protocol::Question question, std::function<void(protocol::Answer)> answered);
 
-  [[nodiscard]] std::size_t seed_count() const { return seeds_.size(); }
   /// The seeds that the topology has for no node.
   [[nodiscard]] std::vector<Address> unlisted_seeds() const;
   /// The node has answered there. A directory that gives its earlier address does not undo that.

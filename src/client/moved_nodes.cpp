@@ -55,15 +55,36 @@ std::vector<Errand> leads_from(const std::vector<Errand>& inquiries,
   return errands;
 }
 
-std::vector<NodeId> untraceable(Hub& hub, std::vector<NodeId> missing) {
-  if (hub.run([&] { return hub.directory().seed_count() >= hub.topology().nodes.size(); })) return {};
+using Owners = std::map<NodeId, Address>;
+
+Owners owners_of(Hub& hub, const NamedSeeds& seeds) {
+  const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
+  Owners owners;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (const auto seed = seeds.find(nodes[node].name); seed != seeds.end())
+      owners[node] = Address::parse(seed->second);
+  }
+  return owners;
+}
+
+/// The missing nodes that may be at a seed which does not answer. If it is nobody's, any of them may.
+std::set<NodeId> suspects_at(const Address& seed, const std::vector<NodeId>& missing, const Owners& owners) {
+  std::set<NodeId> suspects{missing.begin(), missing.end()};
+  if (std::ranges::count(owners, seed, &Owners::value_type::second) == 0) return suspects;
+  std::erase_if(suspects, [&](NodeId node) { return owners.contains(node) && owners.at(node) != seed; });
+  return suspects;
+}
+
+std::vector<NodeId> untraceable(Hub& hub, std::vector<NodeId> missing, const Owners& owners) {
+  std::erase_if(missing, [&](NodeId node) { return owners.contains(node); });
   for (const protocol::ShardEntry& shard : hub.topology().shards) {
     for (const NodeId node : shard.copies) std::erase(missing, node);
   }
   return missing;
 }
 
-Search search_for_missing(Hub& hub, const std::vector<Errand>& errands, Duration timeout) {
+Search search_for_missing(Hub& hub, const std::vector<Errand>& errands, Duration timeout,
+                          const NamedSeeds& named) {
   std::set<NodeId> present;
   std::map<NodeId, Address> failed;
   for (const Errand& errand : errands) {
@@ -95,28 +116,30 @@ Search search_for_missing(Hub& hub, const std::vector<Errand>& errands, Duration
     search.moved.push_back(lead.node);
   }
   std::erase_if(missing, [&](NodeId node) { return !failed.contains(node); });
+  const Owners owners = owners_of(hub, named);
   for (const Errand& seed : std::span{asked}.subspan(witnesses)) {
-    // A seed that does not say whose it is may be any missing node's, unless a peer has said so.
-    if (!seed.answer && !missing.empty())
-      search.elsewhere.try_emplace(seed.address.value(), missing.begin(), missing.end());
+    if (seed.answer) continue;
+    // A peer's word on whose it is comes first.
+    if (std::set<NodeId> suspects = suspects_at(seed.address.value(), missing, owners); !suspects.empty())
+      search.elsewhere.try_emplace(seed.address.value(), std::move(suspects));
   }
-  search.untraceable = untraceable(hub, std::move(missing));
+  search.untraceable = untraceable(hub, std::move(missing), owners);
   return search;
 }
 
 }  // namespace
 
 std::vector<NodeId> find_moved_nodes(Hub& hub, const std::vector<Errand>& errands, Duration timeout) {
-  return search_for_missing(hub, errands, timeout).moved;
+  return search_for_missing(hub, errands, timeout, {}).moved;
 }
 
-Search call_the_roll(Hub& hub, Duration timeout) {
+Search call_the_roll(Hub& hub, Duration timeout, const NamedSeeds& named) {
   const std::size_t nodes = hub.run([&] { return hub.topology().nodes.size(); });
   std::vector<Errand> errands;
   errands.reserve(nodes);
   for (NodeId node = 0; node < nodes; ++node) errands.push_back(ask_for({}, node));
   canvass(hub, errands, timeout);
-  return search_for_missing(hub, errands, timeout);
+  return search_for_missing(hub, errands, timeout, named);
 }
 
 }  // namespace tw::client

@@ -9,12 +9,15 @@
 
 namespace tw::client {
 
+/// The addresses in a cluster file, by the names of their nodes. Empty if the seeds came without names.
+using NamedSeeds = std::map<std::string, std::string>;
+
 struct Search {
   std::vector<NodeId> moved;
   /// Each other address that a missing node may have, whether or not it answered there.
   std::map<Address, std::set<NodeId>> elsewhere;
-  /// Missing nodes that could have moved with nobody knowing: they have no shards, and so no links, and the
-  /// seeds are not a whole cluster file's.
+  /// Missing nodes that could have moved with nobody knowing: they have no shards, and so no links, and no
+  /// seed has their name.
   std::vector<NodeId> untraceable;
 };
 
@@ -24,6 +27,6 @@ struct Search {
 std::vector<NodeId> find_moved_nodes(Hub& hub, const std::vector<Errand>& errands, Duration timeout);
 
 /// Calls every node, and looks for those that do not answer.
-Search call_the_roll(Hub& hub, Duration timeout);
+Search call_the_roll(Hub& hub, Duration timeout, const NamedSeeds& named = {});
 
 }  // namespace tw::client

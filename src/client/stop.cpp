@@ -337,7 +337,8 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
       on_hub_thread};
   // A refusal at a stale address would pass for a node that has ended. Its peers know better, until they
   // exit.
-  std::future<Search> roll = std::async(std::launch::async, [&hub] { return call_the_roll(hub, exit_wait); });
+  std::future<Search> roll =
+      std::async(std::launch::async, [&] { return call_the_roll(hub, exit_wait, options.cluster_file); });
   std::optional<StopResult> result = future.get();
   if (!result || !options.exit_nodes) return result.value_or(StopResult{});
   tell_nodes_to_exit(hub, std::move(roll), options.await_exit, *result);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -25,6 +26,8 @@ struct StopOptions {
   bool exit_nodes = true;
   /// Whether to return only once their processes have ended, and so let go of their folders and ports.
   bool await_exit = false;
+  /// If the addresses are a cluster file's: each by the name of its node.
+  std::map<std::string, std::string> cluster_file;
   /// Hears a line about what is awaited, about once a second.
   std::function<void(const std::string&)> progress;
   /// Ends the wait early, as the timeout would.

@@ -1,5 +1,7 @@
 #include "health/harm.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace tw::health {
@@ -117,6 +119,11 @@ class Excuses {
   std::set<ShardId> held_;  // By an earlier trouble that has not ended.
 };
 
+std::span<const std::uint32_t> failing_sinks(const client::ShardState& shard) {
+  if (shard.leader() == nullptr) return {};
+  return shard.leader()->status->failing_sinks;
+}
+
 }  // namespace
 
 operate::Objections harm_since(const Verdict& before, const Verdict& now,
@@ -130,6 +137,23 @@ operate::Objections harm_since(const Verdict& before, const Verdict& now,
     (lasts ? harm.lasting : harm.passing).push_back(trouble.text);
   }
   return harm;
+}
+
+void add_failing_sinks(const client::Survey& before, const Verdict& verdict_before, const client::Survey& now,
+                       const FederateName& federate_name, operate::Objections& harm) {
+  for (ShardId shard = 0; shard < now.shards.size(); ++shard) {
+    const std::span<const std::uint32_t> earlier = failing_sinks(before.shards.at(shard));
+    for (const std::uint32_t sink : failing_sinks(now.shards[shard])) {
+      if (std::ranges::binary_search(earlier, sink)) continue;
+      const std::string name = federate_name(shard, sink);
+      const auto was_faulty = [&](const Trouble& trouble) {
+        return trouble.kind == Kind::device && trouble.federate == name;
+      };
+      if (std::ranges::any_of(verdict_before.troubles, was_faulty)) continue;
+      harm.passing.push_back(fmt::format("the sink {0} has begun to fail; see `tagwarden why {0}`", name));
+      break;
+    }
+  }
 }
 
 }  // namespace tw::health

@@ -7,26 +7,25 @@
 namespace tw::operate {
 
 void review_rollout(const client::Survey& survey, const Turns& turns, Objections& objections) {
-  const bool restarted = turns.to_come.empty() && turns.taken.size() == survey.nodes.size();
   for (ShardId id = 0; id < survey.shards.size(); ++id) {
     const client::ShardState& shard = survey.shards[id];
     const client::CopyState* leader = shard.leader();
-    const auto has_copy_on = [&](const std::set<std::string>& names) {
-      return std::ranges::any_of(shard.copies, [&](const client::CopyState& copy) {
+    const auto copies_on = [&](const std::set<std::string>& names) {
+      return std::ranges::count_if(shard.copies, [&](const client::CopyState& copy) {
         return names.contains(survey.nodes[copy.node].entry.name);
       });
     };
-    if (leader == nullptr || !has_copy_on(turns.taken) || has_copy_on(turns.to_come)) continue;
+    if (leader == nullptr || copies_on(turns.taken) == 0 || copies_on(turns.to_come) > 0) continue;
     const protocol::CodeStatus& code = leader->status->code;
     const auto other = std::ranges::find_if(shard.copies, [&](const client::CopyState& copy) {
       return copy.status && !copy.status->code.own.empty() && copy.status->code.own != code.own;
     });
     const auto is_own = [&](CodeId running) { return std::ranges::count(code.own, running) > 0; };
     if (other != shard.copies.end()) {
-      if (!restarted) continue;
+      if (!turns.to_come.empty() || copies_on(turns.taken) < std::ssize(shard.copies)) continue;
       objections.lasting.push_back(
-          fmt::format("shard {} takes no new code, since {} and {} have different modules. Give every host "
-                      "the same files",
+          fmt::format("shard {} may still run earlier code, since {} and {} have different modules. Give "
+                      "every host the same files",
                       id, survey.nodes[leader->node].entry.name, survey.nodes[other->node].entry.name));
     } else if (!code.refusal.empty()) {
       objections.lasting.push_back(code.refusal);

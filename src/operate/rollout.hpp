@@ -20,8 +20,8 @@ struct Turns {
 
 /// Adds the shards that have yet to move to the code that their copies were started with. A shard is judged
 /// only once the restart has reached it and has no more of its copies to come, since until then it shows what
-/// an earlier restart left. When every node has had its turn, copies that differ in code are an objection
-/// too.
+/// an earlier restart left. At the end, copies that differ in code are an objection too, if each of the
+/// shard's has had its turn.
 void review_rollout(const client::Survey& survey, const Turns& turns, Objections& objections);
 
 }  // namespace tw::operate

@@ -296,9 +296,10 @@ struct ShardStatus {
   std::uint64_t activity = 0;  // During a stop it changes with every step, but not with the leader.
   std::vector<Wait> waits;     // The oldest few.
   std::vector<history::Quarantine> quarantined;
-  Duration lag{};                  // How long its oldest event has been due.
-  std::uint32_t waiting = 0;       // Federates that hold a due event for an input.
-  std::uint64_t queued_bytes = 0;  // At the federates that have a due event.
+  std::vector<std::uint32_t> failing_sinks;  // Those whose last delivery threw, in order.
+  Duration lag{};                            // How long its oldest event has been due.
+  std::uint32_t waiting = 0;                 // Federates that hold a due event for an input.
+  std::uint64_t queued_bytes = 0;            // At the federates that have a due event.
   std::uint64_t uncommitted_bytes = 0;
   Hold hold = Hold::free;
   Time bound = Time::min();       // After a power cut, no earlier tag is timed out.

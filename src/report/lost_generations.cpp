@@ -43,8 +43,10 @@ std::vector<std::string> LostGenerations::add(const std::vector<std::filesystem:
   const std::uint32_t generation = folders.front().identity().generation;
   std::vector<std::string> lacking;
   for (; next_ < generation; ++next_) {
-    lacking.push_back(
-        fmt::format("none of these folders has generation-{}, so its records are not listed", next_));
+    lacking.push_back(fmt::format(
+        "none of these folders has generation-{}, so its records are not listed. If their nodes were "
+        "added or replaced since, give an older node's folder too",
+        next_));
     lost_before_ = forever;
   }
   next_ = generation + 1;

@@ -22,6 +22,11 @@ CodeRoll::CodeRoll(const ShardSpec& spec, WorkerAddress self, CodeStore* codes, 
     if (type.kind != abi::Kind::federate) continue;
     if (const CodeId code = codes->own(type.name); std::ranges::count(own_, code) == 0) own_.push_back(code);
   }
+  started_with_ = own_;
+  for (const abi::TypeInfo& type : spec.types) {
+    const CodeId code = codes->own(type.name);
+    if (code != unknown_code && std::ranges::count(started_with_, code) == 0) started_with_.push_back(code);
+  }
   if (own_.empty() || spec.pinned) return;
   report_.offered = codes->stood_in_for();
   report_.offered.insert(report_.offered.end(), own_.begin(), own_.end());

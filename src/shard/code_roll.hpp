@@ -27,8 +27,8 @@ class CodeRoll {
   /// Call a few times a second. A copy that leads says what is `needed`.
   void poll(std::optional<std::vector<CodeId>> needed, Duration now);
 
-  /// Of the shard's federates. Empty for a copy that can never lead.
-  [[nodiscard]] const std::vector<CodeId>& own() const { return own_; }
+  /// Of the shard's federates, sinks and drivers. Empty for a copy that can never lead.
+  [[nodiscard]] const std::vector<CodeId>& started_with() const { return started_with_; }
   /// Most copies were started with this one's own code, and none that is up with another.
   [[nodiscard]] bool is_agreed(Duration now) const;
   /// Why this node tries its own code on no more federates, if so. It then has the others hold back too.
@@ -50,7 +50,8 @@ class CodeRoll {
   const ShardSpec& spec_;
   CodeStore* codes_;
   Network& network_;
-  std::vector<CodeId> own_;
+  std::vector<CodeId> own_;  // Of the federates alone, since only they make steps.
+  std::vector<CodeId> started_with_;
   std::map<WorkerAddress, std::optional<Peer>> peers_;  // The others that could lead.
   CodeReport report_;
   Duration report_at_ = Duration::min();

@@ -132,6 +132,7 @@ void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol:
   for (std::uint32_t federate = 0; federate < parts.state.members.size(); ++federate) {
     if (const std::optional<Time> tag = sinks.stuck_at(federate)) {
       const bool quarantined = parts.state.members[federate].quarantined;
+      if (!quarantined) status.failing_sinks.push_back(federate);
       behind.push_back(
           {federate, quarantined ? Obstacle::quarantine : Obstacle::failing_sink, *tag, true, *tag});
     } else if (const std::optional<Owing> owing = review.of(federate)) {

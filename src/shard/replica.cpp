@@ -382,7 +382,7 @@ protocol::ShardStatus Replica::status(bool brief) const {
   status.clock = {clock_.watch().bearing(), clock_.watch().alarms(), clock_.watch().is_far_off()};
   if (clock_check_.is_waiting())
     status.detail = "its clock is far ahead of its log, and no peer bears that out";
-  status.code = {roll_.own(), lacking_code()};
+  status.code = {roll_.started_with(), lacking_code()};
   if (status.code.lacking && !halted_) status.detail = describe_lack(*status.code.lacking);
   status.serving = leader_ && leader_->serving();
   status.quota_bytes = room_.quota();

@@ -56,6 +56,14 @@ TEST_F(Generations, IncidentsSaysWhenDisksHaveLostOne) {
   EXPECT_EQ(expect_exit(0, of_generation("incidents", 1)).err(), "");
 }
 
+TEST_F(Generations, IncidentsTellsANodeThatNeverHadOneWhereToFindIt) {
+  up();
+  change();
+  remove_from({"node0"}, "generation-0");
+  EXPECT_THAT(expect_exit(2, {"incidents", "data/node0"}).err(), HasSubstr("give an older node's folder"));
+  expect_exit(0, {"incidents", "data/node0", "data/node1", "data/node2"});
+}
+
 TEST_F(Generations, OneThatHasOutlivedItsRecordsMayGo) {
   up();
   change("5ms", "retention.incidents = \"1s\"");

@@ -90,6 +90,26 @@ TEST_F(MovedNode, MayStillRunIfNobodyKnowsWhereItIs) {
   expect_stop_to_name(without_shards, "--connect=" + addresses_[0]);
 }
 
+TEST_F(MovedNode, MayStillRunHoweverManyAddressesComeWithoutNames) {
+  replace_elsewhere(without_shards, 0);
+  Arguments arguments{"stop", "--json", "--timeout=90s"};
+  for (const std::string& address : addresses_) arguments.push_back("--connect=" + address);
+  Program& stop = start(arguments);
+  EXPECT_EQ(stop.exit_code(), 2);
+  EXPECT_EQ(json::parse(stop.out())["remaining"], json::array({fmt::format("node{}", without_shards)}));
+}
+
+TEST_F(MovedNode, WhatIsSilentAtItsOldAddressIsNoOtherNode) {
+  Cluster stale = config::read_cluster(folder_ / "cluster.toml");
+  const boost::asio::ip::tcp::acceptor silent{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  stale.nodes[with_shards].port = silent.local_endpoint().port();
+  write("cluster.toml", config::cluster_file_text(stale));
+  kill_node(without_shards);
+  Program& stop = command({"stop", "--timeout=90s"});
+  EXPECT_EQ(stop.exit_code(), 0) << stop.err();
+  EXPECT_EQ(nodes_[with_shards]->exit_code(), 0);
+}
+
 TEST_F(MovedNode, HasEndedIfEveryAddressRefuses) {
   replace_elsewhere(with_shards, without_shards);
   kill_node(with_shards);
