@@ -58,6 +58,17 @@ A model that tested this found `stop-misses-paused-moved-node` and `drain-misses
 So `stop` now exits with 2 where it cannot know: under `--connect` while a node with no shards is down, and if a stale cluster file names a silent host while a node is down. A silent neighbour delays `drain`'s order by one timeout.
 A node with no shards that has moved is still missed if the cluster file is stale too. `MovedNode.MayStillRun*` and `MovedNode.CanBeDrained` fail without these fixes.
 
+A model that tested that change found two more. Both came from `stop` getting the cluster file's addresses without their names, which it now gets too.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `fixb-stop-calls-dead-node-running`: a dead node was named because something silent had another node's old port | A silent address counted against every missing node. | It counts against the node that the file gives it to, and any that the file lacks. With `--connect` it still counts against all. |
+| `fixb-stop-misses-moved-spare`: a moved node with no shards ran on after exit code 0 | As many addresses as nodes were taken for a cluster file. | Only an address with that node's name speaks for it. |
+
+`MovedNode.WhatIsSilentAtItsOldAddressIsNoOtherNode` and `MovedNode.MayStillRunHoweverManyAddressesComeWithoutNames` fail without them. A rejection by another federation is not taken for an end, since it comes before any proof of who sent it.
+
+The second find's stale cluster file stays open, as `stale-file-misses-moved-spare`. The file and every peer give the old address, which refuses, just as for a dead node. Exiting with 2 for both would fail every `stop` until a dead spare is replaced. The cure is for a node with no links to report its address to the others as it starts.
+
 ## Cost
 
 A start needs a sync of its own and one on each peer, so a peer whose disk stands still holds it up. Format 3 adds the roster, and the copies' messages and the greeting changed.

@@ -20,3 +20,9 @@ It now names a generation that no folder has. It also names one where a given no
 | Carry the excerpts in the seed | Likely the better one. Exports take each shard's unexpired excerpts, and the change puts them, with the old plan, in a noteworthy record of the new logs. Keeping, borrowing, expiry and `status --copies` then work as they are. It changes exports and adds a record, and a seed may grow by the incident quota. |
 
 **Tests.** The three `Generations.*` fail without the fixes. The find's script stays as the test of the loss.
+
+## A node that a change added
+
+A model that tested this found `fixb-incidents-added-node-lost`: on such a node's folder alone, `incidents` exits with 2, and its help said that the generation was lost.
+That folder is made just as a replacement's is, so nothing stored tells the two apart, and the list does lack those records. The exit code therefore stays. The help and the manual now give both causes, and the remark says to add an older node's folder, which `Generations.IncidentsTellsANodeThatNeverHadOneWhereToFindIt` checks.
+Exiting with 0 for any subset of the nodes would hide a real loss from those who read one host at a time. To be exact, the plan would have to record the generation in which each node joined.

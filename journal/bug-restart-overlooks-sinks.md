@@ -1,0 +1,30 @@
+# `restart` passed a sink that failed, or that had missed a host
+
+Closes `ops-restart-passes-failing-sink` and `ops-restart-passes-unequal-sink-modules`. Found by a model testing the operator's tools from outside.
+
+## A sink that throws at every delivery
+
+**How it showed.** All three nodes got it, and `restart` exited with 0 while nothing was delivered.
+
+**Cause.** `restart` saw only troubles. A failing sink with no budget is one after 10 s, and a whole restart took less.
+
+**Fix.** A leader's status lists its failing sinks. `restart` waits for each that was not failing, or a faulty device, when it began, and stops if that outlasts `--wait`.
+
+| Option | Verdict |
+|---|---|
+| Make a failing sink a trouble at once | One failed delivery would raise an alert. |
+| A longer default `--trial` | Slower for all, and a long planned wait upstream puts the trouble off further. |
+
+## A module of sinks or drivers that missed a host
+
+**How it showed.** `restart` exited with 0, and the old sink ran whenever that host led.
+
+**Cause.** A copy's status had only the code of its federates.
+
+**Fix.** It has that of every type in the shard. When federates move to new code still depends on their own modules alone. Copies are also compared at the end of a restart with `--node`, if it took in all of the shard's.
+
+**Tests.** Both of `NewSink.*` fail without the fixes.
+
+**Cost.** The status has one more field, within the unreleased protocol 3. A sink that fails more often than once in each `--trial`, but was well at the first look, can stop a restart.
+
+**Left.** A sink that gets no message on the new code before the restart ends is not tried.
