@@ -15,13 +15,14 @@ Closes `ops-restart-passes-failing-sink` and `ops-restart-passes-unequal-sink-mo
 | Make a failing sink a trouble at once | One failed delivery would raise an alert. |
 | A longer default `--trial` | Slower for all, and a long planned wait upstream puts the trouble off further. |
 
-## A module of sinks or drivers that missed a host
+## A module of sinks that missed a host
 
 **How it showed.** `restart` exited with 0, and the old sink ran whenever that host led.
 
 **Cause.** A copy's status had only the code of its federates.
 
 **Fix.** It has that of every type in the shard. When federates move to new code still depends on their own modules alone. Copies are also compared at the end of a restart with `--node`, if it took in all of the shard's.
+Drivers were suspected too, but a driver is always pinned, so only one host's module counts. `status --json` now shows its code.
 
 **Tests.** Both of `NewSink.*` fail without the fixes.
 
