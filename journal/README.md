@@ -182,6 +182,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [One client's sessions aborted the node, or shut all others out](bug-sessions-fill-the-shard.md)
 - [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)
 - [One old fault made `restart` blind to new harm](bug-restart-excuses-new-harm.md)
+- [`restart` passed a sink that failed, or that had missed a host](bug-restart-overlooks-sinks.md)
 - [A sink misread an enumerator that came after the plan](bug-sink-misreads-grown-enum.md)
 - [Sinks got messages again though nothing had crashed](bug-sinks-repeat-without-a-crash.md)
 - [A skipped tick kept a stop from completing](bug-skipped-tick-hung-a-stop.md)
