@@ -25,3 +25,6 @@ That model also judged the changed check to be less strict: it exempted federate
 **Left.** A link that is silent for over 500 ms, and over the maxwait, brings late events and no overruns. `verify` has no evidence of when a message was ready, so it would not notice if these records went missing.
 
 **Tests.** `OverrunWithNoTimer.*`, `Overrun.IsRecordedForAllOfABacklogThatTakesLongToRead`, and `Overrun.IsRecordedForAClientsMessageThatWaitedThroughAPause`. A worker used to look at its clocks only for a peer's frame, so a client's was taken in before the stall was known.
+
+**The earlier check was then too narrow for the stall's half.** Seeds 722410 and 727052 at c20b028 failed with `nothing explains "frozen"`. In each, a federate with no timer ran a tag of the freeze as soon as its message came, which was 6 ms or more after the thaw.
+The check now lets the limit run to the first message for that tag, but only for the cause `frozen`, a federate with no timer, and a backlog with no silence of 500 ms. Takeovers, and the rule that a long hold is on record, are checked as before.

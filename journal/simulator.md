@@ -250,3 +250,8 @@ Unchanged draws, as the code moved on:
 Work takes no simulated time, so P3 is checked for logic and not under load. Sockets, handshakes, threads, the data folder, the client library and code that
 crashes or hangs are outside it. Limits of megabytes, such as the cap on uncommitted work and the links' windows, are never met. A bug that needs three faults
 within milliseconds is still better hunted by the replication tests and the spin model.
+
+## An open seed
+
+Seed 724533 at c20b028, and at 30afc5e, fails with `nothing explains "busy"`. A leader that has just started with a wrong clock meets a long clock step, a pause and a step of every clock. It logs a stall of 89 ms that begins before its takeover.
+The tags inside that stall and after the takeover get the cause `busy`, where `frozen` is right. No other check fails. The cause was not traced: look at what `Excuses::lost_for` counts as frozen for those tags.

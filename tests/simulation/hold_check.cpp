@@ -14,6 +14,8 @@ constexpr Duration longest_handover = std::chrono::milliseconds{45};
 /// While earlier batches are uncommitted.
 constexpr Duration commit_spacing = std::chrono::milliseconds{1};
 constexpr Duration on_record_within = std::chrono::milliseconds{500};
+/// Between a freeze and the messages that waited for it, and between those.
+constexpr Duration longest_silence = std::chrono::milliseconds{500};
 
 class HoldCheck {
  public:
@@ -71,6 +73,20 @@ class HoldCheck {
     world_.outcome.fail("release", "shard {} took a lease", shard_.id);
   }
 
+  /// A federate with no timer cannot start a tag of a freeze before the first message for that tag has come.
+  void operator()(const history::Arrive& message) {
+    const Time thawed = last_thaw();
+    if (message.tag.time > thawed || clock_ > std::max(thawed, last_of_backlog_) + longest_silence) return;
+    last_of_backlog_ = clock_;
+    for (std::uint32_t federate = 0; federate < shard_.federates.size(); ++federate) {
+      if (!shard_.federates[federate].timers.empty()) continue;
+      for (const InputSpec& input : shard_.federates[federate].inputs) {
+        if (input.channel == message.channel)
+          backlog_came_at_.try_emplace({federate, input.delay.apply(message.tag)}, clock_);
+      }
+    }
+  }
+
   void operator()(const history::Step& step) {
     stepped_at_[step.federate] = clock_;
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
@@ -109,6 +125,9 @@ class HoldCheck {
     // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
     Time limit = wait_ends(overrun.federate, std::max({recovered_, thawed, overrun.tag.time}));
     limit = std::max(limit, clock_ - overrun.held);
+    if (const auto came = backlog_came_at_.find({overrun.federate, overrun.tag});
+        came != backlog_came_at_.end() && overrun.cause == OverrunCause::frozen)
+      limit = std::max(limit, came->second);
     if (may_hand_over) limit = later_by(limit, longest_handover);
     if (later_by(cause_ended, history::hold_tolerance) >= overrun.tag.time &&
         clock_ <= later_by(limit, history::hold_tolerance))
@@ -208,6 +227,8 @@ class HoldCheck {
   std::vector<Duration> maxwaits_;
   std::vector<std::vector<Wait>> waits_;
   std::vector<Time> stepped_at_;
+  std::map<std::pair<std::uint32_t, Tag>, Time> backlog_came_at_;  // By federate and tag.
+  Time last_of_backlog_ = Time::min();
   std::set<std::uint32_t> holding_;
   const Written* written_ = nullptr;
   const Written* previous_ = nullptr;
