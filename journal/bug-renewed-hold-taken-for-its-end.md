@@ -16,3 +16,8 @@
 **Test.** `Overrun.AFreezeThatRenewsAHoldOnTimersIsNotTheEndOfThatHold`, which fails without the fix.
 
 **Cost.** After such a freeze, inputs have the grace of any other freeze, which can be shorter than a maxwait.
+
+## The opposite mistake
+
+Seed 728610 at 5064777 had `nothing explains "busy"`. The decider's answer brought a gap, which dropped the held ticks just before the hold ended. So the end found nothing held, and noted no recovery.
+`Engine::resume` now notes it first. The test is `Overrun.AHoldOnTimersEndsAsARecoveryThoughAGapDropsItsTicks`, which fails without that.

@@ -254,4 +254,4 @@ within milliseconds is still better hunted by the replication tests and the spin
 ## An open seed
 
 Seed 724533 at c20b028, and at 30afc5e, fails with `nothing explains "busy"`. A leader that has just started with a wrong clock meets a long clock step, a pause and a step of every clock. It logs a stall of 89 ms that begins before its takeover.
-The tags inside that stall and after the takeover get the cause `busy`, where `frozen` is right. No other check fails. The cause was not traced: look at what `Excuses::lost_for` counts as frozen for those tags.
+The tags inside that stall and after the takeover get the cause `busy`, where `frozen` is right. No other check fails. The engine is told of only 37 ms lost, while the first such tag is held for 49 ms. A guess, not tested: `HostClock::take_stock` leaves out the sleep that the worker had planned, though work became due during it.

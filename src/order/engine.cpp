@@ -340,6 +340,8 @@ std::vector<history::Hold> Engine::holds_over(Duration length) {
 
 void Engine::resume(const history::Gap& gap) {
   const bool stood_still = state_.stop && state_.stop->time < now();
+  // The gap may drop the very ticks by which the end of the hold would know that it had held any.
+  if (holds_a_tick()) waits_.end_stop();
   note(gap);
   state_.add_gap(gap);
   skip_missed_ticks(forever);

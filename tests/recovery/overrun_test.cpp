@@ -263,6 +263,35 @@ TEST(Overrun, AFreezeThatRenewsAHoldOnTimersIsNotTheEndOfThatHold) {
   EXPECT_EQ(causes[1], (std::vector{frozen, frozen, frozen}));
 }
 
+TEST(Overrun, AHoldOnTimersEndsAsARecoveryThoughAGapDropsItsTicks) {
+  const abi::Catalog catalog = catalog_of<Counter, Adder>();
+  const sim::Cluster cluster{R"(federate.counter = { type = "Counter", pin = 0 }
+                                federate.ticker = { type = "Counter", pin = 1, maxwait = "0ms" }
+                                federate.adder = { type = "Adder", pin = 1, maxwait = "0ms" }
+                                connect = [{ from = "counter.count", to = "adder" }])",
+                             catalog, 2, 1};
+  const ShardSpec& shard = cluster.plan().shards[cluster.find("adder").shard];
+  storage::SimShelf shelf;
+  order::State state{shard, catalog, shelf};
+  ASSERT_EQ(state.members.size(), 2U);
+  history::Writer batch;
+  order::Engine engine{state, batch, 0ms};
+  while (engine.run(0ms)) {
+  }
+  engine.hold_timers({true, true});
+  engine.set_time(20ms);
+  engine.arrive(shard.inbound[0].first_channel, Tag{20ms}, to_bytes(std::uint64_t{1}));
+  engine.set_time(38ms);
+  engine.resume({5ms, 100ms});
+  engine.hold_timers({});
+  while (engine.run(38ms)) {
+  }
+  std::vector<history::OverrunCause> causes;
+  history::scan_records(batch.view(),
+                        [&](const history::Overrun& overrun) { causes.push_back(overrun.cause); });
+  EXPECT_EQ(causes, std::vector{history::OverrunCause::recovering});
+}
+
 /// Runs a counter whose 10 ms ticks take `work` each, and whose host stands still once, at tick `lost_at`.
 /// Returns the causes of its overruns, each run of one cause as "CAUSE:COUNT".
 std::string causes_of_overruns(Duration work, Time started, int lost_at, Duration lost) {
