@@ -115,8 +115,12 @@ class Vigil {
     // After a pause of the whole process this can win the race with the timekeeper. The lapse still counts.
     if (device.timer.expire(now)) owe(position);
     const auto is_stopping = [&] { return device.stopping || (lingers && lingers(position)); };
+    // What lingers may be a slow alarm, and the caller may have other devices to command.
+    const auto is_worth_a_wait = [&, turn_ends = device.stopping_since + longest_turn] {
+      return device.stopping || (boot_time() < turn_ends && is_stopping());
+    };
     if (is_stopping()) {
-      await_stop(lock, device, is_stopping);
+      await_stop(lock, device, is_worth_a_wait);
       lock.lock();
       now = boot_time();
     }
@@ -330,8 +334,8 @@ class Watchdog {
   /// first.
   void nap_with(std::function<void(Duration)> nap) { vigil().nap = std::move(nap); }
 
-  /// For a fail-safe that leaves work to another thread: to commands, it runs for as long as `lingers` says.
-  /// That must not block. Call it first.
+  /// For a fail-safe that leaves work to another thread: commands are stale for as long as `lingers` says,
+  /// and wait for that for 5 ms at most. It must not block. Call it first.
   void linger_while(std::function<bool(std::size_t)> lingers) { vigil().lingers = std::move(lingers); }
 
   /// Has that device's fail-safe called soon, lapse or not.

@@ -34,7 +34,7 @@ class Device:
     write: tuple[int, bytes] | None = None
     """At a lapse, these bytes go to this non-blocking descriptor, whatever the interpreter is doing."""
     on_lapse: Callable[[], object] | None = None
-    """Is called next, on another thread, as soon as that gets the GIL. Commands wait for it."""
+    """Is called next, on another thread, as soon as that gets the GIL. Commands are stale meanwhile."""
 
     def __post_init__(self) -> None:
         if not all(isinstance(span, int) and span > 0 for span in (self.period, self.deadline)):
@@ -56,6 +56,7 @@ class _Callers:
         self._threads: list[threading.Thread] = []
         self._busy: set[int] = set()  # The devices whose call is under way.
         self._closing = False
+        self._add(1)  # Python 3.12 starts none once the program is exiting.
 
     def ask(self, position: int) -> None:
         with self._work:
@@ -64,8 +65,6 @@ class _Callers:
                 self._waiting.append((position, time.monotonic()))
                 if len(self._waiting) == 1 and not self._busy:
                     self._work.notify()
-        if not self._threads:
-            self._add(1)
 
     def catch_up(self) -> bool:
         """Returns whether calls wait. Doubling gets past any number of slow ones in a few turns."""

@@ -6,6 +6,7 @@ import select
 import threading
 import time
 import unittest
+from unittest import mock
 
 import tagwarden as tw
 from local_cluster import PATIENCE, wait_for
@@ -83,6 +84,13 @@ class WatchdogTest(unittest.TestCase):
         tw.Watchdog(*[tw.Device(period=HOUR, deadline=1, on_lapse=brake)] * 2000).close()
         self.assertEqual(len(overlaps), 2000)
         self.assertGreater(sum(each > 1 for each in overlaps), 1000)
+
+    def test_closing_needs_no_new_thread(self):  # Python 3.12 starts none once the program is exiting.
+        lapsed = threading.Event()
+        dog = tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, on_lapse=lapsed.set))
+        with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError):
+            dog.close()
+        self.assertTrue(lapsed.is_set())
 
     def test_the_write_waits_for_room(self):
         device, wire = os.pipe()

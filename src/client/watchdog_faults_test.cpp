@@ -70,6 +70,15 @@ TEST(Watchdog, StoppingAllOutlastsACommandAndTakesNoMore) {
   EXPECT_FALSE(watchdog.feed(Tag{2s}, 0s));
 }
 
+TEST(Watchdog, WorkThatLingersHoldsUpItsDevicesCommandForOneTurnAtMost) {
+  int looks = 0;  // They are 100 us apart, or more.
+  Watchdog watchdog(patient, [] {});
+  watchdog.linger_while([&](std::size_t /*device*/) { return ++looks > 0; });
+  watchdog.fire();
+  EXPECT_FALSE(watchdog.feed(Tag{1s}, 0s));
+  EXPECT_LT(looks, 60);
+}
+
 TEST(Watchdog, StoppingAllWithNoPatienceOutlastsTheWatchdog) {
   for (int round = 0; round < 500; ++round) {
     std::atomic<int> fired = 0;
