@@ -22,8 +22,8 @@ The program has its own `pthread_create`, as it has its own `exit`. That tells a
 | Restart from the signal handler | No shard is handed over, and the next process must doubt its logs. |
 | Let `up` take SIGHUP for Ctrl-C | It could no longer print, and SIGKILL would need the other way too. |
 
-**Cost.** A restart waits 2 s for a driver that joins its lost thread. Each thread has 256 KiB more of address space. A handler of crash signals that a module installs as it loads can report a crash, but no longer survive it.
+**Cost.** A restart waits 2 s for a driver that joins its lost thread. Each thread has 256 KiB more of address space.
 
-**Not covered.** A stack overflow on the main thread or on one that started while the module loaded, and other fatal signals, such as SIGUSR1: modules may have uses for those.
+**Not covered.** A stack overflow on the main thread, and other fatal signals, such as SIGUSR1: modules may have uses for those. [Handled faults and blocked signals](bug-handled-and-blocked-faults.md) came later.
 
 **Tests.** `LostThread`, `LostThreadOfASink`, `Signalled` and `UpSignalled` in `tests/devices`, which all failed before. `SignalsThatWereIgnoredAtTheStartStaySo` guards `nohup`.

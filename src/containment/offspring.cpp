@@ -1,12 +1,13 @@
 #include "containment/offspring.hpp"
 
-#include <dlfcn.h>
 #include <pthread.h>
 
+#include <array>
 #include <atomic>
-#include <bit>
 #include <cerrno>
+#include <cstdlib>
 
+#include "containment/c_library.hpp"
 #include "containment/signal_stack.hpp"
 
 namespace tw::containment {
@@ -14,7 +15,8 @@ namespace {
 
 using Routine = void* (*)(void*);
 
-/// It is the first of a thread's own objects to be made, and so the last to go.
+constexpr std::array fault_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP};
+
 struct Lineage {
   ~Lineage();
 
@@ -29,11 +31,40 @@ struct Start {
 
 std::atomic<bool> following = false;
 constinit thread_local Guardian* guardian_of_thread = nullptr;
-constinit thread_local const Lineage* own_lineage = nullptr;
+constinit thread_local Lineage* own_lineage = nullptr;
 
 Lineage::~Lineage() {
   guardian_of_thread = nullptr;
   own_lineage = nullptr;
+}
+
+/// It outlasts the thread's `thread_local` objects. Making one of those would also take the loader's lock,
+/// which a library that starts a thread as it loads may hold while it waits for that thread.
+template <class Object>
+Object& make_for_this_thread() {
+  static const pthread_key_t key = [] {
+    pthread_key_t made{};
+    if (::pthread_key_create(&made, [](void* object) { delete static_cast<Object*>(object); }) != 0)
+      std::abort();
+    return made;
+  }();
+  auto* const object = new Object;
+  ::pthread_setspecific(key, object);
+  return *object;
+}
+
+void let_faults_in() {
+  sigset_t faults;
+  ::sigemptyset(&faults);
+  for (const int signal : fault_signals) ::sigaddset(&faults, signal);
+  ::pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
+}
+
+int change_mask(CLibrary::ChangeMask* change, int how, const sigset_t* signals, sigset_t* earlier) {
+  if (!following || signals == nullptr || how == SIG_UNBLOCK) return change(how, signals, earlier);
+  sigset_t allowed = *signals;
+  for (const int signal : fault_signals) ::sigdelset(&allowed, signal);
+  return change(how, &allowed, earlier);
 }
 
 void* begin_thread(void* given) {
@@ -45,12 +76,13 @@ void* begin_thread(void* given) {
     guardian_of_thread = guardian;
   }
   start.reset();
-  const SignalStack stack;
+  make_for_this_thread<SignalStack>();
+  let_faults_in();
   return routine(argument);
 }
 
 int create_thread(pthread_t* thread, const pthread_attr_t* attributes, Routine routine, void* argument) {
-  static const auto create = std::bit_cast<decltype(&create_thread)>(::dlsym(RTLD_NEXT, "pthread_create"));
+  const auto create = c_library().pthread_create;
   if (!following) return create(thread, attributes, routine, argument);
   auto* const start = new (std::nothrow)
       Start{routine, argument, own_lineage != nullptr ? own_lineage->for_offspring : nullptr};
@@ -62,12 +94,14 @@ int create_thread(pthread_t* thread, const pthread_attr_t* attributes, Routine r
 
 }  // namespace
 
-void follow_new_threads() { following = true; }
+void follow_new_threads() {
+  following = true;
+  let_faults_in();
+}
 
 void appoint(std::shared_ptr<Guardian> guardian) {
-  thread_local Lineage lineage;
-  lineage.for_offspring = std::move(guardian);
-  own_lineage = &lineage;
+  if (own_lineage == nullptr) own_lineage = &make_for_this_thread<Lineage>();
+  own_lineage->for_offspring = std::move(guardian);
 }
 
 Guardian* own_guardian() { return guardian_of_thread; }
@@ -75,8 +109,17 @@ Guardian* own_guardian() { return guardian_of_thread; }
 }  // namespace tw::containment
 
 // Libraries find the program's before the C library's.
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*routine)(void*),
                               void* argument) noexcept {
   return tw::containment::create_thread(thread, attributes, routine, argument);
 }
+
+extern "C" int pthread_sigmask(int how, const sigset_t* signals, sigset_t* earlier) noexcept {
+  return tw::containment::change_mask(tw::containment::c_library().pthread_sigmask, how, signals, earlier);
+}
+
+extern "C" int sigprocmask(int how, const sigset_t* signals, sigset_t* earlier) noexcept {
+  return tw::containment::change_mask(tw::containment::c_library().sigprocmask, how, signals, earlier);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -16,7 +16,8 @@ class Guardian {
   virtual void lose_thread(Offence offence, const void* place) = 0;
 };
 
-/// From now on each new thread has a signal stack, and the guardian of the thread that started it.
+/// From now on each new thread has a signal stack, and the guardian of the thread that started it. No thread
+/// can block the signals of faults, for which the kernel would end the process at once.
 void follow_new_threads();
 
 /// For the threads that the calling one starts from now on, and for theirs.

@@ -6,6 +6,7 @@
 #include <array>
 #include <thread>
 
+#include "containment/c_library.hpp"
 #include "containment/offspring.hpp"
 
 namespace tw::containment {
@@ -22,10 +23,20 @@ constexpr int careful_tries = 200;
 /// An orderly restart that takes longer is waiting for the thread that was lost.
 constexpr auto longest_restart = 20s;
 
+/// A fault that the module's own handler is looking at.
+struct Offer {
+  int signal = 0;
+  const void* place = nullptr;
+  const void* context = nullptr;
+  bool refused = false;
+};
+
 constinit thread_local Trap* own_trap = nullptr;
-pid_t guarded_process = 0;  // A child that the module has forked has a copy of all this.
+constinit thread_local Offer offer;
+std::atomic<pid_t> guarded_process = 0;  // A child that the module has forked has a copy of all this.
 Legacy* process_legacy = nullptr;
 abi::Interpreter* process_interpreter = nullptr;
+std::array<sighandler_t, NSIG> handlers_before_modules;
 std::array<struct sigaction, NSIG> earlier_actions;
 dl_find_object allocator;  // The library that has malloc.
 
@@ -75,17 +86,76 @@ void do_last_duty() {
   duty->discharge();
 }
 
+/// Returns only if the process is to end.
+void lose_thread(int signal, const void* place) {
+  abandon_thread(offence_of(signal), place);
+  if (guarded_process == ::getpid() && process_legacy->tainted()) process_legacy->restart();
+}
+
+sighandler_t handler_of(int signal) {
+  struct sigaction action {};
+  c_library().set_action(signal, nullptr, &action);
+  return action.sa_handler;
+}
+
+bool has_handler(const struct sigaction& action) {
+  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
+}
+
+void call(const struct sigaction& action, int signal, siginfo_t* info, void* context) {
+  (action.sa_flags & SA_SIGINFO) != 0 ? action.sa_sigaction(signal, info, context)
+                                      : action.sa_handler(signal);
+}
+
+void raise_by_default(int signal) {
+  c_library().set_handler(signal, SIG_DFL);
+  ::raise(signal);
+}
+
 /// An earlier handler may report it, but the process cannot go on after its last duty.
 void die_of(int signal, siginfo_t* info, void* context) {
   const int error = errno;
   do_last_duty();
+  if (has_handler(earlier_actions.at(signal))) call(earlier_actions.at(signal), signal, info, context);
+  raise_by_default(signal);
+  errno = error;
+}
+
+/// Whether the module has set a handler that may deal with such a fault, as a JVM's does with a null check.
+bool module_may_handle(int signal) {
   const struct sigaction& earlier = earlier_actions.at(signal);
-  if (earlier.sa_handler != SIG_DFL && earlier.sa_handler != SIG_IGN) {
-    (earlier.sa_flags & SA_SIGINFO) != 0 ? earlier.sa_sigaction(signal, info, context)
-                                         : earlier.sa_handler(signal);
-  }
-  std::signal(signal, SIG_DFL);
-  ::raise(signal);
+  return has_handler(earlier) && earlier.sa_handler != handlers_before_modules.at(signal) &&
+         (earlier.sa_flags & SA_RESETHAND) == 0;
+}
+
+void take_back_offer() {
+  if (std::exchange(offer.refused, true)) return;
+  lose_thread(offer.signal, offer.place);
+  do_last_duty();
+}
+
+/// A handler that gives up replaces itself, and may then end the process without returning. Returns whether
+/// to make the change: one that only sets itself again would replace the trap's.
+bool heed_new_handler(int signal, sighandler_t handler) {
+  if (offer.signal == 0 || offer.signal != signal) return true;
+  stack_t stack{};
+  // It has left the signal stack by a jump.
+  if (::sigaltstack(nullptr, &stack) == 0 && stack.ss_flags == 0) return true;
+  if (handler == earlier_actions.at(signal).sa_handler) return false;
+  take_back_offer();
+  return true;
+}
+
+void offer_to_module(int signal, siginfo_t* info, void* context) {
+  const int error = errno;
+  const struct sigaction& earlier = earlier_actions.at(signal);
+  const sighandler_t before = handler_of(signal);
+  const Offer outer = std::exchange(offer, {signal, place_of(*static_cast<ucontext_t*>(context)), context});
+  ::pthread_sigmask(SIG_BLOCK, &earlier.sa_mask, nullptr);
+  call(earlier, signal, info, context);
+  if (handler_of(signal) != before) take_back_offer();
+  if (offer.refused) raise_by_default(signal);
+  offer = outer;
   errno = error;
 }
 
@@ -99,11 +169,15 @@ void die_of(int signal, siginfo_t* info, void* context) {
 
 }  // namespace
 
+void Trap::prepare() {
+  follow_new_threads();
+  for (const int signal : crash_signals) handlers_before_modules.at(signal) = handler_of(signal);
+}
+
 void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
   process_interpreter = interpreter;
   process_legacy = &legacy;
   guarded_process = ::getpid();
-  follow_new_threads();
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
   for (const int signal : crash_signals) handle(signal, on_crash);
   handle(interrupt_signal, on_interrupt);
@@ -145,8 +219,12 @@ void Trap::on_crash(int signal, siginfo_t* info, void* context) {
   if (by_fault || info->si_pid == ::getpid()) {
     const ucontext_t& failed = *static_cast<ucontext_t*>(context);
     spring_from_handler(offence_of(signal), failed);
-    abandon_thread(offence_of(signal), place_of(failed));
-    if (guarded_process == ::getpid() && process_legacy->tainted()) process_legacy->restart();
+    if (offer.signal == signal && context < offer.context) {  // It comes from the module's handler itself.
+      take_back_offer();
+      return raise_by_default(signal);
+    }
+    if (by_fault && module_may_handle(signal)) return offer_to_module(signal, info, context);
+    lose_thread(signal, place_of(failed));
   }
   die_of(signal, info, context);  // No federate is to blame.
 }
@@ -186,3 +264,15 @@ void quick_exit(int status) noexcept {
 void _exit(int status) { tw::containment::exit_by("_exit", status, __builtin_return_address(0)); }
 void _Exit(int status) noexcept { tw::containment::exit_by("_exit", status, __builtin_return_address(0)); }
 }
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+extern "C" int sigaction(int signal, const struct sigaction* action, struct sigaction* earlier) noexcept {
+  const bool changes = action != nullptr && tw::containment::heed_new_handler(signal, action->sa_handler);
+  return tw::containment::c_library().set_action(signal, changes ? action : nullptr, earlier);
+}
+
+extern "C" sighandler_t signal(int number, sighandler_t handler) noexcept {
+  if (!tw::containment::heed_new_handler(number, handler)) return handler;
+  return tw::containment::c_library().set_handler(number, handler);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -16,6 +16,8 @@ namespace tw::containment {
 /// abandoned.
 class Trap {
  public:
+  /// Once, before any module is loaded.
+  static void prepare();
   /// Once, before any trap is made. `legacy` lasts as long as the process has other threads.
   static void install(Legacy& legacy, abi::Interpreter* interpreter);
 

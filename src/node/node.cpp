@@ -437,6 +437,7 @@ int run(const Options& as_typed) {
   follow_folders(as_typed);
   static containment::Legacy legacy{options.status_fd};
   Logging logging{options.name, options.quiet};
+  containment::Trap::prepare();
   std::optional<Node> node{std::in_place, options, legacy, logging};
   const std::optional<int> code = node->run();
   const int failure = node->failure_code();

@@ -222,7 +222,8 @@ TEST_P(LostThread, OfADriverIsNamedAndTheNodeStopsItsDevicesAndRestarts) {
   order("b", 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThread, testing::Values("throws", "crashes", "exits", "overflows"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThread,
+                         testing::Values("throws", "crashes", "exits", "overflows", "masks"));
 
 using LostThreadOfASink = LostThread;
 
@@ -234,6 +235,43 @@ TEST_P(LostThreadOfASink, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
 
 // A sanitizer would report an overflow that ends the process.
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink, testing::Values("throws", "crashes", "exits"));
+
+class WithARuntime : public Pumps, public testing::WithParamInterface<std::string> {
+ protected:
+  void run_so_that(const std::string& owner, const std::string& deed) {
+    prepare();
+    write("runtime", "");
+    write("listeners", "");
+    write(owner + ".listener." + deed, "");
+    run_node(0);
+    order("b", 1);
+    write(owner + ".listener", "");
+  }
+};
+
+using HandledFault = WithARuntime;
+
+TEST_P(HandledFault, IsNoCrash) {
+  run_so_that(GetParam(), "polls");
+  node().await_text(GetParam() + ".listener goes on");
+  order("b", 2);
+  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
+  write("gauge.listener.strays", "");
+  write("gauge.listener", "");
+  node().await_text("a thread of the driver of gauge was stopped at ");
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, HandledFault, testing::Values("runtime", "a", "gauge"));
+
+using LostThreadOfARuntime = WithARuntime;
+
+TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
+  run_so_that("runtime", GetParam());
+  EXPECT_NE(node().exit_code(), 0);
+  expect_both_stopped();
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows"));
 
 class Signalled : public Pumps, public testing::WithParamInterface<int> {};
 

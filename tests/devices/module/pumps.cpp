@@ -1,8 +1,10 @@
 // Devices that fail as files in the node's folder tell them to: "a.open.throws", "b.fail_safe.hangs".
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstdlib>
 #include <tagwarden/module.hpp>
 #include <thread>
@@ -18,12 +20,35 @@ int descend(const volatile char* above) {  // NOLINT(misc-no-recursion)
   return frame[0] != 0 ? descend(frame.data()) + frame[1] : 0;
 }
 
+void* map_barred_page() { return ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+
+void touch(void* page) { *static_cast<volatile char*>(page) = 1; }
+
+void* const guard_page = map_barred_page();
+
+void block_signals() {
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  ::sigprocmask(SIG_SETMASK, &all, nullptr);
+}
+
 void fail_as_told(const std::string& place) {
   const auto told = [&](const char* how) { return ::access((place + how).c_str(), F_OK) == 0; };
   while (told(".hangs")) ::usleep(10'000);
   if (told(".crashes")) std::abort();
   if (told(".exits")) std::_Exit(7);
   if (told(".overflows")) descend(".");
+  if (told(".strays")) touch(map_barred_page());
+  if (told(".masks")) {
+    block_signals();
+    touch(map_barred_page());
+  }
+  if (told(".polls")) {
+    touch(guard_page);
+    ::mprotect(guard_page, 1, PROT_NONE);
+    say(place + " goes on");
+  }
   if (told(".throws")) throw std::runtime_error("no such device");
 }
 
@@ -38,6 +63,31 @@ std::jthread listen(const std::string& place) {
 }
 
 bool has_listeners() { return ::access("listeners", F_OK) == 0; }
+
+/// It deals with faults on its guard page. At any other it ends the process, as crash reporters do.
+void on_fault(int signal, siginfo_t* info, void* /*context*/) {
+  if (info->si_addr == guard_page) return void(::mprotect(guard_page, 1, PROT_READ | PROT_WRITE));
+  std::signal(signal, SIG_DFL);
+  ::kill(::getpid(), signal);
+  ::pause();
+}
+
+/// A language's runtime, which starts as the module loads.
+bool start_runtime() {
+  struct sigaction action {};
+  action.sa_sigaction = on_fault;
+  action.sa_flags = SA_SIGINFO;
+  ::sigaction(SIGSEGV, &action, nullptr);
+  std::thread{block_signals}.join();  // The loader's lock is held meanwhile.
+  std::thread{[] {
+    for (;; ::usleep(10'000)) {
+      if (::unlink("runtime.listener") == 0) fail_as_told("runtime.listener");
+    }
+  }}.detach();
+  return true;
+}
+
+[[maybe_unused]] const bool has_runtime = ::access("runtime", F_OK) == 0 && start_runtime();
 
 }  // namespace
 
