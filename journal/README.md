@@ -146,6 +146,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A chain of 1 ns delays never ended](bug-nanosecond-chain.md)
 - [New code that crashed as it started a federate had that quarantined](bug-new-code-crashes-as-it-starts.md)
 - [A library's thread or a closed terminal ended a node with no fail-safe](bug-node-ends-without-fail-safes.md)
+- [A handled fault ended the node, and a blocked one skipped its fail-safes](bug-handled-and-blocked-faults.md)
 - [A client of 0.1.0 loaded the new library, and booked charges twice](bug-old-client-takes-new-library.md)
 - [A session from an earlier release was closed in part](bug-old-session-closed-in-part.md)
 - [Old steps were made again by new code, and 1,000 was billed as 2,000](bug-old-steps-made-by-new-code.md)
