@@ -28,7 +28,7 @@ The script's 20 members now cost 4 restarts, and its sink fell 0.6 s behind.
 
 ## The look-ahead convicted sound members
 
-Closes `look-ahead-convicts-sound-members`. Found by a model testing the fix above from outside.
+`look-ahead-convicts-sound-members` is open: the fix below, c9b9d91, was undone. Found by a model testing the fix above from outside.
 
 **How it showed.** Two of 12 members aborted and left a shared buffer dirty. All 12 were quarantined.
 
@@ -49,3 +49,13 @@ A process with suspect memory replays nothing more, unless that replay has a bro
 
 **Left.** Members that meet the damage in the one step that each still makes after the crash, or in the same replay, are still convicted (`crash-convicts-members-at-its-tag`): that is what lets a bank with one bug cost one restart.
 A fork has one thread, so it finds nothing if a step needs another or a lock that one held, such as the GIL. Nor does it learn who called `_exit`. Those cost a restart each.
+
+**Why it was undone.** A model testing it found three regressions.
+
+| Find | Cause |
+|---|---|
+| `fixd-stale-trial-convicts-sound-members` | The fresh process ran its own log, which ends at the crash, up to the present. Another node had led meanwhile. In that made-up history the stamped ports were silent, so every member crashed and was quarantined. |
+| `fixd-sigterm-waits-for-trial` | The trial never asked whether the node was leaving. |
+| `fixd-busy-python-thread-defeats-trial` | A fork made while another thread has the GIL hangs. 20 members cost 11 restarts, against 3. |
+
+The first is as bad as the bug, and needs no shared damage. A next try must run the trial only once this copy leads again, with the whole log. `NewCodeCrash` stays.

@@ -1,18 +1,39 @@
 #pragma once
 
 // A crash ends all steps in its process, so members of a bank that meet one bug at different tags would each
-// cost a restart. From the second such crash on, the next process looks for the others before it begins.
-// Each look ends at its first crash and has a fork of its own, so no verdict comes from damaged memory.
+// cost a restart. From the second such crash on, the process looks for the others before it goes.
 
 #include "base/clock.hpp"
+#include "base/shelf.hpp"
 #include "node/stored_copies.hpp"
 #include "shard/environment.hpp"
 
 namespace tw::node {
 
-/// The members that crash in the copy's overdue steps as two of their type have in earlier processes. Call
-/// it on the worker's guarded thread, before the worker has the copy.
-std::vector<containment::Verdict> find_rest_of_series(const StoredCopy& copy, const Surroundings& around,
-                                                      Clock& clock, shard::Observer& observer);
+/// For one worker, on its guarded thread.
+class CrashSeries {
+ public:
+  explicit CrashSeries(const Surroundings& around)
+      : around_(around), inherited_(around.containment.legacy().verdicts()) {}
+
+  /// `federate` of that shard has just been convicted in a step.
+  void note(const ShardSpec& shard, const FederateSpec& federate, const containment::Verdict& verdict);
+
+  /// Convicts those that crash alike in the steps that are overdue, so that the next process bars them.
+  /// The worker has ended.
+  void find_the_rest(const StoredCopies& copies, Shelf& shelf, Clock& clock, shard::Observer& observer) const;
+
+ private:
+  struct Series {
+    std::uint32_t type = 0;
+    containment::Verdict latest;
+  };
+
+  void sift_verdicts(const ShardSpec& shard) const;
+
+  const Surroundings& around_;
+  std::vector<containment::Verdict> inherited_;
+  std::map<ShardId, Series> series_;
+};
 
 }  // namespace tw::node

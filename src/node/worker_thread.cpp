@@ -2,7 +2,6 @@
 
 #include "base/random.hpp"
 #include "net/flow.hpp"
-#include "node/crash_series.hpp"
 #include "node/logging.hpp"
 #include "order/code.hpp"
 #include "os/priority.hpp"
@@ -90,19 +89,18 @@ void WorkerThread::run() {
   const containment::Containment::Guard guard{around_.containment};
   try {
     witness_.start();
-    for (const auto& [id, copy] : copies_.all()) {
-      const std::vector<containment::Verdict> rest = find_rest_of_series(copy, around_, clock_, witness_);
-      add(copy);
-      for (const containment::Verdict& verdict : rest)
-        worker_->bar(id, position_in(*copy.spec, verdict.federate), verdict.reason);
-    }
+    for (const auto& [id, copy] : copies_.all()) add(copy);
     around_.overseer.worker_ready();
     loop();
     for (const auto& [id, copy] : copies_.all()) {
       if (worker_->has_joined(id)) copies_.hand_down(id);
     }
-    const std::lock_guard lock{counters_mutex_};
-    counters_ = worker_->counters();
+    {
+      const std::lock_guard lock{counters_mutex_};
+      counters_ = worker_->counters();
+    }
+    worker_.reset();
+    crash_series_.find_the_rest(copies_, *shelf_, clock_, witness_);
   } catch (const std::exception& error) {
     failure = error.what();
   }
@@ -160,6 +158,8 @@ void WorkerThread::heed_verdicts() {
       } else {
         around_.containment.legacy().set_occasion(verdict.federate, occasion);
         worker_->bar(id, federate, order::reason_for(occasion, verdict.reason));
+        if (occasion == order::Occasion::other)
+          crash_series_.note(*copy.spec, copy.spec->federates[federate], verdict);
       }
       around_.overseer.memory_suspect({});
       loop_.wake();

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "node/crash_series.hpp"
 #include "node/rehearsal.hpp"
 #include "node/stored_copies.hpp"
 #include "node/witness.hpp"
@@ -65,6 +66,7 @@ class WorkerThread final : net::Receiver {
   os::SystemClock clock_;
   StoredCopies copies_{around_, [this] { loop_.wake(); }};
   std::set<ShardId> damaged_;
+  CrashSeries crash_series_{around_};
   Rehearsal rehearsal_{around_.faults, self_.node, transport_, clock_};
   Witness witness_{around_, clock_, std::bind_front(&WorkerThread::on_halted, this)};
   std::unique_ptr<Shelf> shelf_;

@@ -84,6 +84,7 @@ class State {
   bool voids(std::uint32_t federate, const std::optional<Failure>& failure) {
     if (!memory_suspect.load(std::memory_order_relaxed) || (failure && failure->abandoned)) [[likely]]
       return false;
+    if (is_throwaway) return false;
     return members[federate].quarantined = true;
   }
 
@@ -101,6 +102,7 @@ class State {
   SharedShelf shelf;  // For long backlogs.
   PayloadPool pool;
   TardyPace pace;
+  bool is_throwaway = false;  // None of its steps is logged, so they go on when memory is suspect.
   std::vector<Member> members;
   std::vector<ChannelState> channels;
   Time ceiling{};

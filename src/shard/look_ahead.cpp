@@ -26,25 +26,29 @@ bool runs_own_code(const order::State& state) {
 
 }  // namespace
 
-std::unique_ptr<Replayer> rebuild_for_look_ahead(Rebuilder& rebuilder, storage::Log& log, Clock& clock) {
-  const Duration work_end = clock.busy() + most_work;
-  const Duration end = clock.monotonic() + longest;
-  while (clock.busy() < work_end && clock.monotonic() < end && !order::memory_suspect) {
+void look_ahead(Rebuilder& rebuilder, storage::Log& log, Clock& clock, Time now,
+                const std::function<void()>& after_work) {
+  const auto has_time = [&, work_end = clock.busy() + most_work, end = clock.monotonic() + longest] {
+    after_work();
+    return clock.busy() < work_end && clock.monotonic() < end;
+  };
+  std::unique_ptr<Replayer> replayed;
+  while (!replayed) {
     log.poll();
-    if (log.failure() || rebuilder.failure()) break;
+    if (!has_time() || log.failure() || rebuilder.failure()) return;
     if (rebuilder.replay_through(log.last())) continue;
-    if (std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder.finish())
-      return runs_own_code(rebuilt->replayer->state()) ? std::move(rebuilt->replayer) : nullptr;
-    std::this_thread::sleep_for(1ms);
+    if (std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder.finish()) {
+      replayed = std::move(rebuilt->replayer);
+    } else {
+      std::this_thread::sleep_for(1ms);
+    }
   }
-  return nullptr;
-}
-
-void look_ahead(order::State& state, Clock& clock, Time now) {
-  const Duration work_end = clock.busy() + most_work;
+  order::State& state = replayed->state();
+  if (!runs_own_code(state)) return;
+  state.is_throwaway = true;
   history::Writer unread;
   order::Engine engine{state, unread, now};
-  while (clock.busy() < work_end && (engine.run(Time::min()) || engine.next_event() <= now)) unread.clear();
+  while (has_time() && (engine.run(Time::min()) || engine.next_event() <= now)) unread.clear();
 }
 
 }  // namespace tw::shard

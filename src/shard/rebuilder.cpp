@@ -18,9 +18,6 @@ constexpr Duration portion_time = 2ms;
 
 bool Rebuilder::replay_through(Index last) {
   if (replayer_ && !fits_log()) abandon();
-  // Damaged memory may make sound federates crash. A replay that has met the crash goes on, or a bank that
-  // cannot start would cost a restart for each portion.
-  if (order::memory_suspect && (!replayer_ || replayer_->state().broken.empty())) return false;
   if (lacking_code()) {
     // Later snapshots may not need it.
     const Round* round = rounds_.latest(log_);

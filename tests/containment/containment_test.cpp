@@ -224,23 +224,6 @@ together = [{{ federates = ["counter", "domino", "printer"] }}]
   EXPECT_EQ(occurrences(run.err(), "domino[40]"), 0U);
 }
 
-TEST_P(StrayWrite, WhatACrashLeavesBehindConvictsNoSoundMemberOfItsBank) {
-  std::ofstream{folder_ / "counting.toml"} << fmt::format(R"(
-module = "{}"
-federate.counter.type = "Counter"
-federate.sloppy = {{ type = "Sloppy", count = 12 }}
-federate.printer.type = "Printer"
-connect = [{{ from = "counter", to = "printer" }}]
-together = [{{ federates = ["counter", "sloppy", "printer"] }}]
-)",
-                                                          STRAY_MODULE);
-  Program& run = up(GetParam());
-  for (int index = 0; index < 3; ++index) run.await_text(fmt::format("sloppy[{}] is quarantined", index));
-  await_sums();
-  for (int index = 3; index < 12; ++index)
-    EXPECT_EQ(occurrences(run.err(), fmt::format("sloppy[{}]", index)), 0U) << index;
-}
-
 class NewCodeCrash : public OneShard, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Copies, NewCodeCrash, testing::Values(1, 3));
 

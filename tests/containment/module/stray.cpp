@@ -1,6 +1,5 @@
 // Rogues write into a counter's state, and then crash.
 
-#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <tagwarden/module.hpp>
@@ -53,24 +52,6 @@ struct Domino : tw::Federate {
   }
 };
 
-/// The members take turns, and the first three of them crash. That leaves a buffer dirty for the others.
-struct Sloppy : tw::Federate {
-  struct State {
-    std::uint32_t ticks = 0;
-  };
-  tw::Timer tick{this, "tick", {.period = 20ms}};
-
-  void declare(tw::Reactions<State>& react) const {
-    react.on(tick).run([](State& state, tw::Context context) {
-      if (++state.ticks % 12 != context.index()) return;
-      static std::vector<bool> is_bad;
-      is_bad.push_back(context.index() < 3 && state.ticks / 12 == 5);
-      if (std::ranges::count(is_bad, true) > 0) std::abort();
-      is_bad.clear();
-    });
-  }
-};
-
 struct Printer : tw::Sink {
   tw::Input<std::uint64_t> sum{this, "sum"};
 
@@ -82,4 +63,4 @@ struct Printer : tw::Sink {
   }
 };
 
-TAGWARDEN_MODULE(Counter, Rogue, Domino, Sloppy, Printer)
+TAGWARDEN_MODULE(Counter, Rogue, Domino, Printer)
