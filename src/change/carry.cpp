@@ -7,6 +7,7 @@
 #include "change/moved_rows.hpp"
 #include "config/select.hpp"
 #include "folder/pack.hpp"
+#include "module/conform.hpp"
 
 namespace tw::change {
 namespace {
@@ -100,10 +101,18 @@ std::optional<Edit> find_gained_value(const Lineage& lineage) {
     const FederateId was = lineage.predecessor(is);
     if (was == none || !seen.insert(lineage.after.type(is).name).second) continue;
     const Facts& known = lineage.before.facts(was);
+    const abi::TypeInfo& type = lineage.after.type(is);
+    // A port refuses a repeated key just where the plan has a dict.
+    const auto is_checked = [&](const Fact& fact) {
+      return type.kind == abi::Kind::ingress && module::marks_a_dict(fact);
+    };
     for (const Fact& fact : beyond(known, lineage.after.facts(is))) {
-      if (!fact.port.empty() && !about(known, fact.port).empty())
-        return Edit{"type grown", lineage.after.type(is).name,
-                    fmt::format("{}{} is {}", fact.port, fact.subject, fact.sense)};
+      if (is_checked(fact) || (!fact.port.empty() && !about(known, fact.port).empty()))
+        return Edit{"type grown", type.name, fmt::format("{}{} is {}", fact.port, fact.subject, fact.sense)};
+    }
+    for (const Fact& fact : beyond(lineage.after.facts(is), known)) {
+      if (is_checked(fact))
+        return Edit{"type grown", type.name, fmt::format("{}{} may repeat", fact.port, fact.subject)};
     }
   }
   return std::nullopt;
