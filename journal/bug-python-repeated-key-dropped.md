@@ -25,7 +25,9 @@ The node checks the lists at those places. Its answer on a port's progress carri
 
 **Cost.** Four bytes for each port in that answer, one more question as the bridge starts, and a set of the keys for each dict. All of a bank's ports refuse such a message if any feeds a dict.
 
-**Left.** The places are the plan's. A federation that an earlier version planned, or whose new code reads a list as a dict, gets the check only with a `change` that alters something else, since facts that are merely added are no edit (`python-unplanned-dict-quarantines`).
+**Left.** The places are the plan's. A federation that an earlier version planned, or whose new code reads a list as a dict, gets the check only with a `change` (`python-unplanned-dict-quarantines`).
+
+**A regression.** A model testing this fix turned a dict into a list, and the port went on refusing repeated keys, while `change` saw nothing to do (`fixd-dict-turned-list-still-refused`). A dict that a port gains or loses is now an edit. Both cases of `keys_test.py` failed before that.
 
 **Tests.** `test_so_does_a_port_for_a_type_with_dicts_within_it_...` in `loading_test.py`, and `test_one_key_twice_in_an_inner_dict_...` in `odd_brokers_test.py`. Both failed before.
 

@@ -8,6 +8,8 @@
 
 It does not hand over by itself any sooner. That would cost a pause of the brakes at each slow sync, while the followers are committing on time.
 
-**Cost.** A leader's sync of over 180 ms makes `status` unhealthy for that moment, as a follower's does.
+The first version began its count afresh after each sync, so a disk that took 3 s for each was current at most looks (`fixc-slow-leader-disk-still-current`). It is now credited only with the time at which its goal was set. `Restarts.NorIsOneWhoseEverySyncIsSlow` failed before that.
+
+**Cost.** A leader's lag of over 180 ms makes `status` unhealthy for that moment, as a follower's does.
 
 **Test.** `Restarts.ALeaderWhoseDiskStandsStillIsNoCurrentCopy` failed without the fix. The find's script passes.

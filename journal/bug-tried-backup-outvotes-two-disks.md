@@ -14,8 +14,8 @@
 **Fix.** `Recovery::stranger`. Nobody claims a start while such a disk is there, and the message names both ways out. A process that has joined is never one, so a vouch ends it.
 The evidence must not be overwritten first: until its claim, a copy learns no start from others, and tells no process that it is superseded. The first version also took no entries or acknowledgements until then, which would have stopped a pull during a partial cut.
 
-**Cost.** Two old disks used to catch up from a third that restarted with them. They now wait for a vouch.
+**Cost.** Two old disks used to catch up from a third that restarted with them. They now wait for a vouch. So do three backups that were taken node by node, with a start in between (`fixc-rolling-backup-halts`): the last one knows of starts that the others lack.
 
-**Left.** A backup is not noticed if the real nodes have since started more often than it has, if it ran alone with `--vouch`, or if the shard has two copies. The first is the known issue `tried-backup-with-fewer-starts`. The manual says to try only a copy of a backup.
+**Left.** A backup is not noticed if either other node has since started more often than it has, if it ran alone with `--vouch`, or if the shard has two copies. The first is the known issue `tried-backup-with-fewer-starts`. The manual says to try only a copy of a backup.
 
 **Tests.** `Forks.DoNotOutvoteTwoSoundDisks` and `Forks.TwoOldDisksWaitForAVouchSinceTheyLookTheSame` failed without the fix. `Forks.DoNotShutOutTwoThatRun` was written with it. The find's script passes.

@@ -89,6 +89,7 @@ bool Leadership::poll(bool retiring, bool hurried) {
   advance_commit();
   if (local_.log().synced() >= own_goal_) {
     own_goal_ = local_.log().last();
+    own_caught_up_at_ = local_.log().synced() == own_goal_ ? local_.now() : own_goal_set_at_;
     own_goal_set_at_ = local_.now();
   }
   for (Follower& peer : followers_) peer.feeder.poll(pacing_for(peer, hurried));
@@ -172,7 +173,7 @@ std::optional<std::uint64_t> Leadership::followers_free_bytes() const {
 Status Leadership::status() const {
   // The followers can commit without this disk, but then neither of them can be spared.
   const bool keeps_up =
-      local_.now() - own_goal_set_at_ < greatest_current_lag * local_.settings().election_timeout;
+      local_.now() - own_caught_up_at_ < greatest_current_lag * local_.settings().election_timeout;
   Status status{Role::leader, keeps_up ? 1U : 0U, {}};
   if (!keeps_up) status.behind.push_back(local_.settings().self);
   for (const Follower& peer : followers_) {

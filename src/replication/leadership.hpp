@@ -56,6 +56,7 @@ class Leadership {
   Duration supported_at_;  // When a follower that counts was last heard.
   Index own_goal_ = 0;     // For this copy's disk to sync.
   Duration own_goal_set_at_;
+  Duration own_caught_up_at_ = own_goal_set_at_;
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;
   Duration warm_by_ = forever;

@@ -30,6 +30,13 @@ TEST_F(Restarts, ALeaderWhoseDiskStandsStillIsNoCurrentCopy) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(Restarts, NorIsOneWhoseEverySyncIsSlow) {
+  found();
+  group.member(0).sync_time = 500ms;
+  group.run(2s);
+  EXPECT_FALSE(group.run_until([&] { return group[0].status().current_copies == 3; }, 2s));
+}
+
 TEST_F(Restarts, AFollowerRejoinsWithoutAnElection) {
   found();
   group.restart(1);
