@@ -16,10 +16,14 @@ void Deputy::begin(const std::vector<shard::Sign>& signs) {
       return;  // At worst that costs an election.
     }
   }
+  // It cannot raise itself, since a real-time worker may never let it run.
+  if (!raised_ && (::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO) {
+    os::set_priority(thread_.native_handle(), os::Priority::sync);
+    raised_ = true;
+  }
   const std::lock_guard lock{mutex_};
   signs_ = signs;
   began_ = monotonic();
-  realtime_ = (::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO;
   on_duty_ = true;
   called_.notify_one();
 }
@@ -31,11 +35,8 @@ void Deputy::end() {
 
 void Deputy::serve(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "deputy");
-  bool raised = false;
   std::unique_lock lock{mutex_};
   while (called_.wait(lock, stop, [this] { return !signs_.empty(); }) && !stop.stop_requested()) {
-    // Or the worker could keep it from running.
-    if (realtime_ && !std::exchange(raised, true)) os::set_priority(os::Priority::sync);
     lock.unlock();
     std::this_thread::sleep_for(shard::between_signs);
     lock.lock();

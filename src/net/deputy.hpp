@@ -30,13 +30,13 @@ class Deputy {
 
   std::function<void(const shard::Sign&)> send_;
   bool on_duty_ = false;
+  bool raised_ = false;
 
   std::mutex mutex_;
   std::condition_variable_any called_;
   std::vector<shard::Sign> signs_;
   Duration began_{};
-  bool realtime_ = false;  // The worker is.
-  std::jthread thread_;    // Started at the first need, which most workers never have.
+  std::jthread thread_;  // Started at the first need, which most workers never have.
 };
 
 }  // namespace tw::net

@@ -16,11 +16,13 @@ constexpr Duration first_lowered_window = std::chrono::milliseconds{30};
 
 }  // namespace
 
-bool set_priority(Priority priority) {
+bool set_priority(Priority priority) { return set_priority(::pthread_self(), priority); }
+
+bool set_priority(pthread_t thread, Priority priority) {
   const sched_param parameters{.sched_priority = static_cast<int>(priority)};
   const int policy = priority == Priority::normal ? SCHED_OTHER : SCHED_FIFO;
   // Threads that this one starts, such as a sink's, get normal priority.
-  return ::sched_setscheduler(0, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
+  return ::pthread_setschedparam(thread, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
 Duration idle_time() {

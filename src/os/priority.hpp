@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <cstdint>
 #include <functional>
 
@@ -12,6 +14,8 @@ enum class Priority : std::uint8_t { normal = 0, worker = 10, sync = 11 };
 
 /// Sets the calling thread's priority; any but `normal` is SCHED_FIFO. False if that is not permitted.
 bool set_priority(Priority priority);
+/// The same for another thread, which need not have run yet.
+bool set_priority(pthread_t thread, Priority priority);
 
 /// How long the processors that this thread may use have been idle, in all. It moves in steps of 10 ms.
 Duration idle_time();
