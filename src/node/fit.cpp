@@ -48,8 +48,12 @@ void require_none(std::span<const std::string> misfits, const std::string& what)
       what, fmt::join(misfits.first(std::min(most, misfits.size())), "\n  "));
 }
 
-/// By type, the facts that its new code has and the plan has not.
-using Gains = std::map<std::string, Facts>;
+/// The facts that a type's code has and the plan has not.
+struct Gain {
+  Facts facts;
+  bool only_against_plan = false;
+};
+using Gains = std::map<std::string, Gain>;
 
 /// The two ends of a connection may be in different modules, and either may go on with its earlier code.
 std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::Catalog& catalog,
@@ -63,12 +67,15 @@ std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::
     const abi::TypeInfo& other = atlas.type(other_id);
     const auto gain = gains.find(atlas.type(id).name);
     if (gain == gains.end() || !compared.insert({gain->first, port, other.name, other_port}).second) return;
-    const std::span<const Fact> gained = about(gain->second, port);
+    const std::span<const Fact> gained = about(gain->second.facts, port);
     if (gained.empty()) return;
-    // They may disagree among themselves, since code that a federate has refused is kept too.
-    std::vector<Facts> versions = folder::kept_facts(folder.path(), kept, other, atlas.facts(other_id));
+    std::vector<Facts> versions;
+    if (!gain->second.only_against_plan) {
+      // They may disagree among themselves, since code that a federate has refused is kept too.
+      versions = folder::kept_facts(folder.path(), kept, other, atlas.facts(other_id));
+      if (const abi::Type* present = catalog.find(other.name)) versions.push_back(facts_of(*present));
+    }
     versions.push_back(atlas.facts(other_id));
-    if (const abi::Type* present = catalog.find(other.name)) versions.push_back(facts_of(*present));
     for (const Facts& version : versions) {
       const auto found = contradiction(about(version, other_port), gained);
       if (!found) continue;
@@ -114,12 +121,15 @@ void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpe
       if (type == nullptr || !compared.insert(type).second) continue;
       const Facts& planned = shard.planned_facts(position);
       Facts gained = beyond(planned, facts_of(*type));
-      // Earlier code is not loaded without need. What is kept was compared at its first start.
-      if (gained.size() == about_state(gained).size() || folder::is_kept(folder.path(), *type)) continue;
+      // Earlier code is not loaded without need.
+      if (gained.size() == about_state(gained).size()) continue;
+      Gain& gain = gains[info.name] = {.facts = std::move(gained), .only_against_plan = true};
+      // What is kept was compared at its first start, but a change may have replaced the plan since.
+      if (folder::is_kept(folder.path(), *type)) continue;
       const Facts earlier = folder::grown_facts(folder.path(), kept, info, planned);
       const auto found = contradiction_in_ports(earlier, facts_of(*type));
       if (!found) {
-        gains[info.name] = std::move(gained);
+        gain.only_against_plan = false;
       } else if (info.kind != abi::Kind::federate) {  // A federate just keeps its earlier code.
         misfits.push_back(fmt::format("type changed: {} ({})", info.name, *found));
       }

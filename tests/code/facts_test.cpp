@@ -271,7 +271,7 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
     EXPECT_EQ(restart.exit_code(), 0) << restart.out();
   }
 
-  void expect_that_only_a_change_brings(int desk, int till) {
+  void expect_refusal(int desk, int till, const std::string& other_end, const std::string& cause) {
     EXPECT_EQ(command({"stop"}).exit_code(), 0);
     nodes_[0]->exit_code();
     put(desk, till);
@@ -280,9 +280,12 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
       const std::string said = nodes_[0]->err();
       return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
     });
-    ASSERT_THAT(nodes_[0]->err(),
-                AllOf(HasSubstr("with Desk"), HasSubstr("value 2 was fine, and is now gift")));
+    ASSERT_THAT(nodes_[0]->err(), AllOf(HasSubstr(other_end), HasSubstr(cause)));
     EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  }
+
+  void expect_that_only_a_change_brings(int desk, int till) {
+    ASSERT_NO_FATAL_FAILURE(expect_refusal(desk, till, "with Desk", "value 2 was fine, and is now gift"));
     Program& change = command({"change", "books.toml"});
     EXPECT_EQ(change.exit_code(), 0) << change.out() << change.err();
     ASSERT_THAT(change.out(), HasSubstr("gift"));
@@ -313,6 +316,21 @@ TEST_F(GrownSender, CodeThatTheSenderHasRefusedDoesNotSpeakForIt) {
 TEST_F(GrownSender, TheSinkAloneDoesSoOnlyByAChangeAfterTheSenderHasLostIt) {
   restart_with(1, 1);
   expect_that_only_a_change_brings(1, 7);
+}
+
+TEST_F(GrownSender, ItsKeptCodeCannotReturnOnceAChangeHasGivenTheSinkAnotherMeaning) {
+  restart_with(1, 1);
+  ASSERT_NO_FATAL_FAILURE(expect_that_only_a_change_brings(1, 7));
+  expect_refusal(6, 7, "with Till", "value 2 was gift, and is now fine");
+}
+
+TEST_F(GrownSender, ItsKeptCodeMayReturnAfterARollbackOrARefusal) {
+  restart_with(6, 6);
+  restart_with(1, 1);
+  restart_with(6, 1);
+  put(7, 1);
+  EXPECT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 2);
+  restart_with(6, 6);
 }
 
 }  // namespace
