@@ -36,6 +36,7 @@ struct Settings {
   std::function<bool()> may_drop_log = [] { return true; };
   Time started{};  // Of its process, by any clock that hosts share. It only decides which of two gives way.
   bool uses_spare_time = false;  // Catch-up that no commit waits for is sent only by `Consensus::catch_up`.
+  bool fails_over_quickly = false;  // The owner has deadlines, and any copy may lead.
   /// Called from `Consensus::poll`. It is a leader's last chance to propose, unless the handover fails.
   /// One that gives up for lack of followers gets it too.
   std::function<void()> before_handover = [] {};

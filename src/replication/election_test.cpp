@@ -153,6 +153,31 @@ TEST_F(LargeEntry, DoesNotShieldALeaderThatCannotHear) {
   EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 170ms));
 }
 
+class LargeEntryWithDeadlines : public sim::Scenario {
+ protected:
+  LargeEntryWithDeadlines() : Scenario({.fails_over_quickly = true}) {}
+
+  void send_over_line(Duration per_byte) {
+    found();
+    group.weather.per_byte = per_byte;
+    group.payload_bytes = 16'000'000;
+    group.step();
+    group.payload_bytes = 16;
+  }
+};
+
+TEST_F(LargeEntryWithDeadlines, SetsOffNoElectionOnASoundLine) {
+  send_over_line(17ns);
+  const Index large = log(0).last();
+  ASSERT_TRUE(group.run_until([&] { return group.committed() > large; }));
+  EXPECT_EQ(group[1].term(), 1);
+}
+
+TEST_F(LargeEntryWithDeadlines, DoesNotShieldALeaderOnASlowLine) {
+  send_over_line(160ns);
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 400ms));
+}
+
 TEST_F(Elections, ALeaderWhoseLineOnlyTricklesIsReplaced) {
   found();
   group.weather.per_byte = 100us;

@@ -18,6 +18,8 @@ constexpr Index catch_up_lag = 64;
 constexpr int entries_per_poll = 256;
 /// A line that is slower than this counts as broken, and another copy should lead.
 constexpr Duration slowest_time_per_byte = 1us;
+/// Nothing commits behind the entry, so deadlines wait no longer than a gigabit line takes for two followers.
+constexpr Duration slowest_time_per_byte_with_deadlines = 20ns;
 
 }  // namespace
 
@@ -126,7 +128,9 @@ void Feeder::poll(Pacing pacing) {
 // Heartbeats wait behind the entry that is on its way, and must: each names the one before it.
 void Feeder::show_life_beside_entry() {
   const Duration heartbeat = local_.settings().heartbeat;
-  const Duration may_take = slowest_time_per_byte * static_cast<std::int64_t>(in_transit_.first_bytes());
+  const Duration per_byte =
+      local_.settings().fails_over_quickly ? slowest_time_per_byte_with_deadlines : slowest_time_per_byte;
+  const Duration may_take = per_byte * static_cast<std::int64_t>(in_transit_.first_bytes());
   if (may_take < 2 * heartbeat || local_.now() > heard_at_ + may_take) return;
   if (!local_.due(std::max(heard_at_, showed_life_at_) + heartbeat)) return;
   local_.send(to_, SignOfLife{local_.term(), true});

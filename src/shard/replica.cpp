@@ -57,7 +57,8 @@ std::unique_ptr<replication::Consensus> Replica::make_consensus() {
                                  .seed = options_.seed,
                                  .names = options_.node_names,
                                  .started = options_.process_started,
-                                 .uses_spare_time = true};
+                                 .uses_spare_time = true,
+                                 .fails_over_quickly = spec_.realtime && !spec_.pinned};
   settings.may_drop_log = [this] { return has_kept_incidents(); };
   settings.before_handover = [this] {
     if (leader_) leader_->part();

@@ -15,16 +15,15 @@ void Group::start(CopyId copy, Origin origin) {
   const Send send = [this, copy](CopyId to, ByteView head, const SharedBytes& body) {
     transmit(copy, to, head, body);
   };
-  member.consensus = make_consensus({copy,
-                                     shape_.copies,
-                                     shape_.pinned,
-                                     origin,
-                                     heartbeat,
-                                     election_timeout,
-                                     random_(),
-                                     {},
-                                     [] { return true; },
-                                     now_},
+  member.consensus = make_consensus({.self = copy,
+                                     .copies = shape_.copies,
+                                     .pinned = shape_.pinned,
+                                     .origin = origin,
+                                     .heartbeat = heartbeat,
+                                     .election_timeout = election_timeout,
+                                     .seed = random_(),
+                                     .started = now_,
+                                     .fails_over_quickly = shape_.fails_over_quickly},
                                     member.log, send, now_);
   member.consensus->set_ready_to_lead(true);
   member.wake_at = now_;

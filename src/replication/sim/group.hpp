@@ -18,6 +18,7 @@ struct Shape {
   std::uint32_t copies = 3;
   bool pinned = false;
   std::uint64_t seed = 1;
+  bool fails_over_quickly = false;
 };
 
 struct Weather {
