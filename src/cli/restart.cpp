@@ -46,7 +46,8 @@ void restart(RestartCommandOptions& options) {
   client::Operator federation = options.connect.as_operator();
   const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
   const client::Survey before = federation.survey();
-  options.restart.find_harm = [&, verdict = health::judge(before, names)](const client::Survey& survey) {
+  const health::Verdict verdict = health::judge_before_restart(before, names);
+  options.restart.find_harm = [&](const client::Survey& survey) {
     operate::Objections harm = health::harm_since(verdict, health::judge(survey, names), survey.shards);
     health::add_failing_sinks(before, verdict, survey, names, harm);
     return harm;

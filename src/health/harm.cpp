@@ -45,7 +45,7 @@ bool is_same(const Trouble& earlier, const Trouble& trouble) {
 class Excuses {
  public:
   Excuses(const Verdict& before, const Verdict& now, const std::vector<client::ShardState>& shards)
-      : before_(before), shards_(shards) {
+      : before_(before), now_(now), shards_(shards) {
     for (const Trouble& trouble : now.troubles) {
       if (!spreads(trouble.kind)) continue;
       for (const ShardId shard : trouble.shards) {
@@ -87,11 +87,27 @@ class Excuses {
       was_faulty = was_faulty || (earlier.kind == Kind::device && earlier.federate == now.federate);
       const auto found = earlier.overdue.find(shard);
       if (found == earlier.overdue.end() || found->second.federate_class != now.federate_class) continue;
-      if (found->second.obstacle == now.obstacle && (now.obstacle == Obstacle::busy || is_wait(now.obstacle)))
+      const protocol::Overdue& then = found->second;
+      if (then.obstacle != now.obstacle) {
+        count += then.count - count_remaining(then, shard);  // Only those can have met another obstacle.
+      } else if (now.obstacle == Obstacle::busy || is_wait(now.obstacle)) {
         return true;
-      count += found->second.count;
+      } else {
+        count += then.count;
+      }
     }
     return now.count <= std::max(count, was_faulty ? 1U : 0U);
+  }
+
+  /// How many of those are still behind for the same reason.
+  [[nodiscard]] std::uint32_t count_remaining(const protocol::Overdue& then, ShardId shard) const {
+    for (const Trouble& trouble : now_.troubles) {
+      const auto found = trouble.overdue.find(shard);
+      if (found != trouble.overdue.end() && found->second.federate_class == then.federate_class &&
+          found->second.obstacle == then.obstacle)
+        return std::min(then.count, found->second.count);
+    }
+    return 0;
   }
 
   [[nodiscard]] bool is_effect(const Trouble& trouble, ShardId shard) const {
@@ -115,6 +131,7 @@ class Excuses {
   }
 
   const Verdict& before_;
+  const Verdict& now_;
   const std::vector<client::ShardState>& shards_;
   std::set<ShardId> held_;  // By an earlier trouble that has not ended.
 };
@@ -125,6 +142,19 @@ std::span<const std::uint32_t> failing_sinks(const client::ShardState& shard) {
 }
 
 }  // namespace
+
+Verdict judge_before_restart(const client::Survey& survey, const FederateName& federate_name) {
+  Verdict verdict = judge(survey, federate_name);
+  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+    for (const std::uint32_t sink : failing_sinks(survey.shards[shard])) {
+      Trouble& fault = verdict.troubles.emplace_back();
+      fault.kind = Kind::device;
+      fault.federate = federate_name(shard, sink);
+      fault.shards = {shard};
+    }
+  }
+  return verdict;
+}
 
 operate::Objections harm_since(const Verdict& before, const Verdict& now,
                                const std::vector<client::ShardState>& shards) {

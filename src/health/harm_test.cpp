@@ -67,10 +67,17 @@ TEST(Harm, EffectsAreExcusedOnlyWhereALastingCauseReaches) {
 
 TEST(Harm, OneDeviceThatIsNotServedExcusesNoSecond) {
   for (const Obstacle obstacle : {Obstacle::no_command, Obstacle::failing_sink}) {
-    EXPECT_EQ(count_harm({overdue(0, Obstacle::failing_sink)}, {overdue(0, obstacle)}), 0U);
+    EXPECT_THAT(harm_since({{overdue(0, Obstacle::failing_sink)}}, {{overdue(0, obstacle)}}).passing,
+                IsEmpty());
+    EXPECT_THAT(harm_since({{overdue(0, Obstacle::failing_sink)}}, {{overdue(0, obstacle, 2)}}).passing,
+                ElementsAre("overdue"));
     EXPECT_EQ(count_harm({overdue(0, Obstacle::failing_sink)}, {overdue(0, obstacle, 2)}), 1U);
     EXPECT_EQ(count_harm({quarantine("guard")}, {overdue(1, obstacle)}), 1U);
   }
+}
+
+TEST(Harm, ASinkThatStillFailsExcusesNoOtherThatGetsNoCommands) {
+  EXPECT_EQ(count_harm({overdue(0, Obstacle::failing_sink)}, {overdue(0, Obstacle::no_command)}), 1U);
 }
 
 TEST(Harm, TroubleThatHasEndedIsNone) {

@@ -122,6 +122,15 @@ TEST_F(VerdictTest, EarlierCodeDoesNotHoldARestartUp) {
   EXPECT_THAT(harm_since(before, verdict()).passing, testing::IsEmpty());
 }
 
+TEST_F(VerdictTest, ASinkThatFailedBeforeARestartMayFailToOpenAfterIt) {
+  status(0, 0).failing_sinks = {0};
+  const Verdict before = judge_before_restart(survey_, [](ShardId, std::uint32_t) { return "drive[0]"; });
+  status(0, 0).standing.devices = {{.federate = "drive[0]", .text = "unplugged"}};
+  EXPECT_THAT(harm_since(before, verdict()).passing, testing::IsEmpty());
+  status(0, 0).standing.devices.push_back({.federate = "drive[1]", .text = "sound before"});
+  EXPECT_THAT(harm_since(before, verdict()).passing, ElementsAre(HasSubstr("sound before")));
+}
+
 TEST_F(VerdictTest, ALeaderThatLacksCodeIsNotWaitedFor) {
   status(0, 0).serving = false;
   status(0, 0).code.lacking = 7;
