@@ -35,7 +35,7 @@ With 48 MiB of state on a busy machine, a leader was paused three times in a sav
 - One reading of the clock for each slice, and one between steps that have no maxwait. It was not measured.
 - A thread for each worker that has had long work.
 - A hang inside a save or a replay of a shard with a large or slow state is found only when the allowance ends: 1.5 s for 48 MiB.
-- A leader whose line has slowed, but not below 1 MB/s, now stays.
+- A leader whose line has slowed, but not below 1 MB/s, now stays, unless its shard has deadlines (see below).
 - Protocol 3 has a new message and a new kind of frame.
 
 ## What is still weak
@@ -48,3 +48,31 @@ With 48 MiB of state on a busy machine, a leader was paused three times in a sav
 ## Tests
 
 `SlowBacklog.*` and `SlowSave.*` in `tests/recovery`, `LargeEntry.*` in `src/replication`, and the `Signs` tests in `src/net`. Each of the four parts was switched off in turn, and tests failed.
+
+## A slow line then held the brakes
+
+Closes `fixc-slow-line-leader-stalls-brakes`, a regression. Found by a model testing the fix from outside.
+
+**How it showed.** With 16 MiB of state and a leader's line at 100 Mbit/s, a brake was silent for up to 3 s at each save, though two sound copies were at hand.
+
+**Cause.** Nothing commits behind an entry that is on its way, and the signs covered it for 1 µs a byte.
+
+**Fix.** An unpinned shard with deadlines allows 20 ns a byte, which a gigabit line meets for two followers. One run of each, on a busy machine:
+
+| Allowance for a byte | Longest silence on that line | Terms in 35 s, with 48 MiB on sound lines |
+|---|---|---|
+| None, as before the signs | 1.11 s | 10 |
+| 20 ns | 0.58 s | 0 |
+| 1 µs | 2.89 s | 0 |
+
+**Test.** `LargeEntryWithDeadlines` in src/replication. Its slow line failed without the fix.
+
+**Cost.** A slow leader is replaced after the allowance, 0.34 s for 16 MiB, and not after 45 ms.
+
+**Left.** Where every line is slower, each save deposes the leader, as it did before the signs: the known issue `slow-lines-depose-at-large-saves`. The shard must then either stand for the transfer or never save.
+Allowing more after each lost election was considered, and not tried: the lead can return to a slow node before its successor has saved, and that node would earn the long stalls back.
+
+## The deputy never got its priority
+
+Closes `fixc-deputy-never-raised`, from the same model. On one core, a save of 32 MiB still deposed each leader.
+The deputy raised its own priority, which a real-time worker never let it run to do. The worker now raises it. src/net/deputy_test.cpp failed without that.

@@ -22,3 +22,15 @@ The directory's overview therefore gives each shard's senders. A node now names 
 **Cost.** The overview has one more field, within the unreleased protocol 3. A restart stops if an old cause leaves more sinks without commands while it runs.
 
 **Left.** Paths are known by shard, so a new wait for an input or a missed budget that shares a shard with an old trouble, or is downstream of it, is excused. A new cause that is a trouble itself is not.
+
+## A failing sink excused too much, and too little
+
+Closes `fixd-failing-drive-excuses-starved-one` and `fixd-unplugged-drive-stops-restart`. Found by a model testing the fix above from outside.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One drive failed, new code starved a second, and `restart` exited with 0. | Each obstacle's count was compared with the sum of all before, so one old fault paid twice. | Another obstacle's count is credited only as far as it has fallen. |
+| A drive that failed its deliveries stopped the restart when its `open` failed. | A device fault excused a failing sink, but not the reverse. | Each sink that fails beforehand counts as a faulty device. |
+
+**Tests.** `Harm.ASinkThatStillFails*` and `VerdictTest.ASinkThatFailedBefore*`, which failed without the fixes.
+`OneDeviceThatIsNotServedExcusesNoSecond` had expected the first bug: it let a failing sink stand beside one without commands. There the new trouble now replaces the old.

@@ -41,3 +41,17 @@ The tests showed another gap. For a kept module that is still in use, the code s
 **Cost.** Such a start loads the plan and the kept versions. A `change` with nothing but a gained value now starts a generation.
 
 **Left.** A node that runs no Python keeps no Python sender. `check`, `init` and `change` do not compare the enumerators at a connection's two ends with each other.
+
+## Kept code that returned after a change
+
+Closes `fixd-kept-sender-returns-after-change`. Found by a model testing the fix above from outside.
+
+**How it showed.** A sender gained `refund` and was rolled back. A `change` gave the sink `fee` with that number. The sender's kept version was deployed again, and refunds were booked as fees.
+
+**Cause.** Kept code was taken to have been compared at its first start, but the plan was newer than that.
+
+**Fix.** At each start, all that a port has gained is compared with the plan of the other end. Kept code is not compared with other kept versions: those include refused code, which would bar a rollback.
+
+**Test.** `GrownSender.ItsKeptCode*`. The one with a change failed without the fix.
+
+**Cost.** Each start of code with gained facts loads the plan.
