@@ -13,6 +13,7 @@
 #include "module/conform.hpp"
 #include "mqtt/inbox.hpp"
 #include "mqtt/lineup.hpp"
+#include "mqtt/node_time.hpp"
 #include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
 #include "mqtt/recent_tags.hpp"
@@ -357,7 +358,7 @@ class Inbound final : public Leg {
     if (!perishable.empty()) {
       node_time = std::ranges::max(publisher_->progress(perishable)).time;
       as_of = boot_time();
-      node_time = std::max(node_time, Time{} + client_.age(Tag{}));
+      node_time = std::max(node_time, latest_node_time(client_));
     }
 
     std::uint64_t sent = 0;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "client/piecemeal.hpp"
+#include "mqtt/node_time.hpp"
 #include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
 #include "os/rest.hpp"
@@ -87,14 +88,11 @@ class Outbound final : public Leg {
     subscription_->flush();
   }
 
-  /// The latest that it can be.
-  [[nodiscard]] Time node_time() const { return Time{} + client_.age(Tag{}); }
-
   /// They may have got through, on this bridge's last connection or on that of another with the same name.
   /// The broker has ended both by now.
   void skip_earlier_commands(const std::stop_token& stop) {
     burst_.clear();
-    not_before_ = node_time();
+    not_before_ = latest_node_time(client_);
     // So that no command is skipped once the bridge has said that it is connected.
     os::rest(std::min<Duration>(2 * client_.clock().doubt, 1s), stop);
   }
@@ -191,7 +189,7 @@ class Outbound final : public Leg {
 
   void gather(Duration wait) {
     // It may have come from a leader whose clock was ahead.
-    if (commands()) not_before_ = std::min(not_before_, node_time());
+    if (commands()) not_before_ = std::min(not_before_, latest_node_time(client_));
     for (std::size_t taken = 0, bytes = 0; taken < most_in_burst && bytes < most_burst_bytes; ++taken) {
       const std::optional<Received> message = next(taken == 0 ? wait : 0ms);
       if (!message) return;

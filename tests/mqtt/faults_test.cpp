@@ -409,6 +409,34 @@ TEST_F(BridgeFaults, ACommandExpiresByTheWallClockThoughTheNodesAreAhead) {
   EXPECT_LE(expires, std::chrono::system_clock::now().time_since_epoch() + 30min);
 }
 
+TEST_F(BridgeFaults, AnOutageThatTheTimeLeftOutMutesNoLaterConnection) {
+  create(1);
+  Program& node = start(
+      {"node", "books.toml", "--cluster=cluster.toml", "--name=node0", "--fault=at=0s,node=0,skew=48h"});
+  await("the node's clock", [&] { return connect().now() > 47h; });
+  start_broker();
+  Program& bridge = start_bridge("[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '30min'\n");
+  const auto command_until_one_is_sent = [&] {
+    const std::size_t before = in_broker_log("Received PUBLISH");
+    await("a command", [&] {
+      charge(*connect().publisher(), 1, 1);
+      return in_broker_log("Received PUBLISH") > before;
+    });
+  };
+  command_until_one_is_sent();
+  crash(node);
+  std::this_thread::sleep_for(4s);
+  start({"node", "books.toml", "--cluster=cluster.toml", "--name=node0"});
+  command_until_one_is_sent();
+
+  broker_.terminate();
+  start_broker();
+  Device device(port_, "brake");
+  bridge.await_text("connected to the broker");
+  charge(*connect().publisher(), 1, 1);
+  EXPECT_FALSE(device.listen(1).empty());
+}
+
 TEST_F(BridgeFaults, AnOversizedEventWithALongIdIsKept) {
   std::string key;
   for (int letter = 0; letter < 90; ++letter) key += "港";
