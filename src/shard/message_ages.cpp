@@ -68,7 +68,7 @@ MessageAges::Origin MessageAges::origin_of(const ShardSpec& shard, const InputSp
   const Time made = time - input.delay.after;
   if (made > last_affected_) return {};
   const auto log = doubted_logs_.find(shard.id);
-  Origin origin{.age_unknown = log != doubted_logs_.end() && time <= log->second};
+  Origin origin{.age_unknown = log != doubted_logs_.end() && made <= log->second};
 
   const auto link =
       std::ranges::upper_bound(shard.inbound, input.channel, {}, &InboundLinkSpec::first_channel);
@@ -76,7 +76,7 @@ MessageAges::Origin MessageAges::origin_of(const ShardSpec& shard, const InputSp
   const auto found = senders_.find(std::prev(link)->from);
   if (found == senders_.end()) return origin;
   const Sender& sender = found->second;
-  origin.age_unknown |= sender.doubted_through && time <= *sender.doubted_through;
+  origin.age_unknown |= sender.doubted_through && made <= *sender.doubted_through;
   const auto lead = std::ranges::lower_bound(sender.leads, made, {}, &Lead::through);
   if (lead != sender.leads.end()) origin.setting = lead->setting;
   return origin;

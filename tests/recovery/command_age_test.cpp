@@ -143,5 +143,34 @@ TEST_P(CommandAges, AnOutageCountsThoughTheTimeGoesOnFromTheLogs) {
   }
 }
 
+TEST(DelayedCommands, AnOutageCountsThoughTheyWereNotYetDue) {
+  Relay relay{R"(
+federate.pilot0 = { type = "Pilot", pin = 0 }
+federate.pilot2 = { type = "Pilot", pin = 2 }
+federate.drive0 = { type = "Drive", pin = 2, deadline = "500ms" }
+federate.drive2 = { type = "Drive", pin = 2, deadline = "500ms" }
+connect = [{ from = "pilot0", to = "drive0", after = "2s" }, { from = "pilot2", to = "drive2", after = "2s" }]
+)",
+              catalog_of<Pilot, Drive>(), 3};
+  journey = {.now = [&relay] { return relay.now(); }};
+  relay.run_until(1s);
+  for (NodeId node = 0; node < 3; ++node) relay.host(node).clock_offset = -10min;
+  relay.run_for(3s);
+  const Time last_due = relay.status_of("pilot0").now - 20ms + 2s;
+  for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+  relay.run_for(6s);
+  journey.arrivals.clear();
+  relay.start_all();
+  relay.run_for(6s);
+  for (const char* drive : {"drive0", "drive2"}) {
+    const std::vector<Journey::Arrival>& arrivals = journey.arrivals[drive];
+    ASSERT_FALSE(arrivals.empty()) << drive;
+    EXPECT_LT(arrivals.front().tag.time, last_due) << drive;
+    for (const Journey::Arrival& arrival : arrivals)
+      ASSERT_TRUE(arrival.stale || arrival.tag.time > last_due) << drive << " " << to_text(arrival.tag);
+    EXPECT_FALSE(arrivals.back().stale) << drive;
+  }
+}
+
 }  // namespace
 }  // namespace tw::recovery
