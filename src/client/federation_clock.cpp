@@ -14,6 +14,17 @@ constexpr Duration longest_standstill = 1s;
 /// Several samples of each leader.
 constexpr Duration lead_lasts = 1s;
 constexpr std::size_t most_falls = 64;
+/// A shard whose log is further ahead of its node's time does not wait for that, but makes it leap.
+constexpr Duration longest_wait_for_log = 5s;
+/// The nodes go on making tags after the last sample, until the next is due.
+constexpr Duration unsampled = 500ms;
+
+/// If the time went on from a log that ends early, other shards have later tags from before the fall.
+Time last_tag_before(const auto& fall) {
+  const auto& [least, most, as_of] = fall.before;
+  if (fall.through >= as_of + least) return fall.through;
+  return std::min(as_of + most + unsampled, fall.through + longest_wait_for_log);
+}
 
 }  // namespace
 
@@ -59,7 +70,7 @@ void FederationClock::note_setting(const Bounds& known, const Bounds& told) {
     falls_.pop_front();
     Fall& next = falls_.front();
     next.before.most = std::max(next.before.most, oldest.before.at(next.before.as_of).most);
-    next.through = std::max(next.through, oldest.through);
+    next.through = std::max(last_tag_before(next), last_tag_before(oldest));
   }
 }
 
@@ -77,7 +88,7 @@ Time FederationClock::latest(Time tagged) const {
   const Duration boot = host_.boot();
   Duration most = bounds_.value().at(boot).most;
   for (const Fall& fall : falls_) {
-    if (tagged <= fall.through) most = std::max(most, fall.before.at(boot).most);
+    if (tagged <= last_tag_before(fall)) most = std::max(most, fall.before.at(boot).most);
   }
   return boot + most + lead_;
 }

@@ -88,6 +88,31 @@ TEST_F(Clocks, AnOutageThatTheTimeLeavesOutCountsForTheTagsBeforeIt) {
   }
 }
 
+TEST_F(Clocks, AnOutageCountsThoughTheTimeGoesOnFromAnEarlierLog) {
+  for (const Duration detour : {0s, 600s}) {
+    ping(1ms, 1ms);
+    boot_ += 200ms;
+    const Time last = truth();
+    boot_ += 6s;
+    federation_ahead_of_boot_ -= 6s + 3s + detour;
+    ping(1ms, 1ms);
+    federation_ahead_of_boot_ += detour;
+    ping(1ms, 1ms);
+    EXPECT_GE(clock_.latest(last) - last, 6s);
+    boot_ += 4s;
+    ping(1ms, 1ms);
+    EXPECT_LT(clock_.latest(truth()) - truth(), 10ms);
+  }
+}
+
+TEST_F(Clocks, ALongStepBackAgesNewTagsOnlyForAFewSeconds) {
+  ping(1ms, 1ms);
+  federation_ahead_of_boot_ -= 2h;
+  ping(1ms, 1ms);
+  boot_ += 6s;
+  EXPECT_LT(clock_.latest(truth()) - truth(), 10ms);
+}
+
 TEST_F(Clocks, ATagOutlivesAnyNumberOfFalls) {
   ping(1ms, 1ms);
   const Time first = truth();
