@@ -46,15 +46,21 @@ void NodeClock::hear(std::span<const Sighting> sightings) {
 }
 
 void NodeClock::find_setting_ahead(Duration now) {
-  votes_.clear();
-  for (const auto& [node, peer] : peers_) {
-    const history::Offset time = time_of(peer, now);
-    if (peer.heard_at >= now - stale) votes_.push_back(time.value - time.bound);
-  }
-  std::ranges::sort(votes_);
-  Duration most = votes_[(votes_.size() - 1) / 2];
+  const auto most_since = [&](Duration since) {
+    votes_.clear();
+    for (const auto& [node, peer] : peers_) {
+      const history::Offset time = time_of(peer, now);
+      if (peer.heard_at >= since) votes_.push_back(time.value - time.bound);
+    }
+    std::ranges::sort(votes_);
+    return votes_[(votes_.size() - 1) / 2];
+  };
+  Duration most = most_since(now - stale);
   // One peer's word is no better than our own, but it can uphold what several have said.
-  if (votes_.size() == 1) most = std::min(most, setting_ahead_.load());
+  if (votes_.size() == 1) {
+    const Duration last_said = peers_.size() > 1 ? most_since(Duration::min()) : Duration::min();
+    most = std::min(most, std::max(setting_ahead_.load(), last_said));
+  }
   setting_ahead_ = most > setting_.load() + tolerance_ ? most : Duration::min();
 }
 
@@ -175,6 +181,12 @@ Duration NodeClock::steer(Duration now, Duration wall, bool leads) {
     a_peer_leads_ =
         std::ranges::any_of(peers_, [](const auto& peer) { return peer.second.correction > Duration{}; });
     setting_ = next_setting(now, wall);
+  }
+  if (const Duration ahead = setting_ahead_; ahead > setting_.load() && !peers_.empty()) {
+    // What they sent waits here for as long as their lead.
+    const Duration since = now - stale - (ahead - setting_.load());
+    if (std::ranges::all_of(peers_, [since](const auto& peer) { return peer.second.heard_at < since; }))
+      setting_ahead_ = Duration::min();
   }
   steered_at_ = std::max(steered_at_, now);
   return correction_ = setting_.load() - wall;

@@ -66,6 +66,17 @@ TEST_F(WithPeers, ItTakesMostOfThemToShowThatItIsBehind) {
   EXPECT_LT(clock.setting_ahead(), 0s);
 }
 
+TEST_F(WithPeers, TheirLeadLapsesWhileAllAreGone) {
+  see(1, 4s, 0s, 0s);
+  see(2, 4s, 0s, 0s);
+  clock.steer(4s, 0s, true);
+  EXPECT_EQ(clock.setting_ahead(), 4s) << "what they sent may still be waiting";
+  clock.steer(8s, 0s, true);
+  EXPECT_LT(clock.setting_ahead(), 0s);
+  see(1, 4s, 0s, 20s);
+  EXPECT_EQ(clock.setting_ahead(), 4s) << "one upholds what both have said";
+}
+
 TEST_F(WithPeers, ItIsOutvotedByMostOfThemIfTheyRefuseItsClockAlike) {
   const auto outvoted = [this](Duration now, Duration wall = 0s) {
     return clock.dissent(now, wall).value().outvoted;
