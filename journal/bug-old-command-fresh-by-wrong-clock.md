@@ -28,3 +28,20 @@ Neither counts within `max_skew`, so sound clusters see no change.
 **Cost.** A device stays stopped while its own host or its sender's is off by more than its deadline. That includes a client's rightly tagged commands, if their port is led on a host that is ahead. Each parcel costs one more look-up.
 
 **Left.** The leads are kept in memory. If a sender that is ahead dies, and the sink's shard is taken over before its waiting messages are due, they look young. Of two nodes, neither is taken to be behind, so only the senders count.
+
+## Peers that had gone kept a device stopped
+
+A regression, found by a model testing this fix (`gone-peers-keep-device-stopped`). Two peers were 3 s ahead and were switched off, and the third host's own commands stayed stale. The peers' setting was worked out only when one was heard.
+
+Steering now drops it once all have been silent for their lead and 3 s more. By then nothing that they sent is waiting. One that comes back upholds what most last said, or else a partition would make a slow host's old commands fresh. The test is `WithPeers.TheirLeadLapsesWhileAllAreGone`, which failed before.
+
+A node whose time is corrected, or whose peer's is, forgets silent peers after 3 s. There the lead stays, which errs to the safe side. Ending it needs the time of the last sighting kept apart.
+
+## Open, and not tried
+
+The same model found these, and the time ran out. The causes come from reading.
+
+| Find | Cause | A way |
+|---|---|---|
+| `lead-forgotten-at-restart`: 143 of 145 commands were fresh at 3 s old, and 150 of 150 after a failover | `MessageAges` is in one worker's memory. | The log has each parcel's `Passage`, so a takeover could rebuild the leads. They would need converting to the new leader's clock. |
+| `age-forgets-lead`: a command held for 6 s had an age of 3 s | A client keeps its leaders' lead for 1 s, and not by tag. | Keep a lead that ends as a fall is kept. That would also age other leaders' tags of that span. |

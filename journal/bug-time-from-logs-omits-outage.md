@@ -22,3 +22,18 @@ Closes `record-old-command-fresh-after-clock-back` and `record-age-omits-outage-
 
 **Left.** `lag` still leaves the outage out, and only `stale` tells. If the outage outlasts the lead, nothing shows that there was one, so an unwatched sink's lag is short by the lead.
 A client that starts after the outage cannot know of it. Nor does a client count the 0.5% by which such a time runs slow.
+
+## Gaps in that fix
+
+Two models tested it from outside. Each of these has a test that failed before.
+
+| Find | Cause | Fix | Test |
+|---|---|---|---|
+| `reconnect-mutes-commands`, a regression: after an outage of 8 s, each new broker connection dropped commands for 8 s | The bridge took the age of tag 0 for the nodes' time, and that now has every outage in it. Its limit for expiring readings did too. | Both ask for the age of a tag that is never reached. | `BridgeFaults.AnOutageThatTheTimeLeftOutMutes...`, for the commands only |
+| `delayed-command-fresh-after-outage`: with `after = "2s"`, 96 of 97 saved commands were fresh | The marks were compared with the delayed tag. | They are compared with the time at which it was made. | `DelayedCommands` in tests/recovery |
+| `age-omits-outage-of-later-log`: a command held for 7.4 s had an age of 0.2 s | The time went on from a log that ended 3 s before the pilot's, and the fall ended there. | If the time resumes before the last sample, the fall reaches to 0.5 s after that sample. It reaches at most 5 s on, since a log that is further ahead makes the time leap. | `Clocks.AnOutageCountsThoughTheTimeGoesOnFromAnEarlierLog` |
+
+**Cost.** While the time is ahead, a takeover makes a connection's messages stale for the length of its `after`. After the time has fallen below a client's last sample, new tags may look too old for up to 5 s.
+
+**Left.** By the code, if the time resumes between the last sample and another shard's last tag, the tags in that gap still leave the outage out. That is a quarter of a second, unless the client was cut off earlier. The client would have to note the tags that it receives.
+A client's messages that were saved ahead of their tags lie past the sink's marks too. Neither was run.
