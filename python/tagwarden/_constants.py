@@ -12,7 +12,7 @@ from typing import Any
 from ._core import Form
 from ._facts import parts_of as shapes_in
 from ._shapes import name_of, shape_of
-from ._versions import LIBRARY
+from ._versions import LIBRARY, companions_of
 
 PLAIN = {bool, int, float, str, bytes, type(None)}
 COLLECTIONS: tuple[Any, ...] = (tuple, list, set, frozenset)
@@ -110,11 +110,15 @@ def constants_in(root: object, name: str) -> dict[str, object]:
 
 @functools.cache
 def constants_of(module: ModuleType, kinds: frozenset[type]) -> dict[str, object]:
-    """A file joins the end of `sys.modules` once it has run, so a constant's maker names it first."""
-    library = vars(module).get(LIBRARY)
+    """A file joins the end of `sys.modules` once it has run, so a constant's maker names it first.
+
+    Another module's files give no names, since a kept version lacks them.
+    """
+    library, own = vars(module).get(LIBRARY), companions_of(module)
     files: dict[str, object] = {
         f"<{name.rpartition('>.')[2]}>": each for name, each in list(sys.modules.items())
-        if library and attributes_of(each).get(LIBRARY) is library and attributes_of(each).get("__spec__")}
+        if library and attributes_of(each).get(LIBRARY) is library and attributes_of(each).get("__spec__")
+        and attributes_of(each).get("__file__") in own}
     return constants_from(files | {"": module}, kinds.__contains__)
 
 

@@ -86,6 +86,11 @@ def name_of(companion: Path) -> str:
     return companion.parts[0].partition(".")[0]
 
 
+def sources_for(place: Path) -> list[Path]:
+    """The files that would make it a module or a regular package, in the order in which Python tries them."""
+    return [Path(f"{stem}{suffix}") for stem in (place / "__init__", place) for suffix in SUFFIXES]
+
+
 def is_part_of(companion: Path, name: str, place: Path) -> bool:
     return place in companion.parents and name_of(companion.relative_to(place)) == name
 
@@ -98,6 +103,12 @@ owners: dict[str, "Library"] = {}
 """Whose companion each plain name stands for."""
 finished: dict[str, tuple[ModuleType, "Version"]] = {}
 """By package, which only one library may have."""
+
+
+def companions_of(module: ModuleType) -> set[str]:
+    """Their `__file__`s. Its library may hold those of other modules too."""
+    return {str(version.home / path) for each, version in finished.values() if each is module
+            for path in version.companions}
 
 
 def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
@@ -202,9 +213,10 @@ class Version:
                 names.add(name)
                 library.seek(name)
                 if name in library.names:
-                    files = library.files_at(name, library.places.get(name, Path()))
-                    self.companions |= files
-                    unread |= files
+                    for place in library.places_of(name):
+                        files = library.files_at(name, place)
+                        self.companions |= files
+                        unread |= files
 
     def library(self) -> "Library":
         library = next((each for each in shared if self.shares and each.agrees_with(self)), None)
@@ -230,7 +242,7 @@ class Library:
         self.is_open = False  # To further files, while a present module loads.
         self.companions: Files = {}
         self.names: set[str] = set()
-        self.places: dict[str, Path] = {}  # Of the names that were found by way of `sys.path`.
+        self.places: dict[str, list[Path]] = {}  # Of the names that were found by way of `sys.path`.
         self.sought: dict[str | None, set[str]] = {}  # While it was open, by the importing file if known.
         self.folders: set[Path] = set()
         package = sys.modules[self.package] = ModuleType(self.package)
@@ -239,7 +251,7 @@ class Library:
 
     def agrees_with(self, version: Version) -> bool:
         return (self.folder == version.folder
-                and not any(self.places.get(name_of(path), Path()).parts for path in version.companions)
+                and not any(self.places_of(name_of(path)) != [Path()] for path in version.companions)
                 and all(self.companions.get(path, text) == text for path, text in version.companions.items()))
 
     def add(self, names: set[str], companions: Files) -> None:
@@ -249,6 +261,10 @@ class Library:
         self.names |= names
         self.companions |= companions
         self.folders |= {folder for path in companions for folder in path.parents}
+
+    def places_of(self, name: str) -> list[Path]:
+        """Only a namespace package has several."""
+        return self.places.get(name, [Path()])
 
     def files_at(self, name: str, place: Path) -> Files:
         return {path: text for path, text in self.companions.items() if is_part_of(path, name, place)}
@@ -264,6 +280,8 @@ class Library:
             return
         is_kept = not self.shares and any(name in path.with_suffix("").parts for path in self.companions)
         loaded = None if is_kept or name in owners else sys.modules.get(name)
+        found: dict[Path, Files] = {}
+        unread: list[Path] = []
         for place in places_for(name, self.home, loaded):
             there = files_of(name, self.home / place)
             if self.is_open:
@@ -271,12 +289,19 @@ class Library:
                 files = {path: self.companions.get(path, text) for path, text in files.items()}
             else:
                 files = {} if self.shares else self.files_at(name, place)
+            if any(file in files for file in sources_for(place / name)):
+                found = {place: files}
+                break
             if files:
-                self.places[name] = place
-                return self.add({name}, files)
-            if there and (self.shares or place.parts and place in self.folders):
-                raise ModuleNotFoundError(f"{self.home / place / name} was not read when this code was "
-                                          "loaded: import it at the top level", name=name)
+                found[place] = files
+            elif there and (self.shares or place.parts and place in self.folders):
+                unread.append(place)
+        if found:
+            self.places[name] = list(found)
+            self.add({name}, {path: text for files in found.values() for path, text in files.items()})
+        elif unread:
+            raise ModuleNotFoundError(f"{self.home / unread[0] / name} was not read when this code was "
+                                      "loaded: import it at the top level", name=name)
 
     def prefix_of(self, name: str) -> str:
         return f"{self.package}." if name in self.names and owners.get(name) is not self else ""
@@ -290,17 +315,18 @@ class Library:
             del parts[0]
         elif owners.get(parts[0]) is not self:
             return None
-        place = Path(self.places.get(parts[0], ""), *parts)
-        inside = [str(self.home / place)]
-        for file in [Path(f"{stem}{suffix}") for stem in (place / "__init__", place) for suffix in SUFFIXES]:
+        places = [Path(each, *parts) for each in self.places_of(parts[0])]
+        places = [each for each in places if str(self.home / each.parent) in (path or ())] or places
+        for place, file in [(place, file) for place in places for file in sources_for(place)]:
             if file in self.companions:
                 return importlib.util.spec_from_file_location(
                     name, self.home / file if file.suffix == ".py" else self.folder / file,
                     loader=self.loader_of(name, file),
-                    submodule_search_locations=inside if file.parent == place else None)
-        if place.parent not in self.folders:  # A module that makes up submodules, as six does.
-            return None
-        if place not in self.folders:  # Or Python would go on to look in the folder as it is now.
+                    submodule_search_locations=[str(self.home / place)] if file.parent == place else None)
+        if self.folders.isdisjoint(place.parent for place in places):
+            return None  # A module that makes up submodules, as six does.
+        inside = [str(self.home / place) for place in places if place in self.folders]
+        if not inside:  # Or Python would go on to look in the folder as it is now.
             raise ModuleNotFoundError(f"No module named {'.'.join(parts)!r}", name=name)
         namespace = importlib.machinery.ModuleSpec(name, None)
         namespace.submodule_search_locations = inside

@@ -127,6 +127,20 @@ class ConstantsTest(unittest.TestCase):
                 answer=f"({version}, state.job is {alias}.IDLE)"))
             self.assertEqual(self.answer_of_a_run(f"({version}"), str((version, True)))
 
+    def test_a_file_of_another_module_does_not_name_it(self):
+        self.cluster = self.enterContext(cluster_of("""
+            module = ["rail.py", "crane.py"]
+            ingress.gate = {}
+            federate.crane.type = "Crane"
+            connect = [{ from = "gate", to = "crane" }]"""))
+        rail = "import shifts, tagwarden\nclass Rail(tagwarden.Federate): pass"
+        (self.cluster.folder / "rail.py").write_text(rail)
+        night = "kinds.TABLE['night'][0]"
+        for version, shifts in (1, f"import kinds\nNIGHT = {night}"), (2, ""):
+            self.write(JOB.replace("kinds.IDLE", night), f"({version}, state.job is {night})")
+            (self.cluster.folder / "shifts.py").write_text(shifts)
+            self.assertEqual(self.answer_of_a_run(f"({version}"), str((version, True)))
+
     def test_it_may_move_from_a_file_into_the_module(self):
         self.write(JOB, 1)
         self.answer_of_a_run()

@@ -86,6 +86,22 @@ class LoadingTest(unittest.TestCase):
             self.assertEqual(answer, "123")
         self.expect_replay()
 
+    def test_a_namespace_package_may_have_parts_in_several_folders_on_the_path(self):
+        top = BY_PATH + "sys.path.insert(1, sys.path[0] + '2')\nfrom acme import length, tariff"
+        self.create({"road.py": module("length.METRES * tariff.CENTS + acme.fees.night.CENTS", top=top,
+                                       before="import acme.fees.night"),
+                     "lib/acme/length.py": "METRES = 2", "lib2/acme/length.py": "METRES = 7",
+                     "lib/acme/fees/night.py": "CENTS = 7", "lib2/acme/fees/night.py": "CENTS = 3",
+                     "lib2/acme/fees/__init__.py": "", "lib2/acme/tariff.py": "CENTS = 10"})
+        self.start()
+        self.write({"lib2/acme/tariff.py": "CENTS = 1000"})
+        self.assertEqual(self.ask(), "23")
+        self.cluster.crash()
+        self.start()
+        while (answer := self.ask()) != "2003":
+            self.assertEqual(answer, "23")
+        self.expect_replay()
+
     def test_each_module_gets_its_own_files_by_way_of_the_path(self):
         answer, top = "(tariff.CENTS, hasattr(json, 'dumps'))", BY_PATH + "import json, tariff"
         self.create({"a/road.py": module(answer, top=top), "b/rail.py": module(answer, "Rail", top),
