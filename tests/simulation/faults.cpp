@@ -38,10 +38,10 @@ std::vector<Faults::Kind> Faults::all_kinds() {
        [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.put_back(node), f.start(node); }},
       {"vouch", [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.vouch(node), f.start(node); }},
       {"orderly exit", [](Faults& f, NodeId node) { f.leave(node); }},
-      {"pause", [](Faults& f, NodeId node) { f.host(node).pause(); }},
+      {"pause", [](Faults& f, NodeId node) { f.pause(node); }},
       {"short pause",
        [](Faults& f, NodeId node) {
-         f.host(node).pause();
+         f.pause(node);
          f.world_.cluster.run_for(f.world_.cluster.timeline.between(1ms, 40ms));
          f.resume(node);
        }},
@@ -242,9 +242,15 @@ void Faults::leave(NodeId node) {
   kill(node);
 }
 
+void Faults::pause(NodeId node) {
+  if (!host(node).paused()) alibis_[node].paused_at = world_.now();
+  host(node).pause();
+}
+
 void Faults::resume(NodeId node) {
   if (!host(node).paused()) return;
-  alibis_[node].freezes.push_back({world_.now(), alibis_[node].clock.highest_reading_by(world_.now())});
+  alibis_[node].freezes.push_back({world_.now(), alibis_[node].clock.highest_reading_by(world_.now()),
+                                   world_.now() - alibis_[node].paused_at});
   host(node).resume();
 }
 
@@ -268,9 +274,10 @@ void Faults::note_time_of(NodeId node) {
                         to_text(offset));
   const Time latest = alibis.clock.highest_reading_by(world_.now());
   alibis.clock.set(world_.now(), offset);
-  if (std::exchange(alibis.offset, offset) >= offset) return;
+  const Duration step = offset - std::exchange(alibis.offset, offset);
+  if (step <= Duration{}) return;
   // A thread that is asleep learns of it only when it wakes.
-  alibis.freezes.push_back({world_.now(), std::max(latest, host(node).all_awake_by() + offset)});
+  alibis.freezes.push_back({world_.now(), std::max(latest, host(node).all_awake_by() + offset), step});
 }
 
 sim::Weather Faults::foul_weather() {

@@ -10,8 +10,10 @@ struct Alibis {
   struct Freeze {
     Time time{};        // When it ended.
     Time local_time{};  // The host's clock then.
+    Duration length{};
   };
   std::vector<Freeze> freezes;
+  Time paused_at{};
   ClockSettings clock;                // Of the time that its node goes by.
   Duration offset{};                  // The last of those.
   Time may_hand_over_from = forever;  // It was told to leave, or its disk filled.
@@ -59,6 +61,7 @@ class Faults {
   void kill(NodeId node);
   void lose_power(NodeId node);
   void leave(NodeId node);
+  void pause(NodeId node);
   void resume(NodeId node);
   void set_clock(NodeId node, Duration offset);
   void note_time_of(NodeId node);

@@ -77,6 +77,13 @@ class HoldCheck {
   void operator()(const history::Arrive& message) {
     const Time thawed = last_thaw();
     if (message.tag.time > thawed || clock_ > std::max(thawed, last_of_backlog_) + longest_silence) return;
+    const auto carries_it = [&](const InboundLinkSpec& link) {
+      return message.channel >= link.first_channel &&
+             message.channel < link.first_channel + link.imports.size();
+    };
+    if (std::ranges::none_of(shard_.inbound, carries_it) ||
+        clock_ > later_by(thawed, last_freeze_length() + history::hold_tolerance))
+      return;
     last_of_backlog_ = clock_;
     for (std::uint32_t federate = 0; federate < shard_.federates.size(); ++federate) {
       if (!shard_.federates[federate].timers.empty()) continue;
@@ -149,6 +156,19 @@ class HoldCheck {
       if (freeze.time <= written_->time) thawed = std::max(thawed, freeze.local_time);
     }
     return thawed;
+  }
+
+  /// With those that overlap it.
+  [[nodiscard]] Duration last_freeze_length() const {
+    Duration length{};
+    std::optional<Time> began;
+    for (const Alibis::Freeze& freeze : faults_.alibis()[written_->author].freezes | std::views::reverse) {
+      if (freeze.time > written_->time) continue;
+      if (began && freeze.time < *began) break;
+      length += freeze.length;
+      began = std::min(began.value_or(forever), freeze.time - freeze.length);
+    }
+    return length;
   }
 
   /// Room was short once the tag was due, and the tag ran within a maxwait of the end of that.

@@ -176,7 +176,7 @@ class Run {
   Chronicle chronicle_{world_};
   Wiretap wiretap_{world_};
   Faults faults_{world_};
-  Shortages shortages_{world_};
+  Shortages shortages_{world_, wiretap_};
   std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);
   bool stopping_ = false;
   std::size_t told_ = 0;

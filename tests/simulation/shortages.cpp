@@ -15,7 +15,7 @@ constexpr std::uint64_t always_worth_a_deadline = std::uint64_t{8} << 20U;
 
 }  // namespace
 
-Shortages::Shortages(World& world) : world_(world) { look(); }
+Shortages::Shortages(World& world, const Wiretap& wiretap) : world_(world), wiretap_(wiretap) { look(); }
 
 Time Shortages::last_end(ShardId shard, NodeId leader, Time time) const {
   Time end = Time::min();
@@ -28,18 +28,23 @@ Time Shortages::last_end(ShardId shard, NodeId leader, Time time) const {
 }
 
 void Shortages::look() {
+  const Time now = world_.now();
   for (const ShardSpec& shard : world_.shards()) {
+    Time& short_until = leader_short_until_.try_emplace(shard.id, Time::min()).first->second;
     for (const WorkerAddress copy : shard.copies) {
       if (!is_out_of_disk(shard, copy.node)) continue;
       extend(shard.id, copy.node, between_fence_reviews);
-      // A sender goes by what it last heard, until the receiver has been silent for too long.
-      for (const InboundLinkSpec& link : shard.inbound) {
-        for (const WorkerAddress sender : world_.shards()[link.from].copies)
-          extend(link.from, sender.node, between_fence_reviews + link::silence_limit);
-      }
+      if (world_.cluster.leader_of(shard.id) == copy.node)
+        short_until = now + between_fence_reviews + 2 * between_looks;
+    }
+    if (now > short_until) continue;
+    // A sender goes by what it last heard, until the receiver has been silent for too long.
+    for (const InboundLinkSpec& link : shard.inbound) {
+      if (wiretap_.last_fenced(shard.id, link.from) < now - between_looks) continue;
+      for (const WorkerAddress sender : world_.shards()[link.from].copies)
+        extend(link.from, sender.node, between_fence_reviews + link::silence_limit);
     }
   }
-  const Time now = world_.now();
   for (auto& [copy, spells] : spells_) {
     Spell& last = spells.back();
     if (now <= last.ends) last.local_end = std::max(last.local_end, world_.local_time(copy.second));

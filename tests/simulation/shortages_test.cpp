@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 TEST(Shortages, NeedBothALargeStoreAndLittleRoomAndEndSoonAfterEither) {
   World world{1, false};
-  const Shortages shortages{world};
+  const Wiretap wiretap{world};
+  const Shortages shortages{world, wiretap};
   const ShardId shard = world.shards()[0].id;
   const NodeId node = world.shards()[0].copies[0].node;
   storage::SimDisk& disk = world.cluster.host(node).volumes().at(shard).disk;

@@ -14,6 +14,11 @@ std::optional<Wiretap::Carried> Wiretap::last_cleared(const std::vector<Carried>
   return later == parcels.begin() ? std::nullopt : std::optional{*std::prev(later)};
 }
 
+Time Wiretap::last_fenced(ShardId receiver, ShardId sender) const {
+  const auto found = fenced_at_.find({receiver, sender});
+  return found == fenced_at_.end() ? Time::min() : found->second;
+}
+
 void Wiretap::hear(ByteView frame) {
   const shard::Envelope envelope = shard::Envelope::unpack(frame);
   if (!envelope.between_shards()) return;
@@ -21,6 +26,7 @@ void Wiretap::hear(ByteView frame) {
   if (kind == shard::Envelope::Kind::link_control) {
     const auto control = from_bytes<link::Control>(frame);
     if (const auto* ack = std::get_if<link::Ack>(&control)) {
+      if (ack->full && !ack->full->holds_link) fenced_at_[{from, to}] = world_.now();
       receipts_.push_back(
           {world_.now(), from, to, ack->receipt.position,
            last_cleared(carried_[{to, from, ack->session, ack->sender}], ack->receipt.clear)});

@@ -10,6 +10,8 @@ class Wiretap {
  public:
   explicit Wiretap(World& world);
   void check(const std::vector<History>& histories);
+  /// When the receiver last said that it was full, and could not hold the sender's link.
+  [[nodiscard]] Time last_fenced(ShardId receiver, ShardId sender) const;
 
  private:
   struct Claim {
@@ -42,6 +44,7 @@ class Wiretap {
   World& world_;
   std::vector<Claim> claims_;
   std::vector<Receipt> receipts_;
+  std::map<std::pair<ShardId, ShardId>, Time> fenced_at_;
   /// By sender, receiver, session and the sender's epoch.
   std::map<std::tuple<ShardId, ShardId, link::SessionId, link::Epoch>, std::vector<Carried>> carried_;
 };
