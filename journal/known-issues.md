@@ -22,14 +22,7 @@ Lost data, wrong answers and aborts came first, and the time ran out before thes
 
 ## Finds of the last testers
 
-Three models tested 4a8eaf1 from outside: one the clients and connectors, one the operator's tools, and one a record of clients' requests under faults. No fix was tried for these. The causes come from reading, and not from a patched build.
-
-| Find | Cause |
-|---|---|
-| `python-take-interrupt-skips-batch` | The place moves by up to 1,000 messages after the last look at signals. The batch could be kept until the Python wrapper has it. |
-| `python-take-drops-sound-messages` | `take` drops the batch with the bad message. It could return the sound ones first. |
-| `publish-slow-reader-exits-2` | Printing receipts blocks the client's thread, which counts as no progress. |
-| `older-publisher-wins-within-250ms` | The margin of doubt is fixed, however quick the round trip. |
+Three models tested 4a8eaf1 from outside: one the clients and connectors, one the operator's tools, and one a record of clients' requests under faults. Their finds have files of their own.
 
 The record had 45 runs and 1.58 million receipts, with 538 power cuts of disks, 70 stops, 53 changes and 49 replaced or restored disks. No saved message was lost, doubled or reordered. Four runs did not settle within 60 s, so their last check did not run: two had too small a quota, and two looked starved of CPU. It left out clock steps, failed syncs, fail-safes and Python federates.
 
@@ -38,18 +31,11 @@ The record had 45 runs and 1.58 million receipts, with 538 power cuts of disks, 
 - A backup copied over a folder can leave a damaged segment that `status --copies` passes until the first scrub, 10 s after a start. Restoring three nodes in turn might lose entries; three tries did not.
 - `tail` prints a duration near the least `int64` that `publish` refuses.
 - `sum-up` calls an earlier generation frozen, and `history` says after a change that an entry was trimmed.
-- The packages have neither the changelog nor the known issues, and no page says how to take a backup.
 - Once, on one core of a very busy machine, a stop was suspended at 40.94 s and a statement at 41 s existed. It looks like `cut-off-shard-ticks-through-pause` with no partition.
 
 ## Finds against the last fixes
 
-Three models tested the fixes up to e7993ce, and ran each find on 4a8eaf1 too. There was no time to mend these. Five are regressions.
-
-| Find | Regression of | Cause |
-|---|---|---|
-| `python-conditional-precision-lost` | 6567a11 | `_contexts.py` checks what a file consulted only for the keys that it changed. Traps have a like gap. |
-| `python-shared-context-changes-other-module` | 6567a11 | The object stays the first module's live context. |
-| `python-default-context-refused` | 6567a11 | The file's own change is taken for the second module's setting. |
+Three models tested the fixes up to e7993ce, and ran each find on 4a8eaf1 too. Five were regressions. Those of 6567a11 and 2044a57 are mended, and the look-ahead's is [open](bug-staggered-crashes.md).
 
 The three fixes were kept. Before 6567a11, plain imports made a guard say "go" over its limit. Before 7cb625e, mended code could not be released, whereas the sound members can. Before 2044a57, a failover counted 100 releases as 153.
 
@@ -57,5 +43,31 @@ The three fixes were kept. Before 6567a11, plain imports made a guard say "go" o
 
 **Two replaced fault tests**, as judged by a model that wrote neither:
 
-- The port's check of its subscriber (7133c65) was wrong, but the new one is not quite as strict. Its kill test should also run with unaligned tags and with gateways, its helper should assert `checked <= statements + 10`, and the surge test should wait for its statements.
+- The port's check of its subscriber (7133c65) was wrong, but the new one is not quite as strict. Its kill test should also run with unaligned tags and with gateways, its helper should assert `checked <= statements + 10`, and the surge test should wait for its statements. With those changes (0494ad5) another model accepted it as strict on all that is promised, and noted that a subscriber may now lag by 10 s.
 - `segfault_in_load` asserts what it did in b8dfaeb. `NewCodeCrash` has new code that crashes in `load` on a sound state.
+
+## The finds' first scripts, run again
+
+On 64c1cd4, 151 of the 180 passed and 9 showed their bug. Those are known issues, or were mended later (`stress-k30-large-state-endless-elections`, `stress-large-entry-starves-heartbeats`). `stress-k27-timeouts-feed-themselves` has syncs longer than its maxwait, as in `slow-syncs`.
+Thirteen could not judge for want of Mosquitto in that checkout. Seven more never reach their trigger: `guards-idle-clients-lock-operators-out`, `operator-change-after-kill-future-stop`, `operator-k4-join-again-outvotes-history`, `operator-pending-stop-disables-skip`,
+`operator-request-stop-overridden`, `order-empty-struct-list-cannot-load` and `stress-k26-subscriber-holds-full-shard`. Each has a fix with a test of its own, but that the fix is why its setup fails was not checked again.
+
+## Testers of 64c1cd4
+
+| Part | Finds | What held |
+|---|---|---|
+| A checked record | 6: five of clocks, and a leader's stalled disk | 23 runs with 1.95 million receipts, 55 power cuts, 49 bouts of failed syncs or writes and 79 clock steps. No saved message was lost or contradicted. |
+| Clients and connectors | 6: five of the bridge, and Python's flags | 51 random federations over TLS, with 3.3 million steps. |
+| The operator's tools, and the manual | 6, and 28 untrue or contradictory statements | 248 random backups and restores, and 25 upgrades from b8dfaeb. |
+
+Eight more tested the fixes, and found a regression in nearly every group of them. Two fixes were undone, wholly or in half. **The narrow second fixes had regressions as often as the first.**
+
+### Leads with no script
+
+- A failed write to the incident log only warns, and `status` seems not to notice.
+- A client's type check ignores the units of `std::chrono`. `check` never compares the enumerators at a connection's two ends.
+- `tail` may miss a stop if the one node that it asks for the directory is frozen. A client's first connection, and `canvass`, still count its own pause against their timeouts.
+- `certify --renew` seems to renew expired clients that were meant to be short-lived. `--stand-in-for` may outlast the start that it was meant for.
+- `status --copies` exits with 0 after `restart --node` with new code, although a replaced disk of that node would lack it.
+- At the first start after a `change` that migrated it, a federate whose new code cannot load its state is quarantined, and does not keep the earlier code.
+- `merge --from` a time past the run's end gives "1 owed". `incidents` exits with 2 on the folder of a node that a change added (`fixb-incidents-added-node-lost`).

@@ -251,7 +251,18 @@ Work takes no simulated time, so P3 is checked for logic and not under load. Soc
 crashes or hangs are outside it. Limits of megabytes, such as the cap on uncommitted work and the links' windows, are never met. A bug that needs three faults
 within milliseconds is still better hunted by the replication tests and the spin model.
 
+## The review of the allowances for `capped` and `frozen`
+
+A model that wrote neither judged both old checks wrong, and both new ones too loose. Its changes were made as it gave them, and it has not read the result.
+
+| Cause | Was still excused | Now |
+|---|---|---|
+| `capped` | Every sender of a shard with any short copy | Only if the receiver's leader is short, and has said that it cannot hold that link |
+| `frozen` | Any message within 500 ms of the last, after a freeze of any length | Only another shard's, for as long again as the freeze lasted |
+
+The time of arrival is still the product's own record. Seeds 1 to 1,500, 601 cramped ones and the three that had needed an allowance pass.
+
 ## An open seed
 
-Seed 724533 at c20b028, and at 30afc5e, fails with `nothing explains "busy"`. A leader that has just started with a wrong clock meets a long clock step, a pause and a step of every clock. It logs a stall of 89 ms that begins before its takeover.
+Seed 724533, the known issue `stall-called-busy`, at c20b028, and at 30afc5e, fails with `nothing explains "busy"`. A leader that has just started with a wrong clock meets a long clock step, a pause and a step of every clock. It logs a stall of 89 ms that begins before its takeover.
 The tags inside that stall and after the takeover get the cause `busy`, where `frozen` is right. No other check fails. The engine is told of only 37 ms lost, while the first such tag is held for 49 ms. A guess, not tested: `HostClock::take_stock` leaves out the sleep that the worker had planned, though work became due during it.
