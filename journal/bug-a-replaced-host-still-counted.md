@@ -65,9 +65,14 @@ A model that tested that change found two more. Both came from `stop` getting th
 | `fixb-stop-calls-dead-node-running`: a dead node was named because something silent had another node's old port | A silent address counted against every missing node. | It counts against the node that the file gives it to, and any that the file lacks. With `--connect` it still counts against all. |
 | `fixb-stop-misses-moved-spare`: a moved node with no shards ran on after exit code 0 | As many addresses as nodes were taken for a cluster file. | Only an address with that node's name speaks for it. |
 
-`MovedNode.WhatIsSilentAtItsOldAddressIsNoOtherNode` and `MovedNode.MayStillRunHoweverManyAddressesComeWithoutNames` fail without them. A rejection by another federation is not taken for an end, since it comes before any proof of who sent it.
+`MovedNode.WhatIsSilentAtItsOldAddressIsNoOtherNodeWithShards` and `MovedNode.MayStillRunHoweverManyAddressesComeWithoutNames` fail without them. A rejection by another federation is not taken for an end, since it comes before any proof of who sent it.
 
 The second find's stale cluster file stays open, as `stale-file-misses-moved-spare`. The file and every peer give the old address, which refuses, just as for a dead node. Exiting with 2 for both would fail every `stop` until a dead spare is replaced. The cure is for a node with no links to report its address to the others as it starts.
+
+The first of those fixes went too far, as a model that tested it found (`fixg-stop-misses-paused-spare`). A node with no shards had moved to the address that a stale file gave to another, and was paused, and `stop` exited with 0.
+No peer speaks for such a node, so paused there and dead look alike. A silent address now counts against every missing node with no shards again, and only those with shards are cleared.
+`MovedNode.MayStillRunIfItHasNoShardsAndIsSilentAtAnothersOldAddress` fails without that. The test of the first fix had a dead node with no shards, and so expected the guess. It now has one with shards.
+The cost is that a dead node with no shards is named again if a stale file has a silent address.
 
 ## Cost
 

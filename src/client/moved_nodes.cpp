@@ -67,19 +67,26 @@ Owners owners_of(Hub& hub, const NamedSeeds& seeds) {
   return owners;
 }
 
+bool has_shards(Hub& hub, NodeId node) {
+  return std::ranges::any_of(hub.topology().shards, [&](const protocol::ShardEntry& shard) {
+    return std::ranges::count(shard.copies, node) > 0;
+  });
+}
+
 /// The missing nodes that may be at a seed which does not answer. If it is nobody's, any of them may.
-std::set<NodeId> suspects_at(const Address& seed, const std::vector<NodeId>& missing, const Owners& owners) {
+/// One with no shards always may, since no peer would know that it had moved there.
+std::set<NodeId> suspects_at(Hub& hub, const Address& seed, const std::vector<NodeId>& missing,
+                             const Owners& owners) {
   std::set<NodeId> suspects{missing.begin(), missing.end()};
   if (std::ranges::count(owners, seed, &Owners::value_type::second) == 0) return suspects;
-  std::erase_if(suspects, [&](NodeId node) { return owners.contains(node) && owners.at(node) != seed; });
+  std::erase_if(suspects, [&](NodeId node) {
+    return has_shards(hub, node) && owners.contains(node) && owners.at(node) != seed;
+  });
   return suspects;
 }
 
 std::vector<NodeId> untraceable(Hub& hub, std::vector<NodeId> missing, const Owners& owners) {
-  std::erase_if(missing, [&](NodeId node) { return owners.contains(node); });
-  for (const protocol::ShardEntry& shard : hub.topology().shards) {
-    for (const NodeId node : shard.copies) std::erase(missing, node);
-  }
+  std::erase_if(missing, [&](NodeId node) { return owners.contains(node) || has_shards(hub, node); });
   return missing;
 }
 
@@ -120,8 +127,8 @@ Search search_for_missing(Hub& hub, const std::vector<Errand>& errands, Duration
   for (const Errand& seed : std::span{asked}.subspan(witnesses)) {
     if (seed.answer) continue;
     // A peer's word on whose it is comes first.
-    if (std::set<NodeId> suspects = suspects_at(seed.address.value(), missing, owners); !suspects.empty())
-      search.elsewhere.try_emplace(seed.address.value(), std::move(suspects));
+    std::set<NodeId> suspects = suspects_at(hub, seed.address.value(), missing, owners);
+    if (!suspects.empty()) search.elsewhere.try_emplace(seed.address.value(), std::move(suspects));
   }
   search.untraceable = untraceable(hub, std::move(missing), owners);
   return search;

@@ -43,6 +43,12 @@ class MovedNode : public BooksTest {
     ASSERT_EQ(stale.outline().nodes[node].address(), addresses_[node]);
   }
 
+  void misplace_in_cluster_file(NodeId node, std::uint16_t port) {
+    Cluster stale = config::read_cluster(folder_ / "cluster.toml");
+    stale.nodes[node].port = port;
+    write("cluster.toml", config::cluster_file_text(stale));
+  }
+
   void expect_to_be_seen_and_stopped(NodeId node, const std::string& where) {
     Program& status = start({"status", "--json", "--timeout=90s", where});
     status.exit_code();
@@ -99,15 +105,23 @@ TEST_F(MovedNode, MayStillRunHoweverManyAddressesComeWithoutNames) {
   EXPECT_EQ(json::parse(stop.out())["remaining"], json::array({fmt::format("node{}", without_shards)}));
 }
 
-TEST_F(MovedNode, WhatIsSilentAtItsOldAddressIsNoOtherNode) {
-  Cluster stale = config::read_cluster(folder_ / "cluster.toml");
+TEST_F(MovedNode, WhatIsSilentAtItsOldAddressIsNoOtherNodeWithShards) {
   const boost::asio::ip::tcp::acceptor silent{io_, {boost::asio::ip::address_v4::loopback(), 0}};
-  stale.nodes[with_shards].port = silent.local_endpoint().port();
-  write("cluster.toml", config::cluster_file_text(stale));
-  kill_node(without_shards);
+  misplace_in_cluster_file(0, silent.local_endpoint().port());
+  kill_node(with_shards);
   Program& stop = command({"stop", "--timeout=90s"});
   EXPECT_EQ(stop.exit_code(), 0) << stop.err();
-  EXPECT_EQ(nodes_[with_shards]->exit_code(), 0);
+  EXPECT_EQ(nodes_[0]->exit_code(), 0);
+}
+
+TEST_F(MovedNode, MayStillRunIfItHasNoShardsAndIsSilentAtAnothersOldAddress) {
+  const Cluster earlier = config::read_cluster(folder_ / "cluster.toml");
+  replace_elsewhere(without_shards, 0);
+  const std::uint16_t port = config::read_cluster(folder_ / "cluster.toml").nodes[without_shards].port;
+  write("cluster.toml", config::cluster_file_text(earlier));
+  misplace_in_cluster_file(with_shards, port);
+  nodes_[without_shards]->signal(SIGSTOP);
+  expect_stop_to_name(without_shards, "--cluster=cluster.toml");
 }
 
 TEST_F(MovedNode, HasEndedIfEveryAddressRefuses) {
