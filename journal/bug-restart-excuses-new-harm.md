@@ -34,3 +34,4 @@ Closes `fixd-failing-drive-excuses-starved-one` and `fixd-unplugged-drive-stops-
 
 **Tests.** `Harm.ASinkThatStillFails*` and `VerdictTest.ASinkThatFailedBefore*`, which failed without the fixes.
 `OneDeviceThatIsNotServedExcusesNoSecond` had expected the first bug: it let a failing sink stand beside one without commands. There the new trouble now replaces the old.
+A model that did not write the change checked it, and found the test as strict. The old input had two sinks behind where one had been, or else one trouble twice, which no verdict has. The first now expects harm, and the other expectations stay.
