@@ -57,3 +57,14 @@ Earlier code adds the same entry, and finds the name among its kept files. If it
 Earlier code whose optional import found nothing in `lib`, and which has no other file from there, cannot be told from an earlier release's, and gets a file that was added since.
 
 **Tests.** Five in `loading_test.py`, named `..._the_path...`. Four failed before. The fifth guards against a second copy of a file.
+
+### What a model found in testing that fix
+
+| Open find | Cause | Why it is open |
+|---|---|---|
+| `python-dunder-import-rebills`: 50 units that were booked at 1 cent were booked again at 1,000 | A bare `__import__("tariff")` passes no globals, so `run_import` knows no library, and kept code gets the present module. By reading, so do `pickle`, `pkgutil.resolve_name` and `pydoc.locate`. | Not tried, for lack of time. The caller's frame could name the library, as in `import_module`, but that leaves the other three. |
+| `python-new-plugin-stops-shard`: `LACKS THE CODE`, though the code is there | Kept code lists the present `lib`, and `seek` refuses the file that was added since. Before, it silently gave a wrong total. | Not tried, for lack of time. Kept code would need a listing of its own files. |
+
+**Fixed** (`fixh-split-namespace-refused`). A namespace package with parts in two such folders could not be imported, since `seek` stopped at the first. It now gathers each part until it meets a module or a regular package, which wins, as in Python. `test_a_namespace_package_may_have_parts_...` failed before.
+
+**Left**, by reading. A part that is installed or in a folder that joins `sys.path` after the package was first sought stays hidden. So do the other parts if one lies beside the module, or if they are joined by `pkgutil.extend_path`. Each gives an `ImportError`.

@@ -61,3 +61,10 @@ Storing all of a constant's paths would survive more edits, but grows each state
 **Left.** A constant that moves to another companion comes back as a copy, unless the module imports it by name.
 
 **Tests.** `test_new_code_may_reach_...`, `test_it_may_move_...` and `test_the_names_of_deep_constants_...`, which failed before.
+
+A snapshot with the earlier names, such as `.kinds.X`, gives a copy of that constant (`fixh-upgrade-loses-constants`). No release wrote those names, so they are not tried.
+
+### Another module's file named a constant
+
+A model testing that fix found it (`fixh-constant-named-by-other-module`). The walk started from every file of the folder's shared library, so a constant could be named by a file that only another module imports. A kept version lacks that file, and restored a copy.
+The walk now starts only from the module's own companions. `test_a_file_of_another_module_does_not_name_it` failed before.

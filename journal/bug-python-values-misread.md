@@ -27,3 +27,7 @@ For the enum, refusing at the port would need the members in the schema, which i
 **Cost.** One attribute is read for each enum that is decoded. Steps that were made with the dropped bits may replay differently. `|`, `&` and `^` are still Python's, and drop those bits from their result.
 
 **Test.** `test_a_flag_keeps_the_bits_that_it_lacks`, which failed before.
+
+**Open** (`python-flag-latch-drops-unknown`, found by a model testing that fix). `state.faults |= fault` latches 0 for an unknown bit, since the operators call `Flag(value)`, which drops it. `IntFlag` keeps it. No fix was tried, for lack of time: it would have to change the operators of the user's class.
+
+**Open** (`python-conform-flag-gets-strays`), and caused by that fix. A flag that asks for `boundary=enum.CONFORM` gets strays too, so a lookup by it misses. The plan was to exempt such a flag. But in Python 3.11.2 `CONFORM` is the default, and each class gets its own `_boundary_` whether it asked or not, so the two cannot be told apart. Exempting both would bring back the unknown fault that reads as none, which is worse.
