@@ -19,6 +19,16 @@
 
 **Tests.** `HandledFault` failed before. `LostThreadOfARuntime` with `strays` guards against the second option.
 
+## A reporter that resets SIGABRT
+
+`fixh-crash-reporter-skips-fail-safes`, a regression of the fix above, found by a model that was set to break it. A reporter that ended with `signal(SIGABRT, SIG_DFL); abort();` killed the node without its fail-safes, since only a new handler for the fault's own signal was heeded.
+
+**Fix.** A new handler for any crash signal counts as the crash.
+
+**Cost.** That includes a handler that swaps another crash signal's handler for a moment and would have mended the fault. A reporter that ends with SIGKILL, and replaces no handler first, still skips the fail-safes.
+
+**Test.** `AbortingReporter` failed before.
+
 ## A fault whose signal is blocked
 
 `fixa-masked-thread-crash-skips-fail-safes`: the kernel ends the process at once for such a fault, and libraries' threads often block every signal.

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <ucontext.h>
 
+#include <algorithm>
 #include <array>
 #include <thread>
 
@@ -134,14 +135,15 @@ void take_back_offer() {
   do_last_duty();
 }
 
-/// A handler that gives up replaces itself, and may then end the process without returning. Returns whether
-/// to make the change: one that only sets itself again would replace the trap's.
+/// A handler that gives up replaces itself, or the handler of the signal that it will end the process with.
+/// Returns whether to make the change: one that only sets itself again would replace the trap's.
 bool heed_new_handler(int signal, sighandler_t handler) {
-  if (offer.signal == 0 || offer.signal != signal) return true;
+  if (offer.signal == 0 || std::ranges::count(crash_signals, signal) == 0) return true;
   stack_t stack{};
   // It has left the signal stack by a jump.
   if (::sigaltstack(nullptr, &stack) == 0 && stack.ss_flags == 0) return true;
-  if (handler == earlier_actions.at(signal).sa_handler) return false;
+  const struct sigaction& earlier = earlier_actions.at(signal);
+  if (has_handler(earlier) && handler == earlier.sa_handler) return false;
   take_back_offer();
   return true;
 }

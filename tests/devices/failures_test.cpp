@@ -273,6 +273,21 @@ TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
 
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows"));
 
+using AbortingReporter = WithARuntime;
+
+TEST_P(AbortingReporter, LetsTheNodeStopItsDevices) {
+  write("runtime.aborts", "");
+  run_so_that(GetParam(), "strays");
+  if (GetParam() == "gauge") {
+    await("the driver's next run", [&] { return node().out().ends_with("stopped\ngauge runs\n"); });
+  } else {
+    EXPECT_NE(node().exit_code(), 0);
+  }
+  expect_both_stopped();
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, AbortingReporter, testing::Values("runtime", "gauge"));
+
 class Signalled : public Pumps, public testing::WithParamInterface<int> {};
 
 TEST_P(Signalled, ANodeStopsItsDevices) {

@@ -67,6 +67,10 @@ bool has_listeners() { return ::access("listeners", F_OK) == 0; }
 /// It deals with faults on its guard page. At any other it ends the process, as crash reporters do.
 void on_fault(int signal, siginfo_t* info, void* /*context*/) {
   if (info->si_addr == guard_page) return void(::mprotect(guard_page, 1, PROT_READ | PROT_WRITE));
+  if (::access("runtime.aborts", F_OK) == 0) {
+    std::signal(SIGABRT, SIG_DFL);
+    std::abort();
+  }
   std::signal(signal, SIG_DFL);
   ::kill(::getpid(), signal);
   ::pause();
