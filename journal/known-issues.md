@@ -49,7 +49,7 @@ The three fixes were kept. Before 6567a11, plain imports made a guard say "go" o
 ## The finds' first scripts, run again
 
 On 64c1cd4, 151 of the 180 passed and 9 showed their bug. Those are known issues, or were mended later (`stress-k30-large-state-endless-elections`, `stress-large-entry-starves-heartbeats`). `stress-k27-timeouts-feed-themselves` has syncs longer than its maxwait, as in `slow-syncs`.
-Thirteen could not judge for want of Mosquitto in that checkout. Seven more never reach their trigger: `guards-idle-clients-lock-operators-out`, `operator-change-after-kill-future-stop`, `operator-k4-join-again-outvotes-history`, `operator-pending-stop-disables-skip`,
+Thirteen could not judge for want of Mosquitto in that checkout; they and those two pass on 5e54ac6. Seven more never reach their trigger: `guards-idle-clients-lock-operators-out`, `operator-change-after-kill-future-stop`, `operator-k4-join-again-outvotes-history`, `operator-pending-stop-disables-skip`,
 `operator-request-stop-overridden`, `order-empty-struct-list-cannot-load` and `stress-k26-subscriber-holds-full-shard`. Each has a fix with a test of its own, but that the fix is why its setup fails was not checked again.
 
 ## Testers of 64c1cd4
