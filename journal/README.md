@@ -193,6 +193,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [One name that timed out cut clients off from every node](bug-slow-name-blocks-all-nodes.md)
 - [Each member of a bank cost a restart if they crashed one after another](bug-staggered-crashes.md)
 - [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
+- [A copy that had been behind ran a quarantined federate's broken code again](bug-stale-copy-replays-quarantined-code.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
 - [A leader whose disk had stalled counted as a current copy](bug-stalled-leader-counts-as-current.md)
 - [A state that was saved could not be loaded](bug-state-cannot-load.md)

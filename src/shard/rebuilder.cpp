@@ -18,8 +18,10 @@ constexpr Duration portion_time = 2ms;
 
 bool Rebuilder::replay_through(Index last) {
   if (replayer_ && !fits_log()) abandon();
-  if (lacking_code()) {
-    // Later snapshots may not need it.
+  // One with a barred federate must not pass over its release.
+  const bool is_unfed = replayer_ && !replayer_->last_term() && barred_.empty();
+  if (lacking_code() || is_unfed) {
+    // Later snapshots may not need the code that is lacking, or that has since been quarantined.
     const Round* round = rounds_.latest(log_);
     if (round != nullptr && round->index != replayer_->round()) abandon();
   }

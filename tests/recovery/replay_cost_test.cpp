@@ -56,6 +56,39 @@ TEST_F(ReplayOfLateMessages, ThoseWithNoVerdictYetWaitInOrder) {
   EXPECT_EQ(queue().next_tag(), Tag{10s});
 }
 
+struct Tally : Federate {
+  struct State {
+    int ticks = 0;
+  };
+  Timer tick{this, "tick", {.period = 10ms}};
+
+  static inline Time earliest = forever;
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& state) { earliest = std::min<Time>(earliest, 10ms * state.ticks++); });
+  }
+};
+
+// Its own last snapshot may be from before a quarantine, and would have it run the broken code again.
+TEST(ReplayOfACopyThatWasBehind, BeginsAtTheLatestSnapshotThatItIsSent) {
+  sim::Cluster cluster{R"(federate.tally = { type = "Tally", maxwait = "10ms" })", catalog_of<Tally>(), 3, 3};
+  cluster.options.snapshot_interval = 200ms;
+  cluster.start_all();
+  cluster.run_until(1s);
+  const ShardId shard = cluster.find("tally").shard;
+  const NodeId behind = cluster.leader_of(shard).value();
+  cluster.kill(behind);
+  cluster.run_until(3s);
+  for (NodeId node = 0; node < 3; ++node) {
+    if (node != behind) cluster.kill(node);
+  }
+  Tally::earliest = forever;
+  cluster.start_all();
+  cluster.run_until(5s);
+  EXPECT_GT(Tally::earliest, 2s);
+  EXPECT_LT(Tally::earliest, 4s);
+}
+
 /// Its reactions take a millisecond each.
 struct Plodder : Federate {
   struct State {};
