@@ -202,6 +202,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A node exited with 1 after a stop, so systemd started the federation again](bug-stop-undone-by-service-manager.md)
 - [A Python `on_lapse` that blocked let commands release the brake](bug-stuck-on-lapse-leaves-brake-off.md)
 - [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
+- [A thawed node's page showed its old reading](bug-thawed-page-shows-old-reading.md)
 - [The port's driver called statements lost that its subscriber had yet to read](bug-the-port-called-late-statements-lost.md)
 - [The run report counted work as missing that was never owed](bug-the-report-owed-what-nobody-did.md)
 - [`2.000` was read as 2 inside a list, a record or a cycle](bug-thousands-read-as-fraction.md)

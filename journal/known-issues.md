@@ -71,4 +71,3 @@ Eight more tested the fixes, and found a regression in nearly every group of the
 - `status --copies` exits with 0 after `restart --node` with new code, although a replaced disk of that node would lack it.
 - At the first start after a `change` that migrated it, a federate whose new code cannot load its state is quarantined, and does not keep the earlier code.
 - `merge --from` a time past the run's end gives "1 owed". `incidents` exits with 2 on the folder of a node that a change added (`fixb-incidents-added-node-lost`).
-- `monitoring.outage_page` failed once under TSan, while a second whole suite ran on the same machine: a thawed node's page showed "4 up" for a moment. By reading, a reading counts for a round and 4 s, and the test's freeze is only about that long. `Watch` could forget its readings when its own thread has stood still. Nothing was changed.

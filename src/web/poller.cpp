@@ -19,7 +19,14 @@ Poller::Poller(boost::asio::io_context& io, client::Topology topology, Listener&
   alarm_.set({});
 }
 
+client::Instant Poller::awake_since() const {
+  const client::Instant now = client::steady_now();
+  return now - ticked_at_ > patience_in_ticks * tick ? now : awake_since_;
+}
+
 void Poller::on_tick() {
+  awake_since_ = awake_since();
+  ticked_at_ = client::steady_now();
   const std::size_t phase = ticks_++ % ticks_per_round_;
   for (NodeId node = 0; node < lines_.size(); ++node) {
     const std::optional<std::size_t> asked_at = lines_[node].asked_at;

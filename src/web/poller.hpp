@@ -22,6 +22,8 @@ class Poller {
   Poller(boost::asio::io_context& io, client::Topology topology, Listener& listener);
 
   [[nodiscard]] Duration round() const { return ticks_per_round_ * tick; }
+  /// When this thread last stood still for so long that a node would have been given up on meanwhile.
+  [[nodiscard]] client::Instant awake_since() const;
 
  private:
   static constexpr Duration tick = std::chrono::milliseconds{50};
@@ -44,6 +46,8 @@ class Poller {
   std::vector<NodeId> with_more_;
   std::size_t ticks_per_round_;
   std::size_t ticks_ = 0;
+  client::Instant ticked_at_ = client::steady_now();
+  client::Instant awake_since_ = ticked_at_;
   client::Alarm alarm_{io_, [this] { on_tick(); }};
 };
 

@@ -90,7 +90,8 @@ void Watch::on_round() {
 
 /// If this thread or its host has stood still, what it last heard says nothing of the present.
 std::size_t Watch::nodes_lately_heard_of() const {
-  const client::Instant oldest = client::steady_now() - poller_.round() - oldest_reading;
+  const client::Instant oldest =
+      std::max(poller_.awake_since(), client::steady_now() - poller_.round() - oldest_reading);
   return std::ranges::count_if(heard_of_, [oldest](const auto& node) { return node.second >= oldest; });
 }
 

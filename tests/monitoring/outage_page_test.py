@@ -126,6 +126,19 @@ class PlainOutageTest(Outages, BrowserRig):
                 answer = eventually("the node", lambda: get(port, "/metrics", {"Authorization": secret}))
                 self.assertEqual(answer.status, 401)
 
+    def test_a_serving_node_that_froze_briefly_asks_again_before_it_answers(self):
+        self.run_nodes(4)
+
+        def nodes():
+            return json.loads(get(self.ports[0], "/api/live", self.bearer()).text).get("nodes")
+
+        eventually("a reading", nodes)
+        for node in (0, 3):
+            self.nodes[node].send_signal(signal.SIGSTOP)
+        time.sleep(2.5)  # Long enough for a node that ran to call the other one down.
+        self.nodes[0].send_signal(signal.SIGCONT)
+        self.assertEqual(eventually("a new reading", nodes)[3]["state"], "down")
+
     def test_a_question_about_a_frozen_node_holds_nothing_else_up(self):
         self.run_nodes(4)
         frozen = self.copies_of("late")[0]
