@@ -34,6 +34,8 @@ Drivers were suspected too, but a driver is always pinned, so only one host's mo
 
 A model that tested these fixes from outside found two more. Both are older than the fixes, and neither loses anything.
 
-`restart-ends-before-sink-is-tried` is open, and came too late for a fix to be tried. `restart --node` exits with 0, and about 5 s later the shard goes home to a sink that throws. Only shards with deadlines are awaited at home, and the trial is 1 s. The likely fix is to await the others too, after the last node and before the trial.
+`restart-ends-before-sink-is-tried` is closed. `restart --node` exited with 0, and about 5 s later the shard went home to a sink that threw. Only shards with deadlines were awaited at home, and the trial is 1 s.
+The others are now awaited too, after the last node and before the trial. Awaiting them in each turn would cost 5 s a node. `NewSink.IsTriedAtItsHomeBeforeTheRestartOfThatNodeEnds` fails without that.
+The cost is up to 5 s a restart, and exit code 2 if such a shard is not home within `--wait` and 5 s.
 
 `fixg-rollback-stopped-by-old-failure` is closed. A sink that had failed for under 10 s at the first look was no trouble yet, so once overdue it stopped the restart that brought its cure. [Counting such a sink as a faulty device](bug-restart-excuses-new-harm.md#a-failing-sink-excused-too-much-and-too-little) had mended that meanwhile: the find's script passed 3 of 3 runs, and failed 2 of 2 with that undone.

@@ -38,6 +38,25 @@ bool is_unharmed(client::Operator& federation, const RestartOptions& options, Du
   }
 }
 
+/// A sink is tried only where its shard is led, and shards without deadlines are slow to go home. Returns
+/// whether all have; if not, the result says why.
+bool are_shards_home(client::Operator& federation, const RestartOptions& options, const Turns& turns,
+                     RestartResult& result) {
+  constexpr std::chrono::seconds before_a_handback{5};
+  for (const RestartResult::Restarted& each : result.restarted) {
+    Neighbourhood around{federation, each.node, options.progress};
+    if (around.look().drained) continue;
+    std::vector<std::string> obstacles =
+        around.await_handback(later_by(options.limit, before_a_handback), true);
+    if (obstacles.empty()) continue;
+    result.stopped_at = each.node;
+    // Any harm is likely to be the cause.
+    if (is_unharmed(federation, options, {}, turns, result)) result.obstacles = std::move(obstacles);
+    return false;
+  }
+  return true;
+}
+
 /// One node's turn. It fills in the result's obstacles if it cannot finish.
 class Turn {
  public:
@@ -138,18 +157,20 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     }
     if (!result.obstacles.empty()) {
       result.stopped_at = name;
-      break;
+      return result;
     }
     result.restarted.push_back({name, std::chrono::steady_clock::now() - began});
     say(fmt::format("{}: back after {}", label, rough(result.restarted.back().took)));
-    const bool is_last = result.restarted.size() == names.size();
     turns.to_come.erase(name);
     turns.taken.insert(name);
-    if (!is_unharmed(federation, options, is_last ? options.trial : Duration{}, turns, result)) {
+    if (!is_unharmed(federation, options, {}, turns, result)) {
       result.stopped_at = name;
-      break;
+      return result;
     }
   }
+  if (are_shards_home(federation, options, turns, result) &&
+      !is_unharmed(federation, options, options.trial, turns, result))
+    result.stopped_at = names.back();
   return result;
 }
 

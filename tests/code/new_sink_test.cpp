@@ -72,6 +72,15 @@ TEST_F(NewSink, OneThatFailsStopsTheRestartAndItsFixDoesNot) {
   await_health();
 }
 
+TEST_F(NewSink, IsTriedAtItsHomeBeforeTheRestartOfThatNodeEnds) {
+  const json shards = output_of({"status", "--json"}).at(0).at("shards");
+  put(".", "raise OSError('no such book')");
+  const std::string home = shards.back().at("copies").at(0).at("node");
+  Program& restarting = command({"restart", "--node=" + home, "--wait=20s"});
+  EXPECT_EQ(restarting.exit_code(), 2);
+  EXPECT_THAT(restarting.out(), HasSubstr("the sink book has begun to fail"));
+}
+
 TEST_F(NewSink, AHostThatLacksItFailsTheRestart) {
   put("missed", "pass");
   kill_node(0);
