@@ -56,7 +56,7 @@ A model that tested this found `stop-misses-paused-moved-node` and `drain-misses
 | `drain` called the old address | It gave its order before any search. | It looks first. |
 
 So `stop` now exits with 2 where it cannot know: under `--connect` while a node with no shards is down, and if a stale cluster file names a silent host while a node is down. A silent neighbour delays `drain`'s order by one timeout.
-A node with no shards that has moved is still missed if the cluster file is stale too. `MovedNode.MayStillRun*` and `MovedNode.CanBeDrained` fail without these fixes.
+`MovedNode.MayStillRun*` and `MovedNode.CanBeDrained` fail without these fixes.
 
 A model that tested that change found two more. Both came from `stop` getting the cluster file's addresses without their names, which it now gets too.
 
@@ -67,7 +67,9 @@ A model that tested that change found two more. Both came from `stop` getting th
 
 `MovedNode.WhatIsSilentAtItsOldAddressIsNoOtherNodeWithShards` and `MovedNode.MayStillRunHoweverManyAddressesComeWithoutNames` fail without them. A rejection by another federation is not taken for an end, since it comes before any proof of who sent it.
 
-The second find's stale cluster file stays open, as `stale-file-misses-moved-spare`. The file and every peer give the old address, which refuses, just as for a dead node. Exiting with 2 for both would fail every `stop` until a dead spare is replaced. The cure is for a node with no links to report its address to the others as it starts.
+The second find's stale cluster file became `stale-file-misses-moved-spare`. The file and every peer gave the old address, which refuses, just as for a dead node. Exiting with 2 for both would fail every `stop` until a dead spare is replaced.
+A node with no shards now states its address to the copies of the shard that decides stops (`node/herald.hpp`), and the search asks those. It does so as it starts and every 10 s, since a peer that restarts forgets. A lasting connection would take a seat at those three nodes for every spare.
+Protocol 3 gains the question `StateAddress`. Both `MovedNode.WithNoShards*` tests fail without it. The tests of a node that nobody knows of now give it a file in which it reaches no peer, and expect what they did. Such a node is still missed if the operator's file is stale too.
 
 The first of those fixes went too far, as a model that tested it found (`fixg-stop-misses-paused-spare`). A node with no shards had moved to the address that a stale file gave to another, and was paused, and `stop` exited with 0.
 No peer speaks for such a node, so paused there and dead look alike. A silent address now counts against every missing node with no shards again, and only those with shards are cleared.

@@ -1,5 +1,7 @@
 #include "client/moved_nodes.hpp"
 
+#include "model/stop_plan.hpp"
+
 namespace tw::client {
 namespace {
 
@@ -21,11 +23,23 @@ std::optional<protocol::Whereabouts> whereabouts_in(const Errand& errand) {
   }
 }
 
+bool has_shards(Hub& hub, NodeId node) {
+  return std::ranges::any_of(hub.topology().shards, [&](const protocol::ShardEntry& shard) {
+    return std::ranges::count(shard.copies, node) > 0;
+  });
+}
+
 std::vector<Errand> ask_witnesses(Hub& hub, const std::vector<NodeId>& missing,
                                   const std::set<NodeId>& present) {
   std::set<NodeId> witnesses;
-  for (const protocol::ShardEntry& shard : hub.topology().shards) {
-    if (std::ranges::find_first_of(shard.copies, missing) == shard.copies.end()) continue;
+  const std::vector<protocol::ShardEntry>& shards = hub.topology().shards;
+  const bool all_have_shards =
+      std::ranges::all_of(missing, [&](NodeId node) { return has_shards(hub, node); });
+  const ShardId hears_the_rest = all_have_shards ? none : decider_among(shards);
+  for (ShardId id = 0; id < shards.size(); ++id) {
+    const protocol::ShardEntry& shard = shards[id];
+    if (id != hears_the_rest && std::ranges::find_first_of(shard.copies, missing) == shard.copies.end())
+      continue;
     std::ranges::copy_if(shard.copies, std::inserter(witnesses, witnesses.end()),
                          [&](NodeId node) { return present.contains(node); });
   }
@@ -67,14 +81,8 @@ Owners owners_of(Hub& hub, const NamedSeeds& seeds) {
   return owners;
 }
 
-bool has_shards(Hub& hub, NodeId node) {
-  return std::ranges::any_of(hub.topology().shards, [&](const protocol::ShardEntry& shard) {
-    return std::ranges::count(shard.copies, node) > 0;
-  });
-}
-
 /// The missing nodes that may be at a seed which does not answer. If it is nobody's, any of them may.
-/// One with no shards always may, since no peer would know that it had moved there.
+/// One with no shards always may, since it may have told no peer that it had moved there.
 std::set<NodeId> suspects_at(Hub& hub, const Address& seed, const std::vector<NodeId>& missing,
                              const Owners& owners) {
   std::set<NodeId> suspects{missing.begin(), missing.end()};

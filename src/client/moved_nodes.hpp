@@ -22,8 +22,8 @@ struct Search {
 };
 
 /// Looks for the nodes whose errands got no answer. It asks those that did answer and share a shard with one,
-/// and the seeds that the directory does not list. The hub takes an address once the node has answered there.
-/// Returns the nodes that have moved.
+/// or have a copy of the shard that decides stops if one has no shards, and the seeds that the directory does
+/// not list. The hub takes an address once the node has answered there. Returns the nodes that have moved.
 std::vector<NodeId> find_moved_nodes(Hub& hub, const std::vector<Errand>& errands, Duration timeout);
 
 /// Calls every node, and looks for those that do not answer.

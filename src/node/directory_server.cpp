@@ -80,6 +80,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       return clients_.send(client, to_bytes(protocol::Answer{monitor_.read(*asked)}));
     if (const auto* asked = std::get_if<protocol::FindNodes>(&question))
       return clients_.send(client, to_bytes(find(*asked)));
+    if (const auto* stated = std::get_if<protocol::StateAddress>(&question))
+      return clients_.send(client, to_bytes(hear(*stated)));
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
     if (auto* overview = std::get_if<protocol::Overview>(&answer)) {
@@ -101,9 +103,19 @@ protocol::Answer DirectoryServer::find(const protocol::FindNodes& asked) const {
   protocol::Whereabouts found{station_.node};
   for (const NodeId node : asked.nodes) {
     if (node >= nodes_.size()) throw Error("there is no node {}", node);
-    found.nodes.push_back({nodes_[node].name, nodes_[node].host, nodes_[node].port});
+    const auto stated = unlinked_.find(node);
+    const NodeSpec& known = nodes_[node];
+    found.nodes.push_back(
+        stated != unlinked_.end() ? stated->second : protocol::NodeEntry{known.name, known.host, known.port});
   }
   return found;
+}
+
+protocol::Answer DirectoryServer::hear(const protocol::StateAddress& stated) {
+  if (stated.plan != station_.plan) throw Error("that node runs another plan");
+  if (stated.node >= nodes_.size()) throw Error("there is no node {}", stated.node);
+  unlinked_[stated.node] = {nodes_[stated.node].name, stated.host, stated.port};
+  return protocol::Whereabouts{station_.node};
 }
 
 directory::Directory& DirectoryServer::directory() {

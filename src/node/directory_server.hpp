@@ -32,6 +32,7 @@ class DirectoryServer {
  private:
   void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
   [[nodiscard]] protocol::Answer find(const protocol::FindNodes& asked) const;
+  protocol::Answer hear(const protocol::StateAddress& stated);
   directory::Directory& directory();
 
   const net::Station& station_;
@@ -42,6 +43,7 @@ class DirectoryServer {
   net::EventLoop loop_;
   net::ClientTable clients_;
   std::vector<NodeSpec> nodes_ = station_.cluster.nodes;  // With the addresses that they last stated.
+  std::map<NodeId, protocol::NodeEntry> unlinked_;        // No client but an operator calls these.
   std::optional<Plan> plan_;
   std::optional<directory::Directory> directory_;
   std::optional<Permits> permits_;

@@ -19,6 +19,7 @@
 #include "node/directory_server.hpp"
 #include "node/drivers.hpp"
 #include "node/fail_safes.hpp"
+#include "node/herald.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/meter.hpp"
@@ -93,6 +94,7 @@ class Node final : Overseer {
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
+  std::optional<Herald> herald_;
   ServiceManager service_;
 
   std::size_t ready_workers_ = 0;
@@ -152,6 +154,7 @@ std::optional<int> Node::run() {
       setup_.shards, setup_.catalog, setup_.station.node, client::Address{self_.host, self_.port}.text(),
       identity_of(options_), [this] { return setup_.now(); }, containment_.legacy(),
       static_cast<Overseer&>(*this));
+  if (setup_.shards.empty()) herald_.emplace(loop_.io(), setup_.station, setup_.stops.copies);
   await_signal();
   tick();
 
@@ -260,6 +263,7 @@ void Node::tick() {
   service_.reach(recovered && !failed_ ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
   tell_counters();
   tell_of_correction();
+  if (herald_) herald_->poll();
   // One node sees an agreed stop through, unless the process that started the nodes does.
   if (options_.stop_at && !options_.status_fd && leads_first_shard_ && setup_.now() > *options_.stop_at) {
     coordinate_stop(Tag{*options_.stop_at});

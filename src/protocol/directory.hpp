@@ -81,8 +81,17 @@ struct FindNodes {
   std::vector<NodeId> nodes;
 };
 
+/// A node with no shards has no links, so it tells the copies of the shard that decides stops where it is.
+/// They pass that on in Whereabouts. The answer is one with no nodes.
+struct StateAddress {
+  std::uint64_t plan = 0;
+  NodeId node = 0;
+  std::string host;
+  std::uint16_t port = 0;
+};
+
 using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, FindNodes>;
+                              Restart, GetReading, FindNodes, StateAddress>;
 
 struct NodeEntry {
   std::string name;

@@ -22,7 +22,7 @@ class MovedNode : public BooksTest {
     launch(7, two_pairs);
   }
 
-  void replace_elsewhere(NodeId node, NodeId unaware) {
+  Cluster prepare_replacement(NodeId node) {
     nodes_[node]->await_text("ticket is ");
     kill_node(node);
     const std::string said = nodes_[node]->err();
@@ -32,9 +32,30 @@ class MovedNode : public BooksTest {
     cluster.nodes[node].port = ports_.emplace_back(io_).number();
     write("cluster.toml", config::cluster_file_text(cluster));
     const std::string name = fmt::format("--name=node{}", node);
-    ASSERT_EQ(command({"init", "books.toml", "--data=spare", name, "--replace", ticket}).exit_code(), 0);
-    nodes_[node] = &command({"node", "books.toml", "--data=spare", name, "--no-realtime"});
+    EXPECT_EQ(command({"init", "books.toml", "--data=spare", name, "--replace", ticket}).exit_code(), 0);
     address_ = fmt::format("{}:{}", cluster.nodes[node].host, cluster.nodes[node].port);
+    return cluster;
+  }
+
+  void run_replacement(NodeId node, const std::string& cluster_file) {
+    nodes_[node] = &start({"node", "books.toml", "--data=spare", fmt::format("--name=node{}", node),
+                           "--no-realtime", "--cluster=" + cluster_file});
+  }
+
+  /// The node with no shards reaches no other, so none knows where it is.
+  void replace_unheard() {
+    Cluster astray = prepare_replacement(without_shards);
+    for (NodeId node = 0; node < astray.nodes.size(); ++node) {
+      if (node != without_shards) astray.nodes[node].port = ports_.emplace_back(io_).number();
+    }
+    write("astray.toml", config::cluster_file_text(astray));
+    run_replacement(without_shards, "astray.toml");
+    nodes_[without_shards]->await_text("ticket is ");
+  }
+
+  void replace_elsewhere(NodeId node, NodeId unaware) {
+    prepare_replacement(node);
+    run_replacement(node, "cluster.toml");
     await("its copies", [&] {
       return start({"status", "--copies", "--connect", address_}).exit_code() == 0;
     });
@@ -66,6 +87,18 @@ class MovedNode : public BooksTest {
     EXPECT_EQ(json::parse(stop.out())["remaining"], json::array({fmt::format("node{}", node)}));
   }
 
+  /// Leaves the cluster file as it was before.
+  void move_the_node_without_shards() {
+    const std::string stale = read_text(folder_ / "cluster.toml");
+    replace_elsewhere(without_shards, 0);
+    write("cluster.toml", stale);
+    await("word of its address", [&] {
+      Program& status = command({"status", "--json"});
+      status.exit_code();
+      return status.out().find(address_) != std::string::npos;
+    });
+  }
+
   std::string address_;
 };
 
@@ -75,8 +108,19 @@ TEST_F(MovedNode, IsFoundThroughTheNodesThatItSharesShardsWith) {
 }
 
 TEST_F(MovedNode, IsFoundThroughTheClusterFile) {
-  replace_elsewhere(without_shards, 0);
+  replace_unheard();
   expect_to_be_seen_and_stopped(without_shards, "--cluster=cluster.toml");
+}
+
+TEST_F(MovedNode, WithNoShardsIsFoundDespiteAStaleClusterFile) {
+  move_the_node_without_shards();
+  expect_to_be_seen_and_stopped(without_shards, "--cluster=cluster.toml");
+}
+
+TEST_F(MovedNode, WithNoShardsMayStillRunIfItIsSilentWhereItSaidItWas) {
+  move_the_node_without_shards();
+  nodes_[without_shards]->signal(SIGSTOP);
+  expect_stop_to_name(without_shards, "--cluster=cluster.toml");
 }
 
 TEST_F(MovedNode, MayStillRunIfItIsSilentWhereItsPeersHaveIt) {
@@ -86,18 +130,18 @@ TEST_F(MovedNode, MayStillRunIfItIsSilentWhereItsPeersHaveIt) {
 }
 
 TEST_F(MovedNode, MayStillRunIfItIsSilentWhereTheClusterFileHasIt) {
-  replace_elsewhere(without_shards, 0);
+  replace_unheard();
   nodes_[without_shards]->signal(SIGSTOP);
   expect_stop_to_name(without_shards, "--cluster=cluster.toml");
 }
 
 TEST_F(MovedNode, MayStillRunIfNobodyKnowsWhereItIs) {
-  replace_elsewhere(without_shards, 0);
+  replace_unheard();
   expect_stop_to_name(without_shards, "--connect=" + addresses_[0]);
 }
 
 TEST_F(MovedNode, MayStillRunHoweverManyAddressesComeWithoutNames) {
-  replace_elsewhere(without_shards, 0);
+  replace_unheard();
   Arguments arguments{"stop", "--json", "--timeout=90s"};
   for (const std::string& address : addresses_) arguments.push_back("--connect=" + address);
   Program& stop = start(arguments);
@@ -116,7 +160,7 @@ TEST_F(MovedNode, WhatIsSilentAtItsOldAddressIsNoOtherNodeWithShards) {
 
 TEST_F(MovedNode, MayStillRunIfItHasNoShardsAndIsSilentAtAnothersOldAddress) {
   const Cluster earlier = config::read_cluster(folder_ / "cluster.toml");
-  replace_elsewhere(without_shards, 0);
+  replace_unheard();
   const std::uint16_t port = config::read_cluster(folder_ / "cluster.toml").nodes[without_shards].port;
   write("cluster.toml", config::cluster_file_text(earlier));
   misplace_in_cluster_file(with_shards, port);
