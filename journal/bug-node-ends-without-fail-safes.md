@@ -26,4 +26,4 @@ The program has its own `pthread_create`, as it has its own `exit`. That tells a
 
 **Not covered.** A stack overflow on the main thread, and other fatal signals, such as SIGUSR1: modules may have uses for those. [Handled faults and blocked signals](bug-handled-and-blocked-faults.md) came later.
 
-**Tests.** `LostThread`, `LostThreadOfASink`, `Signalled` and `UpSignalled` in `tests/devices`, which all failed before. `SignalsThatWereIgnoredAtTheStartStaySo` guards `nohup`.
+**Tests.** `LostThread`, `LostThreadOfASink`, `Signalled` and `UpSignalled` in `tests/devices`, which all failed before. `SignalsThatWereIgnoredAtTheStartStaySo` guards `nohup`. `FailedUp.WaitsForItsNodesToStopTheirDevices` makes `up` fail at a wipe, and fails if it kills its nodes at once.

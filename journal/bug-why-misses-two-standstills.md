@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `Why.NothingRunsWhileTheLogIsAheadOfTheClock` and `Why.NamesTheShardThatDecidesStopsWhileATimerWaitsForIt` failed without the fix. Only the finds' scripts showed the brief status, and both pass.
+**Tests.** `Why.NothingRunsWhileTheLogIsAheadOfTheClock` and `Why.NamesTheShardThatDecidesStopsWhileATimerWaitsForIt` failed without the fix. `Why.HearsThatALogIsAheadOfTheClock` runs real nodes, and fails if the brief status leaves `log_ahead` out. Both finds' scripts pass.

@@ -139,6 +139,22 @@ TEST_F(Why, ASinkThatGetsNoCommandIsATroubleUnderEveryLeader) {
   }
 }
 
+TEST_F(Why, HearsThatALogIsAheadOfTheClock) {
+  module_ = COUNTING_MODULE;
+  create(3, R"(federate.counter = { type = "Counter", timers.tick.skip = true })");
+  for (NodeId node = 0; node < 3; ++node)
+    nodes_[node] =
+        &command({"node", "books.toml", fmt::format("--name=node{}", node), "--no-realtime", "--ahead=30h"});
+  await("work at that time", [&] {
+    Program& tail = command({"tail", "counter.count", "--count=1"});
+    return tail.exit_code() == 0 && !tail.out().empty() &&
+           json::parse(tail.out()).at("tag").at("time_ns") > Duration{29h}.count();
+  });
+  for (NodeId node = 0; node < 3; ++node) kill_node(node);
+  for (NodeId node = 0; node < 3; ++node) run_node(node);
+  EXPECT_THAT(await_cause("counter", "log_ahead")["cause"].dump(), HasSubstr("past the time on node"));
+}
+
 TEST_F(Why, NamesASilentClientUntilItEndsItsStream) {
   launch(1, metered_clerk);
   const json answer = await_cause("clerk", "silent_client");
