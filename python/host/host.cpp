@@ -104,14 +104,18 @@ extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const ch
   tw::python::add_types(file, home, catalog);
 }
 
-/// What a loaded file was run from, by path from its folder. Its own content is under the empty path.
+/// The path and content of each file that a loaded one was run from, by the name to keep it under. Its own
+/// name is empty.
 extern "C" [[gnu::visibility("default")]] void tagwarden_python_files(
-    const char* file, std::map<std::string, std::string>& files) {
+    const char* file, std::map<std::string, std::pair<std::string, std::string>>& files) {
   namespace py = pybind11;
   const py::gil_scoped_acquire gil;
   try {
-    const py::dict run = py::module_::import("tagwarden._hosting").attr("files_run")(py::bytes{file});
-    for (const auto& [name, content] : run) files[name.cast<std::string>()] = content.cast<std::string>();
+    for (const py::handle each :
+         py::module_::import("tagwarden._hosting").attr("files_run")(py::bytes{file})) {
+      const auto [name, path, content] = each.cast<std::tuple<std::string, std::string, std::string>>();
+      files[name] = {path, content};
+    }
   } catch (const py::error_already_set& error) {
     throw std::runtime_error(error.what());
   }

@@ -11,8 +11,9 @@ from typing import Any
 
 from ._core import Form
 from ._facts import parts_of as shapes_in
+from ._lookups import LIBRARY
 from ._shapes import name_of, shape_of
-from ._versions import LIBRARY, companions_of
+from ._versions import companions_of
 
 PLAIN = {bool, int, float, str, bytes, type(None)}
 COLLECTIONS: tuple[Any, ...] = (tuple, list, set, frozenset)

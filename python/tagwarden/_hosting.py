@@ -10,6 +10,7 @@ from pathlib import Path
 from types import ModuleType, TracebackType
 from typing import Any
 
+from . import _lookups, _versions
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
 from ._facts import facts_of
@@ -23,6 +24,7 @@ from .sink import Sink
 
 MOST_FRAMES = 12
 MOST_CHARACTERS = 4000  # Reasons are logged, and every status carries them.
+IMPORTERS = {_lookups.__file__, _versions.__file__}  # Like Python's own, they are left out of a traceback.
 RESERVED = {"state", "params", *vars(Federate), *vars(Sink), *Federate.__annotations__}
 
 
@@ -31,7 +33,9 @@ class Overdue(BaseException):
 
 
 def describe(error: BaseException, trace: TracebackType | None) -> str:
-    text = "".join(traceback.format_exception(type(error), error, trace, limit=-MOST_FRAMES)).rstrip()
+    report = traceback.TracebackException(type(error), error, trace, limit=-MOST_FRAMES, compact=True)
+    report.stack[:] = [frame for frame in report.stack if frame.filename not in IMPORTERS]
+    text = "".join(report.format()).rstrip()
     if len(text) > MOST_CHARACTERS:
         text = f"{text[:MOST_CHARACTERS // 2]}\n...\n{text[-MOST_CHARACTERS // 2:]}"
     return text.encode(errors="backslashreplace").decode()
@@ -41,10 +45,15 @@ present: dict[Path, tuple[Version, set[str]]] = {}
 """What each file was last loaded as, and the names of its types' classes."""
 
 
-def files_run(file: bytes) -> dict[bytes, bytes]:
-    """What a loaded file was run from, by path from its folder. Its own is under the empty path."""
+def files_run(file: bytes) -> list[tuple[bytes, bytes, bytes]]:
+    """The name to keep it under, the path and the content of each that a loaded file was run from.
+
+    Its own name is empty.
+    """
     version, _ = present[Path(os.fsdecode(file))]
-    return {b"": version.source} | {os.fsencode(path): text for path, text in version.companions.items()}
+    return [(b"", file, version.source),
+            *((os.fsencode(name), os.fsencode(version.origins.get(name, version.home / name)), text)
+              for name, text in version.companions.items())]
 
 
 def kept_version(file: Path, home: Path) -> Version:

@@ -4,26 +4,58 @@ import functools
 import importlib.machinery
 import os
 import sys
+import typing
 from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
+
+OUTSIDE = "^"  # Starts the place of a folder outside the module's.
+
+
+class Entry(typing.NamedTuple):
+    place: Path  # Under which its files are kept.
+    folder: Path
 
 
 @functools.cache
 def given_entries() -> frozenset[str]:
     """Those from before any module ran, such as `PYTHONPATH`'s."""
-    return frozenset(sys.path)
+    return frozenset(os.path.realpath(each) for each in sys.path)
+
+
+def spellings(path: str, home: Path) -> list[tuple[Path, Path]]:
+    return [(Path(os.path.abspath(path)), Path(os.path.abspath(home))),
+            (Path(os.path.realpath(path)), Path(os.path.realpath(home)))]
+
+
+def place_within(path: str, home: Path) -> Path | None:
+    return next((each.relative_to(root) for each, root in spellings(path, home) if each.is_relative_to(root)),
+                None)
+
+
+def place_outside(entry: str, home: Path) -> Path:
+    """It says nothing of where either folder is, since each host must give the code the same name."""
+    for folder, root in spellings(entry, home):
+        if folder in root.parents:
+            return Path(OUTSIDE, OUTSIDE * len(root.relative_to(folder).parts))
+    return Path(OUTSIDE, os.path.basename(os.path.abspath(entry)))
 
 
 @functools.cache
-def place_of(entry: str, home: Path) -> Path | None:
-    """Its path from the module's folder, if a module added it and it leads there."""
-    for folder, root in [(Path(os.path.abspath(entry)), os.path.abspath(home)),
-                         (Path(os.path.realpath(entry)), os.path.realpath(home))]:
-        if entry not in given_entries() and folder.is_relative_to(root):
-            place = folder.relative_to(root)
-            return None if {"site-packages", "dist-packages"} & set(place.parts) else place
-    return None
+def own_entry(entry: str, home: Path) -> Entry | None:
+    """None unless a module added it, and it leads to no installed code."""
+    if os.path.realpath(entry) in given_entries() or os.path.isfile(entry):
+        return None
+    if place := place_within(entry, home):
+        return None if {"site-packages", "dist-packages"} & set(place.parts) else Entry(place, home / place)
+    folder = Path(os.path.abspath(entry))
+    if {"site-packages", "dist-packages"} & set(folder.parts) or folder.is_relative_to("/usr/lib"):
+        return None
+    return Entry(place_outside(entry, home), folder)
+
+
+def entries(home: Path) -> list[tuple[str, Entry | None]]:
+    return [(each, own_entry(each, home)) for each in sys.path if isinstance(each, str)]
 
 
 @functools.cache
@@ -33,17 +65,24 @@ def installed_in(folder: Path) -> set[str]:
             for line in record.read_text(errors="replace").splitlines()}
 
 
-def places_for(name: str, home: Path, loaded: ModuleType | None) -> Iterator[Path]:
-    """Where under `home` Python would look, before it came to an installed module of that name.
+def entries_for(name: str, home: Path, loaded: ModuleType | None) -> Iterator[Entry]:
+    """Where among the module's own Python would look, before it came to an installed module of that name.
 
-    It would give one that is `loaded` already without looking.
+    It would give one that is `loaded` already without looking, but goes on looking for a namespace's parts.
     """
-    entries = [(entry, place_of(entry, home)) for entry in sys.path if isinstance(entry, str)]
-    own = tuple(os.path.join(os.path.abspath(entry), name) for entry, place in entries if place)
-    if not own or loaded and not str(getattr(loaded, "__file__", "")).startswith(own):
+    every = entries(home)
+    own = tuple(os.path.join(os.path.abspath(text), name) for text, entry in every if entry)
+    file = getattr(loaded, "__file__", None)
+    if not own or loaded and not (str(file).startswith(own) if file else hasattr(loaded, "__path__")):
         return
-    for entry, place in entries:
-        if place and name not in installed_in(home / place):
-            yield place
-        elif (spec := importlib.machinery.PathFinder.find_spec(name, [entry])) and spec.origin:
+    for text, entry in every:
+        if entry and name not in installed_in(entry.folder):
+            yield entry
+        elif (spec := importlib.machinery.PathFinder.find_spec(name, [text])) and spec.origin:
             return
+
+
+def installed_parts(package: list[str], home: Path) -> list[str]:
+    """Of a namespace package, whose name is given in its parts."""
+    return [part for text, entry in entries(home) if not entry or package[0] in installed_in(entry.folder)
+            if os.path.isdir(part := os.path.join(text, *package))]

@@ -1,7 +1,7 @@
 """What a file of federates is made of, and how each version of it runs from the bytes that were read."""
 
 import ast
-import builtins
+import contextlib
 import contextvars
 import hashlib
 import importlib.abc
@@ -13,16 +13,16 @@ import typing
 from collections.abc import Sequence
 from pathlib import Path
 from types import CodeType, ModuleType
-from typing import Any
 
-from ._contexts import before_import, run_top_level
-from ._search_path import given_entries, places_for
+from ._contexts import run_top_level
+from ._lookups import LIBRARY, answer_imports, answering_listings, claimed, plain_import_module
+from ._search_path import (OUTSIDE, Entry, entries, entries_for, given_entries, installed_in, installed_parts,
+                           place_within)
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
-LIBRARY = "__tagwarden_library__"  # The global by which a module's imports are known for its own.
 
 Files = dict[Path, bytes]
-"""By their paths from the module's folder."""
+"""By their paths from the module's folder, or under the place of a folder outside it."""
 
 
 def nodes_of(source: bytes) -> typing.Iterator[ast.AST]:
@@ -46,13 +46,21 @@ def code_under(folder: Path) -> typing.Iterator[Path]:
         if any(os.path.samefile(place, parent) for parent in Path(place).parents):
             folders.clear()  # A link back up.
             continue
+        if "tagwarden-folder" in files or "pyvenv.cfg" in files:
+            folders.clear()  # A node's data folder, which has earlier code, or an environment.
+            continue
         yield from (file for name in files
                     if (file := Path(place, name)).suffix in (".py", ".so") and file.is_file())
 
 
 def is_installed(name: str) -> bool:
-    spec = None if name in owners else importlib.util.find_spec(name)
-    return name in sys.stdlib_module_names or bool(spec and spec.origin)
+    if name in sys.stdlib_module_names or name in owners:
+        return name not in owners
+    if name in sys.modules:
+        return bool(getattr(sys.modules[name], "__file__", None))
+    specs = (each.find_spec(name, None) for each in sys.meta_path
+             if hasattr(each, "find_spec") and not isinstance(each, Library))
+    return bool((spec := next(filter(None, specs), None)) and spec.origin)
 
 
 def files_of(name: str, folder: Path) -> list[Path]:
@@ -91,52 +99,39 @@ def sources_for(place: Path) -> list[Path]:
     return [Path(f"{stem}{suffix}") for stem in (place / "__init__", place) for suffix in SUFFIXES]
 
 
+def is_whole(place: Path, files: Files) -> bool:
+    """Whether Python would look for no other part of it."""
+    source = next((file for file in sources_for(place) if file in files), None)
+    return source is not None and not (source.parent == place and b"extend_path(" in files[source])
+
+
+def is_outside(path: Path) -> bool:
+    return path.parts[:1] == (OUTSIDE,)
+
+
 def is_part_of(companion: Path, name: str, place: Path) -> bool:
     return place in companion.parents and name_of(companion.relative_to(place)) == name
 
 
-plain_import = builtins.__import__
-plain_import_module = importlib.import_module
+def is_listed_code(path: Path) -> bool:
+    is_code = path.suffix in (".py", ".so") and path.is_file() or os.path.isfile(path / "__init__.py")
+    return is_code and name_of(Path(path.name)) not in installed_in(path.parent)
+
+
 shared: list["Library"] = []
 """Those of present modules."""
 owners: dict[str, "Library"] = {}
 """Whose companion each plain name stands for."""
+aliases: set[str] = set()
+"""The private names that stand for installed modules."""
 finished: dict[str, tuple[ModuleType, "Version"]] = {}
 """By package, which only one library may have."""
 
 
 def companions_of(module: ModuleType) -> set[str]:
     """Their `__file__`s. Its library may hold those of other modules too."""
-    return {str(version.home / path) for each, version in finished.values() if each is module
+    return {str(vars(module)[LIBRARY].seems_at(path)) for each, version in finished.values() if each is module
             for path in version.companions}
-
-
-def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
-               level: int = 0) -> ModuleType:
-    """Takes the place of `__import__`, so that each version's import statements find its own companions."""
-    importer = globals if isinstance(globals, dict) else {}
-    library = None if level else importer.get(LIBRARY)
-    top = name.partition(".")[0]
-    if library:
-        library.seek(top, importer.get("__file__"))
-    if library and top in owners and top not in library.names and top not in owners[top].places:
-        raise ModuleNotFoundError(f"{top!r} is part of the code in {owners[top].folder}: put a copy beside "
-                                  f"{importer.get('__file__')}", name=name)
-    prefix = library.prefix_of(top) if library else ""
-    before_import("." * level + prefix + name, importer.get("__package__"), fromlist)
-    module = plain_import(prefix + name, globals, locals, fromlist, level)
-    return sys.modules[prefix + top] if prefix and not fromlist else module
-
-
-def import_module(name: str, package: str | None = None) -> ModuleType:
-    """Likewise for `importlib`'s."""
-    caller = sys._getframe().f_back
-    importer = caller.f_globals if caller else {}
-    if (library := importer.get(LIBRARY)) and (top := name.partition(".")[0]):
-        library.seek(top, importer.get("__file__"))
-        name = library.prefix_of(top) + name
-    before_import(name, package)
-    return plain_import_module(name, package)
 
 
 class Version:
@@ -151,6 +146,7 @@ class Version:
         self.source = source
         self.companions = companions
         self.shares = shares
+        self.origins: dict[Path, Path] = {}  # Of the companions that lie outside the folder.
         self.package = self.digest()
         self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
 
@@ -179,20 +175,23 @@ class Version:
         return bound([self.source]), bound(self.companions.values())
 
     def run(self) -> ModuleType:
-        if self.package in finished:
+        while self.package in finished:
             module, earlier = finished[self.package]
-            self.context, self.companions = earlier.context, earlier.companions
-            return module
+            if not self.shares or earlier.home == self.home or earlier.companions == self.companions:
+                self.context, self.companions = earlier.context, earlier.companions
+                self.origins = earlier.origins
+                return module
+            self.package = self.package.replace(">", "'>")  # In this folder `sys.path` leads to other files.
         given_entries()
-        setattr(builtins, "__import__", run_import)
-        setattr(importlib, "import_module", import_module)
+        answer_imports()
         name = f"{self.package} itself"
         module = sys.modules[name] = ModuleType(name)
         library = self.library()
         loader = Loader(name, self.home / self.file.name, self.file, self.source, library)
         library.is_open = self.shares
         try:
-            self.context.run(run_top_level, lambda: loader.exec_module(module))
+            with answering_listings():
+                self.context.run(run_top_level, lambda: loader.exec_module(module))
             if self.shares:
                 self.gather(library)
         finally:
@@ -205,18 +204,28 @@ class Version:
     def gather(self, library: "Library") -> None:
         """Adds what it reaches by way of `sys.path`, which is known only once its top level has run."""
         names: set[str] = set()
-        unread = {Path(self.file.name): self.source}
-        library.sought.setdefault(str(self.home / self.file.name), set()).update(library.sought.get(None, ()))
+        own = str(self.home / self.file.name)
+        library.sought.setdefault(own, set()).update(library.sought.get(None, ()))
+        read: set[Path] = set()
+        unread = {own: self.source}
         while unread:
             file, source = unread.popitem()
-            for name in {*imported_by(source), *library.sought.get(str(self.home / file), ())} - names:
+            wanted = {*imported_by(source), *library.sought.get(file, ())}
+            found: Files = {}
+            for folder in library.listed.get(file, ()):
+                listed, files = library.read_listed(folder)
+                wanted |= listed
+                found |= files
+            for name in wanted - names:
                 names.add(name)
                 library.seek(name)
                 if name in library.names:
                     for place in library.places_of(name):
-                        files = library.files_at(name, place)
-                        self.companions |= files
-                        unread |= files
+                        found |= library.files_at(name, place)
+            self.companions |= found
+            unread |= {str(library.seems_at(path)): found[path] for path in found.keys() - read}
+            read |= found.keys()
+        self.origins = library.origins
 
     def library(self) -> "Library":
         library = next((each for each in shared if self.shares and each.agrees_with(self)), None)
@@ -244,6 +253,12 @@ class Library:
         self.names: set[str] = set()
         self.places: dict[str, list[Path]] = {}  # Of the names that were found by way of `sys.path`.
         self.sought: dict[str | None, set[str]] = {}  # While it was open, by the importing file if known.
+        self.listed: dict[str | None, set[str]] = {}  # Likewise.
+        self.searched: dict[str, list[str]] = {}  # What `sys.path` was when each name was last sought.
+        self.inherited = [Path(os.path.abspath(text)) for text, entry in entries(self.home)
+                          if entry and is_outside(entry.place) and self.shares]
+        self.outside: dict[Entry, None] = {}  # Those that it has met, in order.
+        self.origins: dict[Path, Path] = {}
         self.folders: set[Path] = set()
         package = sys.modules[self.package] = ModuleType(self.package)
         package.__path__ = []
@@ -251,13 +266,14 @@ class Library:
 
     def agrees_with(self, version: Version) -> bool:
         return (self.folder == version.folder
-                and not any(self.places_of(name_of(path)) != [Path()] for path in version.companions)
+                and all(self.places_of(name_of(path))[0] == Path() for path in version.companions)
                 and all(self.companions.get(path, text) == text for path, text in version.companions.items()))
 
     def add(self, names: set[str], companions: Files) -> None:
         if self.shares:
             for name in names - self.names - sys.stdlib_module_names - sys.modules.keys():
                 owners.setdefault(name, self)
+        claimed.update(names)
         self.names |= names
         self.companions |= companions
         self.folders |= {folder for path in companions for folder in path.parents}
@@ -269,75 +285,168 @@ class Library:
     def files_at(self, name: str, place: Path) -> Files:
         return {path: text for path, text in self.companions.items() if is_part_of(path, name, place)}
 
+    def seems_at(self, path: Path) -> Path:
+        """Where the companion is, or would be now. Folders outside the module's may share a place."""
+        if path in self.origins:
+            return self.origins[path]
+        paths = [entry.folder / path.relative_to(entry.place) for entry in self.outside
+                 if path.is_relative_to(entry.place)] or [self.home / path]
+        return paths[0] if len(paths) == 1 else next(filter(os.path.exists, paths), paths[0])
+
+    def read(self, entry: Entry, files: typing.Iterable[Path]) -> Files:
+        paths = {entry.place / file.relative_to(entry.folder): file for file in files}
+        if is_outside(entry.place):
+            self.origins.update({path: file for path, file in paths.items() if path not in self.origins})
+        return {path: self.companions[path] if path in self.companions else self.seems_at(path).read_bytes()
+                for path in paths}
+
     def seek(self, name: str, importer: str | None = None) -> None:
-        """Makes a companion of what `sys.path` leads to within the folder, or Python would read it unhashed.
+        """Makes a companion of what the entries that modules added lead to, or Python would read it unhashed.
 
         An earlier release kept nothing of such a place. Its code gets what is there now.
         """
         if self.is_open:
             self.sought.setdefault(importer, set()).add(name)
-        if name in self.names:
+        known = self.places_of(name) if name in self.names else []
+        if known and (self.shares and not self.is_open or self.searched.get(name) == sys.path):
+            return
+        self.searched[name] = list(sys.path)
+        if any(is_whole(place / name, self.companions) for place in known):
             return
         is_kept = not self.shares and any(name in path.with_suffix("").parts for path in self.companions)
-        loaded = None if is_kept or name in owners else sys.modules.get(name)
+        loaded = None if known or is_kept or name in owners else sys.modules.get(name)
         found: dict[Path, Files] = {}
         unread: list[Path] = []
-        for place in places_for(name, self.home, loaded):
-            there = files_of(name, self.home / place)
+        for entry in sorted(entries_for(name, self.home, loaded), key=lambda it: it.folder in self.inherited):
+            if is_outside(entry.place):
+                self.outside[entry] = None
+            there = files_of(name, entry.folder)
             if self.is_open:
-                files = {file.relative_to(self.home): file.read_bytes() for file in there}
-                files = {path: self.companions.get(path, text) for path, text in files.items()}
+                files = self.read(entry, there)
             else:
-                files = {} if self.shares else self.files_at(name, place)
-            if any(file in files for file in sources_for(place / name)):
-                found = {place: files}
+                files = {} if self.shares else self.files_at(name, entry.place)
+            if is_whole(entry.place / name, files):
+                found = found if known else {entry.place: files}
                 break
             if files:
-                found[place] = files
-            elif there and (self.shares or place.parts and place in self.folders):
-                unread.append(place)
+                found.setdefault(entry.place, {}).update(files)
+            elif there and (self.shares or entry.place.parts and entry.place in self.folders):
+                unread.append(entry.folder)
         if found:
-            self.places[name] = list(found)
+            self.places[name] = list(dict.fromkeys([*known, *found]))
             self.add({name}, {path: text for files in found.values() for path, text in files.items()})
-        elif unread:
-            raise ModuleNotFoundError(f"{self.home / unread[0] / name} was not read when this code was "
-                                      "loaded: import it at the top level", name=name)
+        elif unread and not known:
+            raise ModuleNotFoundError(f"{unread[0] / name} was not read when this code was loaded: import it "
+                                      "at the top level", name=name)
 
-    def prefix_of(self, name: str) -> str:
-        return f"{self.package}." if name in self.names and owners.get(name) is not self else ""
+    def prefix_for(self, name: str, importer: str | None) -> str:
+        """What must come before a top-level name, for Python to import what this library means by it."""
+        self.seek(name, importer)
+        if name in self.names:
+            return "" if owners.get(name) is self else f"{self.package}."
+        if name in owners and name not in owners[name].places:
+            raise ModuleNotFoundError(f"{name!r} is part of the code in {owners[name].folder}: put a copy "
+                                      f"beside {importer}", name=name)
+        return ""
+
+    def places_at(self, path: str) -> list[Path]:
+        """What a file or a folder could be kept as."""
+        self.outside |= {entry: None for _, entry in entries(self.home) if entry and is_outside(entry.place)}
+        whole = Path(os.path.abspath(path))
+        places = [place_within(path, self.home), *(entry.place / whole.relative_to(entry.folder)
+                                                   for entry in self.outside
+                                                   if whole.is_relative_to(entry.folder))]
+        return [place for place in places if place and place.parts]
+
+    def read_listed(self, folder: str) -> tuple[set[str], Files]:
+        """The names and files of the code in it, if it is one that code is imported from."""
+        added = {entry.place for _, entry in entries(self.home) if entry}
+        place = next((each for each in self.places_at(folder) if each in self.folders or each in added), None)
+        if place is None or not os.path.isdir(folder):
+            return set(), {}
+        code = list(filter(is_listed_code, Path(folder).iterdir()))
+        files = self.read(Entry(place, Path(folder)),
+                          (file for each in code for file in (code_under(each) if each.is_dir() else [each])))
+        self.add(set(), files)
+        return {name_of(Path(each.name)) for each in code} if place in added else set(), files
+
+    def listing_of(self, folder: str, importer: str | None) -> list[os.DirEntry[str]] | None:
+        """Code that a top level lists is kept, so earlier code finds the same. None: as it is now."""
+        if self.is_open:
+            self.listed.setdefault(importer, set()).add(os.path.abspath(folder))
+        place = None if self.shares else next(filter(self.folders.__contains__, self.places_at(folder)), None)
+        if place is None:
+            return None
+        now: dict[str, os.DirEntry[str]] = {}
+        with contextlib.suppress(FileNotFoundError):
+            now = {each.name: each for each in os.scandir(folder)}
+        kept = {each.name: each for each in os.scandir(self.folder / place)
+                if each.name in now or not os.path.exists(self.seems_at(place / each.name))}
+        return [each for name, each in (now | kept | now).items()
+                if name in kept or not is_listed_code(Path(folder, name))]
+
+    def copy_of(self, path: str) -> Path | None:
+        """Of a file or a folder of earlier code."""
+        return next((self.folder / place for place in ([] if self.shares else self.places_at(path))
+                     if place in self.companions or place in self.folders), None)
 
     def find_spec(self, name: str, path: Sequence[str] | None,
                   target: ModuleType | None = None) -> importlib.machinery.ModuleSpec | None:
-        if self.is_open and path is None and name not in self.sought.get(None, ()):
-            self.seek(name)  # For other ways to import, such as `pickle`'s.
-        parts = name.split(".")
-        if parts[0] == self.package:
-            del parts[0]
-        elif owners.get(parts[0]) is not self:
+        if self.is_open and path is None:
+            self.seek(name)  # For an installed file's top level.
+        plain = name.removeprefix(f"{self.package}.")
+        parts = plain.split(".")
+        if plain == name and owners.get(parts[0]) is not self:
             return None
-        places = [Path(each, *parts) for each in self.places_of(parts[0])]
-        places = [each for each in places if str(self.home / each.parent) in (path or ())] or places
+        folders, is_namespace = self.places_of(parts[0]), True
+        for part in parts[:-1]:
+            places = [each / part for each in folders]
+            whole = [each for each in places if is_whole(each, self.companions)]
+            folders = [each for each in whole[:1] or places if each in self.folders]
+            is_namespace &= not whole
+        places = [each / parts[-1] for each in folders]
+        inside = [str(self.seems_at(place)) for place in places if place in self.folders]
+        installed = installed_parts(parts, self.home) if is_namespace else []
         for place, file in [(place, file) for place in places for file in sources_for(place)]:
             if file in self.companions:
+                within = [str(self.seems_at(file).parent)] if is_whole(place, self.companions) else inside
                 return importlib.util.spec_from_file_location(
-                    name, self.home / file if file.suffix == ".py" else self.folder / file,
+                    name, self.seems_at(file) if file.suffix == ".py" else self.read_from(file),
                     loader=self.loader_of(name, file),
-                    submodule_search_locations=[str(self.home / place)] if file.parent == place else None)
-        if self.folders.isdisjoint(place.parent for place in places):
-            return None  # A module that makes up submodules, as six does.
-        inside = [str(self.home / place) for place in places if place in self.folders]
-        if not inside:  # Or Python would go on to look in the folder as it is now.
-            raise ModuleNotFoundError(f"No module named {'.'.join(parts)!r}", name=name)
-        namespace = importlib.machinery.ModuleSpec(name, None)
-        namespace.submodule_search_locations = inside
-        return namespace
+                    submodule_search_locations=within if file.parent == place else None)
+        if inside:
+            namespace = importlib.machinery.ModuleSpec(name, None)
+            namespace.submodule_search_locations = inside + installed
+            return namespace
+        others = installed_parts(parts[:-1], self.home) if is_namespace and parts[:-1] else []
+        spec = importlib.machinery.PathFinder.find_spec(plain, others) if others else None
+        if plain != name and (spec or name.rpartition(".")[0] in aliases):
+            return importlib.machinery.ModuleSpec(name, Alias(plain))
+        if spec or not folders:
+            return spec if folders else None  # A module may make up submodules, as six does.
+        # Or Python would go on to look in the folder as it is now.
+        raise ModuleNotFoundError(f"No module named {plain!r}", name=name)
+
+    def read_from(self, file: Path) -> Path:
+        return self.seems_at(file) if self.shares else self.folder / file
 
     def loader_of(self, name: str, file: Path) -> importlib.abc.Loader:
         if file.suffix == ".py":
-            return Loader(name, self.home / file, self.folder / file, self.companions[file], self)
-        if (self.folder / file).read_bytes() != self.companions[file]:
-            raise ImportError(f"{self.folder / file} has changed since the node started: restart it")
-        return importlib.machinery.ExtensionFileLoader(name, str(self.folder / file))
+            return Loader(name, self.seems_at(file), self.read_from(file), self.companions[file], self)
+        if self.read_from(file).read_bytes() != self.companions[file]:
+            raise ImportError(f"{self.read_from(file)} has changed since the node started: restart it")
+        return importlib.machinery.ExtensionFileLoader(name, str(self.read_from(file)))
+
+
+class Alias(importlib.abc.Loader):
+    """Gives a private namespace package the one copy of a part that is installed."""
+
+    def __init__(self, plain: str) -> None:
+        self.plain = plain
+
+    def exec_module(self, module: ModuleType) -> None:
+        sys.modules[module.__name__] = plain_import_module(self.plain)
+        aliases.add(module.__name__)
 
 
 class Loader(importlib.machinery.SourceFileLoader):

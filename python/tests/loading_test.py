@@ -3,6 +3,9 @@
 import decimal
 import os
 import py_compile
+import shutil
+import subprocess
+import sys
 import textwrap
 import unittest
 from pathlib import Path
@@ -27,6 +30,15 @@ class {name}(tw.Federate):
         self.answer.set(str({answer}))
 """
 BY_PATH = "import importlib, os, sys\nsys.path.insert(0, os.path.join(os.path.dirname(__file__), 'lib'))\n"
+BESIDE = """
+import pathlib, sys
+from unittest import mock
+from tagwarden._versions import Version
+present = Version.present(pathlib.Path(sys.argv[1]))
+for version in present, *(Version.kept(pathlib.Path(each)) for each in sys.argv[2:]), present:
+    version.home = present.home
+    version.run().Road.reply(mock.Mock(**{"answer.set": print}), 1)
+"""
 
 
 def module(answer, name="Road", top="", before="pass", members=""):
@@ -40,6 +52,7 @@ class LoadingTest(unittest.TestCase):
             f"module = {list(modules)}\ningress.gate = {{}}\n"
             + "".join(f'federate.{name}.type = "{name}"\n' for name in types)
             + "".join(f'[[connect]]\nfrom = "gate"\nto = "{name}"\n' for name in types)))
+        self.modules = modules
         self.write(files)
 
     def write(self, files):
@@ -101,6 +114,100 @@ class LoadingTest(unittest.TestCase):
         while (answer := self.ask()) != "2003":
             self.assertEqual(answer, "23")
         self.expect_replay()
+
+    def expect_earlier_code(self, before, after, change, gone=()):
+        """The restart may have no need of it, so it is also run alone, and beside the present code."""
+        self.start()
+        self.assertEqual(self.ask(), before)
+        self.cluster.crash()
+        self.write(change)
+        for path in (self.cluster.folder / name for name in gone):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        self.start()
+        while (answer := self.ask()) != after:
+            self.assertEqual(answer, before)
+        self.expect_replay()
+        beside = subprocess.run([sys.executable, "-B", "-c", BESIDE, self.cluster.folder / self.modules[0],
+                                 *self.cluster.data.glob("*/code/*/module.py")],
+                                text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self.assertEqual(set(beside.stdout.splitlines()), {before, after})
+        self.assertEqual(beside.stdout.splitlines()[-1], after)
+
+    def test_earlier_code_gets_its_own_files_however_it_imports_them(self):
+        top = BY_PATH + textwrap.dedent("""
+            import importlib.util, pickle, pkgutil, pydoc
+            def ways():
+                exec("from f import CENTS", made := {})
+                return [__import__("a").CENTS, pkgutil.resolve_name("b:CENTS"), pydoc.locate("c.CENTS"),
+                        pickle.loads(b"cd\\nCENTS\\n."), pickle._loads(b"ce\\nCENTS\\n."), made["CENTS"],
+                        importlib.import_module(".night", "g").CENTS,
+                        2 if importlib.util.find_spec("h") else 1]
+            AT_FIRST = ways()""")
+        names = [*"abcdef", "g/night"]
+        self.create({"road.py": module("set(AT_FIRST + ways())", top=top)}
+                    | {f"lib/{name}.py": "CENTS = 1" for name in names})
+        self.expect_earlier_code("{1}", "{2}", {f"lib/{name}.py": "CENTS = 2" for name in [*names, "h"]})
+
+    def test_earlier_code_keeps_what_it_imports_from_outside_its_folder(self):
+        top = textwrap.dedent("""
+            import pathlib, sys
+            ROOT = pathlib.Path(__file__).parent.parent
+            sys.path += [str(ROOT / "app/../common"), str(ROOT), str(ROOT / "a/src"), str(ROOT / "b/src")]
+            import tariff, shared.fuel
+            from acme import left, right""")
+        names = "common/tariff", "common/late", "shared/fuel", "a/src/acme/left", "b/src/acme/right"
+        answer = "{each.CENTS for each in (tariff, late, shared.fuel, left, right)}"
+        self.create({"app/road.py": module(answer, top=top, before="import late")}
+                    | {f"{name}.py": "CENTS = 1" for name in names}, modules=["app/road.py"])
+        self.expect_earlier_code("{1}", "{2}", {f"{name}.py": "CENTS = 2" for name in names})
+
+    def test_what_is_kept_from_outside_does_not_depend_on_where_the_module_is(self):
+        self.create({})
+        source = f"import sys\nsys.path.append('{self.cluster.folder}/common')\nimport anywhere"
+        self.write({"a/road.py": source, "b/c/road.py": source, "common/anywhere.py": ""})
+        versions = [Version.present(self.cluster.folder / name / "road.py") for name in ("a", "b/c")]
+        for version in versions:
+            version.run()
+            self.assertEqual(list(version.companions), [Path("^/common/anywhere.py")])
+
+    def test_earlier_code_lists_the_plugins_that_it_had(self):
+        top = BY_PATH + textwrap.dedent("""
+            import glob, pathlib, pkgutil
+            LIB = sys.path[0]
+            NAMES = [each.name for each in pkgutil.iter_modules([LIB])]
+            FILES = [[name for name in os.listdir(LIB) if os.path.isfile(f"{LIB}/{name}") and ".py" in name],
+                     glob.glob(LIB + "/*.py"), list(pathlib.Path(LIB).glob("*.py"))]""")
+        answer = "(sum(importlib.import_module(name).CENTS for name in NAMES), set(map(len, FILES)))"
+        self.create({"road.py": module(answer, top=top), "lib/toll.py": "CENTS = 1", "lib/notes.txt": "",
+                     "lib/fuel.py": "CENTS = 20", "lib/night/__init__.py": "CENTS = 300"})
+        self.expect_earlier_code("(321, {2})", "(3001, {3})",
+                                 dict.fromkeys(["lib/a.py", "lib/b.py", "lib/c/__init__.py"], "CENTS = 1000"),
+                                 gone=["lib/fuel.py", "lib/night"])
+
+    def test_a_namespace_package_has_its_parts_wherever_and_whenever_python_would_find_them(self):
+        top = BY_PATH + textwrap.dedent("""
+            import acme.beside, acme.first, acme.installed.rates, old.first
+            sys.path.append(sys.path[0] + "2")
+            import acme.later, old.later""")
+        answer = ("({each.CENTS for each in (acme.beside, acme.first, acme.later, old.first, old.later)},"
+                  " acme.installed.rates.__name__)")
+        names = "acme/beside", "lib/acme/first", "lib2/acme/later", "lib/old/first", "lib2/old/later"
+        joined = "__path__ = __import__('pkgutil').extend_path(__path__, __name__)"
+        self.create({"road.py": module(answer, top=top), "lib/old/__init__.py": joined,
+                     "lib2/old/__init__.py": joined, "site/acme/installed/__init__.py": "",
+                     "site/acme/installed/rates.py": ""} | {f"{name}.py": "CENTS = 1" for name in names})
+        path = f"{self.cluster.folder / 'site'}:{os.environ['PYTHONPATH']}"
+        self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=path))
+        self.expect_earlier_code("({1}, 'acme.installed.rates')", "({2}, 'acme.installed.rates')",
+                                 {f"{name}.py": "CENTS = 2" for name in names})
+
+    def test_a_folder_that_a_module_appends_to_the_path_comes_before_another_modules(self):
+        top = "import os, sys\nsys.path.append(os.path.dirname(__file__) + '/lib')\nimport tariff"
+        self.create({"a/road.py": module("tariff.CENTS", top=top), "a/lib/tariff.py": "CENTS = 20",
+                     "b/rail.py": module("tariff.CENTS", "Rail", top), "b/lib/tariff.py": "CENTS = 1000"},
+                    ["Road", "Rail"], ["a/road.py", "b/rail.py"])
+        self.start()
+        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["20", "1000"])
 
     def test_each_module_gets_its_own_files_by_way_of_the_path(self):
         answer, top = "(tariff.CENTS, hasattr(json, 'dumps'))", BY_PATH + "import json, tariff"

@@ -75,7 +75,7 @@ abi::Catalog python_types(const fs::path& path, const fs::path& home = {}) {
 }
 
 Source python_source(const fs::path& path) {
-  using Contents = std::map<std::string, std::string>;
+  using Contents = std::map<std::string, std::pair<std::string, std::string>>;
   const auto list = python_entry<void(const char*, Contents&)>("tagwarden_python_files", path);
   const fs::path file = fs::absolute(path);
   Contents run;
@@ -84,10 +84,10 @@ Source python_source(const fs::path& path) {
     return name.empty() ? std::string{python_name} : std::string{companions} + name;
   };
   Files files;
-  for (const auto& [name, content] : run)
-    files[kept_as(name)] = name.empty() ? file : file.parent_path() / name;
+  for (const auto& [name, each] : run) files[kept_as(name)] = each.first;
   Source source{std::move(files)};
-  for (const auto& [name, content] : run) {
+  for (const auto& [name, each] : run) {
+    const std::string& content = each.second;
     if (source.read(kept_as(name)) != Bytes(content.begin(), content.end()))
       throw Error("the module {} changed while it was being loaded: try again", path.string());
   }
