@@ -8,6 +8,7 @@ from types import NoneType, UnionType
 from typing import Any
 
 from ._core import Codec, Form, Kind
+from ._flags import conforms, keep_bits_in_operators
 from .errors import DeclarationError
 from .values import Length
 
@@ -116,8 +117,8 @@ def hints_of(record: type, fields: list[str], place: str) -> dict[str, Any]:
 
 
 def substitute(kind: type[enum.Enum], number: int, member: object) -> object:
-    """An enum may choose a member of another number. A flag does so unasked, by dropping bits."""
-    if issubclass(kind, enum.Flag):
+    """An enum may choose a member of another number. A flag may do so unasked, by dropping bits."""
+    if issubclass(kind, enum.Flag) and not conforms(kind):
         raise ValueError(f"{number} is not a valid {kind.__qualname__}")
     return member
 
@@ -127,6 +128,9 @@ def stray_member(kind: type[enum.Enum], number: int) -> enum.Enum:
     """Stands for a number that a C++ enum or a client sent, and that this enum lacks."""
     member: Any = int.__new__(kind, number) if issubclass(kind, int) else object.__new__(kind)
     vars(member).update(_name_=str(number), _value_=number)
-    if issubclass(kind, enum.Flag):  # Or `~` would make this the inverse of a real member, for good.
+    if issubclass(kind, enum.Flag):
+        member._is_stray = True
+        # Or `~` would make this the inverse of a real member, for good.
         member._inverted_ = kind(~number & getattr(kind, "_flag_mask_"))
+        keep_bits_in_operators(kind, stray_member)
     return typing.cast(enum.Enum, member)

@@ -1,7 +1,12 @@
 import array
 import enum
+import itertools
 import math
+import operator
 import struct
+import subprocess
+import sys
+import tempfile
 import unittest
 from dataclasses import dataclass, field
 from typing import Annotated, NamedTuple
@@ -108,6 +113,37 @@ class MessageTest(unittest.TestCase):
                     self.assertEqual(codec.encode(codec.restore(codec.save(got))), encoded)
                     self.assertEqual(fault.WET in ~got, not number & 2)
             self.assertIs(codec.decode(struct.pack("<i", 3)), fault.HOT | fault.WET)
+
+    def test_operators_keep_the_bits_that_a_flag_lacks(self):
+        for base, boundary in (enum.Flag, None), (enum.Flag, enum.STRICT), (enum.Flag, enum.EJECT), (
+                enum.IntFlag, None):
+            fault = base("Fault", "HOT WET", boundary=boundary)
+            codec = codec_of(fault)
+            flags = {number: codec.decode(struct.pack("<i", number)) for number in (0, 1, 3, 8, 9, -100)}
+            for one, other, combine in itertools.product(flags, flags,
+                                                         (operator.or_, operator.and_, operator.xor)):
+                with self.subTest(base=base, boundary=boundary, one=one, other=other, combine=combine):
+                    self.assertEqual(codec.encode(combine(flags[one], flags[other])),
+                                     struct.pack("<i", combine(one, other)))
+            self.assertIs(flags[9] & fault.HOT, fault.HOT)
+            self.assertEqual(flags[8] | fault.HOT, flags[9])
+
+    def test_a_flag_that_asks_to_conform_drops_them(self):
+        class Lenient(enum.Flag, boundary=enum.CONFORM):
+            pass
+
+        class Fault(Lenient):
+            HOT = 1
+        for fault in Fault, enum.IntFlag("Fault", "HOT", boundary=enum.CONFORM):
+            self.assertIs(codec_of(fault).decode(struct.pack("<i", 9)), fault.HOT)
+
+    def test_so_does_one_that_was_made_before_the_package_was_imported(self):
+        with tempfile.NamedTemporaryFile("w", suffix=".py") as script:
+            print("import enum", "class Asks(enum.Flag, boundary=enum.CONFORM): HOT = 1",
+                  "class Silent(enum.Flag): HOT = 1", "from tagwarden._shapes import codec_of",
+                  "print([codec_of(each).decode(bytes([9, 0, 0, 0])).value for each in (Asks, Silent)])",
+                  sep="\n", file=script, flush=True)
+            self.assertEqual(subprocess.check_output([sys.executable, "-B", script.name]), b"[1, 9]\n")
 
     def test_an_enum_may_name_a_member_for_the_numbers_that_it_lacks(self):
         class Mode(enum.Enum):
