@@ -1,5 +1,6 @@
 #include "client/alarm.hpp"
 #include "native/client.hpp"
+#include "native/handover.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::python {
@@ -50,6 +51,7 @@ class PythonSubscription {
       }
     }
     offered_ = messages.size();
+    if (!messages.empty()) handover_ = std::make_unique<Handover>(PyList_GET_ITEM(messages.ptr(), 0));
     return messages;
   }
 
@@ -68,7 +70,8 @@ class PythonSubscription {
  private:
   std::shared_ptr<Subscription> settled() {
     auto subscription = subscription_.get();
-    if (std::exchange(given, false)) {
+    const std::unique_ptr<Handover> handover = std::move(handover_);
+    if (std::exchange(given, false) && !(handover && handover->failed())) {
       for (; offered_ > 0; --offered_) subscription->next(Duration{});
     }
     return subscription;
@@ -116,6 +119,7 @@ class PythonSubscription {
   std::vector<py::object> names_;  // These two are by source.
   std::vector<SharedCodec> codecs_;
   std::size_t offered_ = 0;
+  std::unique_ptr<Handover> handover_;
   std::string dropped_;
 };
 

@@ -32,14 +32,14 @@ class Subscription(Scoped, Generic[T]):
         self.ports = core.ports()
 
     # Python runs signals' handlers at calls and loops, but not at an assignment or a return. So nothing can
-    # come between `given` and the caller's having the messages.
+    # come between `given` and the return. The extension notices if the caller then drops the result unseen.
 
     def __iter__(self) -> Iterator[Message[T]]:
         """Ends only with `until_stop`."""
         core = self._core
         while message := core.offer_one(forever):
             core.given = True
-            yield message
+            yield (message, message := None)[0]  # Keeps no reference to it, and makes no call.
 
     def next(self, timeout: float | None = None) -> Message[T] | None:
         """None if `timeout` seconds pass first, or the subscription has ended."""

@@ -1,3 +1,5 @@
+import collections
+import functools
 import itertools
 import os
 import signal
@@ -100,6 +102,67 @@ class InterruptionsTest(unittest.TestCase):
                 self.assertEqual([n for n, each in enumerate(got) if each.value.amount != n][:1], [])
                 with self.client.subscribe("ledger", cursor=books.cursor, of=Balance) as resumed:
                     self.assertEqual(resumed.next(PATIENCE).value.amount, len(got))
+
+    def test_a_result_that_a_signal_takes_from_its_caller_is_given_again(self):
+        def interrupt_once(number, frame):
+            if armed.pop("yes", False):
+                raise KeyboardInterrupt
+
+        def by_keywords():
+            return books.take(**{"most": 3, "timeout": PATIENCE})
+
+        def by_star():
+            return [books.next(*[PATIENCE])]
+
+        def through_c():
+            return take()
+
+        def by_iterator():
+            return [next(iterator[0])]
+
+        total, armed = 20_000, {}
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, interrupt_once))
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        with self.client.publisher() as publisher:
+            publisher.port("gate", Charge).publish_many(map(Charge, range(10 * total)))
+        signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+        for read in by_keywords, by_star, through_c, by_iterator:
+            with self.subTest(read.__name__), self.client.subscribe("ledger", from_start=True,
+                                                                    of=Balance) as books:
+                got, take, iterator = [], functools.partial(books.take, 3, PATIENCE), [iter(books)]
+                while len(got) < total:
+                    try:
+                        armed["yes"] = True
+                        got += read()
+                        armed["yes"] = False
+                    except KeyboardInterrupt:
+                        iterator[0] = iter(books)
+                self.assertEqual([n for n, each in enumerate(got) if each.value.amount != n][:1], [])
+
+    def test_what_a_c_caller_has_passed_on_is_not_given_again_when_that_fails(self):
+        def store(message):
+            if message.value.amount % 10 == 5:
+                raise KeyboardInterrupt
+            return message
+
+        def by_call():
+            collections.deque(map(store, itertools.chain.from_iterable(iter(take, None))))
+
+        def by_loop():
+            for _ in map(store, itertools.chain.from_iterable(iter(take, None))):
+                _ = None
+
+        def by_star():
+            print(*map(store, itertools.chain.from_iterable(iter(take, None))))
+
+        with self.client.publisher() as publisher:
+            publisher.port("gate", Charge).publish_many(map(Charge, range(100)))
+        for read in by_call, by_loop, by_star:
+            with self.subTest(read.__name__), self.client.subscribe("ledger", from_start=True,
+                                                                    of=Balance) as books:
+                take = functools.partial(books.take, 10, PATIENCE)
+                self.assertRaises(KeyboardInterrupt, read)
+                self.assertGreater(books.next(PATIENCE).value.amount, 5)
 
 
 if __name__ == "__main__":
