@@ -44,13 +44,23 @@ Giving the program the extension's method with no wrapper would only have moved 
 
 **Tests.** `test_a_busy_reader_that_is_interrupted_...` in `interruptions_test.py`, and `test_a_message_that_cannot_be_decoded_...` in `client_test.py`. Both failed before, the first for all three ways to read.
 
-### Open: a call with `**`, or through C
+### A call with `**`, or through C
 
 A model testing that fix found `python-take-by-keywords-loses-batch`. CPython does not inline such a call, and runs handlers once it has returned, before the result is stored. By then none of our code is running.
-No fix was built. These were weighed:
+These were weighed:
 
 | Option | Why not |
 |---|---|
 | Give the batch again if it is freed while its caller is still at that instruction | A C caller, as in `list(map(store, iter(books.next, None)))`, frees what it has dealt with at that same instruction. It would get those twice. |
 | Trace the caller's frame until its next instruction | It displaces a debugger's or a coverage tool's trace function. |
 | Hold signals back until the next call | Ctrl-C would not reach a program that is busy with its batch. |
+
+**Fix.** The first option, with a test that tells the two apart. A C caller frees what it has dealt with either with no exception, or before the traceback has the caller's frame. A result that is thrown away is freed after that, as the frame's stack is unwound.
+So `Handover` watches the batch's first message with a C finalizer, which sees the exception. The batch is offered again only if the traceback starts at the call that fetched it. A `for` instruction does not count, since its iterator may hold a batch that was partly dealt with. `next(iter(books))` had the same window, and is covered.
+
+**Cost.** A frame object and a table entry for each call, and a lookup as each message is freed. A debugger that holds the wrapper's frame keeps the message alive, and so hides the loss.
+What C code collects, as in `list(islice(books, 10))`, is the program's once it has it: if that list is dropped, only the last message comes again.
+
+**Tests.** `test_a_result_that_a_signal_takes_...` failed before in all four ways to call. `test_what_a_c_caller_has_passed_on_...` guards against repeats.
+
+The earlier test stored a batch by `got[len(got):] = books.take()`, and once lost its first. Until Python specialises that `len`, it runs handlers after it, with the batch still on the stack. Cold code lost a batch there in 4% of interruptions, before and after this fix, and none in 130,000 with `+=`. It now uses `extend`.

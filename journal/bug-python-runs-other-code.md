@@ -53,18 +53,46 @@ Earlier code adds the same entry, and finds the name among its kept files. If it
 
 **Cost.** Such a module has a new fingerprint, so an upgrade is new code. A file there that only a handler makes known, by adding the entry or by `import_module`, now raises `ModuleNotFoundError`.
 
-**Left.** A folder outside the module's, such as `../common`, counts as `PYTHONPATH` does: `code/` has no place for it. So does what pip installed within it. A file that is run by its path, as by `runpy`, is a data file.
-Earlier code whose optional import found nothing in `lib`, and which has no other file from there, cannot be told from an earlier release's, and gets a file that was added since.
-
 **Tests.** Five in `loading_test.py`, named `..._the_path...`. Four failed before. The fifth guards against a second copy of a file.
 
-### What a model found in testing that fix
+A model that tested this fix found `fixh-split-namespace-refused`: `seek` stopped at the first part of a namespace package. It now gathers each.
 
-| Open find | Cause | Why it is open |
+## The running version answers every search
+
+**Found by** that model too, and by reading.
+
+| Find | How it showed | Cause |
 |---|---|---|
-| `python-dunder-import-rebills`: 50 units that were booked at 1 cent were booked again at 1,000 | A bare `__import__("tariff")` passes no globals, so `run_import` knows no library, and kept code gets the present module. By reading, so do `pickle`, `pkgutil.resolve_name` and `pydoc.locate`. | Not tried, for lack of time. The caller's frame could name the library, as in `import_module`, but that leaves the other three. |
-| `python-new-plugin-stops-shard`: `LACKS THE CODE`, though the code is there | Kept code lists the present `lib`, and `seek` refuses the file that was added since. Before, it silently gave a wrong total. | Not tried, for lack of time. Kept code would need a listing of its own files. |
+| `python-dunder-import-rebills` | 50 units that were booked at 1 cent were booked again at 1,000. | A bare `__import__`, `pickle`, `pkgutil.resolve_name` and `pydoc.locate` pass no globals of the module's, so earlier code got the present file. |
+| `python-new-plugin-stops-shard` | `LACKS THE CODE`, though the code was there. | Earlier code listed the present `lib`. |
+| Code in `../common` | It was read live, by any version. | `code/` had no place for it. |
+| A namespace's parts that were installed, beside the module, added later or joined by `extend_path` | `ImportError` | A name was sought once, in one kind of place. |
+| Two modules that each append their `lib` | The second got the first one's `tariff.py`. | They share `sys.path`. |
 
-**Fixed** (`fixh-split-namespace-refused`). A namespace package with parts in two such folders could not be imported, since `seek` stopped at the first. It now gathers each part until it meets a module or a regular package, which wins, as in Python. `test_a_namespace_package_may_have_parts_...` failed before.
+**Fix.** One rule replaces the cases: a search for code belongs to the nearest version on the stack, and that version's files answer it (`_lookups.py`). An installed file's top level ends the walk, since it runs once for all versions.
+Each entry that a module adds to `sys.path` is its own, wherever it leads, unless that is installed code. A package stays open to further parts until one is whole.
+`pickle` needs a `find_class` of ours, since it ignores what the import returns. While a top level runs, `os.listdir`, `scandir` and `stat` follow the rule too: code that a present module lists is kept, and earlier code is shown what it kept.
 
-**Left**, by reading. A part that is installed or in a folder that joins `sys.path` after the package was first sought stays hidden. So do the other parts if one lies beside the module, or if they are joined by `pkgutil.extend_path`. Each gives an `ImportError`.
+A folder outside is kept as `with/^/common`. Its path from the module would differ between hosts if the entry is absolute, and so would the fingerprint.
+Taking such folders would have broken a pybind11 extension in `../build`, which cannot be loaded twice. A copy that refuses is now served by the first with the same bytes. Sharing it always would give earlier code the present files that the extension imports.
+With `..` on the path a module can import its own folder as a package, so data folders and environments are left out of packages.
+
+| Option | Why not |
+|---|---|
+| Run earlier code in a folder of links to the present data and its own code | It would cover listings and files run by path with no hooks. But it needs room on a disk and a copy of each folder above, and files that the code creates would go astray. |
+| A module in `sys.modules` that forwards to the running version | Every attribute of a companion would cost a Python call, for good. |
+| Keep every added folder whole | `..` is often a whole checkout, with files that differ between hosts. |
+
+**Cost.** A module that imports from outside its folder has a new fingerprint, and those files must be the same on each host. A file there that only a handler makes known is no longer found. Modules of different folders get a copy each.
+In a node `pickle.load` makes one Python call for each class. Earlier code can no longer borrow, by `import_module`, a file that only the present code has beside it.
+
+**Tests.** Ten in `loading_test.py`. Six failed before the fix, and the extension's before its part. Three guard against what the fix could have broken.
+
+### Open
+
+| Known issue | Why |
+|---|---|
+| `python-sys-modules-rebills` | `sys.modules` is one dict, and both versions run at once. The same holds for what an installed library caches. |
+| `python-first-plugin-rebills` | Earlier code with no file from a folder cannot be told from an earlier release's, which kept none and needs the present ones. A mark in `code/NAME` would tell, but changes every fingerprint. |
+| `python-own-folder-listing-rebills` | Keeping all that is listed beside the module would take in other modules and scripts whenever it looks for its data. What a handler lists is not known when the code is kept. |
+| `python-file-run-by-path-rebills` | `runpy`, `spec_from_file_location`, `exec` and zips read a file as data. Only the folder of links would cover them all. |

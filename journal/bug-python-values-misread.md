@@ -24,10 +24,21 @@ For the enum, refusing at the port would need the members in the schema, which i
 
 **Fix.** A flag that comes out with another number is a stray with the number that was sent, and is refused in `params`. An `Enum` whose `_missing_` picks a member still gets that one, since its author chose so.
 
-**Cost.** One attribute is read for each enum that is decoded. Steps that were made with the dropped bits may replay differently. `|`, `&` and `^` are still Python's, and drop those bits from their result.
+**Cost.** One attribute is read for each enum that is decoded. Steps that were made with the dropped bits may replay differently.
 
 **Test.** `test_a_flag_keeps_the_bits_that_it_lacks`, which failed before.
 
-**Open** (`python-flag-latch-drops-unknown`, found by a model testing that fix). `state.faults |= fault` latches 0 for an unknown bit, since the operators call `Flag(value)`, which drops it. `IntFlag` keeps it. No fix was tried, for lack of time: it would have to change the operators of the user's class.
+### Operators, and a flag that asks to conform
 
-**Open** (`python-conform-flag-gets-strays`), and caused by that fix. A flag that asks for `boundary=enum.CONFORM` gets strays too, so a lookup by it misses. The plan was to exempt such a flag. But in Python 3.11.2 `CONFORM` is the default, and each class gets its own `_boundary_` whether it asked or not, so the two cannot be told apart. Exempting both would bring back the unknown fault that reads as none, which is worse.
+**Found by** a model testing that fix. `state.faults |= fault` latched 0 for an unknown bit (`python-flag-latch-drops-unknown`), and a flag with `boundary=enum.CONFORM` got strays, so a lookup by it missed (`python-conform-flag-gets-strays`).
+
+**Fix.** A flag follows the rule of a plain enum: what it lacks is kept, unless its author chose otherwise. `CONFORM` is such a choice, as `_missing_` is. `STRICT` and `EJECT` are not: one would stop the federate at a saved message, and the other gives an int that no state can hold.
+Once a class has a stray, its `|`, `&` and `^` keep all bits if an operand is one. Other operands get Python's result, so nothing depends on when the first stray came. Operators that the class defines itself are left alone.
+
+In Python 3.11.2 `CONFORM` is the default, and a class does not show whether it asked. So there the package notes the argument as each enum is made, and reads the source of one that a client made earlier. Making `STRICT` the default, as later releases do, would have changed installed code.
+
+**Cost.** Steps that dropped such bits replay differently. Operators of a class that has had a stray take one more call.
+
+**Tests.** Three in `codec_test.py`, which failed before.
+
+**Open** (`python-flag-complement-drops-unknown`). `faults &= ~Fault.HOT` clears unknown bits too, as it does for an `IntFlag`. `~Fault.HOT` is the very object `Fault.WET`, so `&` cannot know which was meant, and another `~` would break programs that have no strays.

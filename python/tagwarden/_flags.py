@@ -11,6 +11,7 @@ from typing import Any
 
 # Early releases of Python 3.11 conform by default, and a class does not show whether it asked.
 CONFORMS_UNASKED = getattr(enum.Flag, "_boundary_") is enum.CONFORM
+ASKING = re.compile(r"class \w+\([^)]*boundary\s*=[\s\w.]*CONFORM")
 OPERATORS = {f"__{side}{name}__": getattr(operator, f"__{name}__")
              for name in ("or", "and", "xor") for side in ("", "r")}
 
@@ -33,7 +34,7 @@ def has_asked(kind: type) -> bool:
     """A client may have made the class before it imported this package."""
     if kind not in asked:
         try:
-            asked[kind] = bool(re.search(r"class \w+\([^)]*boundary\s*=[\s\w.]*CONFORM", inspect.getsource(kind)))
+            asked[kind] = bool(ASKING.search(inspect.getsource(kind)))
         except (OSError, TypeError):
             asked[kind] = False
     return asked[kind]
@@ -41,7 +42,8 @@ def has_asked(kind: type) -> bool:
 
 def conforms(kind: type[enum.Flag]) -> bool:
     bases = (base for base in kind.__mro__ if issubclass(base, enum.Flag) and base is not enum.Flag)
-    return getattr(kind, "_boundary_") is enum.CONFORM and (not CONFORMS_UNASKED or any(map(has_asked, bases)))
+    return getattr(kind, "_boundary_") is enum.CONFORM and (
+        not CONFORMS_UNASKED or any(map(has_asked, bases)))
 
 
 @functools.cache

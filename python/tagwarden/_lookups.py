@@ -106,7 +106,7 @@ def find_spec(name: str, package: str | None = None) -> ModuleSpec | None:
         return plain_find_spec(prefix + name)
     except ModuleNotFoundError as error:
         unmask(error, prefix)
-        if error.name != name:
+        if error.name != name or error.path:  # With a path it is there, but cannot be run.
             raise
         return None
 

@@ -10,6 +10,7 @@ import importlib.util
 import os
 import sys
 import typing
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -124,6 +125,8 @@ owners: dict[str, "Library"] = {}
 """Whose companion each plain name stands for."""
 aliases: set[str] = set()
 """The private names that stand for installed modules."""
+extensions: dict[bytes, ModuleType] = {}
+"""The first that was loaded with each content."""
 finished: dict[str, tuple[ModuleType, "Version"]] = {}
 """By package, which only one library may have."""
 
@@ -255,8 +258,8 @@ class Library:
         self.sought: dict[str | None, set[str]] = {}  # While it was open, by the importing file if known.
         self.listed: dict[str | None, set[str]] = {}  # Likewise.
         self.searched: dict[str, list[str]] = {}  # What `sys.path` was when each name was last sought.
-        self.inherited = [Path(os.path.abspath(text)) for text, entry in entries(self.home)
-                          if entry and is_outside(entry.place) and self.shares]
+        alike = next((each for each in shared if each.home == self.home), None)
+        self.entries_before: Counter[Entry | None] = alike.entries_before if alike else self.count_entries()
         self.outside: dict[Entry, None] = {}  # Those that it has met, in order.
         self.origins: dict[Path, Path] = {}
         self.folders: set[Path] = set()
@@ -285,13 +288,23 @@ class Library:
     def files_at(self, name: str, place: Path) -> Files:
         return {path: text for path, text in self.companions.items() if is_part_of(path, name, place)}
 
+    def count_entries(self) -> Counter[Entry | None]:
+        return Counter(entry for _, entry in entries(self.home))
+
+    def own_first(self, some: typing.Iterable[Entry]) -> list[Entry]:
+        """Those that only another folder's module has added come last."""
+        return sorted(some, key=lambda entry: is_outside(entry.place)
+                      and 0 < self.count_entries()[entry] <= self.entries_before[entry])
+
     def seems_at(self, path: Path) -> Path:
         """Where the companion is, or would be now. Folders outside the module's may share a place."""
         if path in self.origins:
             return self.origins[path]
-        paths = [entry.folder / path.relative_to(entry.place) for entry in self.outside
+        if not is_outside(path):
+            return self.home / path
+        paths = [entry.folder / path.relative_to(entry.place) for entry in self.own_first(list(self.outside))
                  if path.is_relative_to(entry.place)] or [self.home / path]
-        return paths[0] if len(paths) == 1 else next(filter(os.path.exists, paths), paths[0])
+        return next(filter(os.path.exists, paths), paths[0])
 
     def read(self, entry: Entry, files: typing.Iterable[Path]) -> Files:
         paths = {entry.place / file.relative_to(entry.folder): file for file in files}
@@ -317,7 +330,7 @@ class Library:
         loaded = None if known or is_kept or name in owners else sys.modules.get(name)
         found: dict[Path, Files] = {}
         unread: list[Path] = []
-        for entry in sorted(entries_for(name, self.home, loaded), key=lambda it: it.folder in self.inherited):
+        for entry in self.own_first(entries_for(name, self.home, loaded)):
             if is_outside(entry.place):
                 self.outside[entry] = None
             there = files_of(name, entry.folder)
@@ -326,7 +339,8 @@ class Library:
             else:
                 files = {} if self.shares else self.files_at(name, entry.place)
             if is_whole(entry.place / name, files):
-                found = found if known else {entry.place: files}
+                if not (known and self.prefix_of(name) + name in sys.modules):  # As a namespace.
+                    known, found = [], {entry.place: files}
                 break
             if files:
                 found.setdefault(entry.place, {}).update(files)
@@ -337,13 +351,17 @@ class Library:
             self.add({name}, {path: text for files in found.values() for path, text in files.items()})
         elif unread and not known:
             raise ModuleNotFoundError(f"{unread[0] / name} was not read when this code was loaded: import it "
-                                      "at the top level", name=name)
+                                      "at the top level", name=name,
+                                      path=str(unread[0]) if self.shares else None)
+
+    def prefix_of(self, name: str) -> str:
+        return "" if owners.get(name) is self else f"{self.package}."
 
     def prefix_for(self, name: str, importer: str | None) -> str:
         """What must come before a top-level name, for Python to import what this library means by it."""
         self.seek(name, importer)
         if name in self.names:
-            return "" if owners.get(name) is self else f"{self.package}."
+            return self.prefix_of(name)
         if name in owners and name not in owners[name].places:
             raise ModuleNotFoundError(f"{name!r} is part of the code in {owners[name].folder}: put a copy "
                                       f"beside {importer}", name=name)
@@ -435,7 +453,7 @@ class Library:
             return Loader(name, self.seems_at(file), self.read_from(file), self.companions[file], self)
         if self.read_from(file).read_bytes() != self.companions[file]:
             raise ImportError(f"{self.read_from(file)} has changed since the node started: restart it")
-        return importlib.machinery.ExtensionFileLoader(name, str(self.read_from(file)))
+        return ExtensionLoader(name, str(self.read_from(file)), self.companions[file])
 
 
 class Alias(importlib.abc.Loader):
@@ -447,6 +465,37 @@ class Alias(importlib.abc.Loader):
     def exec_module(self, module: ModuleType) -> None:
         sys.modules[module.__name__] = plain_import_module(self.plain)
         aliases.add(module.__name__)
+
+
+class ExtensionLoader(importlib.machinery.ExtensionFileLoader):
+    """Many extensions refuse to be loaded twice. Then an earlier copy with the same bytes will do."""
+
+    def __init__(self, name: str, path: str, content: bytes) -> None:
+        super().__init__(name, path)
+        self.content = content
+        self.has_refused = False
+
+    @contextlib.contextmanager
+    def allowing_refusal(self) -> typing.Iterator[None]:
+        try:
+            yield
+        except ImportError:
+            if self.content not in extensions:
+                raise
+            self.has_refused = True
+
+    def create_module(self, spec: importlib.machinery.ModuleSpec) -> ModuleType:
+        with self.allowing_refusal():
+            return super().create_module(spec)
+        return ModuleType(spec.name)
+
+    def exec_module(self, module: ModuleType) -> None:
+        if not self.has_refused:
+            with self.allowing_refusal():
+                super().exec_module(module)
+                extensions.setdefault(self.content, module)
+        if self.has_refused:
+            sys.modules[module.__name__] = extensions[self.content]
 
 
 class Loader(importlib.machinery.SourceFileLoader):

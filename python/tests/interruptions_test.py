@@ -70,7 +70,7 @@ class InterruptionsTest(unittest.TestCase):
     def test_a_busy_reader_that_is_interrupted_again_and_again_misses_nothing(self):
         def by_take():
             while len(got) < total:
-                got[len(got):] = books.take(timeout=PATIENCE)
+                got.extend(books.take(timeout=PATIENCE))
 
         def by_next():
             while len(got) < total:

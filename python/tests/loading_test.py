@@ -11,7 +11,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from local_cluster import cluster_of, first, tagwarden
+from local_cluster import BUILD, cluster_of, first, tagwarden
 from tagwarden import MessageRefused
 from tagwarden._versions import Version
 
@@ -37,7 +37,8 @@ from tagwarden._versions import Version
 present = Version.present(pathlib.Path(sys.argv[1]))
 for version in present, *(Version.kept(pathlib.Path(each)) for each in sys.argv[2:]), present:
     version.home = present.home
-    version.run().Road.reply(mock.Mock(**{"answer.set": print}), 1)
+    if road := getattr(version.run(), "Road", None):
+        road.reply(mock.Mock(**{"answer.set": print}), 1)
 """
 
 
@@ -161,6 +162,14 @@ class LoadingTest(unittest.TestCase):
                     | {f"{name}.py": "CENTS = 1" for name in names}, modules=["app/road.py"])
         self.expect_earlier_code("{1}", "{2}", {f"{name}.py": "CENTS = 2" for name in names})
 
+    def test_versions_share_an_extension_that_can_be_loaded_only_once(self):
+        top = "import os, sys\nsys.path.append(os.path.dirname(__file__) + '/../built')\nimport gauge"
+        self.create({"a/road.py": module("gauge.Gauge().mm", top=top), "built/notes.txt": "",
+                     "b/rail.py": module("gauge.Gauge().mm", "Rail", top)},
+                    ["Road"], ["a/road.py", "b/rail.py"])
+        shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "built")
+        self.expect_earlier_code("1435", "-1435", {"a/road.py": module("-gauge.Gauge().mm", top=top)})
+
     def test_what_is_kept_from_outside_does_not_depend_on_where_the_module_is(self):
         self.create({})
         source = f"import sys\nsys.path.append('{self.cluster.folder}/common')\nimport anywhere"
@@ -201,6 +210,19 @@ class LoadingTest(unittest.TestCase):
         self.expect_earlier_code("({1}, 'acme.installed.rates')", "({2}, 'acme.installed.rates')",
                                  {f"{name}.py": "CENTS = 2" for name in names})
 
+    def test_a_package_on_the_path_comes_before_a_folder_of_its_name(self):
+        top = BY_PATH.replace("'lib'", "'acme'") + "import acme"
+        self.create({"road.py": module("acme.CENTS", top=top), "acme/acme/__init__.py": "CENTS = 1"})
+        self.expect_earlier_code("1", "2", {"acme/acme/__init__.py": "CENTS = 2"})
+
+    def test_a_module_that_imports_its_own_folder_as_a_package_keeps_no_earlier_code(self):
+        top = "import os, sys\nsys.path.append(os.path.dirname(os.path.dirname(__file__)))\nimport port.fees"
+        self.create({"port/road.py": top, "port/fees.py": "", "port/data/tagwarden-folder": "",
+                     "port/data/code/1/module.py": ""})
+        version = Version.present(self.cluster.folder / "port/road.py")
+        version.run()
+        self.assertEqual(sorted(path.name for path in version.companions), ["fees.py", "road.py"])
+
     def test_a_folder_that_a_module_appends_to_the_path_comes_before_another_modules(self):
         top = "import os, sys\nsys.path.append(os.path.dirname(__file__) + '/lib')\nimport tariff"
         self.create({"a/road.py": module("tariff.CENTS", top=top), "a/lib/tariff.py": "CENTS = 20",
@@ -226,6 +248,14 @@ class LoadingTest(unittest.TestCase):
     def test_a_file_on_the_path_that_only_a_handler_makes_known_is_not_run(self):
         self.create({"road.py": module("importlib.import_module('tariff').CENTS", top=BY_PATH),
                      "lib/tariff.py": "CENTS = 20"})
+        self.start()
+        with self.client.publisher() as publisher:
+            publisher.port("gate").publish(1)
+        self.assertIn("import it at the top level", self.cluster.quarantined(self.client)["Road"])
+
+    def test_nor_is_it_said_to_be_missing(self):
+        self.create({"road.py": module("importlib.util.find_spec('tariff')", top=BY_PATH),
+                     "lib/tariff.py": ""})
         self.start()
         with self.client.publisher() as publisher:
             publisher.port("gate").publish(1)

@@ -1,4 +1,4 @@
-"""A file is added to a folder of plugins after a kill. --control: the only one is changed."""
+"""Earlier code that had no file in lib gets one that was added since. --control: it had another."""
 import time
 
 from rig import CONTROL, main, until
@@ -6,11 +6,17 @@ from rig import CONTROL, main, until
 MODULE = """
 from dataclasses import dataclass
 import tagwarden as tw
-import importlib, os, pkgutil, sys
+import os, sys
 HERE = os.path.dirname(__file__)
-LIB = os.path.join(HERE, "lib")
-sys.path.insert(0, LIB)
-CENTS = sum(importlib.import_module(each.name).CENTS for each in pkgutil.iter_modules([LIB]))
+sys.path.insert(0, os.path.join(HERE, "lib"))
+try:
+    import other
+except ImportError:
+    pass
+try:
+    from tariff import CENTS
+except ImportError:
+    CENTS = 1
 
 class Road(tw.Federate):
     ask = tw.Input(int)
@@ -45,7 +51,7 @@ def answer(rig, books, question):
 
 def scenario(rig):
     rig.write("road.py", MODULE)
-    rig.write("lib/tariff.py", "CENTS = 1")
+    rig.write("lib/other.py" if CONTROL else "lib/notes.txt", "")
     rig.write("fed.toml", 'module = "road.py"' + FILE)
     rig.create(1)
     books = rig.tail("--durable", "books")
@@ -54,11 +60,8 @@ def scenario(rig):
     rig.ask("publish", "gate", input="1\n" * 50)
     time.sleep(0.15)
     rig.end(rig.nodes[0], 9)
-    rig.write("lib/tariff.py" if CONTROL else "lib/extra.py", "CENTS = 1000")
+    rig.write("lib/tariff.py", "CENTS = 1000")
     rig.node(0)
-    time.sleep(5)
-    if "LACKS THE CODE" in rig.ask("status", check=False).stdout:
-        return True, "the shard stands: LACKS THE CODE"
     total = answer(rig, books, "0")
     return total != "50", f"50 units that were booked at 1 cent come to {total}"
 

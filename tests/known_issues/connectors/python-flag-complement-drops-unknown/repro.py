@@ -1,4 +1,4 @@
-"""A federate latches a fault that its Flag lacks. --control: an IntFlag."""
+"""A federate clears one fault with `&= ~`, and so one that its Flag lacks. --control: with `^=`."""
 from rig import CONTROL, main, until
 
 MODULE = """
@@ -23,6 +23,7 @@ class Road(tw.Federate):
     @tw.on(ask, writes=[answer])
     def latch(self, fault):
         self.state.faults |= fault
+        self.state.faults &= ~Fault.HOT
         self.answer.set(str(self.state.faults.value))
 """
 FILE = """
@@ -41,12 +42,12 @@ def answer(rig, books, question):
 
 
 def scenario(rig):
-    rig.write("road.py", MODULE.replace("enum.Flag", "enum.IntFlag") if CONTROL else MODULE)
+    rig.write("road.py", MODULE.replace("&= ~", "^= self.state.faults & ") if CONTROL else MODULE)
     rig.write("fed.toml", 'module = "road.py"' + FILE)
     rig.create(1)
     books = rig.tail("--durable", "books")
-    latched = answer(rig, books, "8")
-    return latched == "0", f"fault 8 was latched as {latched}"
+    latched = answer(rig, books, "9")
+    return latched != "8", f"faults 1 and 8, less fault 1, are {latched}"
 
 
 main(scenario)

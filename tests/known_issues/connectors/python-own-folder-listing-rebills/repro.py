@@ -1,4 +1,5 @@
-"""Earlier code gets the new lib/tariff.py by `__import__`. --control: by `import_module`."""
+"""Earlier code lists its own folder, from which a plugin has gone. --control: it lists its lib."""
+import os
 import time
 
 from rig import CONTROL, main, until
@@ -8,8 +9,10 @@ from dataclasses import dataclass
 import tagwarden as tw
 import importlib, os, pkgutil, sys
 HERE = os.path.dirname(__file__)
-sys.path.insert(0, os.path.join(HERE, "lib"))
-CENTS = __import__("tariff").CENTS
+PLUGINS = HERE + "/FOLDER"
+sys.path.insert(0, PLUGINS)
+CENTS = sum(importlib.import_module(each.name).CENTS
+            for each in pkgutil.iter_modules([PLUGINS]) if each.name.startswith("fee_"))
 
 class Road(tw.Federate):
     ask = tw.Input(int)
@@ -43,8 +46,9 @@ def answer(rig, books, question):
 
 
 def scenario(rig):
-    rig.write("road.py", MODULE.replace("__import__", "importlib.import_module") if CONTROL else MODULE)
-    rig.write("lib/tariff.py", "CENTS = 1")
+    folder = "lib" if CONTROL else "."
+    rig.write("road.py", MODULE.replace("FOLDER", folder))
+    rig.write(f"{folder}/fee_toll.py", "CENTS = 1")
     rig.write("fed.toml", 'module = "road.py"' + FILE)
     rig.create(1)
     books = rig.tail("--durable", "books")
@@ -53,7 +57,7 @@ def scenario(rig):
     rig.ask("publish", "gate", input="1\n" * 50)
     time.sleep(0.15)
     rig.end(rig.nodes[0], 9)
-    rig.write("lib/tariff.py", "CENTS = 1000")
+    os.remove(f"{folder}/fee_toll.py")
     rig.node(0)
     total = answer(rig, books, "0")
     return total != "50", f"50 units that were booked at 1 cent come to {total}"
