@@ -25,6 +25,8 @@ if typing.TYPE_CHECKING:
     from ._versions import Library
 
 LIBRARY = "__tagwarden_library__"  # The global by which a version's files are known.
+# They list all of `sys.path`, but not for code.
+SEEKERS_OF_METADATA = ("importlib.metadata", "importlib_metadata", "pkg_resources")
 
 claimed: set[str] = set()
 """The top-level names that any version has a file for."""
@@ -169,6 +171,9 @@ def library_for(path: object) -> tuple["Library | None", str | None]:
 
 
 def listing_of(path: Any) -> list[os.DirEntry[str]] | None:
+    lister = sys._getframe(1).f_back
+    if lister and lister.f_globals.get("__name__") in SEEKERS_OF_METADATA:
+        return None
     library, importer = library_for(path)
     return library.listing_of(os.fspath(path), importer) if library else None
 

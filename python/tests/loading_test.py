@@ -173,7 +173,9 @@ class LoadingTest(unittest.TestCase):
     def test_what_is_kept_from_outside_does_not_depend_on_where_the_module_is(self):
         self.create({})
         source = f"import sys\nsys.path.append('{self.cluster.folder}/common')\nimport anywhere"
-        self.write({"a/road.py": source, "b/c/road.py": source, "common/anywhere.py": ""})
+        source += "\nimport importlib.metadata\nlist(importlib.metadata.distributions())"
+        self.write({"a/road.py": source, "b/c/road.py": source, "common/anywhere.py": "",
+                    "common/script.py": ""})
         versions = [Version.present(self.cluster.folder / name / "road.py") for name in ("a", "b/c")]
         for version in versions:
             version.run()
