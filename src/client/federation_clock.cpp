@@ -51,9 +51,18 @@ void FederationClock::take(const ClockSample& sample) {
     note_setting(known, told);
   }
   bounds_ = told;
-  if (sample.lead < lead_ && sample.heard < led_at_ + lead_lasts) return;
-  lead_ = std::max(sample.lead, Duration{});
-  led_at_ = sample.heard;
+  note_lead(sample);
+}
+
+void FederationClock::note_lead(const ClockSample& sample) {
+  if (sample.lead >= lead_ || sample.heard >= led_at_ + lead_lasts) {
+    const Duration lead = std::max(sample.lead, Duration{});
+    // Its messages may still be held.
+    if (lead < lead_ - tolerance) note_fall({led_, sample.heard + bounds_->most});
+    lead_ = lead;
+    led_at_ = sample.heard;
+  }
+  if (sample.lead > tolerance) led_ = bounds_->ahead_by(lead_);
 }
 
 void FederationClock::note_setting(const Bounds& known, const Bounds& told) {
@@ -64,14 +73,18 @@ void FederationClock::note_setting(const Bounds& known, const Bounds& told) {
       if (fall.through < fall.before.as_of + fall.before.least) fall.through = now;
     }
   } else if (told.most < known.least - tolerance) {
-    falls_.push_back({*bounds_, now});
-    if (falls_.size() <= most_falls) return;
-    const Fall oldest = falls_.front();
-    falls_.pop_front();
-    Fall& next = falls_.front();
-    next.before.most = std::max(next.before.most, oldest.before.at(next.before.as_of).most);
-    next.through = std::max(last_tag_before(next), last_tag_before(oldest));
+    note_fall({bounds_->ahead_by(lead_), now});
   }
+}
+
+void FederationClock::note_fall(const Fall& fall) {
+  falls_.push_back(fall);
+  if (falls_.size() <= most_falls) return;
+  const Fall oldest = falls_.front();
+  falls_.pop_front();
+  Fall& next = falls_.front();
+  next.before.most = std::max(next.before.most, oldest.before.at(next.before.as_of).most);
+  next.through = std::max(last_tag_before(next), last_tag_before(oldest));
 }
 
 FederationClock::Reading FederationClock::read() const {
@@ -86,11 +99,11 @@ FederationClock::Reading FederationClock::read() const {
 Time FederationClock::latest(Time tagged) const {
   const std::scoped_lock lock(mutex_);
   const Duration boot = host_.boot();
-  Duration most = bounds_.value().at(boot).most;
+  Duration most = bounds_.value().at(boot).most + lead_;
   for (const Fall& fall : falls_) {
     if (tagged <= last_tag_before(fall)) most = std::max(most, fall.before.at(boot).most);
   }
-  return boot + most + lead_;
+  return boot + most;
 }
 
 Time FederationClock::now() {

@@ -49,6 +49,7 @@ class FederationClock {
     Duration as_of{};
 
     [[nodiscard]] Bounds at(Duration boot) const;
+    [[nodiscard]] Bounds ahead_by(Duration lead) const { return {least + lead, most + lead, as_of}; }
   };
 
   struct Reading {
@@ -59,7 +60,8 @@ class FederationClock {
     [[nodiscard]] bool is_wrong() const;
   };
 
-  /// The time has lost ground against the boot clock, as when it goes on from the logs after an outage.
+  /// The time has lost ground against the boot clock, as when it goes on from the logs after an outage. Or a
+  /// leader's has, that was ahead.
   struct Fall {
     Bounds before;
     Time through{};  // Tags up to this may be from before it.
@@ -67,6 +69,8 @@ class FederationClock {
 
   [[nodiscard]] Reading read() const;
   void note_setting(const Bounds& known, const Bounds& told);
+  void note_lead(const ClockSample& sample);
+  void note_fall(const Fall& fall);
 
   Host host_;
   mutable std::mutex mutex_;
@@ -74,6 +78,7 @@ class FederationClock {
   std::deque<Fall> falls_;
   Duration lead_{};    // The greatest of late,
   Duration led_at_{};  // and when it was seen.
+  Bounds led_;         // With that lead, at the last sample of any leader that was ahead.
   Time given_ = Time::min();
 };
 

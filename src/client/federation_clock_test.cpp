@@ -51,6 +51,35 @@ TEST_F(Clocks, ALeaderThatIsAheadHidesNoAgeForAsLongAsItIsHeard) {
   EXPECT_LT(clock_.latest(), truth() + 1ms);
 }
 
+TEST_F(Clocks, TheTagsOfALeaderThatWasAheadKeepTheirAge) {
+  for (const Duration lead : {100ms, 1200ms, 3000ms}) {
+    for (const Duration outage : {0ms, 1500ms, 20'000ms}) {
+      for (int sample = 0; sample < 4; ++sample) {
+        boot_ += 250ms;
+        clock_.take({.asked = boot_, .heard = boot_, .told = truth(), .lead = lead - sample * 1us});
+      }
+      boot_ += 200ms;
+      const Time last = truth() + lead;
+      const Duration made = std::exchange(boot_, boot_ + outage);
+      for (int sample = 0; sample < 20; ++sample) {
+        boot_ += 250ms;
+        ping(100us, 100us);
+        ASSERT_GE(clock_.latest(last) - last, boot_ - made - 1ms) << lead.count() << " " << outage.count();
+        ASSERT_LT(clock_.latest(last) - last, boot_ - made + 20ms);
+      }
+      EXPECT_LT(clock_.latest(truth()) - truth(), 2ms);
+    }
+  }
+}
+
+TEST_F(Clocks, ALeaderThatWasFarAheadAgesNewTagsOnlyForAFewSeconds) {
+  clock_.take({.asked = boot_, .heard = boot_, .told = truth(), .lead = 1h});
+  boot_ += 2s;
+  ping(1ms, 1ms);
+  boot_ += 6s;
+  EXPECT_LT(clock_.latest(truth()) - truth(), 10ms);
+}
+
 TEST_F(Clocks, AStepOfTheHostShowsWithoutAnotherSample) {
   ping(1ms, 1ms);
   for (const Duration step : {Duration{-60s}, Duration{10ms}, Duration{1h}}) {

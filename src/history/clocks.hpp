@@ -39,6 +39,16 @@ struct Passage {
   Stall stall;           // The receiver's latest that matters.
 };
 
+/// Messages that were made up to `through` may be this much older than their tags say, since the time in
+/// which they were tagged was ahead, or has left an outage out.
+struct Lead {
+  Time through{};
+  Duration by = forever;  // Not known.
+  // With neither of these, it is for the shard's own channels.
+  std::uint32_t link = none;  // In ShardSpec::inbound.
+  std::uint32_t channel = none;
+};
+
 enum class Verdict : std::uint8_t { late_sender, network, stalled_receiver, clock, too_close_to_tell };
 inline constexpr std::size_t verdict_count = 5;
 

@@ -393,6 +393,7 @@ struct Checkpoint {
   std::vector<std::uint32_t> ended_imports;
   bool sessions_listed = false;  // No leader of format 1 or 2 has run since the beginning or the last change.
   SinkPlaces sink_places;
+  std::vector<Lead> leads;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -427,6 +428,6 @@ struct NewCode {
 using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
                           Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
-                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, EndOfImport>;
+                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, EndOfImport, Lead>;
 
 }  // namespace tw::history

@@ -158,10 +158,21 @@ bool Outbound::has_news() const {
          arrears_.changed();
 }
 
+std::vector<history::Lead> Outbound::leads_for(ByteView messages) const {
+  if (tenure_.leads.empty()) return {};
+  Time earliest = forever;
+  history::scan_records(
+      messages, [&](const history::Arrive& message) { earliest = std::min(earliest, message.tag.time); });
+  std::vector<history::Lead> leads = tenure_.leads;
+  std::erase_if(leads, [earliest](const history::Lead& lead) { return lead.through < earliest; });
+  return leads;
+}
+
 void Outbound::send(Parcel& parcel, history::Writer& messages, Duration now) {
   parcel.uncommitted = through_ - std::min(through_, tenure_.committed);
   parcel.term = tenure_.term;
   parcel.rewound = std::exchange(rewound_, false);
+  parcel.leads = leads_for(messages.view());
   wire_.send(*receiver_, spec_.to, parcel, messages.view());
   furthest_sent_ = std::max(furthest_sent_, through_);
   bytes_sent_ += messages.size();

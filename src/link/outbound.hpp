@@ -12,6 +12,7 @@ namespace tw::link {
 struct Tenure {
   Term term = 0;
   Index committed = 0;
+  std::vector<history::Lead> leads;  // Of earlier leaders.
 };
 
 /// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is
@@ -90,6 +91,7 @@ class Outbound {
   [[nodiscard]] bool has_news() const;
   [[nodiscard]] bool is_held() const { return receiver_full_ && receiver_full_->holds_link; }
   [[nodiscard]] bool may_catch_up() const;
+  [[nodiscard]] std::vector<history::Lead> leads_for(ByteView messages) const;
   void send_parcel(Duration now);
   void send(Parcel& parcel, history::Writer& messages, Duration now);
   [[nodiscard]] std::uint64_t in_flight() const {

@@ -1,6 +1,14 @@
 #include "shard/clock_log.hpp"
 
 namespace tw::shard {
+namespace {
+
+/// While the clock is behind a port's floor, its stamps creep on from the ceiling by less than this.
+constexpr Duration creep_of_stamps = std::chrono::milliseconds{1};
+
+bool is_sink(const order::Member& member) { return member.type->kind == abi::Kind::sink; }
+
+}  // namespace
 
 ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
     : parts_(parts),
@@ -8,9 +16,17 @@ ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
       watch_(clock.watch()),
       shifts_(std::ranges::any_of(parts.spec.federates,
                                   [](const FederateSpec& one) { return one.maxwait.leeway > Duration{}; })),
+      has_sinks_(std::ranges::any_of(parts.state.members, is_sink)),
       stalls_(watch_.stalls()) {
   // If that stall cost it the shard, this is its first chance to say so.
   log(watch_.worst_stall());
+  parts.tables.leads.expire(parts.engine.now());
+  leads_ = parts.tables.leads;
+  if (const std::optional<Time> logged = clock.log_ahead(parts.spec.id)) {
+    const Time ceiling = parts.state.ceiling;
+    adopt({ceiling > Time{} ? std::max(*logged, ceiling + creep_of_stamps) : *logged});
+  }
+  if (clock.is_corrected(parts.spec)) doubt_waiting_messages();
 }
 
 void ClockLog::log(history::Stall stall) {
@@ -43,6 +59,91 @@ history::Passage ClockLog::passage(WorkerAddress from, Time sent) const {
           .offset = watch_.offset_to(from),
           .crossing = parts_.spec.hop / 2,
           .stall = stall()};
+}
+
+void ClockLog::bequeath(const history::Lead& lead) {
+  if (parts_.tables.leads.add(lead)) parts_.engine.note(lead);
+}
+
+void ClockLog::adopt(const history::Lead& lead) {
+  leads_.add(lead);
+  bequeath(lead);
+}
+
+Duration ClockLog::own_lead() const {
+  const history::Offset offset = watch_.bearing().offset;
+  return offset.bound == forever ? Duration{} : std::max(-offset.value - offset.bound, Duration{});
+}
+
+void ClockLog::note_own_lead() {
+  if (parts_.gate.batch().empty()) return;
+  const Time now = parts_.engine.now();
+  parts_.tables.leads.expire(now);
+  if (const Duration lead = own_lead(); lead > parts_.spec.max_skew) bequeath({now, lead});
+}
+
+bool ClockLog::feeds_sink(Channel channel) const {
+  return std::ranges::any_of(parts_.state.channels[channel].readers, [this](const order::Reader& reader) {
+    return is_sink(parts_.state.members[reader.federate]);
+  });
+}
+
+// A channel's tags rise, so each mark spares what is saved from now on.
+void ClockLog::doubt_waiting_messages() {
+  const Channel own_channels = parts_.spec.own_channels();
+  for (const order::Member& member : parts_.state.members) {
+    if (!is_sink(member)) continue;
+    for (const order::Input& input : member.inputs) {
+      if (input.queue.empty()) continue;
+      const Tag next = input.channel < own_channels
+                           ? parts_.state.members[parts_.state.channels[input.channel].writer].floor
+                           : parts_.tables.next_arrivals[input.channel - own_channels];
+      const Time last = next.microstep > 0 ? next.time : next.time - Duration{1};
+      if (last > parts_.engine.now()) adopt({.through = last, .channel = input.channel});
+    }
+  }
+}
+
+void ClockLog::doubt_early_messages(const InboundLinkSpec& link, Time sent, ByteView messages) {
+  history::scan_records(messages, [&](const history::Arrive& message) {
+    if (message.tag.time <= sent || message.channel >= link.imports.size()) return;
+    const Channel channel = link.first_channel + message.channel;
+    if (feeds_sink(channel)) adopt({.through = message.tag.time, .channel = channel});
+  });
+}
+
+void ClockLog::hear(ShardId from, const history::Passage& passage, std::span<const history::Lead> told,
+                    ByteView messages) {
+  clock_.hear(parts_.spec, from, passage, messages);
+  if (!has_sinks_ || messages.empty()) return;
+  const Duration lead = lead_of_sender(passage) + own_lead();
+  const bool in_doubt = clock_.ages().may_predate_outage(from, passage.sent);
+  if (lead <= parts_.spec.max_skew && told.empty() && !in_doubt) return;
+
+  const auto spec = std::ranges::find(parts_.spec.inbound, from, &InboundLinkSpec::from);
+  const auto link = static_cast<std::uint32_t>(spec - parts_.spec.inbound.begin());
+  for (const history::Lead& earlier : told) adopt({earlier.through, earlier.by, link});
+  if (in_doubt) doubt_early_messages(*spec, passage.sent, messages);
+  if (lead <= parts_.spec.max_skew) return;
+  Time newest = Time::min();
+  history::scan_records(messages,
+                        [&](const history::Arrive& message) { newest = std::max(newest, message.tag.time); });
+  bequeath({std::min(newest, passage.sent), lead, link});
+}
+
+std::vector<history::Lead> ClockLog::inherited_leads() const {
+  std::vector<history::Lead> leads = leads_.all();
+  std::erase_if(leads, [](const history::Lead& lead) { return lead.link != none || lead.channel != none; });
+  return leads;
+}
+
+HostClock::Lag ClockLog::lag_of(const InputSpec& input, Time tagged, Time now) const {
+  const Time made = tagged - input.delay.after;
+  const LeadBook::Found lead = made > leads_.last_affected()
+                                   ? LeadBook::Found{}
+                                   : leads_.find(link_of(parts_.spec, input.channel), input.channel, made);
+  const HostClock::Lag lag = clock_.lag_of(parts_.spec, input, tagged, now, lead.by);
+  return {lag.known, lag.may_be_more || lead.may_be_more};
 }
 
 }  // namespace tw::shard

@@ -5,7 +5,8 @@
 
 namespace tw::shard {
 
-/// Passes what the worker knows about clocks on to a leader's engine and log.
+/// Passes what the worker knows about clocks on to a leader's engine and log, and judges ages by that and
+/// by what earlier leaders have logged.
 class ClockLog {
  public:
   ClockLog(const LeaderParts& parts, HostClock& clock);
@@ -16,12 +17,28 @@ class ClockLog {
   [[nodiscard]] Time now() const { return clock_.wound_watch().local(); }
   /// Of a parcel that has just been read.
   [[nodiscard]] history::Passage passage(WorkerAddress from, Time sent) const;
-  void hear(ShardId from, const history::Passage& passage, ByteView messages) const {
-    clock_.hear(parts_.spec, from, passage, messages);
-  }
+  /// Call once its messages are in the open batch. `told` are the leads that it came with.
+  void hear(ShardId from, const history::Passage& passage, std::span<const history::Lead> told,
+            ByteView messages);
+  /// Call before a batch is sealed.
+  void note_own_lead();
+
+  /// Those of the shard's own channels, for its receivers.
+  [[nodiscard]] std::vector<history::Lead> inherited_leads() const;
+  /// How long after its tag the input's message is, at the local time `now`.
+  [[nodiscard]] HostClock::Lag lag_of(const InputSpec& input, Time tagged, Time now) const;
 
  private:
   void log(history::Stall stall);
+  /// For later leaders. This one has the worker's own measure.
+  void bequeath(const history::Lead& lead);
+  void adopt(const history::Lead& lead);
+  /// Messages that were saved ahead of their tags lie past the end of the log.
+  void doubt_waiting_messages();
+  void doubt_early_messages(const InboundLinkSpec& link, Time sent, ByteView messages);
+  /// How far this node's time is certainly ahead of the cluster's.
+  [[nodiscard]] Duration own_lead() const;
+  [[nodiscard]] bool feeds_sink(Channel channel) const;
   /// The latest that matters.
   [[nodiscard]] history::Stall stall() const;
 
@@ -29,6 +46,8 @@ class ClockLog {
   HostClock& clock_;
   const skew::ClockWatch& watch_;
   bool shifts_;  // Some federate's maxwait has leeway.
+  bool has_sinks_;
+  LeadBook leads_;  // Inherited, or told by senders.
   std::uint64_t stalls_;
   Duration shift_{};
 };

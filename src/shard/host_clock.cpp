@@ -56,23 +56,31 @@ std::vector<skew::Alarm> HostClock::review(bool leads) {
 
 void HostClock::keep_up_with(const ShardSpec& shard, Time logged) {
   const Duration now = monotonic();
+  logs_ahead_.erase(shard.id);
+  if (logged > now + setting_ + correction_ + shard.max_skew) logs_ahead_[shard.id] = logged;
   node_.keep_up_with(logged, now);
   steer(now);
-  if (correction_ > shard.max_skew || logged > now + setting_ + correction_ + shard.max_skew)
+  if (is_corrected(shard) || logged > now + setting_ + correction_ + shard.max_skew)
     ages_.doubt_log(shard.id, logged);
+}
+
+std::optional<Time> HostClock::log_ahead(ShardId shard) const {
+  const auto found = logs_ahead_.find(shard);
+  return found == logs_ahead_.end() ? std::nullopt : std::optional{found->second};
 }
 
 void HostClock::hear(const ShardSpec& shard, ShardId from, const history::Passage& passage,
                      ByteView messages) {
-  ages_.hear(shard, from, passage, messages, setting_ + correction_, correction_ > shard.max_skew);
+  ages_.hear(shard, from, passage, messages, setting_ + correction_, is_corrected(shard));
 }
 
-HostClock::Lag HostClock::lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged,
-                                 Time now) const {
+HostClock::Lag HostClock::lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged, Time now,
+                                 Duration lead) const {
   const MessageAges::Origin origin = ages_.origin_of(shard, input, tagged);
   const Duration own = setting_ + correction_;
-  const Duration behind = std::max({own, origin.setting, node_.setting_ahead()}) - own;
-  return {now + behind - tagged, origin.age_unknown};
+  const Duration behind = std::max(own, node_.setting_ahead()) - own;
+  const Duration by_sender = now + (std::max(own, origin.setting) - own) - tagged;
+  return {std::max(by_sender, later_by(now + behind - tagged, lead)), origin.age_unknown};
 }
 
 Time HostClock::take_stock(Time wall) {

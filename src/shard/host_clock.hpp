@@ -44,6 +44,11 @@ class HostClock final : public Clock {
   std::vector<skew::Alarm> review(bool leads);
   /// A shard that has got as far as `logged` is about to be led here.
   void keep_up_with(const ShardSpec& shard, Time logged);
+  /// How far the shard's log had got at its last takeover here, if that was ahead of the node's time.
+  [[nodiscard]] std::optional<Time> log_ahead(ShardId shard) const;
+  /// The node's time is ahead of its clock, so it may have left an outage out.
+  [[nodiscard]] bool is_corrected(const ShardSpec& shard) const { return correction_ > shard.max_skew; }
+  [[nodiscard]] const MessageAges& ages() const { return ages_; }
   /// A parcel for the shard has just been read.
   void hear(const ShardSpec& shard, ShardId from, const history::Passage& passage, ByteView messages);
 
@@ -51,8 +56,10 @@ class HostClock final : public Clock {
     Duration known{};
     bool may_be_more = false;
   };
-  /// How long after its tag the input's message is, at the local time `now`.
-  [[nodiscard]] Lag lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged, Time now) const;
+  /// How long after its tag the input's message is, at the local time `now`. `lead` is what the log
+  /// says of it.
+  [[nodiscard]] Lag lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged, Time now,
+                           Duration lead) const;
 
  private:
   static constexpr Duration noticeable = std::chrono::milliseconds{1};
@@ -73,6 +80,7 @@ class HostClock final : public Clock {
   bool leads_ = false;
   skew::ClockWatch watch_;
   MessageAges ages_;
+  std::map<ShardId, Time> logs_ahead_;
 };
 
 }  // namespace tw::shard

@@ -56,7 +56,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       subscriptions_(parts_, seat.node, seat.trimmer),
       pacer_(parts_, subscriptions_),
       ticks_(parts_, links_),
-      sinks_(parts_, seat.clock, replayed_->ends_with_places()),
+      sinks_(parts_, seat.clock, clock_log_, replayed_->ends_with_places()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       stops_(parts_, seat.options, seat.stop_line, seat.started, replayed_->last_sealed()),
       lost_(seat.clock.lost()),
@@ -174,6 +174,7 @@ void Leader::seal() {
       has_work_ = true;
     });
   }
+  clock_log_.note_own_lead();
   std::size_t bytes = 0;
   seat_.long_work.handle_entry(gate_.batch().size(),
                                [&] { bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now()); });

@@ -15,13 +15,14 @@ Time furthest_floor(const order::State& state) {
 
 }  // namespace
 
-Links::Links(const LeaderParts& parts, Term term, link::Epoch epoch, const ClockLog& clocks,
-             Counters& counters, std::function<void(std::string)> halt)
+Links::Links(const LeaderParts& parts, Term term, link::Epoch epoch, ClockLog& clocks, Counters& counters,
+             std::function<void(std::string)> halt)
     : parts_(parts),
       clocks_(clocks),
       counters_(counters),
       halt_(std::move(halt)),
       exports_(parts.spec, term, epoch, furthest_floor(parts.state), parts.tables.outbound, *this) {
+  exports_.set_leads(clocks.inherited_leads());
   link::Wire& wire = *this;
   for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
     const InboundLinkSpec& spec = parts.spec.inbound[link];
@@ -52,7 +53,7 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
     const link::Parcel parcel = link::unpack_parcel(message);
     const history::Passage passage = clocks_.passage(from, envelope.sent);
     inbound_from(envelope.from).receive(from, parcel, message, passage, now);
-    return clocks_.hear(envelope.from, passage, message);
+    return clocks_.hear(envelope.from, passage, parcel.leads, message);
   }
   std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
                         [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },

@@ -15,7 +15,7 @@ namespace tw::shard {
 class Links final : private link::Wire {
  public:
   /// `halt` is called if this leader proves to have an old disk.
-  Links(const LeaderParts& parts, Term term, link::Epoch epoch, const ClockLog& clocks, Counters& counters,
+  Links(const LeaderParts& parts, Term term, link::Epoch epoch, ClockLog& clocks, Counters& counters,
         std::function<void(std::string)> halt);
 
   /// Throws DecodeError.
@@ -41,7 +41,7 @@ class Links final : private link::Wire {
   link::Outbound& outbound_to(ShardId shard);
 
   LeaderParts parts_;
-  const ClockLog& clocks_;
+  ClockLog& clocks_;
   Counters& counters_;
   std::function<void(std::string)> halt_;
   link::Exports exports_;

@@ -6,14 +6,19 @@
 #include "skew/node_clock.hpp"
 
 namespace tw::shard {
-namespace {
 
 using namespace std::chrono_literals;
 
-/// A message that is older than this is judged by the sender's later leads.
-constexpr Duration leads_kept_for = 10min;
+Duration lead_of_sender(const history::Passage& passage) {
+  const Duration lead = passage.sent - passage.arrived;
+  return passage.offset.bound == forever ? lead : std::max(lead, passage.offset.value - passage.offset.bound);
+}
 
-}  // namespace
+std::uint32_t link_of(const ShardSpec& shard, Channel channel) {
+  const auto after = std::ranges::upper_bound(shard.inbound, channel, {}, &InboundLinkSpec::first_channel);
+  return after == shard.inbound.begin() ? none
+                                        : static_cast<std::uint32_t>(after - shard.inbound.begin() - 1);
+}
 
 void MessageAges::doubt_log(ShardId shard, Time logged) {
   doubted_logs_[shard] = logged;
@@ -22,17 +27,14 @@ void MessageAges::doubt_log(ShardId shard, Time logged) {
 
 void MessageAges::hear(const ShardSpec& shard, ShardId from, const history::Passage& passage,
                        ByteView messages, Duration setting, bool corrected) {
-  // Only what is certain, so that a slow network is not taken for a clock.
-  Duration lead = passage.sent - passage.arrived;
-  if (passage.offset.bound != forever) lead = std::max(lead, passage.offset.value - passage.offset.bound);
-
+  const Duration lead = lead_of_sender(passage);
   const auto [found, is_first] = senders_.try_emplace(from);
   Sender& sender = found->second;
   if (is_first) {
     sender.first_sent = passage.sent;
     // Each is a sign that the sender's time has gone on from its log, or waits for it.
-    if (corrected || lead > skew::far_off || doubted_logs_.contains(shard.id))
-      sender.doubted_through = passage.sent;
+    sender.went_on_from_log = corrected || lead > skew::far_off;
+    if (sender.went_on_from_log || doubted_logs_.contains(shard.id)) sender.doubted_through = passage.sent;
   }
   if (messages.empty()) return;
   if (sender.doubted_through) doubt_backlog(sender, passage.sent, messages);
@@ -64,16 +66,20 @@ void MessageAges::note_lead(Sender& sender, Lead lead, Duration grain) {
   last_affected_ = std::max(last_affected_, lead.through);
 }
 
+bool MessageAges::may_predate_outage(ShardId from, Time sent) const {
+  const Sender& sender = senders_.at(from);
+  return sender.went_on_from_log && sent < later_by(sender.first_sent, skew::far_off);
+}
+
 MessageAges::Origin MessageAges::origin_of(const ShardSpec& shard, const InputSpec& input, Time time) const {
   const Time made = time - input.delay.after;
   if (made > last_affected_) return {};
   const auto log = doubted_logs_.find(shard.id);
   Origin origin{.age_unknown = log != doubted_logs_.end() && made <= log->second};
 
-  const auto link =
-      std::ranges::upper_bound(shard.inbound, input.channel, {}, &InboundLinkSpec::first_channel);
-  if (link == shard.inbound.begin()) return origin;
-  const auto found = senders_.find(std::prev(link)->from);
+  const std::uint32_t link = link_of(shard, input.channel);
+  if (link == none) return origin;
+  const auto found = senders_.find(shard.inbound[link].from);
   if (found == senders_.end()) return origin;
   const Sender& sender = found->second;
   origin.age_unknown |= sender.doubted_through && made <= *sender.doubted_through;

@@ -11,6 +11,15 @@
 
 namespace tw::shard {
 
+/// A message that is older than this is judged by the sender's later leads.
+inline constexpr Duration leads_kept_for = std::chrono::minutes{10};
+
+/// How far the parcel's sender is ahead. Only what is certain counts, so that a slow network is not taken for
+/// a clock.
+Duration lead_of_sender(const history::Passage& passage);
+/// The link on which the channel comes, or `none` if it is the shard's own.
+std::uint32_t link_of(const ShardSpec& shard, Channel channel);
+
 /// What one worker knows about the times in which its shards' messages were tagged.
 class MessageAges {
  public:
@@ -26,6 +35,8 @@ class MessageAges {
   void hear(const ShardSpec& shard, ShardId from, const history::Passage& passage, ByteView messages,
             Duration setting, bool corrected);
 
+  /// Whether what it sends at that time may have been saved before an outage that the time has left out.
+  [[nodiscard]] bool may_predate_outage(ShardId from, Time sent) const;
   /// Of the message that the input has at that time.
   [[nodiscard]] Origin origin_of(const ShardSpec& shard, const InputSpec& input, Time time) const;
 
@@ -37,6 +48,7 @@ class MessageAges {
 
   struct Sender {
     Time first_sent{};
+    bool went_on_from_log = false;
     std::optional<Time> doubted_through;
     std::deque<Lead> leads;  // Later ones are smaller.
   };

@@ -88,6 +88,7 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },
+      [&](const history::Lead& lead) { tables_.leads.add(lead); },
       [&](const history::NewCode& move) {
         if (state_.made_by.at(move.federate) != unknown_code) tables_.moved_at[move.federate] = entry.index;
         replay_(move);

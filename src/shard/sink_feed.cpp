@@ -15,9 +15,10 @@ constexpr Duration retry_delay = std::chrono::milliseconds{100};
 
 }  // namespace
 
-SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, bool handed_over)
+SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log, bool handed_over)
     : parts_(parts),
       clock_(clock),
+      clock_log_(clock_log),
       maybe_reported_(handed_over ? 0 : parts.gate.sealed()),
       known_committed_(parts.gate.committed()),
       sinks_(parts.spec.federates.size()),
@@ -62,7 +63,7 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
       sink =
           order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
     const HostClock::Lag lag =
-        clock_.lag_of(parts_.spec, input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
+        clock_log_.lag_of(input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
     const bool stale = (lag.may_be_more ? forever : lag.known) > spec.deadline;
     sink->deliver(
         {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});

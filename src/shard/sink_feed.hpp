@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "shard/host_clock.hpp"
+#include "shard/clock_log.hpp"
 #include "shard/leader_parts.hpp"
 #include "shard/spare_time.hpp"
 
@@ -18,7 +18,7 @@ namespace tw::shard {
 class SinkFeed {
  public:
   /// `handed_over`: the log ends with what the last leader wrote in `part`.
-  SinkFeed(const LeaderParts& parts, HostClock& clock, bool handed_over);
+  SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log, bool handed_over);
   ~SinkFeed();
   SinkFeed(const SinkFeed&) = delete;
   SinkFeed& operator=(const SinkFeed&) = delete;
@@ -57,6 +57,7 @@ class SinkFeed {
 
   LeaderParts parts_;
   HostClock& clock_;
+  const ClockLog& clock_log_;
   Index maybe_reported_;   // The last entry that an earlier leader may have reported.
   Index known_committed_;  // When this one began.
   std::optional<Index> parted_in_;

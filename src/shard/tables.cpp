@@ -33,6 +33,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.lease = lease;
   checkpoint.remake = remake;
   checkpoint.stops = stops;
+  checkpoint.leads = leads.all();
 }
 
 void Tables::restore(const history::Checkpoint& checkpoint) {
@@ -58,6 +59,8 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   lease = checkpoint.lease;
   remake = checkpoint.remake;
   stops = checkpoint.stops;
+  leads = {};
+  for (const history::Lead& lead : checkpoint.leads) leads.add(lead);
 }
 
 void Tables::apply(const history::SubscriberPosition& position) {

@@ -6,6 +6,7 @@
 
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
+#include "shard/lead_book.hpp"
 #include "shard/session_shares.hpp"
 
 namespace tw::shard {
@@ -34,6 +35,7 @@ struct Tables {
   history::Lease lease;
   history::Remake remake;
   history::Stops stops;
+  LeadBook leads;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
   /// The entries in which federates left earlier code, until a committed round has saved them since.
   std::map<std::uint32_t, Index> moved_at;

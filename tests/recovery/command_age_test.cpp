@@ -1,6 +1,7 @@
 // Whatever the nodes' clocks say, an old command is stale, and a wrong clock spoils no other host's commands.
 
 #include "base/text.hpp"
+#include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
 
 namespace tw::recovery {
@@ -37,6 +38,17 @@ struct Drive : Sink {
     });
   }
 };
+
+/// Some commands up to that tag have come, and all of them stale.
+void expect_stale_through(const std::string& drive, Time last) {
+  int old = 0;
+  for (const Journey::Arrival& arrival : journey.arrivals[drive]) {
+    if (arrival.tag.time > last) continue;
+    ++old;
+    ASSERT_TRUE(arrival.stale) << drive << " " << to_text(arrival.tag);
+  }
+  EXPECT_GT(old, 0) << drive;
+}
 
 /// Three drives on node 2, each with a pilot on the node of its number.
 class CommandAges : public testing::TestWithParam<std::uint32_t> {
@@ -112,6 +124,49 @@ TEST_P(CommandAges, WhatItLeftWaitingStaysStaleOnceItIsSetRight) {
   expect_all("drive0", false);
 }
 
+TEST_P(CommandAges, WhatItLeftWaitingStaysStaleThoughTheSinkRestarts) {
+  restart(0, 3s);
+  relay_.run_for(4s);
+  relay_.kill(0);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    restart(2, {});
+    watch_for(900ms);
+    expect_all("drive0", true);
+  }
+  relay_.run_for(1s);
+  restart(0, {});
+  relay_.run_for(1s);
+  watch_for(1s);
+  for (const char* drive : {"drive0", "drive1", "drive2"}) expect_all(drive, false);
+}
+
+TEST_P(CommandAges, WhatItSendsOnlyOnceItIsSetRightIsStale) {
+  for (const Duration outage : {0ms, 1000ms, 3100ms}) {
+    SCOPED_TRACE(to_text(outage));
+    restart(0, 3s);
+    relay_.run_for(1s);
+    relay_.kill(2);
+    relay_.run_for(1s);
+    const Time last = relay_.status_of("pilot0").now;
+    relay_.kill(0);
+    relay_.start(2);
+    relay_.run_for(outage);
+    restart(0, {});
+    watch_for(4s);
+    expect_stale_through("drive0", last);
+    watch_for(1s);
+    expect_all("drive0", false);
+  }
+}
+
+TEST_P(CommandAges, ALeadWithinTheDeadlineStopsNothingAfterARestart) {
+  restart(0, 300ms);
+  relay_.run_for(2s);
+  restart(2, {});
+  watch_for(1s);
+  expect_all("drive0", false);
+}
+
 TEST_P(CommandAges, ALeadWithinTheDeadlineStopsNothing) {
   restart(0, 100ms);
   relay_.run_for(2s);
@@ -170,6 +225,122 @@ connect = [{ from = "pilot0", to = "drive0", after = "2s" }, { from = "pilot2", 
       ASSERT_TRUE(arrival.stale || arrival.tag.time > last_due) << drive << " " << to_text(arrival.tag);
     EXPECT_FALSE(arrivals.back().stale) << drive;
   }
+}
+
+/// The sender `from` and a drive in shards of their own, on three copies, with no pin.
+class FailingOver : public testing::Test {
+ protected:
+  explicit FailingOver(const std::string& from = R"(federate.from = { type = "Pilot" })")
+      : relay_{from + R"(
+federate.drive = { type = "Drive", deadline = "500ms" }
+connect = [{ from = "from", to = "drive" }]
+apart = [{ federates = ["from", "drive"] }]
+)",
+               catalog_of<Pilot, Drive>(), 3} {
+    journey = {.now = [this] { return relay_.now(); }};
+    relay_.run_until(1s);
+  }
+
+  NodeId leader_of(std::string_view federate) {
+    return relay_.leader_of(relay_.find(federate).shard).value();
+  }
+
+  /// Returns the node.
+  NodeId lead_from_ahead(std::string_view federate) {
+    const NodeId node = relay_.home_of(federate);
+    relay_.kill(node);
+    relay_.host(node).clock_offset = 3s;
+    relay_.start(node);
+    while (relay_.now() < 1min && relay_.leader_of(relay_.find(federate).shard) != node) relay_.run_for(1s);
+    relay_.run_for(4s);
+    EXPECT_EQ(leader_of(federate), node);
+    return node;
+  }
+
+  void expect_fresh_again() {
+    relay_.run_for(5s);
+    ASSERT_FALSE(journey.arrivals["drive"].empty());
+    EXPECT_FALSE(journey.arrivals["drive"].back().stale);
+  }
+
+  Relay relay_;
+};
+
+TEST_F(FailingOver, TheSinksNextLeaderKnowsTheLeadOfTheSendersLast) {
+  const NodeId ahead = lead_from_ahead("from");
+  const NodeId sinks = leader_of("drive");
+  ASSERT_NE(sinks, ahead);
+  const Time last = relay_.status_of("from").now;
+  relay_.kill(ahead);
+  relay_.host(ahead).clock_offset = {};
+  relay_.start(ahead);
+  relay_.run_for(300ms);
+  relay_.kill(sinks);
+  journey.arrivals.clear();
+  expect_fresh_again();
+  expect_stale_through("drive", last);
+}
+
+class FailingOverPort : public FailingOver {
+ protected:
+  FailingOverPort() : FailingOver(R"(ingress.from = { tags = "node" })") {}
+};
+
+void publish(Relay& relay, std::string_view port, std::optional<Tag> tag) {
+  const Placement place = relay.find(port);
+  const shard::ClientId client =
+      relay.connect(place.shard, relay.leader_of(place.shard).value(), [](const auto& /*reply*/) {});
+  relay.request(client, protocol::OpenSession{.name = to_text(relay.now()) + std::string{port}, .holder = 1});
+  relay.run_for(20ms);
+  relay.request(client, protocol::publish_of(1, {{place.federate, to_bytes(std::int64_t{1}), tag}}));
+  relay.run_for(20ms);
+}
+
+TEST_F(FailingOverPort, StampsThatGoOnFromALeaderThatWasAheadAreStale) {
+  relay_.kill(lead_from_ahead("from"));
+  relay_.run_for(1s);
+  publish(relay_, "from", {});
+  relay_.run_for(4s);
+  expect_stale_through("drive", forever);
+  publish(relay_, "from", {});
+  expect_fresh_again();
+}
+
+TEST(BookedCommands, AnOutageCountsForThoseThatWereSavedBeforeIt) {
+  Relay relay{R"(
+ingress.near = { tags = "client", pin = 2 }
+ingress.far = { tags = "client", pin = 0 }
+ingress.unsent = { tags = "client", pin = 0 }
+federate.pilot = { type = "Pilot", pin = 0 }
+federate.near_drive = { type = "Drive", pin = 2, deadline = "500ms" }
+federate.far_drive = { type = "Drive", pin = 2, deadline = "500ms" }
+federate.unsent_drive = { type = "Drive", pin = 2, deadline = "500ms" }
+federate.drive = { type = "Drive", pin = 2, deadline = "500ms" }
+connect = [{ from = "near", to = "near_drive" }, { from = "far", to = "far_drive" },
+           { from = "unsent", to = "unsent_drive" }, { from = "pilot", to = "drive" }]
+)",
+              catalog_of<Pilot, Drive>(), 3};
+  journey = {.now = [&relay] { return relay.now(); }};
+  relay.run_until(1s);
+  for (NodeId node = 0; node < 3; ++node) relay.host(node).clock_offset = -10min;
+  relay.run_for(2s);
+  for (const char* port : {"near", "far"}) publish(relay, port, Tag{20s});
+  relay.kill(2);
+  relay.run_for(500ms);
+  publish(relay, "unsent", Tag{20s});
+  for (NodeId node = 0; node < 2; ++node) relay.kill(node);
+  relay.run_for(6s);
+  relay.start_all();
+  relay.run_for(8s);
+  for (const char* port : {"near", "far", "unsent"}) publish(relay, port, Tag{21s});
+  journey.arrivals.clear();
+  relay.run_for(15s);
+  for (const char* drive : {"near_drive", "far_drive", "unsent_drive"}) {
+    ASSERT_EQ(journey.arrivals[drive].size(), 2U) << drive;
+    EXPECT_TRUE(journey.arrivals[drive][0].stale) << drive;
+    EXPECT_FALSE(journey.arrivals[drive][1].stale) << drive;
+  }
+  EXPECT_EQ(std::ranges::count(journey.arrivals["drive"], true, &Journey::Arrival::stale), 0);
 }
 
 }  // namespace
