@@ -52,6 +52,18 @@ void FederationClock::take(const ClockSample& sample) {
   }
   bounds_ = told;
   note_lead(sample);
+  for (const history::Lead& lead : sample.earlier_leads) note_earlier_lead(lead);
+}
+
+void FederationClock::note_earlier_lead(const history::Lead& lead) {
+  // One that is further ahead is told again once the time has leapt.
+  const Time furthest = bounds_->as_of + bounds_->most + longest_wait_for_log;
+  if (lead.by == forever || lead.through > furthest) return;
+  earlier_times_.try_emplace(lead.through, bounds_->ahead_by(lead.by));
+  if (earlier_times_.size() <= most_falls) return;
+  const Bounds oldest = earlier_times_.extract(earlier_times_.begin()).mapped();
+  Bounds& next = earlier_times_.begin()->second;
+  next.most = std::max(next.most, oldest.at(next.as_of).most);
 }
 
 void FederationClock::note_lead(const ClockSample& sample) {
@@ -103,6 +115,8 @@ Time FederationClock::latest(Time tagged) const {
   for (const Fall& fall : falls_) {
     if (tagged <= last_tag_before(fall)) most = std::max(most, fall.before.at(boot).most);
   }
+  for (auto earlier = earlier_times_.lower_bound(tagged); earlier != earlier_times_.end(); ++earlier)
+    most = std::max(most, earlier->second.at(boot).most);
   return boot + most;
 }
 

@@ -6,9 +6,12 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
+#include <vector>
 
+#include "history/clocks.hpp"
 #include "os/system_clock.hpp"
 #include "tagwarden/client.hpp"
 
@@ -20,6 +23,7 @@ struct ClockSample {
   Time told{};
   Duration doubt{};  // The node's own, either way.
   Duration lead{};   // Of the node's own time, in which it makes tags, over `told`.
+  std::vector<history::Lead> earlier_leads;
 };
 
 /// What a client knows of the federation's time. Any thread may call it, once it has had a sample.
@@ -70,15 +74,17 @@ class FederationClock {
   [[nodiscard]] Reading read() const;
   void note_setting(const Bounds& known, const Bounds& told);
   void note_lead(const ClockSample& sample);
+  void note_earlier_lead(const history::Lead& lead);
   void note_fall(const Fall& fall);
 
   Host host_;
   mutable std::mutex mutex_;
   std::optional<Bounds> bounds_;
   std::deque<Fall> falls_;
-  Duration lead_{};    // The greatest of late,
-  Duration led_at_{};  // and when it was seen.
-  Bounds led_;         // With that lead, at the last sample of any leader that was ahead.
+  std::map<Time, Bounds> earlier_times_;  // Of leaders that were ahead, by their last tags.
+  Duration lead_{};                       // The greatest of late,
+  Duration led_at_{};                     // and when it was seen.
+  Bounds led_;                            // With that lead, at the last sample of any leader that was ahead.
   Time given_ = Time::min();
 };
 

@@ -72,6 +72,17 @@ TEST_F(Clocks, TheTagsOfALeaderThatWasAheadKeepTheirAge) {
   }
 }
 
+TEST_F(Clocks, SoDoThoseOfOneThatItHasNeverHeard) {
+  const Time last = truth() + 2s;
+  clock_.take(
+      {.asked = boot_, .heard = boot_, .told = truth(), .earlier_leads = {{last, 3s}, {last + 1h, 1h}}});
+  boot_ += 3s;
+  ping(100us, 100us);
+  EXPECT_GE(clock_.latest(last) - last, 4s);
+  EXPECT_LT(clock_.latest(last) - last, 4010ms);
+  EXPECT_LT(clock_.latest(truth()) - truth(), 2ms);
+}
+
 TEST_F(Clocks, ALeaderThatWasFarAheadAgesNewTagsOnlyForAFewSeconds) {
   clock_.take({.asked = boot_, .heard = boot_, .told = truth(), .lead = 1h});
   boot_ += 2s;

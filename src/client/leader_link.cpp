@@ -206,7 +206,8 @@ void LeaderLink::tell_clock(std::size_t copy, const protocol::ShardStatus& statu
                    .heard = boot_time(),
                    .told = status.now + (measured ? offset.value : Duration{}),
                    .doubt = measured ? offset.bound : Duration{},
-                   .lead = measured ? -offset.value : Duration{}});
+                   .lead = measured ? -offset.value : Duration{},
+                   .earlier_leads = status.earlier_leads});
 }
 
 void LeaderLink::drop(std::size_t copy, const std::string& state) {
