@@ -70,16 +70,11 @@ void ClockLog::adopt(const history::Lead& lead) {
   bequeath(lead);
 }
 
-Duration ClockLog::own_lead() const {
-  const history::Offset offset = watch_.bearing().offset;
-  return offset.bound == forever ? Duration{} : std::max(-offset.value - offset.bound, Duration{});
-}
-
 void ClockLog::note_own_lead() {
   if (parts_.gate.batch().empty()) return;
   const Time now = parts_.engine.now();
   parts_.tables.leads.expire(now);
-  if (const Duration lead = own_lead(); lead > parts_.spec.max_skew) bequeath({now, lead});
+  if (const Duration lead = clock_.lead(); lead > parts_.spec.max_skew) bequeath({now, lead});
 }
 
 bool ClockLog::feeds_sink(Channel channel) const {
@@ -116,7 +111,7 @@ void ClockLog::hear(ShardId from, const history::Passage& passage, std::span<con
                     ByteView messages) {
   clock_.hear(parts_.spec, from, passage, messages);
   if (!has_sinks_ || messages.empty()) return;
-  const Duration lead = lead_of_sender(passage) + own_lead();
+  const Duration lead = lead_of_sender(passage) + clock_.lead();
   const bool in_doubt = clock_.ages().may_predate_outage(from, passage.sent);
   if (lead <= parts_.spec.max_skew && told.empty() && !in_doubt) return;
 

@@ -36,8 +36,6 @@ class ClockLog {
   /// Messages that were saved ahead of their tags lie past the end of the log.
   void doubt_waiting_messages();
   void doubt_early_messages(const InboundLinkSpec& link, Time sent, ByteView messages);
-  /// How far this node's time is certainly ahead of the cluster's.
-  [[nodiscard]] Duration own_lead() const;
   [[nodiscard]] bool feeds_sink(Channel channel) const;
   /// The latest that matters.
   [[nodiscard]] history::Stall stall() const;

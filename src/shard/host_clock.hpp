@@ -48,6 +48,11 @@ class HostClock final : public Clock {
   [[nodiscard]] std::optional<Time> log_ahead(ShardId shard) const;
   /// The node's time is ahead of its clock, so it may have left an outage out.
   [[nodiscard]] bool is_corrected(const ShardSpec& shard) const { return correction_ > shard.max_skew; }
+  /// How far the node's time is certainly ahead of most peers'.
+  [[nodiscard]] Duration lead() const {
+    const Duration own = setting_ + correction_;
+    return own - std::min(own, node_.peers_level());
+  }
   [[nodiscard]] const MessageAges& ages() const { return ages_; }
   /// A parcel for the shard has just been read.
   void hear(const ShardSpec& shard, ShardId from, const history::Passage& passage, ByteView messages);

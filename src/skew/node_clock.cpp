@@ -42,7 +42,9 @@ void NodeClock::hear(std::span<const Sighting> sightings) {
     if (sighting.heard_at >= known.heard_at) known = sighting;
     a_peer_leads_ = a_peer_leads_ || sighting.correction > Duration{};
   }
-  find_setting_ahead(std::ranges::max(sightings, {}, &Sighting::heard_at).heard_at);
+  const Duration now = std::ranges::max(sightings, {}, &Sighting::heard_at).heard_at;
+  find_setting_ahead(now);
+  peers_level_ = level_of_peers(now);
 }
 
 void NodeClock::find_setting_ahead(Duration now) {

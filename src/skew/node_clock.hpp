@@ -83,6 +83,8 @@ class NodeClock {
   [[nodiscard]] Duration setting() const { return setting_; }
   /// The setting of most peers' times, if that is certainly past the declared skew ahead of ours.
   [[nodiscard]] Duration setting_ahead() const { return setting_ahead_; }
+  /// A setting above this is certainly ahead of most peers' times, as they were last heard.
+  [[nodiscard]] Duration peers_level() const { return peers_level_; }
   /// When the process started, or last leapt to a log. A time that has been set back since was ahead then.
   [[nodiscard]] Time started() const {
     return started_.load() + std::min(setting_.load(), first_setting_.load());
@@ -107,6 +109,7 @@ class NodeClock {
   std::atomic<Duration> led_at_{Duration::min()};
   std::atomic<int> leaders_ = 0;
   std::atomic<Duration> setting_ahead_{Duration::min()};
+  std::atomic<Duration> peers_level_{forever};
 
   std::mutex mutex_;  // For all that follows, and for changing the first four.
   Duration tolerance_ = std::chrono::milliseconds{1};

@@ -128,6 +128,8 @@ TEST_P(CommandAges, WhatItLeftWaitingStaysStaleThoughTheSinkRestarts) {
   restart(0, 3s);
   relay_.run_for(4s);
   relay_.kill(0);
+  // A copy that restarts needs both others.
+  if (GetParam() > 1) restart(0, {});
   for (int restarts = 0; restarts < 3; ++restarts) {
     restart(2, {});
     watch_for(900ms);
@@ -135,7 +137,7 @@ TEST_P(CommandAges, WhatItLeftWaitingStaysStaleThoughTheSinkRestarts) {
   }
   relay_.run_for(1s);
   restart(0, {});
-  relay_.run_for(1s);
+  relay_.run_for(5s);
   watch_for(1s);
   for (const char* drive : {"drive0", "drive1", "drive2"}) expect_all(drive, false);
 }
@@ -152,7 +154,7 @@ TEST_P(CommandAges, WhatItSendsOnlyOnceItIsSetRightIsStale) {
     relay_.start(2);
     relay_.run_for(outage);
     restart(0, {});
-    watch_for(4s);
+    watch_for(8s);
     expect_stale_through("drive0", last);
     watch_for(1s);
     expect_all("drive0", false);
