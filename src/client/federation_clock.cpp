@@ -70,11 +70,15 @@ void FederationClock::note_lead(const ClockSample& sample) {
   if (sample.lead >= lead_ || sample.heard >= led_at_ + lead_lasts) {
     const Duration lead = std::max(sample.lead, Duration{});
     // Its messages may still be held.
-    if (lead < lead_ - tolerance) note_fall({led_, sample.heard + bounds_->most});
+    if (led_ && lead < lead_ - tolerance) note_fall({*led_, sample.heard + bounds_->most});
+    if (lead < lead_) led_.reset();
     lead_ = lead;
     led_at_ = sample.heard;
   }
-  if (sample.lead > tolerance) led_ = bounds_->ahead_by(lead_);
+  if (sample.lead <= tolerance) return;
+  const Bounds told = bounds_->ahead_by(sample.lead);
+  const Bounds before = led_.value_or(told);
+  led_ = {std::max(told.least, before.least), std::max(told.most, before.most), told.as_of};
 }
 
 void FederationClock::note_setting(const Bounds& known, const Bounds& told) {

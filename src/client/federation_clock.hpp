@@ -84,7 +84,7 @@ class FederationClock {
   std::map<Time, Bounds> earlier_times_;  // Of leaders that were ahead, by their last tags.
   Duration lead_{};                       // The greatest of late,
   Duration led_at_{};                     // and when it was seen.
-  Bounds led_;                            // With that lead, at the last sample of any leader that was ahead.
+  std::optional<Bounds> led_;  // The latest time of the leaders that are ahead, as of the last sample of any.
   Time given_ = Time::min();
 };
 

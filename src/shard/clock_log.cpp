@@ -126,12 +126,6 @@ void ClockLog::hear(ShardId from, const history::Passage& passage, std::span<con
   bequeath({std::min(newest, passage.sent), lead, link});
 }
 
-std::vector<history::Lead> ClockLog::inherited_leads() const {
-  std::vector<history::Lead> leads = leads_.all();
-  std::erase_if(leads, [](const history::Lead& lead) { return lead.link != none || lead.channel != none; });
-  return leads;
-}
-
 HostClock::Lag ClockLog::lag_of(const InputSpec& input, Time tagged, Time now) const {
   const Time made = tagged - input.delay.after;
   const LeadBook::Found lead = made > leads_.last_affected()

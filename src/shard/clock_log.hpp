@@ -24,7 +24,7 @@ class ClockLog {
   void note_own_lead();
 
   /// Those of the shard's own channels, for its receivers.
-  [[nodiscard]] std::vector<history::Lead> inherited_leads() const;
+  [[nodiscard]] std::vector<history::Lead> inherited_leads() const { return leads_.of_own_channels(); }
   /// How long after its tag the input's message is, at the local time `now`.
   [[nodiscard]] HostClock::Lag lag_of(const InputSpec& input, Time tagged, Time now) const;
 

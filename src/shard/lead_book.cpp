@@ -51,4 +51,11 @@ std::vector<Lead> LeadBook::all() const {
   return all;
 }
 
+std::vector<Lead> LeadBook::of_own_channels() const {
+  std::vector<Lead> own;
+  for (auto source = leads_.lower_bound({none, none, false}); source != leads_.end(); ++source)
+    own.insert(own.end(), source->second.begin(), source->second.end());
+  return own;
+}
+
 }  // namespace tw::shard

@@ -25,6 +25,7 @@ class LeadBook {
   [[nodiscard]] Found find(std::uint32_t link, std::uint32_t channel, Time made) const;
   [[nodiscard]] Time last_affected() const { return last_affected_; }
   [[nodiscard]] std::vector<history::Lead> all() const;
+  [[nodiscard]] std::vector<history::Lead> of_own_channels() const;
 
  private:
   /// The link, the channel, and whether the leads are unknown.
