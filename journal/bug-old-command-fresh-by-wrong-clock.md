@@ -27,7 +27,7 @@ Neither counts within `max_skew`, so sound clusters see no change.
 
 **Cost.** A device stays stopped while its own host or its sender's is off by more than its deadline. That includes a client's rightly tagged commands, if their port is led on a host that is ahead. Each parcel costs one more look-up.
 
-**Left.** The leads are kept in memory. If a sender that is ahead dies, and the sink's shard is taken over before its waiting messages are due, they look young. Of two nodes, neither is taken to be behind, so only the senders count.
+**Left.** Of two nodes, neither is taken to be behind, so only the senders count.
 
 ## Peers that had gone kept a device stopped
 
@@ -37,11 +37,32 @@ Steering now drops it once all have been silent for their lead and 3 s more. By 
 
 A node whose time is corrected, or whose peer's is, forgets silent peers after 3 s. There the lead stays, which errs to the safe side. Ending it needs the time of the last sighting kept apart.
 
-## Open, and not tried
+## Leads that were forgotten
 
-The same model found these, and the time ran out. The causes come from reading.
+The same model found the first two. The others came from reading, and were shown in the simulated cluster or a unit test. Each test failed with the fix taken out.
 
-| Find | Cause | A way |
-|---|---|---|
-| `lead-forgotten-at-restart`: 143 of 145 commands were fresh at 3 s old, and 150 of 150 after a failover | `MessageAges` is in one worker's memory. | The log has each parcel's `Passage`, so a takeover could rebuild the leads. They would need converting to the new leader's clock. |
-| `age-forgets-lead`: a command held for 6 s had an age of 3 s | A client keeps its leaders' lead for 1 s, and not by tag. | Keep a lead that ends as a fall is kept. That would also age other leaders' tags of that span. |
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `lead-forgotten-at-restart`: 143 of 145 commands were fresh at 3 s old, and 150 of 150 after a failover | `MessageAges` is in one worker's memory. | A shard with sinks logs a `Lead` in the batch that has the messages. The next leader adds it to its own time. | `CommandAges.WhatItLeftWaitingStaysStaleThoughTheSinkRestarts` |
+| `age-forgets-lead`: a command held for 6 s had an age of 3 s | A client kept its leaders' lead for 1 s, and not by tag. | A lead that ends is kept as a fall is. | `Clocks.TheTagsOfALeaderThatWasAheadKeepTheirAge` |
+| A sender's next leader sent its predecessor's commands, and they were fresh | The receiver measures the node that sends, and not the one that tagged. | A leader that is ahead of most peers logs that. The next one tells it in parcels and in its status. A log that is ahead at a takeover gives a lead of unknown size. | `CommandAges.WhatItSendsOnlyOnceItIsSetRightIsStale`, `FailingOver`, `Clocks.SoDoThoseOfOneThatItHasNeverHeard` |
+| A port stamped new commands at its last leader's ceiling, so they waited for 3 s and were fresh | The same. | That unknown lead reaches past the ceiling. | `FailingOverPort` |
+| A command that a client saved ahead of its tag was fresh after an outage that the time left out | It lay past the marks. | Its channel gets a mark of its own. One for the whole link would stop other devices for up to `max_ahead`. | `BookedCommands` |
+
+| Wrong guess or option | Verdict |
+|---|---|
+| Rebuild the leads from the logged `Passage`s | Only tardy messages have one. |
+| Log the sender's setting | It is against one host's steady clock. |
+| A leader's own lead by the cluster time | Tried. With one peer in reach the cluster time is its own, and after 3 s alone it knows nothing. |
+| A client keeps any lead for all its tags | A leader that was an hour ahead and died would stop every device for an hour. |
+
+**Cost.** Format 3 has the note `Lead`, also in a `Checkpoint`. Protocol 3 has a list in `Parcel` and in `ShardStatus`. While a clock is past `max_skew`, each batch and parcel logs about 20 bytes more. A leader that has inherited a lead reads each parcel once more before it sends it.
+After a takeover, what was under way may be overstated by a lead, as when the sink's own host was the slow one. While the time is ahead of the clocks, any takeover of a sink's shard makes its booked commands stale.
+A client's commands from any shard look old until the time has passed the last tag of a leader that was ahead, and half a second more. That is 5 s at most.
+
+## Open
+
+`unseen-lead-leaves-no-trace`: a node runs ahead with no peer in reach, and then stays down for as long as its lead. 63 of 75 commands were fresh at up to 6 s old. Its log is then the same as that of a sound node that died just now.
+Only the file `clock` could tell them apart, and only if the host has not booted since, though a boot is how clocks mostly come to be wrong. To call all that a restarted sender resends stale would cost every sound failover its commands.
+
+These come from reading. A client cannot use a lead of unknown size, so a port's stamps after such a takeover look young to one that never heard the leader before. A `change` drops the leads.

@@ -9,3 +9,7 @@
 **Cost.** If the home fails over to a clock that is behind, a publisher that was made less than that difference after the holder is refused, and told. The margin used to hide 250 ms of that. One assertion of `Epoch.AClockThatWasAheadLocksNoName` had the older publisher win by the margin, and now has a holder whose epoch is ahead of the present.
 
 **Tests.** `Epoch.OnlyTheRoundTripLeavesTheOrderInDoubt` failed without the fix. `Epoch.AHolderThatWasSlowToAskDoesNotSeemYounger` passed before, and guards against the wrong fix above. The find's script passes.
+
+**The changed assertion**, as judged by a model that wrote neither. The old one was wrong: on a steady clock its asker is 99 ms older than the holder, with round trips of 1 ms, and it had to win. That is this bug. The new one is as strict about what the test names.
+It fails if a holder's epoch from the future locks the name. It also fails if that is excused only past 250 ms, which the test's first assertion misses. That the asker wins within the real doubt is asserted by `OnlyTheRoundTripLeavesTheOrderInDoubt`, which fails if the margin comes back.
+What no test promises any longer is the cost above, since that input is the same as the bug's.

@@ -36,4 +36,4 @@ Two models tested it from outside. Each of these has a test that failed before.
 **Cost.** While the time is ahead, a takeover makes a connection's messages stale for the length of its `after`. After the time has fallen below a client's last sample, new tags may look too old for up to 5 s.
 
 **Left.** By the code, if the time resumes between the last sample and another shard's last tag, the tags in that gap still leave the outage out. That is a quarter of a second, unless the client was cut off earlier. The client would have to note the tags that it receives.
-A client's messages that were saved ahead of their tags lie past the sink's marks too. Neither was run.
+That was not run. Messages that a client saved ahead of their tags [have marks of their own](bug-old-command-fresh-by-wrong-clock.md#leads-that-were-forgotten).

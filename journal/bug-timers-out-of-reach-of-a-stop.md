@@ -47,3 +47,4 @@ To move a suspended stop's tag past the nodes' exit was turned down. Each stop w
 | Drop what the stray ticks sent | It was saved, and the sender's state and sinks have it. |
 
 A second reading of both cases found no way round the argument under **Cause**, and nothing was built. The second case also came with no partition: three nodes on one starved core, of which none answered `stop` in time, ran a tick past the suspended stop's tag.
+A third reading agreed: the lone node hears the same in both runs, so only waiting is sound.
