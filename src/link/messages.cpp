@@ -34,11 +34,13 @@ void append_report(Bytes& out, const order::LoopReport& report) {
   append_varint(out, report.loop);
   append_tag(out, report.earliest);
   append_varint(out, report.exchanges.size());
-  for (const auto& [sent, received, closed] : report.exchanges) {
+  for (const auto& [sent, received, closed, latest] : report.exchanges) {
     const std::uint64_t how = !closed ? 0 : *closed == Tag::never() ? closed_for_good : closed_until;
     append_varint(out, sent);
     append_varint(out, received * one_received + how);
     if (how == closed_until) append_tag(out, *closed);
+    append_varint(out, sent - latest.count);
+    append_tag(out, latest.least);
   }
 }
 
@@ -51,6 +53,8 @@ void take_report(ByteView& in, order::LoopReport& report) {
     exchange.received = rest / one_received;
     if ((rest & closed_for_good) != 0) exchange.closed = Tag::never();
     if ((rest & closed_until) != 0) exchange.closed = take_tag(in);
+    exchange.latest.count = exchange.sent - take_varint(in);
+    exchange.latest.least = take_tag(in);
   }
 }
 

@@ -46,7 +46,7 @@ void Dispatch::cover_last_stamp(const Member& member) {
 
 void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   ChannelState& state = state_.channels[channel];
-  frontiers_.count_message(state);
+  frontiers_.count_message(state, tag);
   subscribed_messages_ += state.subscribed ? 1 : 0;
   const Unheard unheard = recorder_.unheard(tag.time);
   Shipment fresh{state_.pool, recorder_.logged_time(), payload};

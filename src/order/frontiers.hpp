@@ -35,9 +35,11 @@ class Frontiers {
   /// Says whether messages that were overtaken on that channel are still to come.
   void set_overtaken(Channel channel, bool overtaken);
 
-  void count_message(ChannelState& channel) {
+  void count_message(ChannelState& channel, Tag tag) {
     ++channel.messages;
-    if (channel.loop != none) stale_loops_.set(channel.loop);
+    if (channel.loop == none) return;
+    stale_loops_.set(channel.loop);
+    if (channel.exported) loops_[channel.loop].note_sent(tag);
   }
   void hear(ShardId from, const LoopReport& report);
   /// Moves the loops' bounds, and puts their members on the agenda.

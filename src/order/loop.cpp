@@ -11,6 +11,7 @@ Loop::Loop(const LoopSpec& spec, ShardId own)
   std::sort(shards_.begin(), shards_.end());
   self_ = position_of(own);
   earliest_.resize(shards_.size());
+  next_latest_.resize(shards_.size());
   exchanges_.resize(shards_.size() * shards_.size());
 }
 
@@ -73,9 +74,16 @@ bool Loop::update_own_report(const State& state, Tag earliest) {
   for (const Crossing& crossing : incoming_)
     own[crossing.shard].received += state.channels[crossing.channel].messages;
   bool changed = std::exchange(earliest_[self_], earliest) != earliest;
+  const Tag least = std::exchange(least_unreported_, Tag::never());
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    Exchange& reported = exchanges_[row_of(self_) + shard];
+    if (own[shard].sent != reported.sent) {
+      reported.latest.least = std::min(reported.latest.least, least);
+      next_latest_[shard].least = std::min(next_latest_[shard].least, least);
+    }
     own[shard].closed = closed_to(state, shard);
-    changed |= std::exchange(exchanges_[row_of(self_) + shard], own[shard]) != own[shard];
+    own[shard].latest = reported.latest;
+    changed |= std::exchange(reported, own[shard]) != own[shard];
   }
   return changed;
 }
@@ -85,6 +93,10 @@ void Loop::hear(ShardId from, const LoopReport& report) {
   if (shard == shards_.size() || report.exchanges.size() != shards_.size()) return;
   earliest_[shard] = report.earliest;
   std::ranges::copy(report.exchanges, &exchanges_[row_of(shard)]);
+  // This is no news by itself: it matters only while messages flow, and each of those brings a report.
+  Exchange& own = exchanges_[row_of(self_) + shard];
+  if (report.exchanges[self_].received >= next_latest_[shard].count)
+    own.latest = std::exchange(next_latest_[shard], {own.sent, Tag::never()});
 }
 
 bool Loop::solve() {
@@ -99,7 +111,10 @@ bool Loop::solve() {
         earliest = std::min(earliest, *exchange.closed);
         continue;
       }
-      if (exchanges_[row_of(from) + to].sent != exchange.received) return false;
+      if (const Exchange& sender = exchanges_[row_of(from) + to]; sender.sent != exchange.received) {
+        if (exchange.received < sender.latest.count) return false;
+        earliest = std::min(earliest, sender.latest.least);
+      }
       if (std::ranges::find(awaited, from) == awaited.end()) awaited.push_back(from);
     }
   }

@@ -5,6 +5,9 @@
 // a report counts as sent is counted as received by another, none is in flight, and the least of those tags
 // bounds everything the loop will ever emit. The reports need not be from the same moment.
 //
+// A member that goes on by timeouts may never leave a link empty. So a report also bounds the tags of its
+// latest messages, and that stands in for those that are in flight.
+//
 // A shard that has timed another out does not wait for its reports. What that one may yet send is bounded by
 // the timeouts, like any input from outside the loop.
 
@@ -19,12 +22,20 @@ namespace tw::order {
 template <class T>
 using Few = boost::container::small_vector<T, 3>;
 
+/// None of the messages that were sent after the first `count` has a tag before `least`.
+struct SentAfter {
+  std::uint64_t count = 0;
+  Tag least;
+  friend bool operator==(const SentAfter&, const SentAfter&) = default;
+};
+
 /// A loop's messages so far between the shard that counts and one other.
 struct Exchange {
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
   /// If the shard that counts does not wait for the other: nothing from it can reach a member before this.
   std::optional<Tag> closed;
+  SentAfter latest;  // The other has reported the ones before these as received.
   friend bool operator==(const Exchange&, const Exchange&) = default;
 };
 
@@ -54,7 +65,8 @@ class Loop {
   [[nodiscard]] bool is_shared() const { return shards_.size() > 1; }
   void write_own_report(LoopReport& report) const;
 
-  /// Returns whether this shard's report changed.
+  void note_sent(Tag tag) { least_unreported_ = std::min(least_unreported_, tag); }
+  /// Returns whether this shard's report has news.
   bool update_own_report(const State& state, Tag earliest);
   /// A report that does not fit the loop is ignored.
   void hear(ShardId from, const LoopReport& report);
@@ -83,6 +95,8 @@ class Loop {
   Few<Tag> earliest_;
   boost::container::small_vector<Exchange, Few<Exchange>::static_capacity * Few<Exchange>::static_capacity>
       exchanges_;
+  Few<SentAfter> next_latest_;  // For each shard. It takes over once that has received `count` messages.
+  Tag least_unreported_ = Tag::never();
   Few<Port> ports_;
   Few<Crossing> outgoing_;
   Few<Crossing> incoming_;
