@@ -1,10 +1,10 @@
 #pragma once
 
-// What federate types and sinks have in common: a name, Params, and hooks that take what they need.
+// What federate types and sinks have in common: a name and Params.
 
 #include <string>
 
-#include "tagwarden/reactions.hpp"
+#include "tagwarden/hooks.hpp"
 
 namespace tw::detail {
 
@@ -30,21 +30,6 @@ abi::TypeInfo describe_type(const Owner& prototype, abi::Kind kind) {
   return info;
 }
 
-/// Calls `hook` with whichever of the Params and Self it takes.
-template <class Hook, class Params>
-auto call_hook(Hook hook, const Params& params, const Self& self) {
-  if constexpr (std::is_invocable_v<Hook, const Params&, const Self&>) {
-    return hook(params, self);
-  } else if constexpr (std::is_invocable_v<Hook, const Params&>) {
-    return hook(params);
-  } else if constexpr (std::is_invocable_v<Hook, const Self&>) {
-    return hook(self);
-  } else {
-    static_assert(std::is_invocable_v<Hook>, "this hook takes (const Params&, const tw::Self&), or fewer");
-    return hook();
-  }
-}
-
 template <class T>
 using OwnParams = typename T::Params;
 
@@ -55,10 +40,8 @@ using ParamsOrNone = mp::mp_eval_or<NoParams, OwnParams, T>;
 /// Calls the `open` of a sink or a driver, if it has one.
 template <class T>
 void call_open(T& object, const abi::Identity& identity) {
-  if constexpr (requires { &T::open; }) {
-    call_hook([&](const auto&... given) -> decltype(object.open(given...)) { return object.open(given...); },
-              from_bytes<ParamsOrNone<T>>(identity.params), Self{identity});
-  }
+  if constexpr (has_open<T, ParamsOrNone<T>>)
+    call_hook(open_hook, object, from_bytes<ParamsOrNone<T>>(identity.params), Self{identity});
 }
 
 }  // namespace tw::detail

@@ -166,11 +166,8 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
   };
 
   State initial_state(const Params& params, const Self& self) const {
-    if constexpr (requires { &T::initial; }) {
-      const T& type = prototype_;
-      return call_hook(
-          [&](const auto&... given) -> decltype(type.initial(given...)) { return type.initial(given...); },
-          params, self);
+    if constexpr (has_initial<T, Params>) {
+      return call_hook(initial_hook, prototype_, params, self);
     } else {
       return State{};
     }
@@ -178,7 +175,7 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
 
   State restore(ByteView saved, std::uint32_t version) const {
     if (version == info_.state_version) return from_bytes<State>(saved);
-    if constexpr (requires { &T::migrate; }) {
+    if constexpr (has_migrate<T>) {
       if (version < info_.state_version) return T::migrate(version, saved);
     }
     refuse_state(info_, version);

@@ -82,11 +82,6 @@ class Deliveries {
 namespace detail {
 
 template <class T>
-concept HasFailSafe = requires {
-  &T::fail_safe;
-};
-
-template <class T>
 class SinkInstance final : public abi::Instance {
  public:
   using Params = ParamsOrNone<T>;
@@ -117,7 +112,7 @@ class SinkInstance final : public abi::Instance {
   }
 
   void fail_safe() override {
-    if constexpr (HasFailSafe<T>) sink_.fail_safe();
+    if constexpr (has_fail_safe<T>) sink_.fail_safe();
   }
 
   [[nodiscard]] T& sink() { return sink_; }
@@ -136,7 +131,7 @@ class SinkType final : public abi::Type {
  public:
   SinkType()
       : info_(describe_type<T, typename SinkInstance<T>::Params>(SinkInstance<T>{}.sink(), abi::Kind::sink)) {
-    info_.has_fail_safe = HasFailSafe<T>;
+    info_.has_fail_safe = has_fail_safe<T>;
   }
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }

@@ -19,3 +19,13 @@ struct Careless : tw::Federate {
     react.on_tardy(in).writes(out).run([] {});
   }
 };
+
+class Secretive : public tw::Sink {
+  void open() {}
+  void fail_safe() {}
+
+ public:
+  void declare(tw::Deliveries& /*deliver*/) {}
+};
+
+const auto would_never_be_opened_or_stopped = tw::catalog_of<Secretive>();
