@@ -19,3 +19,4 @@
 **Cost.** A count and a tag for each shard in a report (protocol 3). No report is sent for them alone.
 
 **Test.** `BusyLoop.StillPromisesTheSilenceOfAnIdleMember`. Without the fix its reader never left tag 0. The seed passes.
+With the bound on tags left out, five of the nine `sequential_model` tests fail, so they guard its safety.
