@@ -38,10 +38,17 @@ void call_python(Work work) {
 /// Raises an exception in the call that the thread is in. The caller has the GIL.
 void interrupt(unsigned long thread, py::handle exception);
 
+/// Throws if a call that gave this has yet to run, as that of an async function has.
+inline void require_finished(py::handle result) {
+  if (PyCoro_CheckExact(result.ptr()) || PyGen_CheckExact(result.ptr()) ||
+      PyAsyncGen_CheckExact(result.ptr()))
+    py::module_::import("tagwarden._plain").attr("require_finished")(result);
+}
+
 template <class... Arguments>
 void call(py::handle function, const Arguments&... arguments) {
   const std::array pointers{arguments.ptr()...};
-  owned(PyObject_Vectorcall(function.ptr(), pointers.data(), pointers.size(), nullptr));
+  require_finished(owned(PyObject_Vectorcall(function.ptr(), pointers.data(), pointers.size(), nullptr)));
 }
 
 /// Sets an attribute, past any __setattr__. A null value deletes it.

@@ -17,7 +17,7 @@ class PythonSink final : public abi::Instance, public LateJudge {
         self_(blank_instance(declared, identity)),
         delivery_type_(py::module_::import("tagwarden.sink").attr("Delivery")) {
     self_.attr("__init__")();
-    self_.attr("open")();
+    require_finished(self_.attr("open")());
   }
 
   PythonSink(const PythonSink&) = delete;
@@ -45,7 +45,7 @@ class PythonSink final : public abi::Instance, public LateJudge {
   [[nodiscard]] bool last_was_stale() const override { return stale_; }
 
   void fail_safe() override {
-    call_python([&] { self_.attr("fail_safe")(); });
+    call_python([&] { require_finished(self_.attr("fail_safe")()); });
   }
 
  private:

@@ -2,6 +2,7 @@
 
 import contextvars
 import dataclasses
+import functools
 import inspect
 import os
 import traceback
@@ -14,6 +15,7 @@ from . import _lookups, _versions
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
 from ._facts import facts_of
+from ._plain import MUST_RUN, is_plain
 from ._shapes import codec_of, hints_of
 from ._versions import Version
 from .errors import DeclarationError
@@ -119,8 +121,11 @@ def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Dec
     for fact in facts:
         declaration.add_fact(*fact)
 
-    reactions = [(method, reaction) for name, method in attributes.items() if inspect.isfunction(method)
-                 for reaction in nearest_marks(given, name)]
+    for name in ("open", "fail_safe") if is_sink else ():
+        if not is_plain(attributes.get(name)):
+            raise DeclarationError(f"{name} {MUST_RUN}")
+    reactions = [(as_function(name, method), reaction) for name, method in attributes.items()
+                 if callable(method) for reaction in nearest_marks(given, name)]
     for method, reaction in in_order_of_inputs(reactions, members) if is_sink else reactions:
         if not members.keys() >= {*reaction.triggers, *reaction.writes}:
             raise DeclarationError(f"{method.__name__} names a port of another class")
@@ -129,6 +134,17 @@ def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Dec
                                  [members[port] for port in reaction.writes],
                                  takes_message(method, reaction, is_sink))
     return declaration
+
+
+def as_function(name: str, method: Any) -> Any:
+    """What a decorator has made an object is called as any method would be."""
+    if inspect.isfunction(method):
+        return method
+
+    def through_instance(self: object, *arguments: object) -> object:
+        return getattr(self, name)(*arguments)
+
+    return functools.update_wrapper(through_instance, method)
 
 
 def nearest_marks(given: type, name: str) -> tuple[Reaction, ...]:
@@ -167,8 +183,8 @@ def in_order_of_inputs(reactions: list[tuple[Any, Reaction]],
 
 
 def takes_message(method: Any, reaction: Reaction, is_sink: bool) -> bool:
-    if inspect.iscoroutinefunction(method) or inspect.isgeneratorfunction(method):
-        raise DeclarationError(f"{method.__name__} must run to its end, so it cannot be async or yield")
+    if not is_plain(method):
+        raise DeclarationError(f"{method.__name__} {MUST_RUN}")
     extra = len(inspect.signature(method).parameters) - 1
     allowed = [0] if reaction.cause == Cause.picture else [1] if is_sink or reaction.cause == Cause.tardy \
         else [0, 1]

@@ -26,8 +26,8 @@ class Reaction:
 
 
 def reactions_of(method: object) -> tuple[Reaction, ...]:
-    reactions: tuple[Reaction, ...] = getattr(method, "_tagwarden_reactions", ())
-    return reactions
+    reactions = getattr(method, "_tagwarden_reactions", ())
+    return reactions if isinstance(reactions, tuple) else ()  # A proxy answers to any name.
 
 
 def on(trigger: Member, *, writes: Iterable[Member] = ()) -> Callable[[Handler], Handler]:

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from . import _core
+from ._plain import MUST_RUN, is_plain, require_finished
 from ._scope import Scoped
 from .time import Tag
 
@@ -41,6 +42,8 @@ class Device:
             raise ValueError("a period and a deadline are ints of nanoseconds above zero, such as 10 * tw.ms")
         if self.write is None and self.on_lapse is None:
             raise ValueError("a device needs `write` or `on_lapse`, or nothing would stop it")
+        if not is_plain(self.on_lapse):
+            raise ValueError(f"`on_lapse` {MUST_RUN}")
         if self.write and os.get_blocking(self.write[0]):
             raise ValueError("a write that blocks would hold up the watchdog: use os.set_blocking(fd, False)")
 
@@ -182,7 +185,7 @@ class Watchdog(Scoped):
     def _call(self, position: int) -> None:
         try:
             if (on_lapse := self._devices[position].on_lapse) is not None:
-                on_lapse()
+                require_finished(on_lapse())
         except BaseException:
             log.exception("the fail-safe of device %d failed", position)
         self._core.end_call(position)

@@ -7,6 +7,35 @@ import tagwarden as tw
 from federates import Charge
 from local_cluster import HERE, MODULES, PATIENCE, cluster_of, first, tagwarden, wait_for
 
+WRAPPED = """
+import functools
+import tagwarden as tw
+
+class Timed:
+    def __init__(self, method):
+        functools.update_wrapper(self, method)
+
+    def __call__(self, *arguments):
+        return self.__wrapped__(*arguments)
+
+    def __get__(self, instance, owner=None):
+        return self if instance is None else functools.partial(self, instance)
+
+class Sound(tw.Federate):
+    tick = tw.Timer()
+    out = tw.Output(int)
+
+    @tw.on(tick, writes=[out])
+    @Timed
+    def count(self):
+        self.out.set(7)
+
+class Hidden(Sound):
+    @Timed
+    async def count(self):
+        self.out.set(7)
+"""
+
 
 def values(subscription, count):
     return [message.value for message in first(subscription, count)]
@@ -151,6 +180,24 @@ class Sum(tw.Federate):
 
 
 class DeclarationTest(unittest.TestCase):
+    def test_a_decorator_may_make_a_reaction_an_object_but_cannot_hide_that_it_is_async(self):
+        cluster = self.enterContext(cluster_of("""
+            module = "wrapped.py"
+            federate.sound.type = "Sound"
+            federate.hidden.type = "Hidden"
+        """))
+        (cluster.folder / "wrapped.py").write_text(WRAPPED)
+        client = self.enterContext(cluster.start())
+        self.assertIn("count must run to its end", cluster.quarantined(client, 1)["hidden"])
+        self.assertEqual(values(client.subscribe("sound.out", from_start=True), 1), [7])
+
+    def test_a_sinks_async_hooks_are_refused(self):
+        cluster = self.enterContext(cluster_of('module = "bad.py"\nfederate.one.type = "A"'))
+        for hook in "open", "fail_safe":
+            (cluster.folder / "bad.py").write_text(
+                f"import tagwarden as tw\nclass A(tw.Sink):\n async def {hook}(self): pass")
+            self.assertIn(f"{hook} must run to its end", tagwarden("check", cluster.file).stdout)
+
     def test_mistakes_are_named_at_load(self):
         cluster = self.enterContext(cluster_of('module = "bad.py"\nfederate.one.type = "A"'))
         for body, why in [

@@ -167,7 +167,11 @@ class WatchdogTest(unittest.TestCase):
         os.waitpid(child, 0)
 
     def test_a_device_that_could_not_be_stopped_is_refused(self):
+        async def stop():
+            pass
+
         for why, settings in [("nanoseconds", {"period": 0.01, "on_lapse": print}),
+                              ("cannot be async", {"period": 1, "on_lapse": stop}),
                               ("nothing would stop it", {"period": 1}),
                               ("blocks", {"period": 1, "write": (os.pipe()[1], b"x")})]:
             with self.assertRaisesRegex(ValueError, why):
