@@ -86,6 +86,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A log was trusted for its path](bug-a-log-was-trusted-for-its-path.md)
 - [A node that started alone with its clock ahead took every node along](bug-a-lone-clock-led-all.md)
 - [A node died of what was round it](bug-a-node-died-of-its-surroundings.md)
+- [A loop whose messages were always in flight stood still](bug-busy-loop-never-solved.md)
 - [A quarantine became an outage while the files were being edited](bug-edited-files-keep-nodes-down.md)
 - [A replaced host that came back still counted](bug-a-replaced-host-still-counted.md)
 - [A rollback stopped at the refusal that it was to cure](bug-a-rollback-stopped-at-the-refusal.md)
@@ -116,6 +117,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`status` was healthy while a drive got no command](bug-healthy-while-a-drive-got-nothing.md)
 - [`status` was healthy with a dead sensor, with 40% on time, and with a broken device](bug-healthy-while-work-was-owed.md)
 - [A leader that lacked the code could not hand over to the copy that had it](bug-heir-with-a-longer-log.md)
+- [Hooks that compiled, and were never called](bug-hooks-never-called.md)
 - [`incidents` blamed the network for slow disks, and listed one kill twice](bug-incidents-named-the-wrong-cause.md)
 - [Keyed banks were paired by place, so a guard heard another vehicle's lidar](bug-keys-paired-by-place.md)
 - [A node that had only started late was blamed for two others' deaths](bug-late-starter-blamed.md)
@@ -156,6 +158,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [One device's fail-safe, a blocked driver or a throw left a device running](bug-one-fail-safe-holds-all.md)
 - [A federate with no timer was held for 2 s, and no overrun was recorded](bug-overrun-hid-in-the-socket.md)
 - [`publish` exited with 2, though every line was saved](bug-own-stall-called-an-outage.md)
+- [Python code that was accepted, and never ran](bug-python-code-never-run.md)
 - [A reaction that slept passed for a paused host](bug-sleep-passed-for-a-pause.md)
 - [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
 - [The page's figures misled](bug-page-figures-misled.md)

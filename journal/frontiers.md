@@ -42,7 +42,7 @@ If outputs trigger one another round a cycle with only microsteps, each frontier
 
 Each shard of a loop reports the earliest tag at which anything other than the loop can make a member emit, with counts of the messages that it has
 sent to and received from each other shard. When the counts agree, nothing is in flight, and the least report bounds the whole loop. Frontiers jump to
-that bound, and may creep only one stride past it. A loop in one shard is the same code with one report.
+that bound, and may creep only one stride past it. A loop in one shard is the same code with one report. Counts that [never agree](bug-busy-loop-never-solved.md) were found later.
 
 Link sequence numbers could not serve as the counts: they include traffic that is not the loop's, and would never agree under load.
 
