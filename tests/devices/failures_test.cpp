@@ -223,7 +223,7 @@ TEST_P(LostThread, OfADriverIsNamedAndTheNodeStopsItsDevicesAndRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThread,
-                         testing::Values("throws", "crashes", "exits", "overflows", "masks"));
+                         testing::Values("throws", "crashes", "exits", "overflows", "masks", "strays_in_handler"));
 
 using LostThreadOfASink = LostThread;
 
@@ -234,9 +234,9 @@ TEST_P(LostThreadOfASink, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
 }
 
 // A sanitizer would report an overflow that ends the process.
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink, testing::Values("throws", "crashes", "exits"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink, testing::Values("throws", "crashes", "exits", "kills", "reports_late"));
 
-class WithARuntime : public Pumps, public testing::WithParamInterface<std::string> {
+class PumpsWithARuntime : public Pumps {
  protected:
   void run_so_that(const std::string& owner, const std::string& deed) {
     prepare();
@@ -248,6 +248,8 @@ class WithARuntime : public Pumps, public testing::WithParamInterface<std::strin
     write(owner + ".listener", "");
   }
 };
+
+class WithARuntime : public PumpsWithARuntime, public testing::WithParamInterface<std::string> {};
 
 using HandledFault = WithARuntime;
 
@@ -271,14 +273,34 @@ TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
   expect_both_stopped();
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows", "overflows_main"));
 
-using AbortingReporter = WithARuntime;
+// Sanitizers do not know the threads that the C library starts for itself.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime, testing::Values("strays_in_timer", "overflows_in_timer"));
 
-TEST_P(AbortingReporter, LetsTheNodeStopItsDevices) {
-  write("runtime.aborts", "");
-  run_so_that(GetParam(), "strays");
-  if (GetParam() == "gauge") {
+TEST_F(PumpsWithARuntime, AHandledFaultInATimerIsNoCrash) {
+  run_so_that("runtime", "polls_in_timer");
+  node().await_text("the timer goes on");
+  order("b", 2);
+  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
+}
+#endif
+
+TEST_F(PumpsWithARuntime, ASignalThatTheNodeHasNoUseForLooksFree) {
+  run_so_that("runtime", "takes_signal");
+  node().await_text("the signal is handled");
+  order("b", 2);
+  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
+}
+
+class Reporter : public PumpsWithARuntime, public testing::WithParamInterface<std::tuple<std::string, std::string>> {};
+
+TEST_P(Reporter, LetsTheNodeStopItsDevices) {
+  const auto& [owner, ending] = GetParam();
+  write("runtime." + ending, "");
+  run_so_that(owner, "strays");
+  if (owner == "gauge") {
     await("the driver's next run", [&] { return node().out().ends_with("stopped\ngauge runs\n"); });
   } else {
     EXPECT_NE(node().exit_code(), 0);
@@ -286,7 +308,7 @@ TEST_P(AbortingReporter, LetsTheNodeStopItsDevices) {
   expect_both_stopped();
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, AbortingReporter, testing::Values("runtime", "gauge"));
+INSTANTIATE_TEST_SUITE_P(Pumps, Reporter, testing::Combine(testing::Values("runtime", "gauge"), testing::Values("aborts", "aborts_in_strict_c", "kills", "raises_kill", "strays", "vforks")));
 
 class Signalled : public Pumps, public testing::WithParamInterface<int> {};
 
@@ -300,7 +322,7 @@ TEST_P(Signalled, ANodeStopsItsDevices) {
   expect_both_stopped();
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, Signalled, testing::Values(SIGHUP, SIGQUIT));
+INSTANTIATE_TEST_SUITE_P(Pumps, Signalled, testing::Values(SIGHUP, SIGQUIT, SIGUSR1, SIGALRM, SIGRTMAX));
 
 TEST_F(Pumps, SignalsThatWereIgnoredAtTheStartStaySo) {
   prepare();

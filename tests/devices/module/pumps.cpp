@@ -1,11 +1,14 @@
 // Devices that fail as files in the node's folder tell them to: "a.open.throws", "b.fail_safe.hangs".
 
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <ctime>
 #include <tagwarden/module.hpp>
 #include <thread>
 
@@ -25,6 +28,7 @@ void* map_barred_page() { return ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP
 void touch(void* page) { *static_cast<volatile char*>(page) = 1; }
 
 void* const guard_page = map_barred_page();
+void* const barred_page = map_barred_page();
 
 void block_signals() {
   sigset_t all;
@@ -33,22 +37,79 @@ void block_signals() {
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
 }
 
+void call_from_timer(void (*callback)(sigval)) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD;
+  event.sigev_notify_function = callback;
+  timer_t timer{};
+  ::timer_create(CLOCK_MONOTONIC, &event, &timer);
+  const itimerspec soon{.it_interval = {}, .it_value = {.tv_sec = 0, .tv_nsec = 1}};
+  ::timer_settime(timer, 0, &soon, nullptr);
+}
+
+void call_from_signal(sighandler_t handler, pid_t thread) {
+  struct sigaction action {};
+  action.sa_handler = handler;
+  ::sigfillset(&action.sa_mask);
+  ::sigaction(SIGUSR2, &action, nullptr);
+  ::tgkill(::getpid(), thread, SIGUSR2);
+}
+
+void overflow_main_thread() {
+  const rlimit stack{.rlim_cur = 1U << 20U, .rlim_max = 1U << 20U};
+  ::setrlimit(RLIMIT_STACK, &stack);
+  call_from_signal([](int) { descend("."); }, ::getpid());
+}
+
+void poll_guard() {
+  touch(guard_page);
+  ::mprotect(guard_page, 1, PROT_NONE);
+}
+
+void die_by_default(int signal) {
+  std::signal(signal, SIG_DFL);
+  ::raise(signal);
+}
+
+/// As careful libraries do, it takes the signal only if nobody has.
+void take_free_signal() {
+  struct sigaction earlier {};
+  ::sigaction(SIGUSR1, nullptr, &earlier);
+  if (earlier.sa_handler != SIG_DFL) return;
+  if (std::signal(SIGUSR1, [](int) { say("the signal is handled"); }) == SIG_DFL) ::raise(SIGUSR1);
+}
+
 void fail_as_told(const std::string& place) {
   const auto told = [&](const char* how) { return ::access((place + how).c_str(), F_OK) == 0; };
   while (told(".hangs")) ::usleep(10'000);
   if (told(".crashes")) std::abort();
   if (told(".exits")) std::_Exit(7);
   if (told(".overflows")) descend(".");
-  if (told(".strays")) touch(map_barred_page());
+  if (told(".strays")) touch(barred_page);
   if (told(".masks")) {
     block_signals();
-    touch(map_barred_page());
+    touch(barred_page);
   }
   if (told(".polls")) {
-    touch(guard_page);
-    ::mprotect(guard_page, 1, PROT_NONE);
+    poll_guard();
     say(place + " goes on");
   }
+  if (told(".strays_in_timer")) call_from_timer([](sigval) { touch(barred_page); });
+  if (told(".overflows_in_timer")) call_from_timer([](sigval) { descend("."); });
+  if (told(".polls_in_timer")) {
+    call_from_timer([](sigval) {
+      poll_guard();
+      say("the timer goes on");
+    });
+  }
+  if (told(".strays_in_handler")) call_from_signal([](int) { touch(barred_page); }, ::gettid());
+  if (told(".overflows_main")) overflow_main_thread();
+  if (told(".reports_late")) {
+    std::signal(SIGSEGV, die_by_default);
+    touch(barred_page);
+  }
+  if (told(".kills")) ::kill(::getpid(), SIGKILL);
+  if (told(".takes_signal")) take_free_signal();
   if (told(".throws")) throw std::runtime_error("no such device");
 }
 
@@ -64,13 +125,34 @@ std::jthread listen(const std::string& place) {
 
 bool has_listeners() { return ::access("listeners", F_OK) == 0; }
 
+/// As a reporter does to run a debugger.
+void reset_in_child(int signal) {
+  // NOLINTBEGIN(clang-analyzer-*vfork,clang-analyzer-unix.Vfork): the shared memory is what is tested.
+  const pid_t child = ::vfork();
+  if (child == 0) {
+    std::signal(signal, SIG_DFL);
+    ::_exit(0);
+  }
+  // NOLINTEND(clang-analyzer-*vfork,clang-analyzer-unix.Vfork)
+  ::waitpid(child, nullptr, 0);
+}
+
 /// It deals with faults on its guard page. At any other it ends the process, as crash reporters do.
 void on_fault(int signal, siginfo_t* info, void* /*context*/) {
   if (info->si_addr == guard_page) return void(::mprotect(guard_page, 1, PROT_READ | PROT_WRITE));
-  if (::access("runtime.aborts", F_OK) == 0) {
+  const auto told = [](const char* how) { return ::access(how, F_OK) == 0; };
+  if (told("runtime.aborts")) {
     std::signal(SIGABRT, SIG_DFL);
     std::abort();
   }
+  if (told("runtime.aborts_in_strict_c")) {
+    ::__sysv_signal(SIGABRT, SIG_DFL);
+    std::abort();
+  }
+  if (told("runtime.kills")) ::kill(::getpid(), SIGKILL);
+  if (told("runtime.raises_kill")) ::raise(SIGKILL);
+  if (told("runtime.strays")) touch(barred_page);
+  if (told("runtime.vforks")) reset_in_child(signal);
   std::signal(signal, SIG_DFL);
   ::kill(::getpid(), signal);
   ::pause();
