@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <csignal>
+#include <ctime>
 
 namespace tw::containment {
 
@@ -19,12 +20,20 @@ struct CLibrary {
   using ChangeMask = int(int, const sigset_t*, sigset_t*);
   using SetAction = int(int, const struct sigaction*, struct sigaction*);
   using SetHandler = sighandler_t(int, sighandler_t);
+  using CreateTimer = int(clockid_t, sigevent*, timer_t*);
+  using Kill = int(pid_t, int);
+  using Raise = int(int);
 
   Create* pthread_create = find<Create>("pthread_create");
   ChangeMask* pthread_sigmask = find<ChangeMask>("pthread_sigmask");
   ChangeMask* sigprocmask = find<ChangeMask>("sigprocmask");
   SetAction* set_action = find<SetAction>("sigaction");
   SetHandler* set_handler = find<SetHandler>("signal");
+  SetHandler* set_handler_once = find<SetHandler>("sysv_signal");
+  SetHandler* sigset = find<SetHandler>("sigset");
+  CreateTimer* timer_create = find<CreateTimer>("timer_create");
+  Kill* kill = find<Kill>("kill");
+  Raise* raise = find<Raise>("raise");
 };
 
 /// The first call finds them all, so that no later one takes the loader's lock.

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdlib>
+#include <utility>
 
 #include "containment/c_library.hpp"
 #include "containment/signal_stack.hpp"
@@ -14,8 +15,10 @@ namespace tw::containment {
 namespace {
 
 using Routine = void* (*)(void*);
+using Callback = void (*)(sigval);
 
 constexpr std::array fault_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP};
+constexpr std::size_t most_timer_callbacks = 256;
 
 struct Lineage {
   ~Lineage();
@@ -30,6 +33,8 @@ struct Start {
 };
 
 std::atomic<bool> following = false;
+/// They are kept for good, since one may run after its timer is deleted.
+std::array<std::atomic<Callback>, most_timer_callbacks> timer_callbacks;
 constinit thread_local Guardian* guardian_of_thread = nullptr;
 constinit thread_local Lineage* own_lineage = nullptr;
 
@@ -53,7 +58,8 @@ Object& make_for_this_thread() {
   return *object;
 }
 
-void let_faults_in() {
+void prepare_for_faults() {
+  make_for_this_thread<SignalStack>();
   sigset_t faults;
   ::sigemptyset(&faults);
   for (const int signal : fault_signals) ::sigaddset(&faults, signal);
@@ -61,9 +67,9 @@ void let_faults_in() {
 }
 
 int change_mask(CLibrary::ChangeMask* change, int how, const sigset_t* signals, sigset_t* earlier) {
-  if (!following || signals == nullptr || how == SIG_UNBLOCK) return change(how, signals, earlier);
+  if (signals == nullptr || how == SIG_UNBLOCK) return change(how, signals, earlier);
   sigset_t allowed = *signals;
-  for (const int signal : fault_signals) ::sigdelset(&allowed, signal);
+  leave_out_faults(allowed);
   return change(how, &allowed, earlier);
 }
 
@@ -76,8 +82,7 @@ void* begin_thread(void* given) {
     guardian_of_thread = guardian;
   }
   start.reset();
-  make_for_this_thread<SignalStack>();
-  let_faults_in();
+  prepare_for_faults();
   return routine(argument);
 }
 
@@ -92,11 +97,44 @@ int create_thread(pthread_t* thread, const pthread_attr_t* attributes, Routine r
   return error;
 }
 
+template <std::size_t Place>
+void begin_timer_thread(sigval value) {
+  prepare_for_faults();
+  timer_callbacks[Place].load()(value);
+}
+
+template <std::size_t... Places>
+Callback wrap(Callback callback, std::index_sequence<Places...> /*places*/) {
+  static constexpr std::array wrappers{&begin_timer_thread<Places>...};
+  for (std::size_t place = 0; place < wrappers.size(); ++place) {
+    Callback found = nullptr;
+    if (timer_callbacks.at(place).compare_exchange_strong(found, callback) || found == callback)
+      return wrappers.at(place);
+  }
+  return callback;
+}
+
+/// The C library starts a timer's threads by inner calls, with every signal blocked.
+int create_timer(clockid_t clock, sigevent* event, timer_t* timer) {
+  const auto create = c_library().timer_create;
+  if (!following || event == nullptr || event->sigev_notify != SIGEV_THREAD ||
+      event->sigev_notify_function == nullptr)
+    return create(clock, event, timer);
+  sigevent wrapped = *event;
+  wrapped.sigev_notify_function =
+      wrap(event->sigev_notify_function, std::make_index_sequence<most_timer_callbacks>{});
+  return create(clock, &wrapped, timer);
+}
+
 }  // namespace
 
 void follow_new_threads() {
-  following = true;
-  let_faults_in();
+  if (!following.exchange(true)) prepare_for_faults();
+}
+
+void leave_out_faults(sigset_t& mask) {
+  if (!following) return;
+  for (const int signal : fault_signals) ::sigdelset(&mask, signal);
 }
 
 void appoint(std::shared_ptr<Guardian> guardian) {
@@ -113,6 +151,10 @@ Guardian* own_guardian() { return guardian_of_thread; }
 extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*routine)(void*),
                               void* argument) noexcept {
   return tw::containment::create_thread(thread, attributes, routine, argument);
+}
+
+extern "C" int timer_create(clockid_t clock, sigevent* event, timer_t* timer) noexcept {
+  return tw::containment::create_timer(clock, event, timer);
 }
 
 extern "C" int pthread_sigmask(int how, const sigset_t* signals, sigset_t* earlier) noexcept {

@@ -2,6 +2,7 @@
 
 // Threads that users' code starts have no call that a trap could abandon.
 
+#include <csignal>
 #include <memory>
 
 #include "containment/verdict.hpp"
@@ -16,9 +17,13 @@ class Guardian {
   virtual void lose_thread(Offence offence, const void* place) = 0;
 };
 
-/// From now on each new thread has a signal stack, and the guardian of the thread that started it. No thread
-/// can block the signals of faults, for which the kernel would end the process at once.
+/// From now on this thread and each new one has a signal stack, and a new one has the guardian of the thread
+/// that started it. No thread can block the signals of faults, for which the kernel would end the process at
+/// once.
 void follow_new_threads();
+
+/// Takes the signals of faults out of a mask, once threads are followed.
+void leave_out_faults(sigset_t& mask);
 
 /// For the threads that the calling one starts from now on, and for theirs.
 void appoint(std::shared_ptr<Guardian> guardian);

@@ -16,6 +16,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array crash_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT};
+/// Like the real-time signals, these end a process that has no use for them.
+constexpr std::array stray_signals{SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGVTALRM, SIGPROF,
+                                   SIGXCPU, SIGXFSZ, SIGIO,   SIGPWR,  SIGSTKFLT};
 /// The thread sanitizer holds most other signals back until the thread calls the C library.
 constexpr int interrupt_signal = SIGSYS;
 /// Past this many in one round of the loop, the process restarts at once.
@@ -110,7 +113,7 @@ void call(const struct sigaction& action, int signal, siginfo_t* info, void* con
 
 void raise_by_default(int signal) {
   c_library().set_handler(signal, SIG_DFL);
-  ::raise(signal);
+  c_library().raise(signal);
 }
 
 /// An earlier handler may report it, but the process cannot go on after its last duty.
@@ -122,11 +125,31 @@ void die_of(int signal, siginfo_t* info, void* context) {
   errno = error;
 }
 
+/// The kernel spares the first process of a container those signals for which it has no handler.
+bool dies_by_default() { return ::getpid() != 1; }
+
+void on_stray_signal(int signal, siginfo_t* info, void* context) { die_of(signal, info, context); }
+
+void handle_if_free(int signal) {
+  if (dies_by_default() && handler_of(signal) == SIG_DFL) handle(signal, on_stray_signal);
+}
+
+/// A stray signal looks free, or a library that has a use for it might leave it alone, or pass it on to us.
+sighandler_t as_shown(sighandler_t handler) {
+  return handler == std::bit_cast<sighandler_t>(&on_stray_signal) ? SIG_DFL : handler;
+}
+
 /// Whether the module has set a handler that may deal with such a fault, as a JVM's does with a null check.
 bool module_may_handle(int signal) {
   const struct sigaction& earlier = earlier_actions.at(signal);
   return has_handler(earlier) && earlier.sa_handler != handlers_before_modules.at(signal) &&
          (earlier.sa_flags & SA_RESETHAND) == 0;
+}
+
+/// A handler that has left the signal stack by a jump has dealt with its fault.
+bool is_in_offer() {
+  stack_t stack{};
+  return offer.signal != 0 && (::sigaltstack(nullptr, &stack) != 0 || stack.ss_flags != 0);
 }
 
 void take_back_offer() {
@@ -138,14 +161,41 @@ void take_back_offer() {
 /// A handler that gives up replaces itself, or the handler of the signal that it will end the process with.
 /// Returns whether to make the change: one that only sets itself again would replace the trap's.
 bool heed_new_handler(int signal, sighandler_t handler) {
-  if (offer.signal == 0 || std::ranges::count(crash_signals, signal) == 0) return true;
-  stack_t stack{};
-  // It has left the signal stack by a jump.
-  if (::sigaltstack(nullptr, &stack) == 0 && stack.ss_flags == 0) return true;
+  if (!is_in_offer() || std::ranges::count(crash_signals, signal) == 0) return true;
   const struct sigaction& earlier = earlier_actions.at(signal);
   if (has_handler(earlier) && handler == earlier.sa_handler) return false;
-  take_back_offer();
+  if (guarded_process == ::getpid()) take_back_offer();  // A child of `vfork` shares the offer.
   return true;
+}
+
+int set_action(int signal, const struct sigaction* action, struct sigaction* earlier) {
+  const bool changes = action != nullptr && heed_new_handler(signal, action->sa_handler);
+  struct sigaction allowed {};
+  if (changes) {
+    allowed = *action;
+    // A handler that faults while it handles a fault would call itself without end.
+    if (std::ranges::count(crash_signals, signal) == 0) leave_out_faults(allowed.sa_mask);
+  }
+  const int result = c_library().set_action(signal, changes ? &allowed : nullptr, earlier);
+  if (result == 0 && earlier != nullptr && as_shown(earlier->sa_handler) != earlier->sa_handler)
+    *earlier = {};
+  return result;
+}
+
+sighandler_t set_handler(CLibrary::SetHandler* set, int signal, sighandler_t handler) {
+  return handler == SIG_HOLD || heed_new_handler(signal, handler) ? as_shown(set(signal, handler)) : handler;
+}
+
+/// The process is about to send itself this, and may have no handler that could see to its last duty.
+void heed_own_signal(int signal) {
+  if (guarded_process != ::getpid() || !dies_by_default()) return;
+  if (signal == SIGKILL || (std::ranges::count(crash_signals, signal) > 0 && handler_of(signal) == SIG_DFL))
+    is_in_offer() ? take_back_offer() : do_last_duty();
+}
+
+int send_signal(pid_t target, int signal) {
+  if (target == ::getpid() || target == 0 || (target < -1 && target == -::getpgrp())) heed_own_signal(signal);
+  return c_library().kill(target, signal);
 }
 
 void offer_to_module(int signal, siginfo_t* info, void* context) {
@@ -183,8 +233,8 @@ void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
   for (const int signal : crash_signals) handle(signal, on_crash);
   handle(interrupt_signal, on_interrupt);
-  struct sigaction on_quit {};
-  if (::sigaction(SIGQUIT, nullptr, &on_quit) == 0 && on_quit.sa_handler == SIG_DFL) handle(SIGQUIT, die_of);
+  for (const int signal : stray_signals) handle_if_free(signal);
+  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) handle_if_free(signal);
 }
 
 Trap::Trap(Legacy& legacy) : legacy_(legacy), verdicts_(most_verdicts) { own_trap = this; }
@@ -268,13 +318,33 @@ void _Exit(int status) noexcept { tw::containment::exit_by("_exit", status, __bu
 }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
-extern "C" int sigaction(int signal, const struct sigaction* action, struct sigaction* earlier) noexcept {
-  const bool changes = action != nullptr && tw::containment::heed_new_handler(signal, action->sa_handler);
-  return tw::containment::c_library().set_action(signal, changes ? action : nullptr, earlier);
+extern "C" {
+int sigaction(int signal, const struct sigaction* action, struct sigaction* earlier) noexcept {
+  return tw::containment::set_action(signal, action, earlier);
 }
 
-extern "C" sighandler_t signal(int number, sighandler_t handler) noexcept {
-  if (!tw::containment::heed_new_handler(number, handler)) return handler;
-  return tw::containment::c_library().set_handler(number, handler);
+sighandler_t signal(int number, sighandler_t handler) noexcept {
+  return tw::containment::set_handler(tw::containment::c_library().set_handler, number, handler);
+}
+
+// It is what `signal` means in strict ISO C.
+sighandler_t __sysv_signal(int number, sighandler_t handler) noexcept {
+  return tw::containment::set_handler(tw::containment::c_library().set_handler_once, number, handler);
+}
+
+sighandler_t sysv_signal(int number, sighandler_t handler) noexcept { return __sysv_signal(number, handler); }
+sighandler_t ssignal(int number, sighandler_t handler) noexcept { return signal(number, handler); }
+sighandler_t bsd_signal(int number, sighandler_t handler) noexcept { return signal(number, handler); }
+
+sighandler_t sigset(int number, sighandler_t handler) noexcept {
+  return tw::containment::set_handler(tw::containment::c_library().sigset, number, handler);
+}
+
+int kill(pid_t target, int signal) noexcept { return tw::containment::send_signal(target, signal); }
+
+int raise(int signal) noexcept {
+  tw::containment::heed_own_signal(signal);
+  return tw::containment::c_library().raise(signal);
+}
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -223,7 +223,8 @@ TEST_P(LostThread, OfADriverIsNamedAndTheNodeStopsItsDevicesAndRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThread,
-                         testing::Values("throws", "crashes", "exits", "overflows", "masks", "strays_in_handler"));
+                         testing::Values("throws", "crashes", "exits", "overflows", "masks",
+                                         "strays_in_handler"));
 
 using LostThreadOfASink = LostThread;
 
@@ -234,7 +235,8 @@ TEST_P(LostThreadOfASink, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
 }
 
 // A sanitizer would report an overflow that ends the process.
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink, testing::Values("throws", "crashes", "exits", "kills", "reports_late"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink,
+                         testing::Values("throws", "crashes", "exits", "kills", "reports_late"));
 
 class PumpsWithARuntime : public Pumps {
  protected:
@@ -273,11 +275,13 @@ TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
   expect_both_stopped();
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows", "overflows_main"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime,
+                         testing::Values("strays", "masks", "overflows", "overflows_main"));
 
 // Sanitizers do not know the threads that the C library starts for itself.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime, testing::Values("strays_in_timer", "overflows_in_timer"));
+INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime,
+                         testing::Values("strays_in_timer", "overflows_in_timer"));
 
 TEST_F(PumpsWithARuntime, AHandledFaultInATimerIsNoCrash) {
   run_so_that("runtime", "polls_in_timer");
@@ -294,7 +298,8 @@ TEST_F(PumpsWithARuntime, ASignalThatTheNodeHasNoUseForLooksFree) {
   EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
 }
 
-class Reporter : public PumpsWithARuntime, public testing::WithParamInterface<std::tuple<std::string, std::string>> {};
+class Reporter : public PumpsWithARuntime,
+                 public testing::WithParamInterface<std::tuple<std::string, std::string>> {};
 
 TEST_P(Reporter, LetsTheNodeStopItsDevices) {
   const auto& [owner, ending] = GetParam();
@@ -308,7 +313,10 @@ TEST_P(Reporter, LetsTheNodeStopItsDevices) {
   expect_both_stopped();
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, Reporter, testing::Combine(testing::Values("runtime", "gauge"), testing::Values("aborts", "aborts_in_strict_c", "kills", "raises_kill", "strays", "vforks")));
+INSTANTIATE_TEST_SUITE_P(Pumps, Reporter,
+                         testing::Combine(testing::Values("runtime", "gauge"),
+                                          testing::Values("aborts", "aborts_in_strict_c", "kills",
+                                                          "raises_kill", "strays", "vforks")));
 
 class Signalled : public Pumps, public testing::WithParamInterface<int> {};
 
