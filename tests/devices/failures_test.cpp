@@ -275,11 +275,12 @@ TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
   expect_both_stopped();
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime,
-                         testing::Values("strays", "masks", "overflows", "overflows_main"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows"));
 
-// Sanitizers do not know the threads that the C library starts for itself.
+// Sanitizers do not know the threads that the C library starts for itself. One runs handlers late, with every
+// signal blocked.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+INSTANTIATE_TEST_SUITE_P(Main, LostThreadOfARuntime, testing::Values("overflows_main"));
 INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime,
                          testing::Values("strays_in_timer", "overflows_in_timer"));
 
