@@ -58,12 +58,16 @@ Object& make_for_this_thread() {
   return *object;
 }
 
-void prepare_for_faults() {
-  make_for_this_thread<SignalStack>();
+void let_faults_in() {
   sigset_t faults;
   ::sigemptyset(&faults);
   for (const int signal : fault_signals) ::sigaddset(&faults, signal);
   ::pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
+}
+
+void prepare_for_faults() {
+  make_for_this_thread<SignalStack>();
+  let_faults_in();
 }
 
 int change_mask(CLibrary::ChangeMask* change, int how, const sigset_t* signals, sigset_t* earlier) {
@@ -129,7 +133,8 @@ int create_timer(clockid_t clock, sigevent* event, timer_t* timer) {
 }  // namespace
 
 void follow_new_threads() {
-  if (!following.exchange(true)) prepare_for_faults();
+  following = true;
+  let_faults_in();
 }
 
 void leave_out_faults(sigset_t& mask) {

@@ -17,9 +17,8 @@ class Guardian {
   virtual void lose_thread(Offence offence, const void* place) = 0;
 };
 
-/// From now on this thread and each new one has a signal stack, and a new one has the guardian of the thread
-/// that started it. No thread can block the signals of faults, for which the kernel would end the process at
-/// once.
+/// From now on each new thread has a signal stack, and the guardian of the thread that started it. No thread
+/// can block the signals of faults, for which the kernel would end the process at once.
 void follow_new_threads();
 
 /// Takes the signals of faults out of a mask, once threads are followed.

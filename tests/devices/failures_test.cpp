@@ -223,8 +223,7 @@ TEST_P(LostThread, OfADriverIsNamedAndTheNodeStopsItsDevicesAndRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThread,
-                         testing::Values("throws", "crashes", "exits", "overflows", "masks",
-                                         "strays_in_handler"));
+                         testing::Values("throws", "crashes", "exits", "overflows", "masks"));
 
 using LostThreadOfASink = LostThread;
 
@@ -277,21 +276,6 @@ TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
 
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows"));
 
-// Sanitizers do not know the threads that the C library starts for itself. One runs handlers late, with every
-// signal blocked.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-INSTANTIATE_TEST_SUITE_P(Main, LostThreadOfARuntime, testing::Values("overflows_main"));
-INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime,
-                         testing::Values("strays_in_timer", "overflows_in_timer"));
-
-TEST_F(PumpsWithARuntime, AHandledFaultInATimerIsNoCrash) {
-  run_so_that("runtime", "polls_in_timer");
-  node().await_text("the timer goes on");
-  order("b", 2);
-  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
-}
-#endif
-
 TEST_F(PumpsWithARuntime, ASignalThatTheNodeHasNoUseForLooksFree) {
   run_so_that("runtime", "takes_signal");
   node().await_text("the signal is handled");
@@ -317,7 +301,25 @@ TEST_P(Reporter, LetsTheNodeStopItsDevices) {
 INSTANTIATE_TEST_SUITE_P(Pumps, Reporter,
                          testing::Combine(testing::Values("runtime", "gauge"),
                                           testing::Values("aborts", "aborts_in_strict_c", "kills",
-                                                          "raises_kill", "strays", "vforks")));
+                                                          "raises_kill", "strays")));
+
+// Sanitizers do not know the threads that the C library starts for itself, and have their own ways with
+// `vfork` and with the masks of handlers.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+INSTANTIATE_TEST_SUITE_P(Handlers, LostThread, testing::Values("strays_in_handler"));
+INSTANTIATE_TEST_SUITE_P(Children, Reporter,
+                         testing::Combine(testing::Values("runtime", "gauge"), testing::Values("vforks")));
+INSTANTIATE_TEST_SUITE_P(Main, LostThreadOfARuntime, testing::Values("overflows_main"));
+INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime,
+                         testing::Values("strays_in_timer", "overflows_in_timer"));
+
+TEST_F(PumpsWithARuntime, AHandledFaultInATimerIsNoCrash) {
+  run_so_that("runtime", "polls_in_timer");
+  node().await_text("the timer goes on");
+  order("b", 2);
+  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
+}
+#endif
 
 class Signalled : public Pumps, public testing::WithParamInterface<int> {};
 

@@ -76,7 +76,9 @@ void take_free_signal() {
   struct sigaction earlier {};
   ::sigaction(SIGUSR1, nullptr, &earlier);
   if (earlier.sa_handler != SIG_DFL) return;
-  if (std::signal(SIGUSR1, [](int) { say("the signal is handled"); }) == SIG_DFL) ::raise(SIGUSR1);
+  static volatile std::sig_atomic_t handled = 0;
+  if (std::signal(SIGUSR1, [](int) { handled = 1; }) == SIG_DFL) ::raise(SIGUSR1);
+  if (handled != 0) say("the signal is handled");
 }
 
 void fail_as_told(const std::string& place) {
