@@ -78,5 +78,5 @@ That way out used `_Exit` without flushing. It had exited with 1, until a fix to
 
 Test: `Surroundings.WhatSinksPrintedOutlastsAnExitWithoutADriver`, whose output ended in "be".
 
-The thread sanitizer reports the threads that such an exit does not join, so `./dev` turns that one report off. A model that reviewed this would have it off only in the tests of such exits.
-But every thread here is a `std::thread` or a future, which cannot leak in any other way, and any test can meet such an exit on a starved host.
+The thread sanitizer reported the finished workers that such an exit does not join, and `./dev` at first turned that report off. Any test can meet such an exit on a starved host, so it could not be off in a few tests alone.
+Now the program's `_exit` makes the system call itself, and the report is on for every other exit. Races are written to files as they are found, so none is lost.

@@ -1,6 +1,7 @@
 #include "containment/trap.hpp"
 
 #include <dlfcn.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 
 #include <algorithm>
@@ -211,10 +212,21 @@ void offer_to_module(int signal, siginfo_t* info, void* context) {
   errno = error;
 }
 
-[[noreturn]] void exit_by(const char* function, int code, const void* caller) {
+void heed_exit(const void* caller) {
   Trap::spring(Offence::exited, caller);
   abandon_thread(Offence::exited, caller);
   do_last_duty();
+}
+
+/// It is meant to leave threads unjoined, which the thread sanitizer's `_exit` would report.
+[[noreturn]] void exit_at_once(int code, const void* caller) {
+  heed_exit(caller);
+  ::syscall(SYS_exit_group, code);
+  __builtin_unreachable();
+}
+
+[[noreturn]] void exit_by(const char* function, int code, const void* caller) {
+  heed_exit(caller);
   std::bit_cast<void (*)(int)>(::dlsym(RTLD_NEXT, function))(code);
   __builtin_unreachable();
 }
@@ -313,8 +325,8 @@ void exit(int status) noexcept { tw::containment::exit_by("exit", status, __buil
 void quick_exit(int status) noexcept {
   tw::containment::exit_by("quick_exit", status, __builtin_return_address(0));
 }
-void _exit(int status) { tw::containment::exit_by("_exit", status, __builtin_return_address(0)); }
-void _Exit(int status) noexcept { tw::containment::exit_by("_exit", status, __builtin_return_address(0)); }
+void _exit(int status) { tw::containment::exit_at_once(status, __builtin_return_address(0)); }
+void _Exit(int status) noexcept { tw::containment::exit_at_once(status, __builtin_return_address(0)); }
 }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
