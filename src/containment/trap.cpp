@@ -234,6 +234,7 @@ void heed_exit(const void* caller) {
 }  // namespace
 
 void Trap::prepare() {
+  [[gnu::used]] static const auto* const main_threads = new SignalStack;  // It is never freed.
   follow_new_threads();
   for (const int signal : crash_signals) handlers_before_modules.at(signal) = handler_of(signal);
 }

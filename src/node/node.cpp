@@ -441,7 +441,6 @@ int run(const Options& as_typed) {
   follow_folders(as_typed);
   static containment::Legacy legacy{options.status_fd};
   Logging logging{options.name, options.quiet};
-  const containment::SignalStack signal_stack;
   containment::Trap::prepare();
   std::optional<Node> node{std::in_place, options, legacy, logging};
   const std::optional<int> code = node->run();
