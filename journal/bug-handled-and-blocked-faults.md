@@ -25,9 +25,9 @@
 
 **Fix.** A new handler for any crash signal counts as the crash.
 
-**Cost.** That includes a handler that swaps another crash signal's handler for a moment and would have mended the fault. A reporter that ends with SIGKILL, and replaces no handler first, still skips the fail-safes.
+**Cost.** That includes a handler that swaps another crash signal's handler for a moment and would have mended the fault.
 
-**Test.** `AbortingReporter` failed before.
+**Test.** `Reporter` with `aborts`. Both of its cases fail with the fix taken out.
 
 ## A fault whose signal is blocked
 
@@ -35,9 +35,43 @@
 
 **Fix.** The program's own `pthread_sigmask` and `sigprocmask` leave the signals of faults out, and each new thread unblocks them. Threads are followed from before the modules load, so those that start then have a signal stack too.
 
-**Tests.** `LostThread` and `LostThreadOfARuntime` with `masks`, and the latter with `overflows`.
+**Tests.** `LostThread` and `LostThreadOfARuntime` with `masks`, and the latter with `overflows`. Each fails with its fix taken out.
 
-**Open.** glibc starts a `SIGEV_THREAD` timer's threads and blocks their signals by inner calls: `timer-callback-crash-skips-fail-safes`. Not tried, for lack of time: a `timer_create` of the program's own that wraps the callback. A callback may run after `timer_delete`, so keep one wrapper for each function, and none for each timer. The symbol has several versions.
+## A timer's callback
+
+`timer-callback-crash-skips-fail-safes`: glibc starts a `SIGEV_THREAD` timer's threads, and blocks their signals, by inner calls.
+
+**Fix.** The program's own `timer_create` wraps the callback, and the wrapper gives its thread a signal stack and unblocks the faults. A callback may run after `timer_delete`, so there is one wrapper for each function, and none for each timer. That needs no lock. Such a thread belongs to no driver, so its crash ends the node.
+
+**Cost.** Each call allocates a signal stack. There are 256 wrappers. A library that was built for `timer_create` as it was before glibc 2.3.3 gets the present one.
+
+**Tests.** `Timers/LostThreadOfARuntime` and `AHandledFaultInATimerIsNoCrash` failed before.
+
+## A reporter that ends with SIGKILL, and other ends
+
+The first was a regression of the offer to the module's handler. The others were leads from reading.
+
+| End | Fix | Test, which failed before |
+|---|---|---|
+| The module sends the node SIGKILL, or a crash signal that has no handler | The program has its own `kill` and `raise`. They act only if the process is sure to end, so a fault that is survived never meets them. | `kills`, `raises_kill`, `reports_late` |
+| A reporter resets a signal by `sigset`, or by `signal` in strict C | Each such function is heeded like `signal`. | `aborts_in_strict_c` |
+| A reporter's child of `vfork` resets a signal | It had marked the shared offer as refused, so the parent thought its duty done. Only the node does that now. | `vforks` |
+| A handler that blocks every signal faults | `sigaction` leaves the faults out of its mask, unless it handles a crash signal. | `strays_in_handler` |
+| The main thread's stack overflows | It has a signal stack. | `overflows_main` |
+| SIGUSR1, SIGALRM, a real-time signal and their like | As SIGQUIT, if nobody has taken the signal. A module is shown the default in place of that handler, so it neither avoids the signal nor passes it on. `ASignalThatTheNodeHasNoUseForLooksFree` guards that. | `Signalled` |
+
+The kernel spares process 1 those signals, so a node that is a container's first process leaves them alone: it would live on with its devices stopped.
+
+A wrong guess was that a reporter which faults itself dies with the signal blocked. The trap has put the mask back by then, and `Reporter` with `strays` keeps it so.
+
+**Open.** `unseen-ends-skip-fail-safes` has a case for each line of [the manual's list](../docs/clients.md#the-fail-safe).
+
+| End | Why it stays |
+|---|---|
+| SIGKILL from outside, and bare system calls | No code of the node runs. |
+| A handler that is set after the module has loaded | Putting the trap before it would quarantine a JVM that is started in `open`, since every fault in a call is a crash. |
+| SIGKILL by `pthread_kill` | Its two versions answer differently for a thread that has ended, and one stand-in would serve both. |
+| `sighold`, an overflow under `thrd_create`, a signal that is set back to the default | Not tried. Each needs one more stand-in. |
 
 ## A signal stack that was freed too early
 
