@@ -58,7 +58,7 @@ The first was a regression of the offer to the module's handler. The others were
 | A reporter's child of `vfork` resets a signal | It had marked the shared offer as refused, so the parent thought its duty done. Only the node does that now. | `vforks` |
 | A handler that blocks every signal faults | `sigaction` leaves the faults out of its mask, unless it handles a crash signal. | `strays_in_handler` |
 | The main thread's stack overflows | It has a signal stack. | `overflows_main` |
-| SIGUSR1, SIGALRM, a real-time signal and their like | As SIGQUIT, if nobody has taken the signal. A module is shown the default in place of that handler, so it neither avoids the signal nor passes it on. `ASignalThatTheNodeHasNoUseForLooksFree` guards that. | `Signalled` |
+| SIGUSR1, SIGALRM, a real-time signal and their like | As SIGQUIT, if nobody has taken the signal. A module is shown the default in place of that handler, so it neither avoids the signal nor passes it on. `ASignalThatTheNodeHasNoUseForLooksFree` guards that. Setting the default puts the handler back, or a library that saves and restores SIGQUIT would lose it. | `Signalled`, `borrows_signal` |
 
 The kernel spares process 1 those signals, so a node that is a container's first process leaves them alone: it would live on with its devices stopped.
 
@@ -71,7 +71,7 @@ A wrong guess was that a reporter which faults itself dies with the signal block
 | SIGKILL from outside, and bare system calls | No code of the node runs. |
 | A handler that is set after the module has loaded | Putting the trap before it would quarantine a JVM that is started in `open`, since every fault in a call is a crash. |
 | SIGKILL by `pthread_kill` | Its two versions answer differently for a thread that has ended, and one stand-in would serve both. |
-| `sighold`, an overflow under `thrd_create`, a signal that is set back to the default | Not tried. Each needs one more stand-in. |
+| `sighold`, an overflow under `thrd_create`, SIGTERM set back to the default | Not tried. |
 
 ## A signal stack that was freed too early
 

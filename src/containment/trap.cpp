@@ -129,16 +129,23 @@ void die_of(int signal, siginfo_t* info, void* context) {
 /// The kernel spares the first process of a container those signals for which it has no handler.
 bool dies_by_default() { return ::getpid() != 1; }
 
-void on_stray_signal(int signal, siginfo_t* info, void* context) { die_of(signal, info, context); }
+void on_stray_signal(int signal) {
+  do_last_duty();
+  raise_by_default(signal);
+}
 
-void handle_if_free(int signal) {
-  if (dies_by_default() && handler_of(signal) == SIG_DFL) handle(signal, on_stray_signal);
+void handle_if_stray(int signal) {
+  const bool stray =
+      std::ranges::count(stray_signals, signal) > 0 || (signal >= SIGRTMIN && signal <= SIGRTMAX);
+  if (!stray || guarded_process != ::getpid() || !dies_by_default() || handler_of(signal) != SIG_DFL) return;
+  struct sigaction action {};
+  action.sa_handler = on_stray_signal;
+  action.sa_flags = SA_ONSTACK | SA_RESTART;
+  c_library().set_action(signal, &action, nullptr);
 }
 
 /// A stray signal looks free, or a library that has a use for it might leave it alone, or pass it on to us.
-sighandler_t as_shown(sighandler_t handler) {
-  return handler == std::bit_cast<sighandler_t>(&on_stray_signal) ? SIG_DFL : handler;
-}
+sighandler_t as_shown(sighandler_t handler) { return handler == on_stray_signal ? SIG_DFL : handler; }
 
 /// Whether the module has set a handler that may deal with such a fault, as a JVM's does with a null check.
 bool module_may_handle(int signal) {
@@ -180,11 +187,15 @@ int set_action(int signal, const struct sigaction* action, struct sigaction* ear
   const int result = c_library().set_action(signal, changes ? &allowed : nullptr, earlier);
   if (result == 0 && earlier != nullptr && as_shown(earlier->sa_handler) != earlier->sa_handler)
     *earlier = {};
+  if (changes) handle_if_stray(signal);
   return result;
 }
 
 sighandler_t set_handler(CLibrary::SetHandler* set, int signal, sighandler_t handler) {
-  return handler == SIG_HOLD || heed_new_handler(signal, handler) ? as_shown(set(signal, handler)) : handler;
+  if (handler != SIG_HOLD && !heed_new_handler(signal, handler)) return handler;
+  const sighandler_t earlier = set(signal, handler);
+  handle_if_stray(signal);
+  return as_shown(earlier);
 }
 
 /// The process is about to send itself this, and may have no handler that could see to its last duty.
@@ -246,8 +257,7 @@ void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
   for (const int signal : crash_signals) handle(signal, on_crash);
   handle(interrupt_signal, on_interrupt);
-  for (const int signal : stray_signals) handle_if_free(signal);
-  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) handle_if_free(signal);
+  for (int signal = 1; signal < NSIG; ++signal) handle_if_stray(signal);
 }
 
 Trap::Trap(Legacy& legacy) : legacy_(legacy), verdicts_(most_verdicts) { own_trap = this; }

@@ -244,6 +244,7 @@ class PumpsWithARuntime : public Pumps {
     write("runtime", "");
     write("listeners", "");
     write(owner + ".listener." + deed, "");
+    next_wrapper_ = {"--default-signal"};
     run_node(0);
     order("b", 1);
     write(owner + ".listener", "");
@@ -275,6 +276,14 @@ TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows"));
+
+TEST_F(PumpsWithARuntime, ASignalThatALibraryHasPutBackStillStopsTheDevices) {
+  run_so_that("runtime", "borrows_signal");
+  node().await_text("the signal is back");
+  node().signal(SIGQUIT);
+  EXPECT_NE(node().exit_code(), 0);
+  expect_both_stopped();
+}
 
 TEST_F(PumpsWithARuntime, ASignalThatTheNodeHasNoUseForLooksFree) {
   run_so_that("runtime", "takes_signal");

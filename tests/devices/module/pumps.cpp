@@ -81,6 +81,13 @@ void take_free_signal() {
   if (handled != 0) say("the signal is handled");
 }
 
+void borrow_signal(int signal) {
+  std::signal(signal, std::signal(signal, SIG_IGN));
+  struct sigaction earlier {};
+  ::sigaction(signal, nullptr, &earlier);
+  ::sigaction(signal, &earlier, nullptr);
+}
+
 void fail_as_told(const std::string& place) {
   const auto told = [&](const char* how) { return ::access((place + how).c_str(), F_OK) == 0; };
   while (told(".hangs")) ::usleep(10'000);
@@ -111,6 +118,10 @@ void fail_as_told(const std::string& place) {
     touch(barred_page);
   }
   if (told(".kills")) ::kill(::getpid(), SIGKILL);
+  if (told(".borrows_signal")) {
+    borrow_signal(SIGQUIT);
+    say("the signal is back");
+  }
   if (told(".takes_signal")) take_free_signal();
   if (told(".throws")) throw std::runtime_error("no such device");
 }
@@ -129,13 +140,13 @@ bool has_listeners() { return ::access("listeners", F_OK) == 0; }
 
 /// As a reporter does to run a debugger.
 void reset_in_child(int signal) {
-  // NOLINTBEGIN(clang-analyzer-*vfork,clang-analyzer-unix.Vfork): the shared memory is what is tested.
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*vfork,*Vfork): the shared memory is what is tested.
   const pid_t child = ::vfork();
   if (child == 0) {
     std::signal(signal, SIG_DFL);
     ::_exit(0);
   }
-  // NOLINTEND(clang-analyzer-*vfork,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*vfork,*Vfork)
   ::waitpid(child, nullptr, 0);
 }
 
