@@ -113,7 +113,9 @@ void call(const struct sigaction& action, int signal, siginfo_t* info, void* con
 }
 
 void raise_by_default(int signal) {
-  c_library().set_handler(signal, SIG_DFL);
+  struct sigaction action {};
+  action.sa_handler = SIG_DFL;
+  c_library().set_action(signal, &action, nullptr);  // A sanitizer's `signal` would call our `sigaction`.
   c_library().raise(signal);
 }
 
