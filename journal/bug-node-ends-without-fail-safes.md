@@ -24,6 +24,6 @@ The program has its own `pthread_create`, as it has its own `exit`. That tells a
 
 **Cost.** A restart waits 2 s for a driver that joins its lost thread. Each thread has 256 KiB more of address space.
 
-**Not covered.** A stack overflow on the main thread, and other fatal signals, such as SIGUSR1: modules may have uses for those. [Handled faults and blocked signals](bug-handled-and-blocked-faults.md) came later.
+**Not covered.** A stack overflow on the main thread, and other fatal signals, such as SIGUSR1: modules may have uses for those. They [came later](bug-handled-and-blocked-faults.md), with handled faults and blocked signals.
 
 **Tests.** `LostThread`, `LostThreadOfASink`, `Signalled` and `UpSignalled` in `tests/devices`, which all failed before. `SignalsThatWereIgnoredAtTheStartStaySo` guards `nohup`. `FailedUp.WaitsForItsNodesToStopTheirDevices` makes `up` fail at a wipe, and fails if it kills its nodes at once.
