@@ -1,6 +1,6 @@
 # `replay` and `incidents` misread earlier generations
 
-**Found by** models testing from outside: `replay-faults-earlier-generation`, which is fixed, and `replaced-disks-lose-earlier-incidents`, which is half fixed.
+**Found by** models testing from outside: `replay-faults-earlier-generation`, `replaced-disks-lose-earlier-incidents` and `fixb-incidents-added-node-lost`. All are closed.
 
 ## `replay` said that every federate differed
 
@@ -10,19 +10,33 @@ It looked for `code` in the folder that it was given, and a change leaves that o
 
 A change moves the incident logs to `generation-N`, and copies borrow only within the current generation. After each disk had been replaced, `incidents` listed 0 of 42 records, said nothing and exited with 0.
 
-It now names a generation that no folder has. It also names one where a given node has lost its copy of a shard and no majority is left, since a single copy may have been away at the end. It exits with 2 until `retention.incidents` has passed since the first sign of a later generation, so that deleting an old one does not fail for ever.
+The first answer only said so: `incidents` names a generation that no folder has, or where a shard has lost a majority of its copies, and exits with 2 until those records would have expired. That stays for what a change did not carry on.
 
-**The records are still lost**, and `status --copies` still passes. No code was written for either way to keep them, since each needs a new format or protocol.
+**Fix.** A change carries the records on. Each export has its copies' excerpts. They are merged, and wrapped with the old plan as *heirlooms*, which `install` writes into the new incident logs as excerpts of entries 1 to K. The new log starts after those, and its headers name K as the last noteworthy entry.
+To a copy that is a log that has been trimmed, so keeping, borrowing, expiry and `status --copies` work with no change to a node. The next change carries on what has not expired.
 
-| Option | What it takes |
+| Option | Verdict |
 |---|---|
-| Replacements fetch `generation-N` from peers | The old shards' copies may be on other nodes than the new ones, or on removed nodes. It needs a file transfer between any two nodes, and a way to tell a deliberate deletion from a loss. |
-| Carry the excerpts in the seed | Likely the better one. Exports take each shard's unexpired excerpts, and the change puts them, with the old plan, in a noteworthy record of the new logs. Keeping, borrowing, expiry and `status --copies` then work as they are. It changes exports and adds a record, and a seed may grow by the incident quota. |
+| Replacements fetch `generation-N` from peers | The old copies may be on other nodes, or removed ones. It needs a file transfer, and a way to tell a deletion from a loss. |
+| A noteworthy record in the seed | Up to the incident quota would go into the shard's log, and count against its quota. |
+| All records to one new shard | One quota would have to hold what many did. They are spread over the shards with the most copies. |
+| Export the noteworthy entries of every copy's log | A deposed leader's last entries were never committed. Only incident logs count from all copies, and the log from the latest. |
 
-**Tests.** The three `Generations.*` fail without the fixes. The find's script stays as the test of the loss.
+**Format.** Exports have `records`, a pack has `shard-N.bequest`, an excerpt may be an heirloom, and a seed starts at K + 2.
+
+**Cost.** Exports, packs and the memory of `change` grow by the records, of which each export has its own copy. With 900,000 tardy records on four nodes a change took 1.5 s. Each new shard that takes records also takes the old plan. They count towards its incident quota, and go first.
+
+**Left.** Not carried are generations that 0.1.0 ended, records that the quota had already dropped from the incident log, what exceeds a new shard's quota, and over 1 GiB from one node. `incidents` reports the first and the third once their folders are gone, and `change` the last.
+
+**Tests.** `stored_format.Generations.RecordsOutliveTwoChangesAndEveryDisk` fails without the fix. `Bequests.*` cover the merge and the limits. The tests of a lost generation now use the folders of format 2, since a change no longer loses one.
 
 ## A node that a change added
 
-A model that tested this found `fixb-incidents-added-node-lost`: on such a node's folder alone, `incidents` exits with 2, and its help said that the generation was lost.
-That folder is made just as a replacement's is, so nothing stored tells the two apart, and the list does lack those records. The exit code therefore stays. The help and the manual now give both causes, and the remark says to add an older node's folder, which `Generations.IncidentsTellsANodeThatNeverHadOneWhereToFindIt` checks.
-Exiting with 0 for any subset of the nodes would hide a real loss from those who read one host at a time. To be exact, the plan would have to record the generation in which each node joined.
+On such a node's folder alone, `incidents` exited with 2, since nothing stored told it from a replacement that had lost a generation.
+
+**Fix.** Neither needs the old folder now. Every new shard gets an heirloom that says from which generation on records were carried, and no folder is expected for those. A node with no shards has nothing to lose.
+That heirloom expires too. A history that begins after a noteworthy entry shows that it has, or that the generation is older than the retention, so nothing is expected then either.
+
+**Left.** A node with shards that 0.1.0 added still gives 2, until those records would have expired.
+
+**Test.** `changes.Generations.IncidentsMissesNothingOnANodeThatAChangeAdded` fails without the fix. The test before it added no node, and only deleted a folder.

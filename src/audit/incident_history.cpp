@@ -2,18 +2,34 @@
 
 #include "base/text.hpp"
 #include "folder/incident_logs.hpp"
+#include "folder/packed_file.hpp"
 
 namespace tw::audit {
 
-IncidentHistory::IncidentHistory(const std::vector<std::filesystem::path>& paths)
-    : logs_(paths, false), kept_(logs_.plan().shards.size()) {
+IncidentHistory::IncidentHistory(const Generation& generation, CarriedRecords* inherited) {
+  const std::optional<CarriedGeneration>& carried = generation.carried;
+  if (!generation.folders.empty()) {
+    logs_.emplace(generation.folders, false);
+  } else if (carried) {
+    carried_plan_ = folder::unpack<Plan>(carried->plan, carried->plan_fingerprint,
+                                         fmt::format("the plan of generation {}", generation.number));
+  }
+  kept_.resize(plan().shards.size());
+  if (logs_) add_incident_logs(generation.folders, inherited);
+  if (!carried) return;
+  for (const auto& [shard, excerpts] : carried->shards) {
+    for (const auto& [index, excerpt] : excerpts) kept_.at(shard).add(excerpt);
+  }
+}
+
+void IncidentHistory::add_incident_logs(const std::vector<std::filesystem::path>& paths,
+                                        CarriedRecords* inherited) {
   for (const folder::FolderView& folder : folder::find_folders(paths)) {
-    origin_ = Duration{folder.identity().origin_ns};
     for (const ShardId shard : folder.shard_ids()) {
       const std::filesystem::path path = folder::incident_log_path(folder, shard);
       if (!std::filesystem::exists(path)) continue;
       try {
-        if (auto damage = kept_.at(shard).add(storage::LogReader{path}))
+        if (auto damage = kept_.at(shard).add(storage::LogReader{path}, inherited))
           problems_.push_back(std::move(*damage));
       } catch (const Error& error) {
         problems_.emplace_back(error.what());
@@ -23,7 +39,7 @@ IncidentHistory::IncidentHistory(const std::vector<std::filesystem::path>& paths
 }
 
 void IncidentHistory::pass_over(ShardId shard) {
-  logs_.pass_over(shard);
+  if (logs_) logs_->pass_over(shard);
   kept_[shard] = {};
 }
 
@@ -31,13 +47,15 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
   const auto consumer_for = [&](ShardId shard) {
     return [&consume, shard](const storage::Entry& entry) { consume(shard, entry); };
   };
-  const Violations damage = logs_.finish(
-      [&](ShardId shard, const storage::Entry& entry) { kept_[shard].feed(entry, consumer_for(shard)); });
-  for (const Violation& violation : damage.first) problems_.push_back(violation.text);
-  if (damage.count == 0) std::ranges::copy(logs_.damage(), std::back_inserter(problems_));
+  if (logs_) {
+    const Violations damage = logs_->finish(
+        [&](ShardId shard, const storage::Entry& entry) { kept_[shard].feed(entry, consumer_for(shard)); });
+    for (const Violation& violation : damage.first) problems_.push_back(violation.text);
+    if (damage.count == 0) std::ranges::copy(logs_->damage(), std::back_inserter(problems_));
+  }
   for (ShardId shard = 0; shard < kept_.size(); ++shard) {
     kept_[shard].finish(consumer_for(shard));
-    const std::uint64_t quota = logs_.plan().shards[shard].retention.incident_quota_bytes;
+    const std::uint64_t quota = plan().shards[shard].retention.incident_quota_bytes;
     if (const std::optional<Time> oldest = kept_[shard].crowded_out_before(quota)) {
       problems_.push_back(
           fmt::format("the records of shard {} crowd retention.incident_quota, so those from before {} may "
@@ -50,6 +68,10 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
     }
   }
   return std::move(problems_);
+}
+
+bool IncidentHistory::lacks_its_beginning() const {
+  return std::ranges::any_of(kept_, &KeptIncidents::lacks_its_beginning);
 }
 
 }  // namespace tw::audit

@@ -6,7 +6,7 @@
 
 namespace tw::audit {
 
-std::optional<std::string> KeptIncidents::add(storage::LogReader pages) {
+std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedRecords* inherited) {
   std::optional<std::string> damage;
   std::uint64_t bytes = 0;
   for (Index index = pages.first(); index <= pages.last(); ++index) {
@@ -16,7 +16,13 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages) {
       auto page = from_bytes<history::IncidentPage>(*payload);
       bytes += storage::record_bytes(payload->size());
       oldest_page_ = std::min(oldest_page_, page.written);
-      for (history::Excerpt& excerpt : page.excerpts) add(std::move(excerpt));
+      for (history::Excerpt& excerpt : page.excerpts) {
+        if (!history::is_heirloom(excerpt)) {
+          add(std::move(excerpt));
+        } else if (inherited != nullptr) {
+          inherited->add(excerpt);
+        }
+      }
     } catch (const storage::Trimmed&) {
       index = std::max(index, pages.first() - 1);
     } catch (const storage::Damaged& error) {
@@ -62,6 +68,7 @@ void KeptIncidents::pass(const storage::Entry& entry, const Consumer& consume) {
   ByteView records = *entry.payload;
   const history::BatchHeader header = history::take_header(records);
   const bool shown = header.noted == entry.index && !entry.thin;
+  if (passed_ == 0) lacks_its_beginning_ = !shown && header.noted > 0;
   if (shown) {
     noted_ = header.noted;
     last_whole_ = header.sealed;

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "history/excerpt.hpp"
+#include "audit/carried_records.hpp"
 #include "storage/log_reader.hpp"
 
 namespace tw::audit {
@@ -19,8 +19,9 @@ class KeptIncidents {
     Time until{};
   };
 
-  /// Takes one copy's pages. Returns the first damage in them, which costs only the pages that it hides.
-  std::optional<std::string> add(storage::LogReader pages);
+  /// Takes one copy's pages, and gives their heirlooms to `inherited`. Returns the first damage in them,
+  /// which costs only the pages that it hides.
+  std::optional<std::string> add(storage::LogReader pages, CarriedRecords* inherited = nullptr);
   void add(history::Excerpt excerpt);
 
   /// Give it the log's entries in order. It passes them on, with excerpts for those that are gone or thin.
@@ -33,6 +34,8 @@ class KeptIncidents {
   [[nodiscard]] std::optional<Time> crowded_out_before(std::uint64_t quota_bytes) const;
   /// Those after the oldest record only: before that, records have expired.
   [[nodiscard]] const std::vector<Hole>& holes() const { return holes_; }
+  /// There were records, or heirlooms, before the first entry that was passed on.
+  [[nodiscard]] bool lacks_its_beginning() const { return lacks_its_beginning_; }
 
  private:
   /// Returns the last of them.
@@ -46,6 +49,7 @@ class KeptIncidents {
   Index noted_ = 0;  // The last noteworthy entry that was passed on or found missing.
   Time last_whole_{};
   bool in_hole_ = false;
+  bool lacks_its_beginning_ = false;
   std::vector<Hole> holes_;
 };
 

@@ -121,7 +121,7 @@ std::optional<Edit> find_gained_value(const Lineage& lineage) {
 }  // namespace
 
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
-              const Drops& drops, Shelf& shelf) {
+              const Drops& drops, Shelf& shelf, const std::vector<Index>& heirlooms) {
   const Plan before = with_facts_of_senders(with_facts_of_last_code(stored, copies));
   const Atlas old_atlas{before};
   const Atlas new_atlas{after};
@@ -153,8 +153,10 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   for (Loss& loss : review.losses)
     loss.allowed = (loss.what == Saved::state ? states : messages).contains(loss.name);
   if (review.refused()) return carried;
-  for (const ShardSpec& shard : after.shards)
-    carried.seeds.push_back(make_seed(shard, std::move(heirs[shard.id]), still.stop));
+  for (const ShardSpec& shard : after.shards) {
+    carried.seeds.push_back(make_seed(shard, std::move(heirs[shard.id]), still.stop,
+                                      heirlooms.empty() ? 0 : heirlooms[shard.id]));
+  }
   return carried;
 }
 

@@ -48,17 +48,27 @@ void require_every_node(const Cluster& cluster, const std::vector<Export>& expor
   }
 }
 
+std::vector<Bequest> take_bequests(std::vector<Export>& exports, Bytes plan_before, const Plan& after) {
+  Testator testator{exports.front().identity, std::move(plan_before)};
+  for (Export& each : exports) {
+    testator.has_all_copies &= each.records.size() == each.shards.size();
+    std::ranges::move(std::exchange(each.records, {}), std::back_inserter(testator.copies));
+  }
+  return bequeath(std::move(testator), after);
+}
+
 Carried carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
-                      const Options& options) {
-  require_every_node(before.cluster, exports, options);
+                      const std::vector<Bequest>& bequests, const Options& options) {
   options.progress(fmt::format("carrying {} federates over to {} shards", before.placements.size(),
                                after.plan.shards.size()));
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
   const bool running =
       std::ranges::any_of(copies, [](const SavedShard& copy) { return copy.tables.stop == no_stop_yet; });
+  std::vector<Index> heirlooms(bequests.size());
+  std::ranges::transform(bequests, heirlooms.begin(), &Bequest::size);
   Carried carried = carry(before, std::move(copies), after.plan, after.catalog, options.drops,
-                          *storage::open_shelf(fs::temp_directory_path()));
+                          *storage::open_shelf(fs::temp_directory_path()), heirlooms);
   carried.review.running = running;
   carried.review.stop = std::max(carried.review.stop, Tag{});
   carried.review.generation = exports.front().identity.generation + (carried.review.edits.empty() ? 0 : 1);
@@ -66,7 +76,7 @@ Carried carry_exports(const Plan& before, std::vector<Export>& exports, const co
 }
 
 Manifest write_pack(const fs::path& pack, const std::vector<Export>& exports, const Plan& plan,
-                    const std::vector<Seed>& seeds) {
+                    const std::vector<Seed>& seeds, const std::vector<Bequest>& bequests) {
   Manifest manifest{exports.front().identity, exports.front().identity};
   manifest.after.plan_fingerprint = folder::fingerprint(plan);
   ++manifest.after.generation;
@@ -74,8 +84,10 @@ Manifest write_pack(const fs::path& pack, const std::vector<Export>& exports, co
   for (const Export& each : exports) manifest.exported.push_back(each.folder);
   for (const NodeSpec& node : plan.cluster.nodes) manifest.nodes.push_back(node.name);
   folder::Packer{plan}.write(pack);
-  for (ShardId shard = 0; shard < seeds.size(); ++shard)
+  for (ShardId shard = 0; shard < seeds.size(); ++shard) {
     folder::store(pack / seed_file(shard), seeds[shard], folder::seed_of(manifest.after, shard));
+    folder::store(pack / bequest_file(shard), bequests[shard], folder::seed_of(manifest.after, shard));
+  }
   folder::store(pack / manifest_file, manifest, manifest_seed);
   return manifest;
 }
@@ -87,7 +99,7 @@ void require_room_for_pack(const fs::path& pack) {
     throw Error("{} holds a change already, which some nodes may have installed", pack.string());
   for (const fs::path name : storage::contents_of(pack)) {
     const std::string ending = name.extension();
-    if (name != folder::plan_file && ending != ".part" && ending != ".seed" &&
+    if (name != folder::plan_file && ending != ".part" && ending != ".seed" && ending != ".bequest" &&
         ending != storage::draft_suffix)
       throw Error("the change needs a folder of its own, and {} holds {}", pack.string(), name.string());
   }
@@ -138,13 +150,18 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   const config::Prepared after =
       prepare_successor(before, options.federation, new_cluster(options, before.cluster));
   if (options.old_modules.empty()) exports = read_folders(folders, after.catalog, running);
-  Carried carried = carry_exports(before, exports, after, options);
+  require_every_node(before.cluster, exports, options);
+  for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
+    exports[node].records = read_records(folders[node], options.progress);
+  const std::vector<Bequest> bequests =
+      take_bequests(exports, folder::read_file(folders.front().path() / folder::plan_file), after.plan);
+  Carried carried = carry_exports(before, exports, after, bequests, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
 
   for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
-  write_pack(data / local_pack, exports, after.plan, carried.seeds);
+  write_pack(data / local_pack, exports, after.plan, carried.seeds, bequests);
   return true;
 }
 
@@ -198,7 +215,10 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
     if (!shard.trouble.empty())
       options.progress(fmt::format("shard {} needs another copy: {}", shard.id, shard.trouble));
   }
-  if (held) saved.folder = freeze(*held);
+  if (held) {
+    saved.records = read_records(folder, options.progress);
+    saved.folder = freeze(*held);
+  }
   folder::store(file, saved, export_seed);
 }
 
@@ -206,20 +226,25 @@ Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const
   if (!options.dry_run) require_room_for_pack(pack);
   std::vector<Export> exports;
   std::optional<Plan> before;
+  Bytes plan_file;
   for (const fs::path& file : files) {
     const Export& each = exports.emplace_back(folder::load<Export>(file, export_seed));
     if (!options.dry_run && each.folder.token == 0) throw Error("{} comes from a dry run", file.string());
-    if (!before && !each.plan.empty())
+    if (!before && !each.plan.empty()) {
       before = folder::unpack<Plan>(each.plan, each.identity.plan_fingerprint, file);
+      plan_file = each.plan;
+    }
   }
   if (!before) throw Error("the exports of some nodes are missing: none of these has a copy of shard 0");
   options.progress("planning " + options.federation.string());
   const config::Prepared after =
       prepare_successor(*before, options.federation, new_cluster(options, before->cluster));
-  Carried carried = carry_exports(*before, exports, after, options);
+  require_every_node(before->cluster, exports, options);
+  const std::vector<Bequest> bequests = take_bequests(exports, std::move(plan_file), after.plan);
+  Carried carried = carry_exports(*before, exports, after, bequests, options);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
-  combined.identity = write_pack(pack, exports, after.plan, carried.seeds).after;
+  combined.identity = write_pack(pack, exports, after.plan, carried.seeds, bequests).after;
   combined.review.made = true;
   return combined;
 }

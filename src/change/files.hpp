@@ -2,6 +2,7 @@
 
 // The files that go from host to host during a change. docs/formats.md describes them.
 
+#include "change/bequest.hpp"
 #include "change/seed.hpp"
 #include "folder/files.hpp"
 
@@ -19,6 +20,9 @@ struct Export {
   Frozen folder;
   Bytes plan;  // The plan's file, from the nodes that have a copy of the first shard.
   std::vector<SavedShard> shards;
+  std::vector<SavedRecords> records;
+
+  static constexpr std::size_t format_2_fields = 4;
 };
 
 /// Written last into a change's pack, beside the plan, its parts and the seeds.
@@ -34,6 +38,7 @@ inline constexpr std::uint64_t export_seed = 0x6578706f7274;  // So that no othe
 inline constexpr std::uint64_t manifest_seed = 0x6368616e6765;
 
 inline std::string seed_file(ShardId shard) { return fmt::format("shard-{}.seed", shard); }
+inline std::string bequest_file(ShardId shard) { return fmt::format("shard-{}.bequest", shard); }
 
 /// Told of each step, as a line for a person.
 using Progress = std::function<void(const std::string&)>;

@@ -2,6 +2,8 @@
 
 #include "base/random.hpp"
 #include "folder/directory_turn.hpp"
+#include "folder/incident_logs.hpp"
+#include "shard/incident_store.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
 
@@ -38,10 +40,19 @@ void stage(const fs::path& pack, const Manifest& manifest, const std::string& no
   const folder::Kit kit = folder::read_kit(pack, node);
   storage::make_directory(staging);
   folder::DataFolder::create_replacement(staging, kit, manifest.after);
+  const folder::FolderView staged{staging};
   for (const ShardSpec& shard : kit.part.shards) {
+    const std::uint64_t owner = folder::seed_of(manifest.after, shard.id);
+    Seed seed = folder::load<Seed>(pack / seed_file(shard.id), owner);
     storage::Waiter waiter;
+    if (heirlooms_before(seed) > 0) {
+      const auto pages = storage::open_log(folder::incident_log_path(staged, shard.id),
+                                           shard::incident_log_options(shard.retention, waiter.wake()));
+      plant(*pages, folder::load<Bequest>(pack / bequest_file(shard.id), owner));
+      waiter.until_synced(*pages);
+    }
     const auto log = storage::open_log(staging / folder::log_directory(shard.id), {.wake = waiter.wake()});
-    plant(*log, folder::load<Seed>(pack / seed_file(shard.id), folder::seed_of(manifest.after, shard.id)));
+    plant(*log, std::move(seed));
     waiter.until_synced(*log);
   }
   sync_names(staging);

@@ -8,7 +8,7 @@
 #include "base/text.hpp"
 #include "cli/connect.hpp"
 #include "cli/stored_options.hpp"
-#include "folder/data_folder.hpp"
+#include "folder/archive.hpp"
 #include "report/incident_records.hpp"
 #include "report/lost_generations.hpp"
 #include "report/trace.hpp"
@@ -50,12 +50,11 @@ std::string utc(Duration since_1970) {
   return fmt::format("{:%FT%T}Z", fmt::gmtime(std::chrono::floor<std::chrono::seconds>(since_1970).count()));
 }
 
-void add_to(Json& all, const audit::IncidentHistory& history,
-            const std::vector<report::Incident>& incidents) {
+void add_to(Json& all, const Plan& plan, Duration origin, const std::vector<report::Incident>& incidents) {
   for (const report::Incident& incident : incidents) {
     all.push_back({{"number", all.size() + 1}});
-    all.back().update(report::to_json(history.plan(), incident));
-    all.back()["from_utc"] = utc(history.origin() + incident.lateness.tags.first);
+    all.back().update(report::to_json(plan, incident));
+    all.back()["from_utc"] = utc(origin + incident.lateness.tags.first);
   }
 }
 
@@ -91,10 +90,10 @@ std::string describe_record(const Json& record) {
 }
 
 /// Reads the logs again, since the tallies keep only counts. The records are held as text, to be sorted.
-std::vector<std::string> list_records(const Options& options, const audit::Graph& graph,
+std::vector<std::string> list_records(const audit::Generation& generation, const audit::Graph& graph,
                                       const report::Incident& incident,
                                       const std::function<std::string(const Json&)>& to_line) {
-  audit::IncidentHistory history{options.folders};
+  audit::IncidentHistory history{generation};
   const audit::Listing::Filter filter = report::IncidentRecords::everything(graph);
   const report::IncidentRecords records{graph, incident, filter};
 
@@ -120,37 +119,71 @@ std::vector<std::string> list_records(const Options& options, const audit::Graph
   return texts;
 }
 
-void print_one(const Options& options, const Plan& plan, const audit::Graph& graph,
-               const std::vector<report::Tally>& tallies, const report::Incident& incident) {
+void print_one(const Options& options, const audit::Generation& generation, const Plan& plan,
+               const audit::Graph& graph, const std::vector<report::Tally>& tallies,
+               const report::Incident& incident) {
   if (options.trace > 0) {
     report::Trace trace{plan, tallies, incident};
     const auto events_of = std::bind_front(&report::Trace::events_of, &trace);
-    return fmt::print("{}", trace.finish(list_records(options, graph, incident, events_of)));
+    return fmt::print("{}", trace.finish(list_records(generation, graph, incident, events_of)));
   }
   for (const std::string& line :
-       list_records(options, graph, incident, options.json ? json_line<Json> : describe_record))
+       list_records(generation, graph, incident, options.json ? json_line<Json> : describe_record))
     fmt::print("{}\n", line);
 }
+
+/// Oldest first: those whose folders are kept, and those whose records were carried on.
+std::vector<audit::Generation> find_earlier(const std::vector<std::filesystem::path>& paths,
+                                            audit::CarriedRecords& inherited) {
+  std::vector<std::vector<std::filesystem::path>> kept = folder::find_generations(paths);
+  kept.pop_back();
+  std::map<std::uint32_t, audit::Generation> by_number;
+  for (auto& folders : kept)
+    by_number[folder::find_folders(folders).front().identity().generation].folders = folders;
+  for (auto& [number, carried] : inherited.take()) by_number[number].carried = std::move(carried);
+  std::vector<audit::Generation> earlier;
+  for (auto& [number, generation] : by_number) earlier.emplace_back(std::move(generation)).number = number;
+  return earlier;
+}
+
+struct Reading {
+  Reading(const audit::Generation& generation, audit::CarriedRecords* inherited)
+      : history(generation, inherited) {}
+
+  audit::IncidentHistory history;
+  audit::Graph graph{history.plan()};
+  std::vector<report::Tally> tallies = read_tallies(history, graph);
+};
 
 /// Each generation has a plan of its own, and the numbers run on through them all.
 void show_incidents(const Options& options) {
   const std::size_t number = std::max(options.list, options.trace);
+  const folder::FolderView first = folder::find_folders(options.folders).front();
+  const audit::Generation current{first.identity().generation, options.folders};
+  audit::CarriedRecords inherited;
+  // An earlier generation that is named is listed alone.
+  const Reading latest{current, folder::keeper_of(first) ? nullptr : &inherited};
+  std::optional<std::uint32_t> carried_from = inherited.carried_from();
+  if (!carried_from && latest.history.lacks_its_beginning()) carried_from = 0;  // All before it has expired.
+  report::LostGenerations lost{options.folders, carried_from};
+  std::vector<audit::Generation> generations = find_earlier(options.folders, inherited);
+  generations.push_back(current);
+
   Json all = Json::array();
   Json long_holds = Json::array();
-  report::LostGenerations lost{options.folders};
-  for (const auto& folders : folder::find_generations(options.folders)) {
-    audit::IncidentHistory history{folders};
-    const audit::Graph graph{history.plan()};
-    const std::vector<report::Tally> tallies = read_tallies(history, graph);
-    for (const std::string& text : lost.add(folders, history.plan(), tallies)) remark(text);
+  for (const audit::Generation& generation : generations) {
+    std::optional<Reading> earlier;
+    const auto& [history, graph, tallies] =
+        generation.number == current.number ? latest : earlier.emplace(generation, nullptr);
+    const Plan& plan = history.plan();
+    for (const std::string& text : lost.add(generation, plan, tallies)) remark(text);
     const std::vector<report::Incident> incidents = report::find_incidents(
-        history.plan(), tallies, Time::min(), report::read_absences(history.plan(), folders));
-    if (number > 0 && number <= all.size() + incidents.size()) {
-      return print_one({folders, options.json, options.list, options.trace}, history.plan(), graph, tallies,
-                       incidents[number - all.size() - 1]);
-    }
-    add_to(all, history, incidents);
-    add_long_holds(long_holds, history.plan(), graph, tallies);
+        plan, tallies, Time::min(),
+        generation.folders.empty() ? report::Absences{} : report::read_absences(plan, generation.folders));
+    if (number > 0 && number <= all.size() + incidents.size())
+      return print_one(options, generation, plan, graph, tallies, incidents[number - all.size() - 1]);
+    add_to(all, plan, Duration{first.identity().origin_ns}, incidents);
+    add_long_holds(long_holds, plan, graph, tallies);
   }
   if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
   print_incidents(all, long_holds, options.json);
@@ -177,7 +210,7 @@ void add_incidents(CLI::App& app) {
   command.footer(R"(Example: tagwarden incidents tagwarden-data --list 1
 
 Exit codes: 0 listed, whether or not there are any; 1 an error; 2 listed, but these folders lack an earlier
-generation whose records may not have expired: it is lost, or their nodes were added after it.)");
+generation whose records may not have expired, and which a change did not carry on.)");
   command.callback([options] { show_incidents(*options); });
 }
 

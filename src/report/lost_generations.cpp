@@ -30,38 +30,43 @@ std::size_t count_doubtful_shards(const Plan& plan, const std::set<std::string>&
 
 }  // namespace
 
-LostGenerations::LostGenerations(const std::vector<std::filesystem::path>& paths) {
+LostGenerations::LostGenerations(const std::vector<std::filesystem::path>& paths,
+                                 std::optional<std::uint32_t> carried_from) {
   const std::vector<folder::FolderView> folders = folder::find_folders(paths);
   nodes_ = names_of(folders);
   current_ = folders.front().identity().generation;
+  carried_from_ = carried_from.value_or(current_);
+  have_shards_ = std::ranges::any_of(folders, [](const auto& folder) { return !folder.shard_ids().empty(); });
   if (folder::keeper_of(folders.front())) next_ = current_;
 }
 
-std::vector<std::string> LostGenerations::add(const std::vector<std::filesystem::path>& paths,
-                                              const Plan& plan, const std::vector<Tally>& tallies) {
-  const std::vector<folder::FolderView> folders = folder::find_folders(paths);
-  const std::uint32_t generation = folders.front().identity().generation;
+std::vector<std::string> LostGenerations::add(const audit::Generation& generation, const Plan& plan,
+                                              const std::vector<Tally>& tallies) {
   std::vector<std::string> lacking;
-  for (; next_ < generation; ++next_) {
+  for (; next_ < std::min(generation.number, carried_from_); ++next_) {
     lacking.push_back(fmt::format(
         "none of these folders has generation-{}, so its records are not listed. If their nodes were "
         "added or replaced since, give an older node's folder too",
         next_));
     lost_before_ = forever;
   }
-  next_ = generation + 1;
+  next_ = generation.number + 1;
   for (const ShardSpec& shard : plan.shards) {
     const Tally& tally = tallies[shard.id];
     if (tally.unbroken_since == forever) continue;
     const Time began_by = tally.takeovers.empty() ? tally.last_sealed : tally.takeovers.front().time;
     lost_before_ = std::min(lost_before_, began_by);
-    if (generation == current_ && tally.last_sealed > shard.retention.incidents)
+    if (generation.number == current_ && tally.last_sealed > shard.retention.incidents)
       expired_before_ = std::max(expired_before_, tally.last_sealed - shard.retention.incidents);
   }
-  if (const std::size_t shards = count_doubtful_shards(plan, nodes_, names_of(folders)); shards > 0) {
+  if (generation.number >= carried_from_) return lacking;
+  const std::set<std::string> keepers = generation.folders.empty()
+                                            ? std::set<std::string>{}
+                                            : names_of(folder::find_folders(generation.folders));
+  if (const std::size_t shards = count_doubtful_shards(plan, nodes_, keepers); shards > 0) {
     lacking.push_back(fmt::format(
         "generation-{} is gone from some of these folders, so records of {} of its {} shards may be missing",
-        generation, shards, plan.shards.size()));
+        generation.number, shards, plan.shards.size()));
     lost_before_ = forever;
   }
   return lacking;

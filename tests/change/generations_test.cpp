@@ -15,14 +15,12 @@ class Generations : public ProcessTest {
     return program;
   }
 
-  void up(const std::string& length = "290ms") {
-    expect_exit(0, {"up", "counting.toml", "--data=data", "--nodes=3", "--for=" + length, "--no-realtime"});
+  void up() {
+    expect_exit(0, {"up", "counting.toml", "--data=data", "--nodes=3", "--for=290ms", "--no-realtime"});
   }
 
-  void change(const std::string& period = "5ms", const std::string& settings = "") {
-    write_federation(fmt::format("timers.tick.period = \"{}\"", period));
-    const std::string text = read_text(folder_ / "counting.toml");
-    std::ofstream{folder_ / "counting.toml"} << settings << '\n' << text;
+  void change() {
+    write_federation("timers.tick.period = \"5ms\"");
     expect_exit(0, {"change", "counting.toml", "--data=data"});
   }
 
@@ -38,39 +36,14 @@ class Generations : public ProcessTest {
   }
 };
 
-TEST_F(Generations, IncidentsSaysWhenDisksHaveLostOne) {
-  up();
-  change();
-  up();
-  remove_from({"node0"}, "generation-0");
-  EXPECT_EQ(expect_exit(0, {"incidents", "data"}).err(), "");
-  expect_exit(0, {"incidents", "data/node1"});
-  remove_from({"node1"}, "generation-0");
-  EXPECT_THAT(expect_exit(2, {"incidents", "data"}).err(), HasSubstr("generation-0 is gone from some"));
-  remove_from({"node2"}, "generation-0");
-  EXPECT_THAT(expect_exit(2, {"incidents", "data"}).err(),
-              HasSubstr("none of these folders has generation-0"));
-
-  change("4ms");
-  expect_exit(2, {"incidents", "data"});
-  EXPECT_EQ(expect_exit(0, of_generation("incidents", 1)).err(), "");
-}
-
-TEST_F(Generations, IncidentsTellsANodeThatNeverHadOneWhereToFindIt) {
-  up();
-  change();
-  remove_from({"node0"}, "generation-0");
-  EXPECT_THAT(expect_exit(2, {"incidents", "data/node0"}).err(), HasSubstr("give an older node's folder"));
-  expect_exit(0, {"incidents", "data/node0", "data/node1", "data/node2"});
-}
-
-TEST_F(Generations, OneThatHasOutlivedItsRecordsMayGo) {
-  up();
-  change("5ms", "retention.incidents = \"1s\"");
-  up();
-  up("1500ms");
-  remove_from({"node0", "node1", "node2"}, "generation-0");
-  EXPECT_THAT(expect_exit(0, {"incidents", "data"}).err(), HasSubstr("generation-0"));
+TEST_F(Generations, IncidentsMissesNothingOnANodeThatAChangeAdded) {
+  for (const std::string copies : {"1", "3"}) {
+    fs::remove_all(folder_ / "data");
+    expect_exit(0, {"up", "counting.toml", "--data=data", "--nodes=3", "--copies=" + copies, "--for=50ms",
+                    "--no-realtime"});
+    expect_exit(0, {"change", "counting.toml", "--data=data", "--nodes=8"});
+    for (int node = 3; node < 8; ++node) expect_exit(0, {"incidents", fmt::format("data/node{}", node)});
+  }
 }
 
 TEST_F(Generations, ReplayFindsTheirCodeAndDoesNotTakeItsLackForADifference) {

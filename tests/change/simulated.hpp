@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "base/text.hpp"
 #include "change/carry.hpp"
 #include "sim/cluster.hpp"
@@ -30,7 +32,9 @@ inline std::vector<change::SavedShard> read_copies(sim::Cluster& cluster, const 
 inline change::Carried carry(sim::Cluster& old, const abi::Catalog& old_code, const Plan& plan,
                              const abi::Catalog& code, const change::Drops& drops = {}) {
   storage::SimShelf shelf;
-  return change::carry(old.plan(), read_copies(old, old_code), plan, code, drops, shelf);
+  std::vector<Index> heirlooms(plan.shards.size());
+  std::iota(heirlooms.begin(), heirlooms.end(), 0);  // So each log starts elsewhere.
+  return change::carry(old.plan(), read_copies(old, old_code), plan, code, drops, shelf, heirlooms);
 }
 
 /// Its nodes are started at `now`, and its timers tick from `resume`.

@@ -1,0 +1,250 @@
+#include "change/bequest.hpp"
+
+#include <deque>
+
+#include "audit/carried_records.hpp"
+#include "folder/incident_logs.hpp"
+
+namespace tw::change {
+namespace {
+
+using history::Excerpt;
+using history::Heirloom;
+
+/// An export is one file, and is held in memory.
+constexpr std::size_t most_bytes_per_node = std::size_t{1} << 30U;
+/// As for the pages that a copy writes itself.
+constexpr std::uint64_t largest_heirloom_bytes = 128 * std::uint64_t{1024};
+constexpr std::uint64_t heirlooms_per_quota = 256;
+
+std::size_t size_of(const Excerpt& excerpt) { return sizeof excerpt + excerpt.batch.size(); }
+Time sealed(const Excerpt& excerpt) { return history::header_of(excerpt).sealed; }
+
+storage::Entry read_entry(storage::LogReader& log, Index index) {
+  if (log.position() != index) log.seek(index);
+  return log.next().value();
+}
+
+history::BatchHeader read_header(storage::LogReader& log, Index index) {
+  const storage::Entry entry = read_entry(log, index);
+  ByteView batch = *entry.payload;
+  return history::take_header(batch);
+}
+
+/// Returns the last entry of the shard's log that the copy had looked at.
+Index read_kept(storage::LogReader pages, SavedRecords& saved, std::string& trouble) {
+  Index through = 0;
+  for (Index index = pages.first(); index <= pages.last(); ++index) {
+    try {
+      auto page = from_bytes<history::IncidentPage>(*read_entry(pages, index).payload);
+      std::ranges::move(page.excerpts, std::back_inserter(saved.kept));
+      through = page.through;
+    } catch (const storage::Damaged& error) {
+      trouble = error.what();
+    }
+  }
+  return trouble.empty() ? through : 0;
+}
+
+/// Each header names the last noteworthy entry, so the others are not read.
+void read_tail(storage::LogReader log, Index after, SavedRecords& saved) {
+  if (log.last() < log.first()) return;
+  saved.term = log.last_term();
+  saved.last = log.last();
+  for (Index index = read_header(log, log.last()).noted; index > after && index >= log.first();) {
+    std::optional<history::BatchHeader> before;
+    if (index > log.first()) before = read_header(log, index - 1);
+    if (const storage::Entry entry = read_entry(log, index); !entry.thin)
+      saved.tail.push_back({index, before, history::excerpt_of(*entry.payload)});
+    index = before ? before->noted : 0;
+  }
+}
+
+/// Returns whether any had to go.
+bool keep_newest(std::vector<Excerpt>& excerpts, std::size_t most_bytes) {
+  std::ranges::sort(excerpts, std::greater{}, &Excerpt::index);
+  std::size_t bytes = 0;
+  const auto first_dropped = std::ranges::find_if(
+      excerpts, [&](const Excerpt& excerpt) { return (bytes += size_of(excerpt)) > most_bytes; });
+  const bool drops = first_dropped != excerpts.end();
+  excerpts.erase(first_dropped, excerpts.end());
+  return drops;
+}
+
+struct Estate {
+  std::map<std::uint32_t, audit::CarriedGeneration> generations;
+  std::uint32_t carried_from = 0;
+  Time latest{};
+};
+
+Estate gather(Testator testator) {
+  const auto rank = [](const SavedRecords& copy) { return std::pair{copy.term, copy.last}; };
+  std::map<ShardId, std::pair<Term, Index>> best;
+  for (const SavedRecords& copy : testator.copies) best[copy.shard] = std::max(best[copy.shard], rank(copy));
+
+  audit::CarriedRecords inherited;
+  audit::CarriedGeneration ending{testator.identity.plan_fingerprint, std::move(testator.plan)};
+  Estate estate;
+  for (SavedRecords& copy : testator.copies) {
+    if (rank(copy) == best[copy.shard]) std::ranges::move(copy.tail, std::back_inserter(copy.kept));
+    for (Excerpt& excerpt : std::exchange(copy.kept, {})) {
+      estate.latest = std::max(estate.latest, sealed(excerpt));
+      if (history::is_heirloom(excerpt)) {
+        inherited.add(excerpt);
+      } else {
+        ending.add(copy.shard, std::move(excerpt));
+      }
+    }
+  }
+  // Once a shard's first records have expired, so has whatever came before them.
+  const bool outlived = std::ranges::any_of(ending.shards, [](const auto& shard) {
+    const Excerpt& first = shard.second.begin()->second;
+    return first.before && first.before->noted > 0;
+  });
+  const std::uint32_t generation = testator.identity.generation;
+  estate.carried_from =
+      testator.has_all_copies ? inherited.carried_from().value_or(outlived ? 0 : generation) : generation + 1;
+  estate.generations = inherited.take();
+  estate.generations[generation] = std::move(ending);
+  return estate;
+}
+
+/// Makes one new shard's bequest.
+class Heir {
+ public:
+  Heir(const Retention& retention, const Estate& estate)
+      : retention_(retention),
+        piece_bytes_(std::min(largest_heirloom_bytes, retention.incident_quota_bytes / heirlooms_per_quota)),
+        carried_from_(estate.carried_from),
+        latest_(estate.latest) {}
+
+  void add_records(std::uint32_t generation, ShardId shard, std::map<Index, Excerpt> excerpts) {
+    std::size_t bytes = piece_bytes_;
+    for (auto& [index, excerpt] : excerpts) {
+      if (later_by(sealed(excerpt), retention_.incidents) < latest_) continue;
+      if (bytes >= piece_bytes_) {
+        open_.push_back({.heirloom = {carried_from_, generation, shard}});
+        bytes = 0;
+      }
+      bytes += size_of(excerpt);
+      open_.back().sealed = std::max(open_.back().sealed, sealed(excerpt));
+      open_.back().heirloom.excerpts.push_back(std::move(excerpt));
+    }
+  }
+
+  /// Pages are dropped in order, so the plan follows its records.
+  void end_generation(std::uint32_t generation, const audit::CarriedGeneration& carried) {
+    if (open_.empty()) return;
+    std::ranges::stable_sort(open_, {}, &Piece::sealed);
+    const Time end = open_.back().sealed;
+    for (const Piece& piece : std::exchange(open_, {})) add(piece.heirloom, piece.sealed);
+    for (std::size_t offset = 0; offset < carried.plan.size(); offset += piece_bytes_) {
+      const ByteView piece =
+          ByteView{carried.plan}.subspan(offset, std::min(piece_bytes_, carried.plan.size() - offset));
+      add({.carried_from = carried_from_,
+           .generation = generation,
+           .plan_fingerprint = carried.plan_fingerprint,
+           .plan_size = carried.plan.size(),
+           .plan_offset = offset,
+           .plan = {piece.begin(), piece.end()}},
+          end);
+    }
+  }
+
+  Bequest finish() {
+    wrapped_.push_back(history::wrap({carried_from_}, 0, latest_));
+    Bequest bequest{std::move_iterator{wrapped_.begin()}, std::move_iterator{wrapped_.end()}};
+    for (Index index = 0; Excerpt & excerpt : bequest) excerpt.index = ++index;
+    return bequest;
+  }
+
+ private:
+  struct Piece {
+    Heirloom heirloom;
+    Time sealed = Time::min();
+  };
+
+  /// A copy would drop what is past the quota at once. Such a generation counts as left behind.
+  void add(const Heirloom& heirloom, Time time) {
+    bytes_ += size_of(wrapped_.emplace_back(history::wrap(heirloom, 0, time)));
+    for (; wrapped_.size() > 1 && bytes_ > retention_.incident_quota_bytes; wrapped_.pop_front()) {
+      bytes_ -= size_of(wrapped_.front());
+      carried_from_ = std::max(carried_from_, history::unwrap(wrapped_.front()).generation + 1);
+    }
+  }
+
+  Retention retention_;
+  std::size_t piece_bytes_;
+  std::uint32_t carried_from_;
+  Time latest_;
+  std::vector<Piece> open_;
+  std::deque<Excerpt> wrapped_;
+  std::size_t bytes_ = 0;
+};
+
+/// Records must not be kept by fewer copies than they could be.
+std::vector<ShardId> with_most_copies(const Plan& plan) {
+  std::size_t most = 0;
+  for (const ShardSpec& shard : plan.shards) most = std::max(most, shard.copies.size());
+  std::vector<ShardId> shards;
+  for (const ShardSpec& shard : plan.shards) {
+    if (shard.copies.size() == most) shards.push_back(shard.id);
+  }
+  return shards;
+}
+
+}  // namespace
+
+std::vector<SavedRecords> read_records(const folder::FolderView& folder,
+                                       const std::function<void(const std::string&)>& complain) {
+  std::vector<SavedRecords> copies;
+  for (const ShardId shard : folder.shard_ids()) {
+    SavedRecords& saved = copies.emplace_back(SavedRecords{shard});
+    std::string trouble;
+    const auto attempt = [&](const auto& action) {
+      try {
+        action();
+      } catch (const std::runtime_error& error) {
+        trouble = error.what();
+      }
+    };
+    Index through = 0;
+    if (const auto path = folder::incident_log_path(folder, shard); std::filesystem::exists(path))
+      attempt([&] { through = read_kept(storage::LogReader{path}, saved, trouble); });
+    attempt([&] { read_tail(folder.read_log(shard), through, saved); });
+    const std::size_t share = most_bytes_per_node / folder.shard_ids().size();
+    if (keep_newest(saved.kept, share))
+      trouble = fmt::format("only the newest {} MiB are taken", share >> 20U);
+    if (!trouble.empty()) {
+      complain(fmt::format("{} cannot pass on all timeout and tardy records of shard {}: {}",
+                           folder.node_name(), shard, trouble));
+    }
+  }
+  return copies;
+}
+
+std::vector<Bequest> bequeath(Testator testator, const Plan& after) {
+  Estate estate = gather(std::move(testator));
+  std::vector<Heir> heirs;
+  heirs.reserve(after.shards.size());
+  for (const ShardSpec& shard : after.shards) heirs.emplace_back(shard.retention, estate);
+  const std::vector<ShardId> keepers = with_most_copies(after);
+  for (auto& [generation, carried] : estate.generations) {
+    for (auto& [shard, excerpts] : carried.shards)
+      heirs[keepers[shard % keepers.size()]].add_records(generation, shard, std::move(excerpts));
+    for (Heir& heir : heirs) heir.end_generation(generation, carried);
+  }
+  std::vector<Bequest> bequests(heirs.size());
+  std::ranges::transform(heirs, bequests.begin(), &Heir::finish);
+  return bequests;
+}
+
+void plant(storage::Log& pages, Bequest bequest) {
+  for (Excerpt& excerpt : bequest) {
+    history::IncidentPage page{sealed(excerpt), excerpt.index};
+    page.excerpts.push_back(std::move(excerpt));
+    pages.append({.index = pages.last() + 1, .payload = std::make_shared<const Bytes>(to_bytes(page))});
+  }
+}
+
+}  // namespace tw::change

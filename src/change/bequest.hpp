@@ -1,0 +1,39 @@
+#pragma once
+
+// The timeout and tardy records that a change carries into the new shards' incident logs.
+
+#include "folder/data_folder.hpp"
+#include "history/heirloom.hpp"
+
+namespace tw::change {
+
+/// What one copy has of them.
+struct SavedRecords {
+  ShardId shard = 0;
+  Term term = 0;  // Of its log's last entry.
+  Index last = 0;
+  std::vector<history::Excerpt> kept;  // From its incident log, so committed. With any heirlooms.
+  std::vector<history::Excerpt> tail;  // Later ones from its log. Only the latest copy's count.
+};
+
+/// Damage costs only what it hides. `complain` hears of that, and of records that are too many to carry.
+std::vector<SavedRecords> read_records(const folder::FolderView& folder,
+                                       const std::function<void(const std::string&)>& complain);
+
+/// Wrapped heirlooms, numbered from 1, and oldest first.
+using Bequest = std::vector<history::Excerpt>;
+
+struct Testator {
+  folder::Identity identity;
+  Bytes plan;  // Its file.
+  std::vector<SavedRecords> copies;
+  bool has_all_copies = true;  // An export of format 1 or 2 has no records.
+};
+
+/// One for each shard of `after`, and none is empty.
+std::vector<Bequest> bequeath(Testator testator, const Plan& after);
+
+/// Fills an empty incident log.
+void plant(storage::Log& pages, Bequest bequest);
+
+}  // namespace tw::change

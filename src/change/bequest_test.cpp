@@ -1,0 +1,66 @@
+#include "change/bequest.hpp"
+
+#include <gmock/gmock.h>
+
+#include "audit/carried_records.hpp"
+
+namespace tw::change {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::Key;
+
+history::Excerpt excerpt(Index index, Time sealed = {}, std::size_t bytes = 100) {
+  history::Excerpt made{.index = index, .batch = to_bytes(history::BatchHeader{sealed, 0, index})};
+  made.batch.resize(bytes);
+  return made;
+}
+
+class Bequests : public testing::Test {
+ protected:
+  Bequests() {
+    after_.shards.resize(2);
+    after_.shards[1].id = 1;
+    after_.shards[0].copies.resize(1);
+    after_.shards[1].copies.resize(3);
+    after_.shards[1].retention.incidents = 1h;
+    after_.shards[1].retention.incident_quota_bytes = std::uint64_t{1} << 20U;
+    for (std::size_t place = 0; place < 10'000; ++place)
+      plan_.push_back(static_cast<std::uint8_t>(place % 251));
+  }
+
+  /// What the shard with three copies gets.
+  audit::CarriedRecords carry(std::vector<SavedRecords> copies) const {
+    audit::CarriedRecords records;
+    const std::vector<Bequest> bequests = bequeath({{}, plan_, std::move(copies)}, after_);
+    for (const history::Excerpt& heirloom : bequests.at(1)) records.add(heirloom);
+    return records;
+  }
+
+  Plan after_;
+  Bytes plan_;
+};
+
+TEST_F(Bequests, HaveWhatAnyCopyKeptAndOnlyTheLatestCopysTail) {
+  const audit::CarriedGeneration carried =
+      carry({{0, 1, 9, {excerpt(1)}, {excerpt(9)}}, {0, 2, 8, {excerpt(3)}, {excerpt(8)}}}).take().at(0);
+  EXPECT_THAT(carried.shards.at(0), ElementsAre(Key(1), Key(3), Key(8)));
+  EXPECT_EQ(carried.plan, plan_);
+}
+
+TEST_F(Bequests, LeaveOutWhatHasExpired) {
+  audit::CarriedRecords records = carry({{0, 1, 2, {excerpt(1, 0h), excerpt(2, 2h)}}});
+  EXPECT_EQ(records.carried_from(), 0);
+  EXPECT_THAT(records.take().at(0).shards.at(0), ElementsAre(Key(2)));
+}
+
+TEST_F(Bequests, KeepTheNewestWithinTheQuotaAndSayThatOthersWereLeftBehind) {
+  audit::CarriedRecords records =
+      carry({{0, 1, 1, {excerpt(1, 2s, 600'000)}}, {1, 1, 1, {excerpt(1, 1s, 600'000)}}});
+  EXPECT_EQ(records.carried_from(), 1);
+  EXPECT_THAT(records.take().at(0).shards, ElementsAre(Key(0)));
+}
+
+}  // namespace
+}  // namespace tw::change
