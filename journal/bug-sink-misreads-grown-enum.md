@@ -55,3 +55,24 @@ Closes `fixd-kept-sender-returns-after-change`. Found by a model testing the fix
 **Test.** `GrownSender.ItsKeptCode*`. The one with a change failed without the fix.
 
 **Cost.** Each start of code with gained facts loads the plan.
+
+## Two kept versions that never met
+
+Closes `ops-two-kept-versions-misread-enum`. Found by a model testing the operator's tools from outside.
+
+**How it showed.** 2 was GO, a change made it STOP, and another dropped it. One restart brought the STOP code back, and the next the GO code. The sender refused that and went on sending STOP, which the sink obeyed as GO.
+
+**Cause.** Kept code was compared only with the plan, because kept versions included code that a federate had refused. A federate whose new code contradicted a kept version was let through on the belief that it would refuse it.
+It does not if it runs a version without that value, so gaining, losing and regaining a number misled a sink with no change at all.
+
+**Fix.** No exceptions: whatever a port has beyond the plan is compared at each start with every kept version, of its type and of the other ends. Code that disagrees stops the start and is not kept, so it bars no rollback.
+New code is checked for the types of all shards, since a node keeps the whole module. Only kept code under a plan with no facts is let through, so that an upgrade starts.
+
+| Option | Verdict |
+|---|---|
+| Count only versions used since the change, by their folders' times | It would let the first rollback through, but a restore from a backup may garble the times. A change also carries over messages of earlier versions. |
+| Mark refused code in the folder | It changes the stored format. |
+
+**Tests.** `GrownSender.KeptVersionsThatAChangeHasSetApart...` and `ItCannotGiveAValueThatItHasLost...` failed without the fix. Three tests that expected the federate to refuse such code now expect the node to.
+
+**Cost.** Such a federate's node now stays down until the files are put back, as a sink's did. In the find, the rollback to STOP takes a change too. Each start of code with gained facts loads the kept versions, and new code with an enum or a unit in a port loads the plan.

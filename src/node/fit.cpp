@@ -50,15 +50,37 @@ void require_none(std::span<const std::string> misfits, const std::string& what)
 
 /// The facts that a type's code has and the plan has not.
 struct Gain {
+  const abi::TypeInfo* type = nullptr;
+  const Facts* planned = nullptr;
   Facts facts;
-  bool only_against_plan = false;
 };
 using Gains = std::map<std::string, Gain>;
 
+bool tells_of_ports(const Facts& facts) { return facts.size() > about_state(facts).size(); }
+
+Gains find_gains(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
+                 const folder::DataFolder& folder) {
+  Gains gains;
+  std::set<const abi::Type*> seen;
+  for (const ShardSpec& shard : shards) {
+    for (std::uint32_t position = 0; position < shard.types.size(); ++position) {
+      const abi::TypeInfo& info = shard.types[position];
+      const abi::Type* type = catalog.find(info.name);
+      if (type == nullptr || !seen.insert(type).second) continue;
+      // A release that planned no facts also kept versions that disagree.
+      if (shard.facts.empty() && folder::is_kept(folder.path(), *type)) continue;
+      Facts gained = beyond(shard.planned_facts(position), facts_of(*type));
+      if (tells_of_ports(gained))
+        gains[info.name] = {&info, &shard.planned_facts(position), std::move(gained)};
+    }
+  }
+  return gains;
+}
+
 /// The two ends of a connection may be in different modules, and either may go on with its earlier code.
 std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::Catalog& catalog,
-                                                 const folder::DataFolder& folder, CodeStore& kept) {
-  const Plan plan = folder.load_plan();
+                                                 const Plan& plan, const folder::DataFolder& folder,
+                                                 CodeStore& kept) {
   const change::Atlas atlas{plan};
   std::vector<std::string> misfits;
   std::set<std::array<std::string_view, 4>> compared;
@@ -69,12 +91,8 @@ std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::
     if (gain == gains.end() || !compared.insert({gain->first, port, other.name, other_port}).second) return;
     const std::span<const Fact> gained = about(gain->second.facts, port);
     if (gained.empty()) return;
-    std::vector<Facts> versions;
-    if (!gain->second.only_against_plan) {
-      // They may disagree among themselves, since code that a federate has refused is kept too.
-      versions = folder::kept_facts(folder.path(), kept, other, atlas.facts(other_id));
-      if (const abi::Type* present = catalog.find(other.name)) versions.push_back(facts_of(*present));
-    }
+    std::vector<Facts> versions = folder::kept_facts(folder.path(), kept, other, atlas.facts(other_id));
+    if (const abi::Type* present = catalog.find(other.name)) versions.push_back(facts_of(*present));
     versions.push_back(atlas.facts(other_id));
     for (const Facts& version : versions) {
       const auto found = contradiction(about(version, other_port), gained);
@@ -110,32 +128,25 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
 
 void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
                            const folder::DataFolder& folder) {
+  // New code is about to be kept, and then speaks for the types of other nodes' shards too.
+  const auto is_news = [&](const auto& type) {
+    return tells_of_ports(facts_of(*type)) && !folder::is_kept(folder.path(), *type);
+  };
+  if (std::ranges::none_of(catalog.types, is_news) && find_gains(catalog, shards, folder).empty()) return;
+  const Plan plan = folder.load_plan();
+  const Gains gains = find_gains(catalog, plan.shards, folder);
+  if (gains.empty()) return;
   folder::KeptCode kept{catalog, {.folders = {folder.path()}}};
-  std::vector<std::string> misfits;
-  std::set<const abi::Type*> compared;
-  Gains gains;
-  for (const ShardSpec& shard : shards) {
-    for (std::uint32_t position = 0; position < shard.types.size(); ++position) {
-      const abi::TypeInfo& info = shard.types[position];
-      const abi::Type* type = catalog.find(info.name);
-      if (type == nullptr || !compared.insert(type).second) continue;
-      const Facts& planned = shard.planned_facts(position);
-      Facts gained = beyond(planned, facts_of(*type));
-      // Earlier code is not loaded without need.
-      if (gained.size() == about_state(gained).size()) continue;
-      Gain& gain = gains[info.name] = {.facts = std::move(gained), .only_against_plan = true};
-      // What is kept was compared at its first start, but a change may have replaced the plan since.
-      if (folder::is_kept(folder.path(), *type)) continue;
-      const Facts earlier = folder::grown_facts(folder.path(), kept, info, planned);
-      const auto found = contradiction_in_ports(earlier, facts_of(*type));
-      if (!found) {
-        gain.only_against_plan = false;
-      } else if (info.kind != abi::Kind::federate) {  // A federate just keeps its earlier code.
-        misfits.push_back(fmt::format("type changed: {} ({})", info.name, *found));
-      }
+  std::vector<std::string> misfits = misfits_with_other_ends(gains, catalog, plan, folder, kept);
+  // Kept code is compared again, since a change may have brought a version that it never met.
+  for (const auto& [name, gain] : gains) {
+    for (const Facts& version : folder::kept_facts(folder.path(), kept, *gain.type, *gain.planned)) {
+      const auto found = contradiction_in_ports(version, gain.facts);
+      if (!found) continue;
+      misfits.push_back(fmt::format("type changed: {} ({})", name, *found));
+      break;
     }
   }
-  if (misfits.empty() && !gains.empty()) misfits = misfits_with_other_ends(gains, catalog, folder, kept);
   require_none(misfits, "the modules' code");
 }
 

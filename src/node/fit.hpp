@@ -19,9 +19,9 @@ void require_fit(const Cluster& cluster, const Cluster& before);
 abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
                                  std::span<const ShardSpec> shards);
 
-/// Sinks and drivers take new code at once, so it must also agree with what their earlier code has added to
-/// the plan's facts. What any type adds must agree with every version at the other ends of its connections.
-/// Call it before the catalog's modules are kept. Throws Error.
+/// Any kept version may still run, or have sent what waits. So what a type adds to the plan's facts must
+/// agree with every version of it, and of the other ends of its connections. Call it before the catalog's
+/// modules are kept, so that refused code bars no rollback. Throws Error.
 void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
                            const folder::DataFolder& folder);
 

@@ -142,11 +142,11 @@ TEST_P(SameBytes, NeitherAStartNorAChangeGivesSavedMessagesAnotherMeaning) {
 TEST_P(SameBytes, AValueThatCameAfterThePlanKeepsItsMeaningToo) {
   put(5);
   ASSERT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 0);
-  put(6);
-  Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
-  EXPECT_EQ(restart.exit_code(), 2);
-  EXPECT_THAT(restart.out(), HasSubstr("stays.kind value 2 was gift, and is now fine"));
   stop_with_a_message_queued();
+  put(6);
+  run_node(0);
+  EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("stays.kind value 2 was gift, and is now fine"));
   EXPECT_THAT(change_to(6, 2), AllOf(HasSubstr("value 2 was gift"), HasSubstr("--drop-messages")));
 }
 
@@ -271,9 +271,28 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
     EXPECT_EQ(restart.exit_code(), 0) << restart.out();
   }
 
-  void expect_refusal(int desk, int till, const std::string& other_end, const std::string& cause) {
+  void start_with(int desk, int till) {
+    put(desk, till);
+    run_all();
+  }
+
+  void change_to(int desk, int till) {
+    stop();
+    put(desk, till);
+    write("books.toml", read_text(folder_ / "books.toml") +
+                            fmt::format("subscriber.s{}.from = \"desk.passed\"\n", ++changes_));
+    Program& change = command({"change", "books.toml"});
+    ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+    run_all();
+  }
+
+  void stop() {
     EXPECT_EQ(command({"stop"}).exit_code(), 0);
     nodes_[0]->exit_code();
+  }
+
+  void expect_refusal(int desk, int till, const std::string& other_end, const std::string& cause) {
+    stop();
     put(desk, till);
     run_node(0);
     await("a verdict", [&] {
@@ -292,6 +311,8 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
     run_node(0);
     nodes_[0]->await_text("ready on");
   }
+
+  int changes_ = 0;
 };
 
 TEST_F(GrownSender, ItsSinkMayGainTheSameValue) { restart_with(6, 6); }
@@ -308,8 +329,8 @@ TEST_F(GrownSender, ToAChangeTheSinksInputIsThenAnotherType) {
 }
 
 TEST_F(GrownSender, CodeThatTheSenderHasRefusedDoesNotSpeakForIt) {
-  put(7, 1);
-  EXPECT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 2);
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(7, 1, "changed: Desk", "value 2 was fine, and is now gift"));
+  start_with(6, 1);
   expect_that_only_a_change_brings(7, 7);
 }
 
@@ -328,9 +349,23 @@ TEST_F(GrownSender, ItsKeptCodeMayReturnAfterARollbackOrARefusal) {
   restart_with(6, 6);
   restart_with(1, 1);
   restart_with(6, 1);
-  put(7, 1);
-  EXPECT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 2);
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(7, 1, "changed: Desk", "value 2 was fine, and is now gift"));
+  start_with(6, 6);
+}
+
+TEST_F(GrownSender, ItCannotGiveAValueThatItHasLostAnotherNameThanItsSinkHas) {
   restart_with(6, 6);
+  restart_with(1, 6);
+  expect_refusal(7, 6, "with Till", "value 2 was fine, and is now gift");
+}
+
+TEST_F(GrownSender, KeptVersionsThatAChangeHasSetApartReturnOnlyByAChange) {
+  restart_with(6, 6);
+  ASSERT_NO_FATAL_FAILURE(change_to(7, 7));
+  ASSERT_NO_FATAL_FAILURE(change_to(1, 1));
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(6, 6, "with Desk", "value 2 was gift, and is now fine"));
+  start_with(1, 1);
+  expect_that_only_a_change_brings(7, 7);
 }
 
 }  // namespace
