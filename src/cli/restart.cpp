@@ -48,7 +48,8 @@ void restart(RestartCommandOptions& options) {
   const client::Survey before = federation.survey();
   const health::Verdict verdict = health::judge_before_restart(before, names);
   options.restart.find_harm = [&](const client::Survey& survey) {
-    operate::Objections harm = health::harm_since(verdict, health::judge(survey, names), survey.shards);
+    operate::Objections harm =
+        health::harm_since(verdict, health::judge_during_restart(before, survey, names), survey.shards);
     health::add_failing_sinks(before, verdict, survey, names, harm);
     return harm;
   };

@@ -17,7 +17,16 @@ namespace {
 constexpr const char* variable = "TAGWARDEN_LEGACY_FD";
 constexpr const char* start_variable = "TAGWARDEN_LAST_START_FD";
 
-enum class Kind : std::uint32_t { convicted, pardoned, kept, driver_crashes, condemned, requested, occasion };
+enum class Kind : std::uint32_t {
+  convicted,
+  pardoned,
+  kept,
+  driver_crashes,
+  condemned,
+  requested,
+  occasion,
+  started
+};
 
 template <class Record>
 std::vector<Record> read_all(int file) {
@@ -151,6 +160,15 @@ std::uint32_t Legacy::driver_crashes(FederateId port) const {
 void Legacy::set_start(ByteView start) {
   if (::write(start_file_.get(), start.data(), start.size()) != std::ssize(start))
     throw Error("cannot write to a file in memory: {}", std::generic_category().message(errno));
+}
+
+bool Legacy::note_code(CodeId code) {
+  std::set<CodeId> codes;
+  for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.kind == Kind::started) codes.insert(record.code);
+  }
+  if (codes.insert(code).second) append({.kind = Kind::started, .code = code});
+  return codes.size() == 1;
 }
 
 void Legacy::note_request() { append({Kind::requested}); }

@@ -67,6 +67,8 @@ class Legacy {
   void set_start(ByteView start);
   /// That of the process before. It is empty unless that one restarted unasked.
   [[nodiscard]] const Bytes& last_start() const { return last_start_; }
+  /// Returns whether every process since an operator's start has had that code.
+  bool note_code(CodeId code);
   /// An operator has asked for the next restart, and so wants the files as they are now.
   void note_request();
 

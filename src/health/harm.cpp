@@ -156,6 +156,24 @@ Verdict judge_before_restart(const client::Survey& survey, const FederateName& f
   return verdict;
 }
 
+Verdict judge_during_restart(const client::Survey& before, client::Survey now,
+                             const FederateName& federate_name) {
+  for (ShardId shard = 0; shard < now.shards.size(); ++shard) {
+    const client::ShardState& earlier = before.shards.at(shard);
+    const client::CopyState* leader = earlier.leader();
+    if (leader == nullptr) continue;
+    for (client::CopyState& copy : now.shards[shard].copies) {
+      const client::CopyState* then = earlier.copy_on(copy.node);
+      if (!copy.status || then == nullptr || !then->status) continue;
+      protocol::CodeStatus& code = copy.status->code;
+      if (code.lacking && code.own == then->status->code.own &&
+          std::ranges::count(leader->status->code.running, *code.lacking) == 0)
+        code.lacking.reset();
+    }
+  }
+  return judge(now, federate_name);
+}
+
 operate::Objections harm_since(const Verdict& before, const Verdict& now,
                                const std::vector<client::ShardState>& shards) {
   const Excuses excuses{before, now, shards};

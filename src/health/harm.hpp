@@ -8,6 +8,10 @@ namespace tw::health {
 /// What a restart starts from. A sink that fails counts as a faulty device, as it will once its `open` fails.
 Verdict judge_before_restart(const client::Survey& survey, const FederateName& federate_name);
 
+/// A copy that has yet to get the new code lacks it once a stand-in leads, and its own turn will cure that.
+Verdict judge_during_restart(const client::Survey& before, client::Survey now,
+                             const FederateName& federate_name);
+
 /// The troubles that a rolling restart has brought. It may be the cure for those that were there `before`.
 /// `shards` say where those can spread.
 operate::Objections harm_since(const Verdict& before, const Verdict& now,

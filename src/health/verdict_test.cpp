@@ -122,6 +122,21 @@ TEST_F(VerdictTest, EarlierCodeDoesNotHoldARestartUp) {
   EXPECT_THAT(harm_since(before, verdict()).passing, testing::IsEmpty());
 }
 
+TEST_F(VerdictTest, ARestartGoesOnToTheCopiesThatLackTheCodeOfAStandIn) {
+  for (NodeId node = 0; node < 3; ++node) status(0, node).code.own = {1};
+  status(0, 0).code.running = {1};
+  const client::Survey before = survey_;
+  const auto harm = [&] {
+    const auto name = [](ShardId, std::uint32_t) { return "guard"; };
+    return harm_since(judge(before, name), judge_during_restart(before, survey_, name)).passing;
+  };
+  status(0, 0).code.own = status(0, 0).code.running = {2};
+  status(0, 1).code.lacking = 2;
+  EXPECT_THAT(harm(), testing::IsEmpty());
+  status(0, 1).code.lacking = 1;
+  EXPECT_THAT(harm(), ElementsAre(HasSubstr("n1 LACKS THE CODE")));
+}
+
 TEST_F(VerdictTest, ASinkThatFailedBeforeARestartMayFailToOpenAfterIt) {
   status(0, 0).failing_sinks = {0};
   const Verdict before = judge_before_restart(survey_, [](ShardId, std::uint32_t) { return "drive[0]"; });

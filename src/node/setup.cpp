@@ -104,6 +104,17 @@ Code choose_code(const Options& options, const Setup& setup, const Cluster& plan
   }
 }
 
+/// An operator's consent is for the code that was started with it, and ends for good with other code.
+std::vector<CodeId> choose_stood_in_for(const Options& options, const abi::Catalog& catalog,
+                                        containment::Legacy& legacy) {
+  if (options.stands_in_for.empty()) return {};
+  CodeId all = unknown_code;
+  for (const LastStart::Module& module : modules_of(catalog)) all += module.id;
+  if (legacy.note_code(all)) return options.stands_in_for;
+  spdlog::info("--stand-in-for no longer counts, since this node has had other code since it was given");
+  return {};
+}
+
 std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
   std::vector<Fault> faults;
   for (const std::string& spec : options.faults) {
@@ -144,7 +155,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   last_start.reset();
   codes.emplace(catalog,
                 folder::KeptCode::Options{.folders = {folder.path()},
-                                          .stood_in_for = options.stands_in_for,
+                                          .stood_in_for = choose_stood_in_for(options, catalog, legacy),
                                           .notes_use = true,
                                           .warn = [](const std::string& text) { spdlog::warn("{}", text); }});
   if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());

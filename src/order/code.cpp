@@ -186,10 +186,15 @@ CodeId own_code(const State& state, std::uint32_t federate) {
   return state.codes->own(state.members[federate].type->info->name);
 }
 
-bool is_stood_in_for(const State& state, std::uint32_t federate) {
+bool may_stand_in(const State& state, std::uint32_t federate) {
   const CodeId code = state.made_by[federate];
-  return code == unknown_code || (state.written_off.contains(federate) && code != own_code(state, federate) &&
-                                  std::ranges::count(state.codes->stood_in_for(), code) == 0);
+  return code == unknown_code ||
+         (std::ranges::count(state.codes->stood_in_for(), code) > 0 && code != own_code(state, federate));
+}
+
+bool is_stood_in_for(const State& state, std::uint32_t federate) {
+  return may_stand_in(state, federate) ||
+         (state.written_off.contains(federate) && state.made_by[federate] != own_code(state, federate));
 }
 
 Handover hand_to_own_code(State& state, std::uint32_t federate) {

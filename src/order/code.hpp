@@ -27,6 +27,9 @@ void require_instance(State& state, std::uint32_t federate);
 /// The code of this process for that federate.
 CodeId own_code(const State& state, std::uint32_t federate);
 
+/// Whether the own code may make the steps of another that the log names, or that it fails to name.
+bool may_stand_in(const State& state, std::uint32_t federate);
+
 /// Whether the own code has taken the place of the one that the log names, or that it fails to name.
 bool is_stood_in_for(const State& state, std::uint32_t federate);
 

@@ -47,7 +47,8 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
     const order::Member& member = state.members[federate];
     if (!runs_code(member) || (member.instance && !order::is_stood_in_for(state, federate))) continue;
     const CodeId code = state.made_by[federate];
-    if (code != unknown_code && member.floor.time < until) {
+    const bool stands_in = order::may_stand_in(state, federate);
+    if (!stands_in && member.floor.time < until) {
       if (!member.instance) order::require_instance(state, federate);
       if (member.instance && !order::is_stood_in_for(state, federate)) continue;
       state.mark_broken(
@@ -57,6 +58,8 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
       state.mark_broken(federate, member.floor, std::move(*handover.refusal));
     } else {
       batch.note(handover.note);
+      // Until its next snapshot, a node that is not a stand-in needs the earlier code.
+      if (stands_in && code != unknown_code) tables.moved_at[federate] = tables.last_snapshots[federate];
     }
   }
 }

@@ -152,6 +152,18 @@ class NewCode : public BooksTest {
     ::unsetenv("LD_PRELOAD");
   }
 
+  /// Gives the module another name, and returns the one that it had.
+  std::string touch_up() {
+    const fs::path kept = fs::directory_iterator(folder_ / "tagwarden-data/node0/code")->path();
+    std::ofstream{folder_ / module_, std::ios::app} << ' ';
+    return kept.filename();
+  }
+
+  void run_stand_in(NodeId node, const std::string& code) {
+    nodes_[node] = &command({"node", "books.toml", fmt::format("--name=node{}", node), "--no-realtime",
+                             "--stand-in-for=" + code});
+  }
+
   void launch_chain() {
     put(1);
     launch(3, chain);
@@ -335,6 +347,67 @@ connect = [{ from = "counter", to = "adder", apart = true }, { from = "adder", t
   await_sums(30);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
+}
+
+TEST_F(NewCode, AStandInMakesNewStepsUnderItsOwnNameWhileOtherCopiesHaveTheEarlierCode) {
+  launch_chain();
+  const auto shards = [&] {
+    Program& status = command({"status", "--json"});
+    status.exit_code();
+    return json::parse(status.out().empty() ? "{}" : status.out()).value("shards", json::array());
+  };
+  json shard;
+  for (const json& each : shards()) {
+    if (!each.at("code").empty()) shard = each;
+  }
+  const std::string home = shard.at("copies").at(0).at("node");
+  const auto node = static_cast<NodeId>(home.back() - '0');
+  const std::string earlier = touch_up();
+  kill_node(node);
+  run_stand_in(node, earlier);
+  await("the stand-in's lead", [&] {
+    const json all = shards();
+    if (!all.empty()) shard = all.at(shard.at("id").get<std::size_t>());
+    return !all.empty() && shard.at("leader") == home;
+  });
+  EXPECT_THAT(shard.at("code"), ElementsAre(testing::Ne(earlier)));
+  restart(0);
+  await_health();
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1));
+}
+
+TEST_F(NewCode, AStandInEndsOnceItsNodeIsRestartedWithOtherCode) {
+  launch_chain();
+  kill_all();
+  const std::string earlier = touch_up();
+  for (NodeId node = 0; node < 3; ++node) run_stand_in(node, earlier);
+  await_health();
+  for (const int version : {1, 2}) {
+    put(version);
+    restart(0);
+    await_sums(30);
+    ASSERT_THAT(quarantines(), IsEmpty());
+  }
+  finish();
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
+}
+
+TEST_F(NewCode, NoDiskMayGoUntilEveryCopyHasIt) {
+  launch_chain();
+  put(2);
+  restart(0, {"--trial=0s", "--node=node0"});
+  await("the go-ahead for another disk", [&] {
+    return command({"status", "--copies", "--disk-of=node1"}).exit_code() == 0;
+  });
+  await("an answer", [&] {
+    Program& status = command({"status", "--copies"});
+    return status.exit_code() == 0 || !status.err().empty();
+  });
+  EXPECT_THAT(programs_.back().err(), HasSubstr("node0 was started with other code"));
+  EXPECT_EQ(programs_.back().exit_code(), 2);
+  restart(0);
+  await("the go-ahead", [&] { return command({"status", "--copies"}).exit_code() == 0; });
 }
 
 TEST_F(NewCode, AFolderKeepsOnlyTheVersionsThatWereUsedLast) {
