@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration between_calls = 50ms;
 constexpr Duration overdue = 1s;
+constexpr Duration between_probes = 1s;
 constexpr std::size_t failures_shown = 3;
 
 void check(const protocol::Overview& overview) {
@@ -78,15 +79,21 @@ std::string DirectoryLink::trouble() const {
 }
 
 void DirectoryLink::tick() {
-  if (chosen_ && pending_.empty()) return;
   const Duration waited = steady_now() - waiting_since_;
+  if (chosen_ && pending_.empty()) {
+    // Only this node would tell of a stop, so it must not freeze unnoticed. Any answer will do.
+    return waited < between_probes ? alarm_.set(between_probes - waited)
+                                   : ask(protocol::FindPorts{}, nullptr);
+  }
   if (chosen_) {
     Candidate& asked = candidates_[*chosen_];
     if (asked.limit.gives_up_on(*asked.connection, std::min(waited, asked.connection->silence())))
       drop(*chosen_, "");
   }
   if (!chosen_) call((first_ + calls_++) % candidates_.size());
-  if (waited > overdue && (!topology_ || !pending_.empty())) handlers_.troubled(trouble());
+  const auto is_awaited = [](const Pending& pending) { return pending.answered != nullptr; };
+  if (waited > overdue && (!topology_ || std::ranges::any_of(pending_, is_awaited)))
+    handlers_.troubled(trouble());
   // A node that has taken the call may be loading a large plan, and each further call sets another doing so.
   const auto is_busy = [](const Candidate& other) { return other.connection && other.connection->reached(); };
   const auto busy = chosen_ ? 0 : std::ranges::count_if(candidates_, is_busy);
@@ -116,7 +123,7 @@ void DirectoryLink::on_answer(std::size_t candidate, protocol::Answer answer) {
     const Pending pending = std::move(pending_.front());
     pending_.pop_front();
     waiting_since_ = steady_now();
-    pending.answered(std::move(answer));
+    if (pending.answered) pending.answered(std::move(answer));
   }
 }
 
@@ -156,6 +163,7 @@ void DirectoryLink::drop(std::size_t candidate, const std::string& failure) {
   if (!topology_ && std::ranges::all_of(candidates_, &Candidate::refused)) handlers_.shut_out();
   if (candidate == chosen_) {
     chosen_.reset();
+    std::erase_if(pending_, [](const Pending& pending) { return !pending.answered; });
     first_ = candidate + 1;
     calls_ = 0;
     alarm_.set(between_calls);

@@ -54,7 +54,7 @@ class DirectoryLink {
 
   struct Pending {
     protocol::Question question;
-    std::function<void(protocol::Answer)> answered;
+    std::function<void(protocol::Answer)> answered;  // Null for a probe.
   };
 
   struct Correction {
