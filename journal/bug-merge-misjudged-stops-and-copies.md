@@ -16,3 +16,8 @@ A summary also says which logs are missing, and `merge` judges that by `verify`'
 **Cost.** `sum-up` reads its logs twice, the first time only for the stop. A summary has new fields, so it must come from the same build as `merge`.
 
 **Tests.** Both `MergeOfCopies.*` fail without the fix. `DigestsTest.AMessagePastTheStop...` shows that a loss before the stop, or a changed message after it, is still found.
+
+## A span past the end
+
+Closes `ops-merge-owes-past-the-end`, found by a model testing the operator's tools from outside. `--from` after the run's end, or after `--until`, was made a span of one instant, and a tick there counted as missing.
+Such a span is now refused. `Merge.RefusesASpanThatHasNoTagOfTheRun` failed without that.

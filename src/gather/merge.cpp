@@ -5,6 +5,7 @@
 #include "audit/copies_at_hand.hpp"
 #include "base/error.hpp"
 #include "base/scratch_directory.hpp"
+#include "base/text.hpp"
 #include "report/build.hpp"
 
 namespace tw::gather {
@@ -44,10 +45,13 @@ report::RunRecord record_run(const Plan& plan, const std::vector<Summary>& summa
       if (copy.tally.went_on_after(last.stopped)) last.stop_completed = false;
     }
   }
-  report::RunRecord run{.started = from,
-                        .stopped = std::max(from, std::min(end, options.until.value_or(end))),
-                        .stop_completed = last.stop_completed,
-                        .faults = options.faults};
+  const Time until = std::min(end, options.until.value_or(end));
+  if (until < from) {
+    throw Error("there is no tag to cover from {} until {}: see --from and --until. The run ended at {}",
+                to_text(from), to_text(until), to_text(end));
+  }
+  report::RunRecord run{
+      .started = from, .stopped = until, .stop_completed = last.stop_completed, .faults = options.faults};
   std::vector<report::LogEnd> ends;
   for (const Summary& summary : summaries) {
     for (const CopySummary& copy : summary.copies)

@@ -65,6 +65,17 @@ TEST_F(Merge, DoesNotTakeAnEarlierRunsStopForThatOfTheLast) {
   EXPECT_EQ(merge(0)["stop_completed"], false);
 }
 
+TEST_F(Merge, RefusesASpanThatHasNoTagOfTheRun) {
+  run_and_stop();
+  merge(0);
+  for (Arguments span : {Arguments{"--from=1h"}, Arguments{"--from=20ms", "--until=10ms"}}) {
+    span.insert(span.begin(), {"merge", "node0", "node1", "--pack=tagwarden-data/node0"});
+    Program& merging = start(span);
+    EXPECT_EQ(merging.exit_code(), 1) << merging.out();
+    EXPECT_THAT(merging.err(), HasSubstr("there is no tag to cover"));
+  }
+}
+
 class MergeOfCopies : public BooksTest {
  protected:
   MergeOfCopies() {
