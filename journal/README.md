@@ -176,6 +176,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`incidents` did not say that the quota had taken records](bug-records-went-early-unannounced.md)
 - [`release` answered before the federate had run, and freed one of a pattern](bug-release-answered-before-it-knew.md)
 - [A federate that had been released was quarantined again at the next failover](bug-released-federate-barred-again.md)
+- [`certify --renew` gave an expired guest a key for a year](bug-renewal-revived-a-guest.md)
 - [`replay` passed code whose tardy handler differed](bug-replay-skipped-tardy-handlers.md)
 - [One dead replier voided all replies, and `set_maxwait` timed out its own tag](bug-replies-and-maxwait.md)
 - [One timeout made a reply input tardy for good](bug-reply-input-tardy-for-good.md)
@@ -199,11 +200,13 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A copy that had been behind ran a quarantined federate's broken code again](bug-stale-copy-replays-quarantined-code.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
 - [A leader whose disk had stalled counted as a current copy](bug-stalled-leader-counts-as-current.md)
+- [A stand-in made steps under another name, and outlasted its start](bug-stand-in-misnamed-steps.md)
 - [A state that was saved could not be loaded](bug-state-cannot-load.md)
 - [`stop_all` with no patience could stop nothing](bug-stop-all-lost.md)
 - [`tail` and `stop` exited with 0 too soon](bug-stop-passes-for-finished.md)
 - [A node exited with 1 after a stop, so systemd started the federation again](bug-stop-undone-by-service-manager.md)
 - [A Python `on_lapse` that blocked let commands release the brake](bug-stuck-on-lapse-leaves-brake-off.md)
+- [`tail` missed a stop while the node that it asked was frozen](bug-tail-misses-stop-at-frozen-node.md)
 - [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
 - [A thawed node's page showed its old reading](bug-thawed-page-shows-old-reading.md)
 - [The port's driver called statements lost that its subscriber had yet to read](bug-the-port-called-late-statements-lost.md)
