@@ -10,8 +10,18 @@
 | No standing by while recovering | It changes how soon a planned leader is ready after every restart. |
 | Pick the round again for as long as nothing has been read | Taken. Not while a federate is barred, since its release could be passed over. |
 
-**Left.** A copy that catches up from a running leader reads as it goes, and can still meet the broken code before the quarantine.
-
 **Cost.** None. Such a replay is shorter.
 
 **Test.** `ReplayOfACopyThatWasBehind.BeginsAtTheLatestSnapshotThatItIsSent` failed without the fix. That this was the cause of the failure under ASan rests on its log: the crash came 3 ms after the first leader.
+
+## From a running leader
+
+A copy that caught up from a running leader knew of commits at once, so it read as it went, and still met the broken code before the quarantine.
+
+**Fix.** A copy that stands by begins no replay until its log reaches where its source's ended when the stream began (`Consensus::is_catching_up`). That goal is fixed, so a busy leader cannot keep it waiting. A replay that has begun goes on, and so does one that watches for a release.
+
+**Cost.** A planned leader's replay no longer overlaps with its catching up. It starts from a later snapshot instead.
+
+**Left.** A copy that is cut off, or that asks in the moment before the quarantine's snapshot round is committed, has no such snapshot to start from. And any copy runs the earlier code if the federate made steps after its last snapshot, since those must be made again.
+
+**Test.** `Code.ACopyThatCatchesUpFromALeaderDoesNotStartWhatWasQuarantinedMeanwhile` failed without the fix. Its code throws where a real one would crash.

@@ -83,6 +83,8 @@ class Consensus {
   /// Never decreases, and is never past `Log::last`.
   [[nodiscard]] virtual Index committed() const = 0;
   [[nodiscard]] virtual Status status() const = 0;
+  /// The log is short of where the one that it is being sent ended when that began.
+  [[nodiscard]] virtual bool is_catching_up() const { return false; }
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.
   [[nodiscard]] virtual bool accepts_proposals() const = 0;

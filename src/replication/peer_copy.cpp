@@ -117,7 +117,10 @@ void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
     if (disk_ == DiskState::vouched) disk_ = DiskState::used;
   }
 
-  if (!intake_ || !intake_->takes(from, append.pull)) intake_.emplace(local_, from, append.pull);
+  if (!intake_ || !intake_->takes(from, append.pull)) {
+    intake_.emplace(local_, from, append.pull);
+    intake_goal_ = append.end;
+  }
   intake_->on_append(append, body);
   if (intake_->contradicted()) {
     halt("the leader's log contradicts committed entries, so more than one disk was old at once");

@@ -27,6 +27,7 @@ class PeerCopy final : public Consensus {
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return local_.committed(); }
   [[nodiscard]] Status status() const override;
+  [[nodiscard]] bool is_catching_up() const override { return end_of(local_.log()) < intake_goal_; }
 
   [[nodiscard]] bool accepts_proposals() const override;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const override {
@@ -85,6 +86,7 @@ class PeerCopy final : public Consensus {
   Pulls pulls_{local_};
   std::optional<Recovery> recovery_;
   std::optional<Intake> intake_;
+  Position intake_goal_;  // It outlasts the intake, since an election brings the log no further.
   std::optional<Leadership> leadership_;
   std::array<Acquaintance, max_copies> acquaintances_;
   Roster saved_roster_ = local_.roster();

@@ -19,7 +19,7 @@ constexpr Duration portion_time = 2ms;
 bool Rebuilder::replay_through(Index last) {
   if (replayer_ && !fits_log()) abandon();
   // One with a barred federate must not pass over its release.
-  const bool is_unfed = replayer_ && !replayer_->last_term() && barred_.empty();
+  const bool is_unfed = replayer_ && !has_read() && barred_.empty();
   if (lacking_code() || is_unfed) {
     // Later snapshots may not need the code that is lacking, or that has since been quarantined.
     const Round* round = rounds_.latest(log_);

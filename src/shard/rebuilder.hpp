@@ -32,6 +32,7 @@ class Rebuilder {
   bool replay_through(Index last);
   /// The entry that it wants next, if a replay is under way.
   [[nodiscard]] std::optional<Index> next() const;
+  [[nodiscard]] bool has_read() const { return replayer_ && replayer_->last_term(); }
   /// Code that this copy does not have, and could not lead without as the replay stands.
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
   /// Hands the state over, if the whole log has been replayed.

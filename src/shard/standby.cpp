@@ -22,7 +22,10 @@ bool Standby::poll(Duration now) {
   const bool wants_it_back = planned_ && (!hurried_ || spec_.pinned);
   // A replay that began later might start from a round that is past the release.
   const bool watches = rebuilder_.awaits_release() && !spec_.pinned;
-  if (!wants_it_back && !watches && now >= ready_until_ && !consensus_.is_heir()) {
+  // What it has yet to be sent may say that the code of its last snapshots has been quarantined.
+  const bool is_too_early = consensus_.is_catching_up() && !rebuilder_.has_read();
+  const bool may_have_to_lead = wants_it_back || now < ready_until_ || consensus_.is_heir();
+  if (!watches && (is_too_early || !may_have_to_lead)) {
     rebuilder_.abandon();
     consensus_.set_ready_to_lead(!planned_);
     consensus_.set_cold(true);

@@ -159,6 +159,53 @@ TEST(Code, AFixMayChangeWhatEarlierStepsWouldHaveSent) {
   EXPECT_EQ(relay.quarantines(), 1U);
 }
 
+/// It stands for code that takes its node down as it starts.
+struct FragileAdder : VersionedAdder<1> {
+  static inline bool is_broken = false;
+  static inline int failed_starts = 0;
+
+  [[nodiscard]] static State initial() {
+    if (!is_broken) return {};
+    ++failed_starts;
+    throw std::runtime_error("no start");
+  }
+};
+
+TEST(Code, ACopyThatCatchesUpFromALeaderDoesNotStartWhatWasQuarantinedMeanwhile) {
+  FragileAdder::is_broken = false;
+  Deployment relay;
+  relay.restart_all_with({7, catalog_of<Counter, FragileAdder, Recorder>()});
+  const ShardId shard = relay.find("adder").shard;
+  const NodeId behind = relay.leader_of(shard).value();
+  const auto restart_the_others = [&] {
+    for (NodeId node = 0; node < 3; ++node) {
+      if (node == behind) continue;
+      relay.kill(node);
+      relay.host(node).volumes().at(shard).origin = replication::Origin::vouched;
+      relay.start(node);
+    }
+    relay.run_for(3s);
+  };
+  relay.kill(behind);
+  relay.run_for(10s);
+
+  // Steps since its last snapshot would have to be made again by that code, on any copy.
+  relay.out_of_reach = shard;
+  relay.run_for(2s);
+  FragileAdder::is_broken = true;
+  restart_the_others();
+  ASSERT_EQ(relay.quarantines(), 1U);
+
+  relay.put_everywhere(version<2>());
+  restart_the_others();
+  ASSERT_TRUE(relay.leader_of(shard));
+  FragileAdder::failed_starts = 0;
+  relay.start(behind);
+  relay.run_for(3s);
+  EXPECT_EQ(relay.leader_of(shard), behind);
+  EXPECT_EQ(FragileAdder::failed_starts, 0);
+}
+
 TEST(Code, CodeThatCannotLoadAStateIsRefusedAndTheEarlierGoesOn) {
   Deployment relay;
   relay.run_until(555ms);
