@@ -16,6 +16,33 @@ The evidence must not be overwritten first: until its claim, a copy learns no st
 
 **Cost.** Two old disks used to catch up from a third that restarted with them. They now wait for a vouch. So do three backups that were taken node by node, with a start in between (`fixc-rolling-backup-halts`): the last one knows of starts that the others lack.
 
-**Left.** A backup is not noticed if either other node has since started more often than it has, if it ran alone with `--vouch`, or if the shard has two copies. The first is the known issue `tried-backup-with-fewer-starts`. The manual says to try only a copy of a backup.
-
 **Tests.** `Forks.DoNotOutvoteTwoSoundDisks` and `Forks.TwoOldDisksWaitForAVouchSinceTheyLookTheSame` failed without the fix. `Forks.DoNotShutOutTwoThatRun` was written with it. The find's script passes.
+
+## Whatever the counts of starts
+
+That fix compared only the latest start numbers. A backup passed for an old disk if either other node had since started more often (`tried-backup-with-fewer-starts`, which lost 20 of 30 charges). Benches that were started with `--vouch`, and shards of two copies, were not noticed either.
+
+**Fix.** The ballot keeps the last 128 start numbers of each copy, whose low halves are random. `Pasts::judge` asks whether a start is among those, not whether it is lower.
+
+- A copy takes over both peers' lists as it claims. Otherwise a sound backup would be refused once both others had been replaced.
+- A vouched start claims nothing, so it tells the others a random mark (`VouchMarks`). A new start number would have let a vouched old host shut out its replacement.
+- In one history, the older of two disks knows nothing that the newer lacks. So one unknown start is enough, if all the others know a start of that disk which it lacks itself, or if the one that lacks it has joined. That covers two copies, and a bench of two nodes.
+- A peer is judged after the claim too, since its disk may be swapped then.
+- A stranger takes no entries. Where both histories had the same term and index, it took its own entry for committed, though it never counted. A copy that has not heard both peers waits one election timeout for that.
+- A report has the lists only if the asker's digest of them differs. They are up to 3 KiB, and a copy that waits asks at every heartbeat.
+
+The first version told its own starts before they were synced. After a power loss a sound disk then lacked a start that another knew, and 2 of 1,000 `RandomFaults` seeds halted. It now tells only those on disk.
+Seed 1503 then showed a restored copy taking a dead process's late mark, so only a copy that has joined takes one.
+
+| Option | Verdict |
+|---|---|
+| Empty every disk that is shown to be old | It needs no lists, but destroys what may be the best log when two disks are old. |
+| A list of a copy's own starts only | It is lost with the disk. |
+| Accept a disk that is older than the lists | A fork would win again by waiting. |
+
+**Cost.** A disk from before the last 128 starts of both other copies must be replaced. Format 3 has the lists, in the state's slots of 4 KiB as they were. `Hello` and `Report` grew, and `Vouched` is new.
+
+**Left.** A backup that was taken while its node ran, tried with only one other copy, and restored before that node has restarted, while the real node of the other copy restarts. No start of the real nodes is then missing from it, and the starts are just what they would be if that other copy had been restored, which must be survived.
+
+**Tests.** `TriedBackups.*` and `TriedBackupsOfTwo.*`. Eight of them failed with the earlier rule; those of backups that were not tried guard against a false alarm. The known issue's script passes, and so does the first find's. Backups taken node by node still wait for a vouch, and go on with it.
+`Forks.DoNotShutOutTwoThatRun` fails if a copy trusts its roster before its claim, and if no disk is judged.

@@ -9,6 +9,12 @@ namespace {
 
 constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
 
+void add_starts(std::vector<StartNumber>& to, std::span<const StartNumber> starts) {
+  std::vector<StartNumber> all;
+  std::ranges::set_union(to, starts, std::back_inserter(all));
+  to.assign(all.end() - std::min<std::ptrdiff_t>(std::ssize(all), storage::starts_kept), all.end());
+}
+
 }  // namespace
 
 Local::Local(const Settings& settings, storage::Log& log, Send send, Duration now)
@@ -44,6 +50,7 @@ void Local::begin_step(Duration now) {
   awake_ += std::clamp(now - owner_now_, Duration::zero(), 2 * settings_.heartbeat);
   owner_now_ = std::max(owner_now_, now);
   unsynced_.drop_through(log_.synced());
+  if (own_starts_on_disk_ && log_.settled()) own_starts_on_disk_.reset();
   commit(log_.first() - 1);  // Only committed entries are ever trimmed.
   patience_.forget_old_silences(awake_);
   settings_.election_timeout = patience_.timeout();
@@ -96,18 +103,44 @@ void Local::note_cut(Index kept) {
 bool Local::has_room() const { return !log_.disk_full() && unsynced_.bytes() < max_unsynced_bytes; }
 
 void Local::save_vote(Term term, CopyId voted_for) {
-  log_.save_ballot(
-      {.term = term, .voted_for = voted_for, .incarnation = log_.ballot().incarnation, .roster = roster()});
+  storage::Ballot ballot = log_.ballot();
+  ballot.term = term;
+  ballot.voted_for = voted_for;
+  log_.save_ballot(ballot);
 }
 
 void Local::save_incarnation(std::uint64_t incarnation, CopyId voted_for) {
-  log_.save_ballot({.term = term(), .voted_for = voted_for, .incarnation = incarnation, .roster = roster()});
+  storage::Ballot ballot = log_.ballot();
+  ballot.incarnation = incarnation;
+  ballot.voted_for = voted_for;
+  log_.save_ballot(ballot);
 }
 
 void Local::save_start(CopyId copy, StartNumber start) {
   storage::Ballot ballot = log_.ballot();
   ballot.roster.at(copy) = start;
+  // One that has never claimed goes by a number that its disk does not hold.
+  if (count_of(start) > 0) add_starts(ballot.starts.at(copy), {&start, 1});
+  save_with_starts(ballot);
+}
+
+void Local::save_starts(const Starts& starts) {
+  storage::Ballot ballot = log_.ballot();
+  for (CopyId copy = 0; copy < max_copies; ++copy) add_starts(ballot.starts[copy], starts[copy]);
+  if (ballot.starts != log_.ballot().starts) save_with_starts(ballot);
+}
+
+void Local::save_with_starts(const storage::Ballot& ballot) {
+  if (!own_starts_on_disk_) own_starts_on_disk_ = starts()[settings_.self];
   log_.save_ballot(ballot);
 }
+
+Starts Local::starts_to_tell() const {
+  Starts told = starts();
+  if (own_starts_on_disk_) told[settings_.self] = *own_starts_on_disk_;
+  return told;
+}
+
+StartNumber Local::new_start_number(std::uint64_t count) { return (count << 32U) | (new_nonce() >> 32U); }
 
 }  // namespace tw::replication

@@ -14,6 +14,9 @@ namespace tw::replication {
 
 inline constexpr std::uint32_t max_copies = std::tuple_size_v<Roster>;
 
+/// The high half of a start number counts starts, and the low half is random.
+inline std::uint64_t count_of(StartNumber start) { return start >> 32U; }
+
 /// Earlier than any timer cares about, yet safe to subtract from.
 inline constexpr Duration long_ago = -forever / 4;
 
@@ -71,6 +74,13 @@ class Local {
   void save_incarnation(std::uint64_t incarnation, CopyId voted_for);
   [[nodiscard]] const Roster& roster() const { return log_.ballot().roster; }
   void save_start(CopyId copy, StartNumber start);
+  [[nodiscard]] const Starts& starts() const { return log_.ballot().starts; }
+  /// Without those of its own that a crash could take back, and so make its disk look old.
+  [[nodiscard]] Starts starts_to_tell() const;
+  /// Adds them to those that are known, and leaves the roster as it is.
+  void save_starts(const Starts& starts);
+  /// Unlike any other that counts as many starts as `count`.
+  StartNumber new_start_number(std::uint64_t count);
   /// From now on it goes by its own number in the roster.
   void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
   /// Zero until it has joined.
@@ -87,6 +97,7 @@ class Local {
   };
 
   void note_cut(Index kept);
+  void save_with_starts(const storage::Ballot& ballot);
 
   Settings settings_;
   storage::Log& log_;
@@ -96,6 +107,7 @@ class Local {
   std::mt19937_64 random_;
 
   StartNumber start_ = 0;
+  std::optional<std::vector<StartNumber>> own_starts_on_disk_;  // While a save of starts is under way.
   Duration owner_now_;
   Duration awake_{};
   Duration next_step_ = forever;

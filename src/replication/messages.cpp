@@ -22,6 +22,11 @@ bool possible(const Append& append) {
          append.committed <= append.end.index && (!append.skip || append.previous.index <= append.committed);
 }
 
+bool possible(const std::vector<StartNumber>& starts) {
+  return starts.size() <= storage::starts_kept &&
+         std::ranges::adjacent_find(starts, std::greater_equal{}) == starts.end();
+}
+
 bool possible(const Message& message) {
   return std::visit(
       Overloaded{
@@ -34,11 +39,14 @@ bool possible(const Message& message) {
           [](const Hello& hello) { return hello.incarnation != 0 && hello.claim < largest_number; },
           [](const Report& report) {
             return possible(report.end, report.term) && report.disk <= DiskState::vouched &&
-                   std::ranges::max(report.roster) < largest_number;
+                   std::ranges::max(report.roster) < largest_number &&
+                   (!report.starts ||
+                    std::ranges::all_of(*report.starts, [](const auto& each) { return possible(each); }));
           },
           [](const Pull& pull) { return pull.nonce != from_leader; },
           [](const Superseded&) { return true; },
           [](const SignOfLife&) { return true; },
+          [](const Vouched& vouched) { return vouched.mark < largest_number; },
       },
       message);
 }

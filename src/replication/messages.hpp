@@ -13,6 +13,7 @@ namespace tw::replication {
 
 using storage::Roster;
 using storage::StartNumber;
+using storage::Starts;
 /// When the processes in a roster started, as far as that is known. It is not stored.
 using StartTimes = std::array<std::optional<Time>, std::tuple_size_v<Roster>>;
 
@@ -84,6 +85,7 @@ struct Hello {
   StartNumber claim = 0;  // Shut out every process of this copy with a lower number.
   Nonce token = 0;        // From the receiver's last Report, so that a dead process's claim is void.
   Time started{};
+  std::uint64_t starts_held = 0;  // The digest of the starts that the receiver last reported.
 };
 
 struct Report {
@@ -94,6 +96,7 @@ struct Report {
   Nonce token = 0;
   Roster roster{};  // As far as it is on the sender's disk.
   StartTimes started{};
+  std::optional<Starts> starts;  // Unless the asker holds them.
   StartNumber start = 0;
 };
 
@@ -116,8 +119,16 @@ struct SignOfLife {
   StartNumber start = 0;
 };
 
+/// A process that is vouched for claims no start. It tells a random number instead, which ranks nothing, to
+/// be kept among the starts.
+struct Vouched {
+  StartNumber mark = 0;
+  bool is_answer = false;  // The receiver's mark has been stored.
+  StartNumber start = 0;
+};
+
 using Message =
-    std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded, SignOfLife>;
+    std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded, SignOfLife, Vouched>;
 
 /// Of a message that `write_message` wrote.
 bool is_sign_of_life(ByteView head);

@@ -21,6 +21,7 @@ PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Durat
     local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
     local_.join();
     election_.join();
+    if (disk_ == DiskState::vouched) marks_.make();
   } else {
     recovery_.emplace(local_, disk_);
   }
@@ -102,6 +103,7 @@ void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
 }
 
 void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
+  if (recovery_ && !recovery_->takes_entries()) return;
   if (append.pull != from_leader) {
     if (!pulls_.accept(from, append)) return;
     adopt(append.term);
@@ -185,8 +187,10 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
 }
 
 void PeerCopy::answer(CopyId to, const Hello& hello) {
+  std::optional<Starts> starts = local_.starts_to_tell();
+  if (hello.starts_held == digest_of(*starts)) starts.reset();
   local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token, saved_roster_,
-                         started_});
+                         started_, std::move(starts)});
 }
 
 void PeerCopy::confirm_claims() {
@@ -200,11 +204,20 @@ void PeerCopy::confirm_claims() {
 void PeerCopy::on(CopyId from, const Report& report) {
   if (!recovery_) return;
   adopt(report.term);
-  // The sender's own number may be one that it has not claimed yet.
-  for (const CopyId peer : local_.peers()) {
-    if (peer != from && trusts_rosters()) learn_of_start(peer, report.roster[peer], report.started[peer]);
+  if (!recovery_->accepts(from, report)) return;
+  if (!recovery_->is_stranger(from)) {
+    // The sender's own number may be one that it has not claimed yet.
+    for (const CopyId peer : local_.peers()) {
+      if (peer != from && trusts_rosters()) learn_of_start(peer, report.roster[peer], report.started[peer]);
+    }
+    pulls_.saw(from, report.end);
   }
-  if (recovery_->on_report(from, report)) pulls_.saw(from, report.end);
+  recovery_->on_report(from, report);
+}
+
+void PeerCopy::on(CopyId from, const Vouched& vouched) {
+  // An old roster would let in a dead process's mark, which the disk that replaced it has never heard of.
+  if (!recovery_) marks_.on_message(from, vouched);
 }
 
 void PeerCopy::on(CopyId from, const Pull& pull) {
@@ -220,6 +233,7 @@ void PeerCopy::suspect(CopyId copy, Duration now) {
 Duration PeerCopy::poll(Duration now) {
   if (!begin_step(now)) return forever;
   confirm_claims();
+  marks_.poll();
   if (recovery_ && recovery_->poll()) {
     local_.join();
     recovery_.reset();

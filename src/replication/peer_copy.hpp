@@ -5,6 +5,7 @@
 #include "replication/leadership.hpp"
 #include "replication/pulls.hpp"
 #include "replication/recovery.hpp"
+#include "replication/vouch_marks.hpp"
 
 namespace tw::replication {
 
@@ -59,6 +60,7 @@ class PeerCopy final : public Consensus {
   void on(CopyId from, const Pull& pull);
   void on(CopyId from, const Superseded& superseded);
   void on(CopyId from, const SignOfLife& sign);
+  void on(CopyId from, const Vouched& vouched);
 
   /// Until then its own may be a stranger's: it learns of no start, ends no process, and hears every report.
   [[nodiscard]] bool trusts_rosters() const;
@@ -84,6 +86,7 @@ class PeerCopy final : public Consensus {
   DiskState disk_;
   Election election_{local_};
   Pulls pulls_{local_};
+  VouchMarks marks_{local_};
   std::optional<Recovery> recovery_;
   std::optional<Intake> intake_;
   Position intake_goal_;  // It outlasts the intake, since an election brings the log no further.

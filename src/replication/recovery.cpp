@@ -3,17 +3,6 @@
 #include <fmt/format.h>
 
 namespace tw::replication {
-namespace {
-
-/// The high half of a start number counts starts, and the low half parts two processes that start at once.
-constexpr unsigned half = 32;
-
-/// A copy stores its number before it tells anybody, so a disk that is current has the latest.
-bool is_unknown_to(StartNumber own, StartNumber told) {
-  return told != own && told >> half >= std::max<StartNumber>(own >> half, 1);
-}
-
-}  // namespace
 
 Recovery::Recovery(Local& local, DiskState disk)
     : local_(local),
@@ -27,16 +16,20 @@ bool Recovery::answered(CopyId peer, std::uint64_t round) const {
   return peers_[peer].latest && peers_[peer].latest->answers.round >= round;
 }
 
-bool Recovery::on_report(CopyId from, const Report& report) {
+bool Recovery::accepts(CopyId from, const Report& report) {
   const std::uint64_t round = report.answers.round;
-  if (report.answers.incarnation != hello_.incarnation || round < first_round_ || round > hello_.round ||
-      answered(from, round + 1)) {
-    return false;
-  }
+  return report.answers.incarnation == hello_.incarnation && round >= first_round_ && round <= hello_.round &&
+         !answered(from, round + 1) && pasts_.note(from, report);
+}
+
+void Recovery::on_report(CopyId from, const Report& report) {
+  const std::uint64_t round = report.answers.round;
+  if (round < first_round_) return;
   Peer& peer = peers_[from];
   peer.latest = report;
   tokens_[from] = report.token;
-  if (shut_out_ && round >= *shut_out_)
+  const bool is_familiar = !stranger();
+  if (is_familiar && shut_out_ && round >= *shut_out_)
     peer.least_end = std::min(peer.least_end.value_or(report.end), report.end);
 
   if (std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, hello_.round); })) {
@@ -45,8 +38,7 @@ bool Recovery::on_report(CopyId from, const Report& report) {
     ++hello_.round;
   }
   const bool heard_all = std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, 1); });
-  if (heard_all && !joining_ && !too_many_empty() && !stranger()) claim();
-  return true;
+  if (heard_all && !joining_ && !too_many_empty() && is_familiar) claim();
 }
 
 void Recovery::claim() {
@@ -54,11 +46,12 @@ void Recovery::claim() {
   StartNumber lowest = std::numeric_limits<StartNumber>::max();
   StartNumber highest = local_.roster()[self];
   for (const CopyId peer : local_.peers()) {
+    local_.save_starts(pasts_.starts_on(peer));
     lowest = std::min(lowest, peers_[peer].latest->roster[self]);
     highest = std::max(highest, peers_[peer].latest->roster[self]);
   }
   if (claim_ == 0 || highest > claim_) {
-    claim_ = (((highest >> half) + 1) << half) | (local_.new_nonce() >> half);
+    claim_ = local_.new_start_number(count_of(highest) + 1);
     local_.save_start(self, claim_);
     shut_out_.reset();
     for (Peer& peer : peers_) peer.least_end.reset();
@@ -99,6 +92,7 @@ bool Recovery::poll() {
 void Recovery::ask() {
   for (const CopyId peer : local_.peers()) {
     hello_.token = tokens_[peer];
+    hello_.starts_held = pasts_.digest(peer);
     local_.send(peer, hello_);
   }
   asked_at_ = local_.now();
@@ -112,6 +106,12 @@ std::optional<Position> Recovery::target() const {
   }
   if (too_many_empty()) return std::nullopt;
   return best;
+}
+
+bool Recovery::takes_entries() const {
+  if (has_claimed()) return true;
+  if (pasts_.has_heard_all()) return !is_stranger(local_.settings().self);
+  return local_.now() >= local_.usual_election_timeout();  // One peer may be out of reach for long.
 }
 
 bool Recovery::needs_entries() const { return !joining_ && target() > end_of(local_.log()); }
@@ -138,22 +138,31 @@ bool Recovery::too_many_empty() const {
   return count > 1;
 }
 
-std::optional<CopyId> Recovery::stranger() const {
-  const CopyId self = local_.settings().self;
-  const auto unheard = [&](CopyId peer) { return !peers_[peer].latest; };
-  if (claim_ != 0 || local_.settings().copies < max_copies || std::ranges::any_of(local_.peers(), unheard))
-    return std::nullopt;
-  const auto roster_of = [&](CopyId copy) {
-    return copy == self ? local_.roster() : peers_[copy].latest->roster;
-  };
-  for (CopyId copy = 0; copy < max_copies; ++copy) {
-    const bool has_joined = copy != self && peers_[copy].latest->start != 0;
-    const auto surprises = [&](CopyId other) {
-      return is_unknown_to(roster_of(other)[other], roster_of(copy)[other]);
-    };
-    if (!has_joined && surprises((copy + 1) % max_copies) && surprises((copy + 2) % max_copies)) return copy;
+std::optional<Stranger> Recovery::stranger() const {
+  if (const auto own = has_claimed() ? std::nullopt : pasts_.judge(local_.settings().self)) return own;
+  for (const CopyId peer : local_.peers()) {
+    if (const auto found = pasts_.judge(peer)) return found;
   }
   return std::nullopt;
+}
+
+std::string Recovery::describe(const Stranger& stranger) const {
+  const std::string name = local_.name_of(stranger.copy);
+  if (stranger.sign == Stranger::Sign::forgotten) {
+    return fmt::format("the disk of {} is too old to tell whether it has run elsewhere: replace it", name);
+  }
+  if (stranger.sign == Stranger::Sign::forked) {
+    return fmt::format(
+        "the disks of {} and {} have different histories. Replace the one that has run elsewhere, as a "
+        "backup "
+        "that was tried out",
+        name, local_.name_of(stranger.other));
+  }
+  return fmt::format(
+      "the disk of {} knows of starts that the other two never made. If it has run elsewhere, as a backup "
+      "that "
+      "was tried out, replace it. If both others are old, vouch for it",
+      name);
 }
 
 Status Recovery::status() const {
@@ -165,13 +174,8 @@ Status Recovery::status() const {
         "two of the shard's disks are empty, so saved messages may be lost: bring one back, or vouch for a "
         "disk that remains"};
   }
-  if (const std::optional<CopyId> copy = stranger(); copy && rounds_with_a_stranger_ > 1) {
-    return {
-        copy == local_.settings().self ? Role::halted : Role::recovering, 0,
-        fmt::format("the disk of {} knows of starts that the other two never made. If it has run elsewhere, "
-                    "as a backup that was tried out, replace it. If both others are old, vouch for it",
-                    local_.name_of(*copy))};
-  }
+  if (const std::optional<Stranger> found = stranger(); found && rounds_with_a_stranger_ > 1)
+    return {found->copy == local_.settings().self ? Role::halted : Role::recovering, 0, describe(*found)};
   if (joining_) return waiting("waiting for its disk to sync");
   if (const std::optional<Position> goal = target()) {
     return waiting(fmt::format("catching up: {} of {} entries synced", local_.log().synced(), goal->index));

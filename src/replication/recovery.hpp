@@ -9,7 +9,7 @@
 // leaves a committed entry on one disk. Nor need the process before this one be dead: its host may only
 // have been cut off, and then replaced. So a start has three steps, each with both peers:
 //
-// 1. Ask for their rosters.
+// 1. Ask for their rosters, and see that all disks are of one history.
 // 2. Store a start number above all that they know of, and claim it. They store it, void what they were told,
 //    and take nothing more from a lower number.
 // 3. Ask where the log must reach, and catch up.
@@ -18,7 +18,7 @@
 
 #include <array>
 
-#include "replication/local.hpp"
+#include "replication/pasts.hpp"
 
 namespace tw::replication {
 
@@ -26,8 +26,10 @@ class Recovery {
  public:
   Recovery(Local& local, DiskState disk);
 
-  /// Returns false if the report answers another incarnation. The caller adopts its term.
-  bool on_report(CopyId from, const Report& report);
+  /// Call first for each report. Returns false if it is void, such as for another incarnation.
+  bool accepts(CopyId from, const Report& report);
+  /// The caller adopts its term.
+  void on_report(CopyId from, const Report& report);
   /// A peer has started again. What its earlier process said is void, and the new one must take the claim.
   void start_over();
   /// Returns true once the copy may vote and count toward commits.
@@ -35,6 +37,9 @@ class Recovery {
 
   /// Until it has, a peer's roster may be a stranger's.
   [[nodiscard]] bool has_claimed() const { return claim_ != 0; }
+  [[nodiscard]] bool is_stranger(CopyId peer) const { return pasts_.judge(peer).has_value(); }
+  /// A log of another history may seem to match the leader's.
+  [[nodiscard]] bool takes_entries() const;
   /// Whether the log is known to fall short of another.
   [[nodiscard]] bool needs_entries() const;
   [[nodiscard]] Status status() const;
@@ -55,14 +60,14 @@ class Recovery {
   [[nodiscard]] bool has_history() const;
   [[nodiscard]] bool empty(DiskState disk) const;
   [[nodiscard]] bool too_many_empty() const;
-  /// A copy that knows of starts of both others which their own disks lack. Its log may be of another
-  /// history.
-  [[nodiscard]] std::optional<CopyId> stranger() const;
+  [[nodiscard]] std::optional<Stranger> stranger() const;
+  [[nodiscard]] std::string describe(const Stranger& stranger) const;
   [[nodiscard]] bool caught_up() const;
 
   Local& local_;
   DiskState disk_;
   Hello hello_;
+  Pasts pasts_{local_};
   Duration asked_at_ = long_ago;
   StartNumber claim_ = 0;                  // It is told to the peers once it is on disk.
   std::uint64_t first_round_ = 1;          // Earlier answers are void.

@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "tagwarden/bytes.hpp"
@@ -27,6 +28,9 @@ struct Entry {
 using StartNumber = std::uint64_t;
 /// For each of a shard's copies, the latest start that is known.
 using Roster = std::array<StartNumber, 3>;
+/// For each of a shard's copies, the last `starts_kept` starts that are known, in rising order.
+using Starts = std::array<std::vector<StartNumber>, 3>;
+inline constexpr std::size_t starts_kept = 128;
 
 /// What a copy remembers beside its entries.
 struct Ballot {
@@ -34,6 +38,7 @@ struct Ballot {
   std::uint32_t voted_for = none;
   std::uint64_t incarnation = 0;
   Roster roster{};
+  Starts starts{};
 
   static constexpr std::size_t format_2_fields = 3;
 };

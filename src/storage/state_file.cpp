@@ -7,7 +7,8 @@ namespace {
 
 constexpr std::size_t slot_count = 3;
 constexpr std::size_t mark_slot = 2;
-constexpr std::size_t min_slot_bytes = 256;
+constexpr std::size_t min_slot_bytes = 4096;
+static_assert(std::tuple_size_v<Starts> * starts_kept * sizeof(StartNumber) + 512 <= min_slot_bytes);
 
 }  // namespace
 
@@ -22,7 +23,6 @@ void require_owner(std::uint64_t found, std::uint64_t expected, const std::strin
 void StateFile::create(Disk& disk, std::uint64_t log_id) {
   const std::size_t slot_bytes = round_up(min_slot_bytes, disk.block_bytes());
   const Bytes sealed = seal(to_bytes(State{.log_id = log_id}));
-  invariant(sealed.size() <= min_slot_bytes, "the state fits its slot");
   Bytes content(slot_count * slot_bytes, 0);
   for (const std::size_t slot : {0, 1}) std::ranges::copy(sealed, &content[slot * slot_bytes]);
   write_atomically(disk, name, content);
@@ -30,6 +30,7 @@ void StateFile::create(Disk& disk, std::uint64_t log_id) {
 
 StateFile::StateFile(Disk& disk, Access access, bool only_copy)
     : file_(disk.open(name, access, Caching::cached)),
+      block_bytes_(disk.block_bytes()),
       slot_bytes_(round_up(min_slot_bytes, disk.block_bytes())),
       only_copy_(only_copy) {
   const std::string path = disk.describe(name);
@@ -80,9 +81,10 @@ void StateFile::mark(const Tail& tail) {
   if (only_copy_) file_->sync();
 }
 
-// All of it, or the cache would first have to read a block that may be unreadable.
+// Whole blocks, or the cache would first have to read a block that may be unreadable.
 void StateFile::write_slot(std::size_t slot, Bytes sealed) {
-  sealed.resize(slot_bytes_, 0);
+  invariant(sealed.size() <= slot_bytes_, "the state fits its slot");
+  sealed.resize(round_up(sealed.size(), block_bytes_), 0);
   file_->write(slot * slot_bytes_, sealed);
 }
 

@@ -66,6 +66,7 @@ class StateFile {
   void write_slot(std::size_t slot, Bytes sealed);
 
   std::unique_ptr<File> file_;
+  std::size_t block_bytes_;
   std::size_t slot_bytes_;
   bool only_copy_;
   bool mark_was_readable_ = true;
