@@ -9,3 +9,4 @@
 **Cost.** Protocol 3 has a fourth kind of mark, and `Saved` a count. If that answer is lost, the bridge counts the message as `saved`.
 
 **Test.** `BridgeFaults.AReadingThatExpiresOnItsWayToTheNodeIsNotStamped`, which fails without the leader's check.
+`test_an_outage_that_the_nodes_time_left_out_lengthens_no_expiry` holds a reading before a full shard. It fails if the limit is taken from the age of tag 0, which counts such outages.

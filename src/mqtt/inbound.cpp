@@ -3,6 +3,7 @@
 #include <mosquitto.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <unordered_map>
@@ -39,6 +40,10 @@ constexpr Duration time_to_leave = 1500ms;
 /// its window at risk. But what waits beyond the window may be overtaken, which a tagged port cannot bear.
 constexpr std::uint16_t window_if_stamped = 1024;
 constexpr std::uint16_t window_if_tagged = 65'535;
+/// After a save has stood for this long, tagged messages go ahead of their rounds: so many bytes for each
+/// port.
+constexpr Duration time_to_save = 1s;
+constexpr std::size_t bytes_ahead = std::size_t{1} << 20U;
 
 /// A stranger wrote it.
 std::string quoted(const std::string& text) {
@@ -50,7 +55,8 @@ class Inbound final : public Leg {
   Inbound(Client& client, const std::vector<InRoute>& routes, const Shared& shared)
       : client_(client),
         shared_(shared),
-        publisher_(client.publisher({.session = "mqtt-" + shared.broker.client_id})),
+        routes_(routes),
+        publisher_(client.publisher(publisher_options())),
         bookmarks_(dynamic_cast<client::BookmarkingPublisher&>(*publisher_)) {
     std::vector<RawPort> ports;
     for (const InRoute& route : routes) add(route, ports);
@@ -106,6 +112,7 @@ class Inbound final : public Leg {
   /// The broker is out of reach, and may have lost the strays, or may resend them to the next bridge. Tags
   /// and bookmarks tell that one which are saved, but bookmarks only within a round.
   void finish() override {
+    flush(nullptr);
     if (!lineup_.holds_only_copy()) return;
     sort_by_tag();
     // Before a first round, some may be of an earlier bridge's last round.
@@ -120,7 +127,8 @@ class Inbound final : public Leg {
              "the bridge was stopped; it comes again, unless the broker has lost it");
       }
     }
-    save_fresh(sift(round, false));
+    send(sift(round, false));
+    flush(nullptr);
   }
 
  private:
@@ -143,6 +151,18 @@ class Inbound final : public Leg {
     const RawPort* port = nullptr;
     Reading reading;
   };
+
+  PublisherOptions publisher_options() {
+    PublisherOptions options{.session = "mqtt-" + shared_.broker.client_id};
+    if (std::ranges::find(routes_, Format::envelope, &InRoute::format) == routes_.end()) return options;
+    // A round and `bytes_ahead` limit it. To wait for room would keep out what a full shard waits for.
+    options.window_bytes = std::numeric_limits<std::size_t>::max();
+    options.on_saved = [this](Receipt receipt) {
+      const std::scoped_lock lock(ahead_mutex_);
+      unsaved_ahead_.erase(receipt.number);
+    };
+    return options;
+  }
 
   [[nodiscard]] std::string own_topic(std::string_view name) const {
     return fmt::format("tagwarden/{}/{}", shared_.broker.client_id, name);
@@ -194,6 +214,7 @@ class Inbound final : public Leg {
         const Target* target = target_of(entry->message.topic);
         if (target == nullptr) continue;
         if (is_tagged(target)) entry->need = Lineup::Need::save;  // Its tag tells if it is a repeat.
+        if (entry->message.went_ahead) continue;
         candidates.push_back({&entry->message, target->port.handle});
         needs.push_back(&entry->need);
       }
@@ -283,20 +304,23 @@ class Inbound final : public Leg {
     for (; !stop.stop_requested() || lineup_.holds_only_copy(); is_first = false) {
       if (is_open && !inbox.settled(100ms)) continue;
       if (std::exchange(is_open, false)) repeats_.end_round();
-      if (repeats_.must_close()) publisher_->wait_saved(close_round());
       const bool is_due =
           lineup_.holds_unacknowledged() || (!lineup_.empty() && !inbox.holds_unacknowledged());
       std::deque<Message> stored = inbox.take(is_first || is_due ? 0ms : 100ms);
       const std::size_t count = stored.size();
       lineup_.add(std::move(stored), count);
       if (is_first) sort_by_tag();
+      flush(&inbox);  // The last connection may have ended during a save.
+      if (repeats_.must_close()) publisher_->wait_saved(close_round());
       const bool owes_nothing = !inbox.holds_unacknowledged() && !lineup_.holds_unacknowledged();
       const std::vector<Message> round = lineup_.take_round(owes_nothing);
       if (!round.empty() || is_first) {
-        save_fresh(sift(round, is_first));
+        send(sift(round, is_first));
+        has_had_round_ = true;
+        flush(&inbox);
         inbox.acknowledge(round);
         for (const Message& message : round) spare_.note_saved(message);
-        is_open = has_had_round_ = true;
+        is_open = true;
         is_closed = is_closed && round.empty();
       } else if (inbox.is_spent()) {
         throw Redial("the broker sent more than the bridge holds at once, so it must ask again for the rest");
@@ -318,6 +342,7 @@ class Inbound final : public Leg {
     std::vector<Repeats::Candidate> candidates;
     std::vector<const Target*> targets;
     for (const Message& message : messages) {
+      if (message.went_ahead) continue;
       if (const Target* target = target_of(message.topic)) {
         candidates.push_back({&message, target->port.handle});
         targets.push_back(target);
@@ -344,7 +369,7 @@ class Inbound final : public Leg {
     return items;
   }
 
-  void save_fresh(const std::vector<Item>& items) {
+  void send(const std::vector<Item>& items) {
     // The node judges these too, by its own time, so it must first say what that is.
     std::vector<RawPort> perishable;
     const auto is_perishable = [](const Item& item) {
@@ -361,7 +386,6 @@ class Inbound final : public Leg {
       node_time = std::max(node_time, latest_node_time(client_));
     }
 
-    std::uint64_t sent = 0;
     for (const Item& item : items) {
       const auto& [message, port, reading] = item;
       if (is_perishable(item) && message->expiry < boot_time()) {
@@ -373,9 +397,14 @@ class Inbound final : public Leg {
       const auto bookmark = port->client_tags ? std::nullopt : repeats_.mark(port->handle, *message);
       std::optional<Time> last_stamp;
       if (is_perishable(item)) last_stamp = later_by(node_time, *message->expiry - as_of);
-      bookmarks_.send_with(bookmark, *port, {reading.value, reading.tag, reading.progress}, last_stamp);
+      // Or its receipt could come before it is noted.
+      std::unique_lock lock(ahead_mutex_, std::defer_lock);
+      if (flushed_.valid()) lock.lock();
+      last_sent_ =
+          bookmarks_.send_with(bookmark, *port, {reading.value, reading.tag, reading.progress}, last_stamp);
       if (bookmark && port->handle != last_port_.handle) last_port_ = *port;
-      ++sent;
+      if (lock) unsaved_ahead_[last_sent_] = port->handle;
+      ++unsaved_;
     }
     keep_dropped();
     if (const std::size_t count = std::exchange(overtaken_, 0)) {
@@ -383,10 +412,47 @@ class Inbound final : public Leg {
       complain(
           fmt::format("there is a gap: {} messages came after their ports had passed their tags", count));
     }
-    if (sent > 0) publisher_->flush();
+  }
+
+  /// Waits until all that was sent is saved. A full shard may refuse that until it has a tagged message
+  /// which stands further back, or which only the next connection can bring.
+  void flush(Inbox* inbox) {
+    if (unsaved_ == 0) return;
+    if (inbox == nullptr || !any_tagged_) publisher_->flush();
+    // The patience grows, or what goes ahead could keep a slow shard's flush from ever ending.
+    for (Duration patience = time_to_save; flushed_.valid() || publisher_->saved() < last_sent_;
+         patience *= 2) {
+      if (!flushed_.valid()) flushed_ = std::async(std::launch::async, [this] { publisher_->flush(); });
+      for (Duration wait = patience;
+           inbox != nullptr && flushed_.wait_for(wait) == std::future_status::timeout; wait = time_to_save)
+        send_ahead(*inbox);
+      flushed_.get();
+    }
     const std::uint64_t expired = bookmarks_.take_expired();
     shared_.counts.stale += expired;
-    shared_.counts.saved += sent - expired;
+    shared_.counts.saved += std::exchange(unsaved_, 0) - expired;
+  }
+
+  /// Tagged messages need no bookmarks, so any number may be saved and not acknowledged. Each port's keep
+  /// their order, and are acknowledged in their rounds.
+  void send_ahead(Inbox& inbox) {
+    std::unordered_map<PortHandle, std::size_t> bytes;
+    {
+      const std::scoped_lock lock(ahead_mutex_);
+      for (const auto& [number, port] : unsaved_ahead_) bytes[port] = bytes_ahead;
+    }
+    std::vector<Message> chosen;
+    const auto choose = [&](Message& message) {
+      const Target* target = message.went_ahead ? nullptr : target_of(message.topic);
+      if (!is_tagged(target) || bytes[target->port.handle] >= bytes_ahead) return;
+      bytes[target->port.handle] += sizeof message + message.payload.size();
+      chosen.push_back(message);
+      message.went_ahead = true;
+    };
+    lineup_.visit(choose);
+    inbox.visit(choose);
+    send(sift(chosen, false));
+    inbox.throw_if_failed();
   }
 
   void add(const InRoute& route, std::vector<RawPort>& all) {
@@ -432,6 +498,17 @@ class Inbound final : public Leg {
       throw Error("it needs a tag and a value, or progress, or both");
   }
 
+  /// A shard hears no question that stands behind a message which it refuses.
+  Publisher& asker() {
+    if (!flushed_.valid()) return *publisher_;
+    if (!second_publisher_) {
+      second_publisher_ = client_.publisher();
+      // In the same order, the ports get the same handles.
+      for (const InRoute& route : routes_) second_publisher_->raw_ports(route.port);
+    }
+    return *second_publisher_;
+  }
+
   /// Only the node's clock decides this. One wrong tag would make every later message look like a repeat.
   bool is_too_far_ahead(const RawPort& port, Tag tag) {
     Range& range = ranges_.at(port.handle);
@@ -439,7 +516,7 @@ class Inbound final : public Leg {
     const Duration now = boot_time();
     if (now - range.asked_at < word_lasts && tag.time > range.latest + word_lasts) return true;
     range.asked_at = now;
-    range.latest = publisher_->latest({&port, 1}).front();
+    range.latest = asker().latest({&port, 1}).front();
     return tag.time > range.latest;
   }
 
@@ -498,8 +575,15 @@ class Inbound final : public Leg {
 
   Client& client_;
   const Shared& shared_;
+  const std::vector<InRoute> routes_;
+  std::mutex ahead_mutex_;
+  std::map<std::uint64_t, PortHandle> unsaved_ahead_;  // By number.
   std::unique_ptr<Publisher> publisher_;
   client::BookmarkingPublisher& bookmarks_;
+  std::unique_ptr<Publisher> second_publisher_;
+  std::future<void> flushed_;  // It may outlast a connection.
+  std::uint64_t last_sent_ = 0;
+  std::uint64_t unsaved_ = 0;
   std::unique_ptr<BrokerLink> successor_;  // The connection of the next run, if it is made already.
   Repeats repeats_;
   Lineup lineup_;

@@ -96,6 +96,16 @@ std::deque<Message> Inbox::take(Duration wait) {
   return stored;
 }
 
+void Inbox::visit(const std::function<void(Message&)>& visitor) {
+  const std::scoped_lock lock(mutex_);
+  for (Message& message : messages_) visitor(message);
+}
+
+void Inbox::throw_if_failed() {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+}
+
 void Inbox::acknowledge(const std::vector<Message>& round) {
   const std::scoped_lock lock(mutex_);
   for (const Message& message : round)

@@ -27,6 +27,9 @@ class Inbox {
   bool settled(Duration wait);
   /// The messages that the broker has stored, for which it waits up to `wait`.
   std::deque<Message> take(Duration wait);
+  /// Shows those that wait, stored or not, in their order. It does not throw.
+  void visit(const std::function<void(Message&)>& visitor);
+  void throw_if_failed();
   void acknowledge(const std::vector<Message>& round);
   /// Whether any message at QoS 1 waits, stored or not, or has gone unread.
   bool holds_unacknowledged();

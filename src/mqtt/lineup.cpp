@@ -48,6 +48,7 @@ void Lineup::add_resend(Entry entry) {
   if (stray != nullptr && (is_past_last_round_ || stray->is_of_last_round || is_next())) {
     is_past_last_round_ = is_past_last_round_ || !stray->is_of_last_round;
     resent_to_ = stray->arrival;
+    entry.message.went_ahead = entry.message.went_ahead || stray->message.went_ahead;
     stray->message = std::move(entry.message);
     stray->need = std::max(stray->need, entry.need);
     awaited_.erase(found);
@@ -81,6 +82,12 @@ void Lineup::sort(const std::function<std::optional<PortAndTag>(const Message&)>
       *places[each].second = std::move(sorted[each].second);
   }
   index();
+}
+
+void Lineup::visit(const std::function<void(Message&)>& visitor) {
+  for (Entry& entry : entries_) {
+    if (!entry.message.is_stray || entry.need == Need::save) visitor(entry.message);
+  }
 }
 
 std::vector<Message> Lineup::take_round(bool all_resent) {

@@ -39,6 +39,8 @@ class Lineup {
   void add(std::deque<Message> messages, std::size_t stored);
   /// Sorts each port's messages among the places that they have.
   void sort(const std::function<std::optional<PortAndTag>(const Message&)>& tag_of);
+  /// Shows those that a round would bring as things stand, in their order.
+  void visit(const std::function<void(Message&)>& visitor);
   /// `all_resent` says that the broker has had room to resend all that it has.
   std::vector<Message> take_round(bool all_resent);
 

@@ -47,6 +47,7 @@ struct Message {
   std::optional<Duration> expiry;  // What is left of it. BrokerLink makes it a boot time.
   bool waited_unread = false;      // It came at some time during a pause of the bridge.
   bool is_stray = false;           // An earlier connection brought it, and it is no copy.
+  bool went_ahead = false;         // It has been dealt with before its round.
 };
 
 /// To a publication, a subscription or the end of one.

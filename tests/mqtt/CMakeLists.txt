@@ -5,9 +5,11 @@ target_compile_definitions(bridge_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarde
                                                MQTT_PAGE="${PROJECT_SOURCE_DIR}/docs/mqtt.md")
 add_dependencies(bridge_test tagwarden books)
 
-# It uses the Python package, which is not built with sanitizers.
+# They use the Python package, which is not built with sanitizers.
 if(NOT TAGWARDEN_SANITIZE)
-  add_test(NAME bridge.odd_brokers COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/odd_brokers_test.py)
-  set_tests_properties(bridge.odd_brokers PROPERTIES TIMEOUT 600 ENVIRONMENT
-                       "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python3/dist-packages:${PROJECT_SOURCE_DIR}/python/tests")
+  foreach(name odd_brokers full_shard)
+    add_test(NAME bridge.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
+    set_tests_properties(bridge.${name} PROPERTIES TIMEOUT 600 ENVIRONMENT
+                         "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python3/dist-packages:${PROJECT_SOURCE_DIR}/python/tests")
+  endforeach()
 endif()

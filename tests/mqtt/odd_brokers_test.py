@@ -1,18 +1,15 @@
 """The bridge against a scripted broker, for what a real one does only by chance."""
 
-import json
 import os
-import queue
 import signal
 import socket
-import struct
 import subprocess
-import threading
 import time
 import unittest
 from contextlib import suppress
 
-from local_cluster import BUILD, PATIENCE, cluster_of, first, wait_for
+from local_cluster import PATIENCE, cluster_of, first, wait_for
+from scripted_broker import ScriptedBrokerTest, message, tagged
 
 MODULE = """
 import tagwarden as tw
@@ -29,92 +26,16 @@ ingress.gate.tags = "%s"
 federate.reader.type = "Reader"
 connect = [{ from = "gate", to = "reader" }]
 """
-CONNECT, PUBACK, SUBSCRIBE, UNSUBSCRIBE, PING = 1, 4, 8, 10, 12
 
 
-def packet(head, body):
-    return bytes([head, len(body)]) + body
-
-
-def message(number, value, *, resent=False, subscription=1, expires=False):
-    """At QoS 0 if the number is 0."""
-    head, identifier = (0x32 | 8 * resent, struct.pack(">H", number)) if number else (0x30, b"")
-    properties = bytes([0x0B, subscription]) + struct.pack(">BI", 0x02, 3600) * expires
-    header = b"\0\4gate" + identifier + bytes([len(properties)]) + properties
-    return packet(head, header + json.dumps(value).encode())
-
-
-def tagged(value):
-    return {"tag": f"{value}us", "value": value}
-
-
-class Connection:
-    def __init__(self, link, resumed, marked, greeting):
-        self.link = link
-        self.acknowledged = []
-        self.pings = 0
-        threading.Thread(target=self.serve, args=[resumed, marked, greeting], daemon=True).start()
-
-    def serve(self, resumed, marked, greeting):
-        with suppress(OSError), self.link, self.link.makefile("rb") as stream:
-            while head := stream.read(2):
-                kind, body = head[0] >> 4, stream.read(head[1])
-                if kind == CONNECT:
-                    self.link.sendall(packet(0x20, bytes([resumed, 0, 0])) + greeting)
-                elif kind == PUBACK:
-                    self.acknowledged += struct.unpack(">H", body[:2])
-                elif kind == SUBSCRIBE:
-                    self.link.sendall(packet(0x90, body[:2] + b"\0\1"))
-                elif kind == UNSUBSCRIBE:
-                    self.link.sendall(packet(0xB0, body[:2] + bytes([0, 0 if marked else 0x11])))
-                elif kind == PING:
-                    self.link.sendall(packet(0xD0, b""))
-                    self.pings += 1
-
-    def send(self, *messages):
-        """Returns once the bridge has read them, and has heard that they are stored."""
-        self.link.sendall(b"".join(messages))
-        pings = self.pings
-        wait_for("pings", lambda: self.pings > pings + 2)
-
-    def cut(self):
-        self.link.shutdown(socket.SHUT_RDWR)
-
-
-class OddBrokersTest(unittest.TestCase):
+class OddBrokersTest(ScriptedBrokerTest):
     def start(self, tags, module=MODULE):
         self.cluster = self.enterContext(cluster_of(FEDERATION % tags))
         (self.cluster.folder / "reader.py").write_text(module)
         self.client = self.enterContext(self.cluster.start("--nodes", "1"))
         self.saved = self.enterContext(self.client.subscribe("gate"))
-        self.listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        self.callers, self.unanswered = queue.Queue(), []
-        threading.Thread(target=self.listen, daemon=True).start()
-        file, self.log = self.cluster.folder / "bridge.toml", self.cluster.folder / "bridge.log"
-        file.write_text(f'[broker]\nhost = "127.0.0.1"\nport = {self.listener.getsockname()[1]}\n'
-                        'client_id = "quay"\nkeepalive = "5s"\n[[in]]\ntopic = "gate"\nport = "gate"\n'
-                        f'format = "{"envelope" if tags == "client" else "json"}"\n')
-        self.bridge = bridge = subprocess.Popen(
-            [BUILD / "bin/tagwarden", "mqtt", file, "--cluster", self.cluster.data / "cluster.toml"],
-            stderr=self.enterContext(self.log.open("w")))
-        self.addCleanup(bridge.wait)
-        self.addCleanup(bridge.kill)
-        connection = self.accept(resumed=False)
-        wait_for("the bridge", lambda: "is ready" in self.log.read_text())
-        return connection
-
-    def listen(self):
-        """Only the bridge's own session is served."""
-        with suppress(OSError):
-            while link := self.listener.accept()[0]:
-                if b"quay-in" in (request := link.recv(100, socket.MSG_PEEK)):
-                    self.callers.put(link)
-                else:
-                    self.unanswered.append(request)
-                    link.close()
-
-    def accept(self, *messages, resumed=True, marked=True):
-        return Connection(self.callers.get(timeout=PATIENCE), resumed, marked, b"".join(messages))
+        return self.start_bridge('[[in]]\ntopic = "gate"\nport = "gate"\n'
+                                 f'format = "{"envelope" if tags == "client" else "json"}"\n')
 
     def hold(self, connection, *messages):
         """The bridge reads these while it waits for the node with the first round, and is then cut off."""
@@ -176,14 +97,14 @@ class OddBrokersTest(unittest.TestCase):
         old = self.start("node")
         self.bridge.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, self.bridge.pid, os.WSTOPPED)
-        old.link.sendall(message(1, 1, expires=True))
+        old.link.sendall(message(1, 1, expires=3600))
         time.sleep(1.5)
         self.bridge.send_signal(signal.SIGCONT)
         wait_for("the next call", self.callers.qsize)
         with suppress(OSError):
             old.link.sendall(message(0, 2))
             old.link.shutdown(socket.SHUT_WR)
-        self.accept(message(1, 1, resent=True, expires=True), message(0, 3))
+        self.accept(message(1, 1, resent=True, expires=3600), message(0, 3))
         self.expect([1, 2, 3])
 
     def test_a_bookmark_does_not_stay_open_until_its_identifier_comes_round(self):
