@@ -10,6 +10,19 @@ To skip only after a takeover would need the broker's word, which a broken conne
 
 **Cost.** A command that is made while the bridge has no connection is dropped, even if its deadline has not passed. A connection waits twice the clock's doubt before its first command.
 
-**Left.** The fence is the connection's name, which has the route's place in the file. Bridges whose routes stand in different places must not overlap.
+## A route that has moved
 
-**Test.** `BridgeFaults.ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack`, which failed before.
+The fence is the connection's name, which had the route's place in the file. A model testing the bridge from outside put a new route in front, and 99 of 258 commands came twice (`reordered-routes-repeat-commands`).
+The name is now a hash of the topic, or of the durable subscriber. Further routes with that topic count on from it.
+
+| Option | Verdict |
+|---|---|
+| Hash the port too | A route whose pattern is widened would lose its fence. |
+| One connection for all commands | It has no gap, but one route's burst would hold up another's brakes. |
+| A further connection as the fence, pinged before each burst | It has no gap either, but needs a thread that all routes wait for. Not built. |
+
+**Cost.** The client ids change, so a bridge does not displace one of an earlier version. A route whose topic is edited in place, as from `bank/0` to `bank/{}`, no longer displaces its old self.
+
+**Still open.** That, and routes which share a topic and change places (`moved-route-of-shared-topic-repeats`).
+
+**Tests.** `BridgeFaults.ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack` and `ABridgeIsReplacedThoughItsRouteHasMovedInTheFile`, which each failed before.

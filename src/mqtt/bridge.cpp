@@ -1,5 +1,7 @@
 #include "mqtt/bridge.hpp"
 
+#include <xxhash.h>
+
 #include <future>
 #include <map>
 
@@ -40,13 +42,21 @@ void keep_running(Leg& leg, const Shared& shared, const std::stop_token& stop,
   leg.finish();
 }
 
-/// The routes of a durable subscriber share a connection, which has the number of the first.
-std::map<std::ptrdiff_t, std::vector<OutRoute>> by_connection(const std::vector<OutRoute>& routes) {
-  std::map<std::ptrdiff_t, std::vector<OutRoute>> connections;
-  for (auto route = routes.begin(); route != routes.end(); ++route) {
-    const auto first =
-        route->durable.empty() ? route : std::ranges::find(routes, route->durable, &OutRoute::durable);
-    connections[first - routes.begin()].push_back(*route);
+/// Two bridges send no command twice if they take its connection from each other. So a connection is named by
+/// its topic, wherever its route stands in the file. The routes of a durable subscriber share one.
+std::map<std::string, std::vector<OutRoute>> by_connection(const std::vector<OutRoute>& routes) {
+  std::map<std::string, std::vector<OutRoute>> connections;
+  for (const OutRoute& route : routes) {
+    const std::string key = route.durable.empty() ? route.topic : "#" + route.durable;
+    const auto name = [](std::uint32_t number) { return fmt::format("{:08x}", number); };
+    const auto is_taken = [&](std::uint32_t number) {
+      const auto found = connections.find(name(number));
+      return found != connections.end() &&
+             (route.durable.empty() || found->second.front().durable != route.durable);
+    };
+    std::uint32_t number = XXH32(key.data(), key.size(), 0);
+    while (is_taken(number)) ++number;
+    connections[name(number)].push_back(route);
   }
   return connections;
 }
@@ -74,8 +84,8 @@ void run_bridge(Client& client, const Settings& settings, Counts& counts, std::s
         if (--unready == 0) say("the bridge is ready");
       });
     } catch (const std::exception& error) {
-      // Another leg may be stuck in an outage, so the cause cannot wait for it.
-      if (legs > 1) say(fmt::format("stopping: {}", error.what()));
+      // Any leg may be stuck in an outage, so the cause cannot wait for it.
+      if (legs > 1 || leg) say(fmt::format("stopping: {}", error.what()));
       stop.request_stop();
       throw;
     }

@@ -282,6 +282,40 @@ TEST_F(BridgeFaults, ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack) {
   EXPECT_EQ(json::parse(device.listen(301)[300].payload).at("amount"), 301);
 }
 
+TEST_F(BridgeFaults, ABridgeIsReplacedThoughItsRouteHasMovedInTheFile) {
+  launch(1);
+  start_broker();
+  Device device(port_, "brake");
+  const std::string route = "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n";
+  Program& old = start_bridge(route);
+  old.signal(SIGSTOP);
+  Program& next = start_bridge("[[out]]\ntopic = 'horn'\nport = 'metered'\ndeadline = '1h'\n" + route);
+  next.signal(SIGSTOP);
+  old.signal(SIGCONT);
+  old.await_text("connected to the broker");
+  charge(*connect().publisher(), 1, 3);
+  device.listen(3);
+  crash(old);
+  next.signal(SIGCONT);
+  const auto& heard = device.listen([&](const auto& so_far) {
+    charge(*connect().publisher(), 4, 4);
+    return so_far.size() > 3;
+  });
+  EXPECT_EQ(json::parse(heard[3].payload).at("amount"), 4);
+}
+
+TEST_F(BridgeFaults, RoutesWithOneTopicDoNotTakeEachOthersConnection) {
+  launch(1);
+  start_broker();
+  Device device(port_, "brake");
+  Program& bridge = start_bridge(
+      "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n"
+      "[[out]]\ntopic = 'brake'\nport = 'gate'\ndeadline = '1h'\n");
+  charge(*connect().publisher(), 1, 1);
+  device.listen(2);
+  EXPECT_THAT(bridge.err(), testing::Not(HasSubstr("no connection")));
+}
+
 TEST_F(BridgeFaults, AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt) {
   launch(1);
   start_broker("allow_anonymous true\nmessage_size_limit 20");
