@@ -22,7 +22,21 @@ One broken connection lost 256 of 135,000 pulses. A clean restart changed 35,000
 
 **Cost.** 16 bytes for each message that is held, and 8 in the index. At most one more commit in 16 rounds.
 
-**Left.** By reading, and not shown: a bookmark's namesake can itself be among the first 256 resends, and those up to it then count as `repeated`.
-If the 65,000 before it have expired, the bridge reads the same bytes as for a true resend. To save both would double a round of expiring messages at each ordinary break.
+**Still open.** A bookmark's namesake can itself be among the first 256 resends, once the 65,000 before it have expired. Those up to it then count as `repeated`.
+A model testing the bridge from outside showed it (`namesake-after-expiries-lost`). A bare MQTT client then tried to tell the cases apart, on Mosquitto with a pulse and 65,534 expiring readings queued.
+
+| History | The next connection reads | A subscription made after the acknowledgements |
+|---|---|---|
+| The acknowledgements are lost | The pulse, as a resend under identifier 1 | Is missing |
+| They arrive, and a second pulse was queued | The same bytes | Is there |
+| The same, but the line breaks just behind them | The same bytes | Is missing |
+
+The first and third need opposite answers, and nothing that the bridge can read differs. So each rule loses or doubles in one of them.
+
+| Option | Verdict |
+|---|---|
+| Save both | It doubles a round of expiring messages at each ordinary break. |
+| Mark each acknowledged round by a subscription | It only narrows the case to the third row. It needs rights to two more topics and changes a subscription in each round, and a broker that keeps subscriptions better than acknowledgements would double a round. Not built. |
+| A window too small for the flood | Each acknowledgement frees up to a window more, so only a window of one holds. |
 
 **Tests.** `Lineup.ABacklogWhoseIdentifiersWrapIsResentInItsOrder`, `ARoundIsNotResentOnItsOwnConnection`, `ALaterEqualResendDoesNotTakeThePlaceOfOneThatHasExpired` and `Repeats.ABookmarkIsNotFoundAgainAfterTheIdentifiersWrap` failed before, as did `test_a_bookmark_does_not_stay_open_until_its_identifier_comes_round`.
