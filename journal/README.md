@@ -184,6 +184,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Room was miscounted, so disks filled or a log stayed at its quota](bug-room-miscounted.md)
 - [A table of numbers, sorted and edited at once, swapped its members' states](bug-rows-sorted-and-edited.md)
 - [Two C++ types with one short name were wired together](bug-same-name-types-wired.md)
+- [Two ends read one message differently](bug-ends-disagree-on-meanings.md)
+- [New code read the planned Params as something else](bug-params-misread.md)
 - [A session was closed or taken over on some shards only](bug-session-on-some-shards-only.md)
 - [One client's sessions aborted the node, or shut all others out](bug-sessions-fill-the-shard.md)
 - [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)

@@ -61,11 +61,15 @@ class Client {
   /// Returns once the subscription has begun. Its messages must have the shape of `expected`, if it is given.
   std::unique_ptr<Subscription> subscribe_raw(const SubscriptionOptions& options,
                                               const Schema* expected = nullptr);
+  /// Their units and enumerators must also agree with `facts`.
+  std::unique_ptr<Subscription> subscribe_raw(const SubscriptionOptions& options, const Schema& expected,
+                                              const Facts& facts);
 
   template <class T>
   std::unique_ptr<Subscription> subscribe(const SubscriptionOptions& options) {
-    const Schema expected = schema_of<T>();
-    return subscribe_raw(options, &expected);
+    Facts facts;
+    detail::add_facts<T>(facts, "message");
+    return subscribe_raw(options, schema_of<T>(), facts);
   }
 
  private:

@@ -10,6 +10,7 @@
 #include "tagwarden/client_error.hpp"
 #include "tagwarden/codec.hpp"
 #include "tagwarden/describe.hpp"
+#include "tagwarden/facts.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw {
@@ -68,9 +69,10 @@ class Publisher {
 
   template <class T>
   std::vector<Port<T>> ports(const std::string& pattern) {
-    const Schema expected = schema_of<T>();
+    Facts facts;
+    detail::add_facts<T>(facts, "message");
     std::vector<Port<T>> typed;
-    for (RawPort& port : raw_ports(pattern, &expected)) typed.push_back({std::move(port)});
+    for (RawPort& port : raw_ports(pattern, schema_of<T>(), facts)) typed.push_back({std::move(port)});
     return typed;
   }
 
@@ -143,6 +145,10 @@ class Publisher {
   /// Waits for room once, and then takes all the messages, even past the window. If it throws, it has taken
   /// none, or the publisher has failed. Returns the last one's number.
   virtual std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) = 0;
+
+  /// Their units and enumerators must also agree with `facts`.
+  virtual std::vector<RawPort> raw_ports(const std::string& pattern, const Schema& expected,
+                                         const Facts& facts) = 0;
 };
 
 }  // namespace tw

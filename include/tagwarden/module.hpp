@@ -42,6 +42,9 @@ PortMeanings meanings_of(const std::string& type) {
   return meanings;
 }
 
+/// What stands for the port in the facts of Params. No port can have this name.
+inline constexpr const char* params_as_port = "its Params";
+
 template <class T>
 void find_facts(const std::string& type, Facts& facts) {
   if (type != name_of<T>()) return;
@@ -50,7 +53,12 @@ void find_facts(const std::string& type, Facts& facts) {
   } else {
     const T prototype{};
     Registry::add_port_facts(prototype, facts);
-    if constexpr (std::is_base_of_v<Federate, T>) add_facts<typename FederateType<T>::State>(facts, {});
+  }
+  if constexpr (std::is_base_of_v<Federate, T>) {
+    add_facts<typename FederateType<T>::State>(facts, {});
+    add_facts<typename FederateType<T>::Params>(facts, params_as_port);
+  } else {
+    add_facts<ParamsOrNone<T>>(facts, params_as_port);
   }
 }
 

@@ -29,14 +29,23 @@ struct PythonClient {
   tw::detail::HomeProcess home;
 };
 
+using SubjectsAndSenses = std::vector<std::pair<std::string, std::string>>;
+
+struct Expected {
+  Schema schema;
+  Facts facts;
+};
+
 /// The declared codec for every port, or else one for each schema that they have.
 class Codecs {
  public:
-  explicit Codecs(SharedCodec declared) : declared_(std::move(declared)) {}
+  Codecs(SharedCodec declared, const SubjectsAndSenses& facts) : declared_(std::move(declared)) {
+    for (const auto& [subject, sense] : facts) facts_.push_back({.subject = subject, .sense = sense});
+  }
 
   /// A copy, for a call that may outlast its caller.
-  [[nodiscard]] std::shared_ptr<const Schema> expected() const {
-    return declared_ ? std::make_shared<Schema>(declared_->schema()) : nullptr;
+  [[nodiscard]] std::optional<Expected> expected() const {
+    return declared_ ? std::optional{Expected{declared_->schema(), facts_}} : std::nullopt;
   }
 
   SharedCodec of(const Schema& schema) {
@@ -48,6 +57,7 @@ class Codecs {
 
  private:
   SharedCodec declared_;
+  Facts facts_;
   std::map<const Schema*, SharedCodec> made_;
 };
 

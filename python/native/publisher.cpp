@@ -38,11 +38,13 @@ class PythonPublisher {
     return interruptibly([publisher = publisher_.get(), call = std::move(call)] { return call(*publisher); });
   }
 
-  [[nodiscard]] std::vector<PythonPort> ports(const std::string& pattern, SharedCodec declared) const {
-    Codecs codecs{std::move(declared)};
+  [[nodiscard]] std::vector<PythonPort> ports(const std::string& pattern, SharedCodec declared,
+                                              const SubjectsAndSenses& facts) const {
+    Codecs codecs{std::move(declared), facts};
     std::vector<PythonPort> ports;
     for (const RawPort& port : waiting([pattern, expected = codecs.expected()](Publisher& publisher) {
-           return publisher.raw_ports(pattern, expected.get());
+           return expected ? publisher.raw_ports(pattern, expected->schema, expected->facts)
+                           : publisher.raw_ports(pattern);
          })) {
       ports.push_back({port, codecs.of(*port.schema)});
     }

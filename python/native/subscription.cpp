@@ -13,7 +13,8 @@ class PythonSubscription {
                      py::type message_type)
       : subscription_("subscription",
                       interruptibly([client = client.client.get(), options, expected = codecs.expected()] {
-                        return client->subscribe_raw(options, expected.get());
+                        return expected ? client->subscribe_raw(options, expected->schema, expected->facts)
+                                        : client->subscribe_raw(options);
                       })),
         message_type_(std::move(message_type)) {
     for (const Source& source : subscription_.get()->sources()) {
@@ -133,11 +134,11 @@ void bind_subscription(py::module_& core) {
   py::class_<PythonSubscription>(core, "Subscription")
       .def(py::init([](const PythonClient& client, std::vector<std::string> ports, std::string durable,
                        std::string cursor, bool from_start, bool until_stop, std::size_t window_bytes,
-                       SharedCodec declared, py::type message_type) {
+                       SharedCodec declared, const SubjectsAndSenses& facts, py::type message_type) {
         return PythonSubscription{
             client,
             {std::move(ports), std::move(durable), std::move(cursor), from_start, until_stop, window_bytes},
-            Codecs{std::move(declared)},
+            Codecs{std::move(declared), facts},
             std::move(message_type)};
       }))
       .def("offer_one", &PythonSubscription::offer_one)

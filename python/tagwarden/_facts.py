@@ -7,6 +7,8 @@ from typing import Any
 from ._core import Form, Kind
 from ._shapes import Shape, name_of, shape_of
 
+PARAMS = "its Params"  # Stands for the port in their facts, as in tagwarden/module.hpp.
+
 
 def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
     """With no `port`, the hint is a state's."""
@@ -18,11 +20,17 @@ def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
         members: Any = shape.python_type if shape.form == Form.member else ()
         namesakes = Counter(member.name.lower() for member in members)
         for member in members:
+            number = str(int(member.value))
             # In lower case, as C++ mostly has them.
-            yield port, f"{path} value {member.value}", member.name.lower()
+            yield port, f"{path} value {number}", member.name.lower()
             if namesakes[member.name.lower()] == 1:
-                yield port, f"{path} name {member.name.lower()}", str(member.value)
-            yield port, f"{path} spelling {member.name}", str(member.value)  # Tells mW from MW.
+                yield port, f"{path} name {member.name.lower()}", number
+            yield port, f"{path} spelling {member.name}", number  # Tells mW from MW.
+
+
+def facts_for_client(hint: Any) -> list[tuple[str, str]]:
+    """Subjects and senses, which a port's must not contradict."""
+    return [] if hint is None else [(subject, sense) for _, subject, sense in facts_of(hint, "message")]
 
 
 def parts_of(shape: Shape, path: str) -> Iterator[tuple[str, Shape]]:

@@ -14,7 +14,7 @@ from typing import Any
 from . import _lookups, _versions
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
-from ._facts import facts_of
+from ._facts import PARAMS, facts_of
 from ._plain import MUST_RUN, is_plain
 from ._shapes import codec_of, hints_of
 from ._versions import Version
@@ -108,7 +108,7 @@ def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Dec
                               params and codec_of(params), params and defaults_of(params),
                               state and codec_of(state), 1 if is_sink else given.state_version)
 
-    facts = list(facts_of(state))
+    facts = [*facts_of(state), *facts_of(params, PARAMS)]
     members = {value: name for name, value in attributes.items() if isinstance(value, Member)}
     for member, name in members.items():
         if name in RESERVED:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar, overload
 
 from . import _core
+from ._facts import facts_for_client
 from ._scope import Scoped
 from ._shapes import codec_of
 from .publisher import Publisher
@@ -102,7 +103,8 @@ class Client(Scoped):
         """
         declared = None if of is None else codec_of(of)
         return Subscription(_core.Subscription(self._core, list(ports), durable, cursor, from_start,
-                                               until_stop, window_bytes, declared, Message))
+                                               until_stop, window_bytes, declared, facts_for_client(of),
+                                               Message))
 
     def status(self, timeout: float = 3) -> dict[str, Any]:
         """What `tagwarden status --json` prints. A node that is silent for `timeout` is unreachable."""

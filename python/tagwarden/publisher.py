@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, Generic, TypeVar, overload
 
 from . import _core
+from ._facts import facts_for_client
 from ._scope import Scoped
 from ._shapes import codec_of
 from .errors import ClientError, MessageRefused
@@ -62,7 +63,7 @@ class Publisher(Scoped):
 
     def ports(self, pattern: str, of: Any = None) -> list[Port[Any]]:
         """Those that a pattern such as "lidar[0..99]" names. They must have the shape `of`, if given."""
-        found = self._core.ports(pattern, None if of is None else codec_of(of))
+        found = self._core.ports(pattern, None if of is None else codec_of(of), facts_for_client(of))
         return [Port(self._core, port) for port in found]
 
     @overload

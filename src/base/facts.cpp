@@ -16,6 +16,15 @@ std::span<const Fact> about(const Facts& facts, std::string_view port) {
   return std::ranges::equal_range(facts, port, std::less{}, &Fact::port);
 }
 
+std::vector<std::span<const Fact>> by_port(const Facts& facts) {
+  std::vector<std::span<const Fact>> ports;
+  for (std::span<const Fact> rest = facts; !rest.empty(); rest = rest.subspan(ports.back().size())) {
+    const auto is_other = [&](const Fact& fact) { return fact.port != rest.front().port; };
+    ports.emplace_back(rest.begin(), std::ranges::find_if(rest, is_other));
+  }
+  return ports;
+}
+
 std::optional<std::string> contradiction(std::span<const Fact> before, std::span<const Fact> after) {
   for (const Fact& old : before) {
     const auto now = std::ranges::lower_bound(after, old.subject, {}, &Fact::subject);
@@ -27,10 +36,9 @@ std::optional<std::string> contradiction(std::span<const Fact> before, std::span
 }
 
 std::optional<std::string> contradiction_in_ports(const Facts& before, const Facts& after) {
-  for (std::size_t next = about_state(before).size(); next < before.size();) {
-    const std::span<const Fact> port = about(before, before[next].port);
-    if (auto found = contradiction(port, about(after, before[next].port))) return found;
-    next += port.size();
+  for (const std::span<const Fact> port : by_port(before)) {
+    if (port.front().port.empty()) continue;
+    if (auto found = contradiction(port, about(after, port.front().port))) return found;
   }
   return std::nullopt;
 }

@@ -23,11 +23,14 @@ const Facts& facts_of(const abi::Type& type);
 std::span<const Fact> about(const Facts& facts, std::string_view port);
 inline std::span<const Fact> about_state(const Facts& facts) { return about(facts, {}); }
 
+/// Those of each, and of the State.
+std::vector<std::span<const Fact>> by_port(const Facts& facts);
+
 /// Both are `about` one value. Gives the first subject on which they disagree, in words. One that only either
 /// knows of does not count, so an enum may gain values.
 std::optional<std::string> contradiction(std::span<const Fact> before, std::span<const Fact> after);
 
-/// The same for all of two types' ports and actions.
+/// The same for all of two types' ports, actions and Params.
 std::optional<std::string> contradiction_in_ports(const Facts& before, const Facts& after);
 
 /// `known`, and what `more` says of other subjects. All are sorted.

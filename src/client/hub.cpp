@@ -1,6 +1,8 @@
 #include "client/hub.hpp"
 
+#include "base/ends.hpp"
 #include "base/error.hpp"
+#include "base/facts.hpp"
 #include "base/text.hpp"
 #include "client/fork_guard.hpp"
 #include "trust/thread_state.hpp"
@@ -43,6 +45,15 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
   throw ClientError(fmt::format(
       "{} carries {}, which does not have the shape of this program's {}{}", port, actual.name, expected.name,
       named ? fmt::format(" (they differ at the field \"{}\")", theirs->field) : ""));
+}
+
+void check_facts(const std::string& port, const Facts& actual, const Facts& expected) {
+  for (const std::span<const Fact> end : by_port(actual)) {
+    if (const auto found = disagreement(end, expected)) {
+      throw ClientError(fmt::format("{}{} is {}, but in this program it is {}", port, found->subject,
+                                    found->one, found->other));
+    }
+  }
 }
 
 }  // namespace
@@ -154,13 +165,17 @@ Expected Hub::ask(protocol::Question question) {
   throw ClientError(unknown != nullptr ? unknown->reason : "a node gave an answer of the wrong kind");
 }
 
-protocol::Ports Hub::find_ports(protocol::Question question, const Schema* expected) {
+protocol::Ports Hub::find_ports(protocol::Question question, const Schema* expected, const Facts& facts) {
   auto found = ask<protocol::Ports>(std::move(question));
+  std::vector<bool> checked(std::min(found.schemas.size(), found.facts.size()));
   for (const protocol::PortEntry& port : found.ports) {
-    if (port.shard >= topology().shards.size() || port.schema >= found.schemas.size()) {
+    if (port.shard >= topology().shards.size() || port.schema >= checked.size()) {
       throw ClientError("a node gave a malformed list of ports");
     }
-    if (expected != nullptr) check_type(port.name, found.schemas[port.schema], *expected);
+    if (expected == nullptr || checked[port.schema]) continue;
+    check_type(port.name, found.schemas[port.schema], *expected);
+    check_facts(port.name, found.facts[port.schema], facts);
+    checked[port.schema] = true;
   }
   return found;
 }

@@ -129,7 +129,15 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   std::vector<RawPort> raw_ports(const std::string& pattern, const Schema* expected) override {
-    protocol::Ports found = hub_->find_ports(protocol::FindPorts{{pattern}}, expected);
+    return take_on(hub_->find_ports(protocol::FindPorts{{pattern}}, expected, {}));
+  }
+
+  std::vector<RawPort> raw_ports(const std::string& pattern, const Schema& expected,
+                                 const Facts& facts) override {
+    return take_on(hub_->find_ports(protocol::FindPorts{{pattern}}, &expected, facts));
+  }
+
+  std::vector<RawPort> take_on(protocol::Ports found) {
     for (const protocol::PortEntry& entry : found.ports) {
       if (entry.ingress == protocol::Ingress::no) throw ClientError(entry.name + " is not an ingress port");
     }

@@ -415,7 +415,7 @@ class ShardSubscription final : public PiecemealSubscription {
 };
 
 std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
-                                         const Schema* expected) {
+                                         const Schema* expected, const Facts& facts) {
   if (options.ports.empty() == options.durable.empty()) {
     throw ClientError("a subscription needs either ports or a durable name, and not both");
   }
@@ -423,8 +423,8 @@ std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const Subscri
     throw ClientError("a subscription with a cursor or a durable name cannot also begin from the start");
   }
   protocol::Ports ports = options.durable.empty()
-                              ? hub->find_ports(protocol::FindPorts{options.ports}, expected)
-                              : hub->find_ports(protocol::FindSubscriber{options.durable}, expected);
+                              ? hub->find_ports(protocol::FindPorts{options.ports}, expected, facts)
+                              : hub->find_ports(protocol::FindSubscriber{options.durable}, expected, facts);
   if (ports.ports.empty()) throw ClientError("the subscription names no port");
   return std::make_unique<ShardSubscription>(std::move(hub), options, std::move(ports));
 }
@@ -432,14 +432,14 @@ std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const Subscri
 }  // namespace
 
 std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
-                                                const Schema* expected) {
-  auto subscription = start(std::move(hub), options, expected);
+                                                const Schema* expected, const Facts& facts) {
+  auto subscription = start(std::move(hub), options, expected, facts);
   subscription->wait_until_begun();
   return subscription;
 }
 
 std::unique_ptr<PiecemealSubscription> Piecemeal::subscribe(Client& client, const std::string& pattern) {
-  auto subscription = start(client.hub_, {.ports = {pattern}}, nullptr);
+  auto subscription = start(client.hub_, {.ports = {pattern}}, nullptr, {});
   subscription->wait_until_any_has_begun();
   return subscription;
 }

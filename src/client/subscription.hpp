@@ -5,6 +5,6 @@
 namespace tw::client {
 
 std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
-                                                const Schema* expected);
+                                                const Schema* expected, const Facts& facts);
 
 }  // namespace tw::client

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "config/load.hpp"
 #include "config/roster.hpp"
 #include "config/setting.hpp"
 #include "model/plan.hpp"
@@ -34,6 +35,7 @@ struct Draft {
   Problems& problems;
   Tables tables;
   const Plan* stored = nullptr;  // The federation as it last ran, whose members keep their indices.
+  Purpose purpose = Purpose::plan;
   Federation federation;
   std::vector<Bank> banks;
   std::unordered_map<std::string, std::uint32_t> bank_numbers;

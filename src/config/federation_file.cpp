@@ -56,7 +56,7 @@ Retention read_retention(const Section& section) {
 /// `catalog` is null if the file's module is to be loaded.
 LoadedFederation read(const std::function<std::string()>& get_text, const fs::path& file,
                       const abi::Catalog* catalog, const Cluster& cluster, const Plan* stored,
-                      const abi::Catalog* python_types = nullptr) {
+                      const abi::Catalog* python_types = nullptr, Purpose purpose = Purpose::plan) {
   Problems problems;
   problems.add_file(file.string());
   std::optional<toml::table> document;
@@ -67,7 +67,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
   root.allow({"module", "name", "params", "retention", "federate", "ingress", "connect", "subscriber",
               "budget", "together", "apart"});
   LoadedFederation loaded;
-  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored};
+  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored, purpose};
   Federation& federation = draft.federation;
   federation.name = root.get("name", as_text).value_or(file.stem().string());
   federation.retention = read_retention(root.child("retention"));
@@ -96,9 +96,9 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
 }  // namespace
 
 LoadedFederation load_federation(const fs::path& file, const Cluster& cluster, const Plan* stored,
-                                 const abi::Catalog* python_types) {
+                                 const abi::Catalog* python_types, Purpose purpose) {
   return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster, stored,
-              python_types);
+              python_types, purpose);
 }
 
 LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/ends.hpp"
 #include "base/facts.hpp"
 #include "config/limits.hpp"
 #include "config/pairing.hpp"
@@ -134,6 +135,36 @@ class Wiring {
         output.schema.name == input.schema.name ? " with other fields" : "");
   }
 
+  void match_facts(const PortEnd& from, const PortEnd& to) {
+    const Bank& sender = *from.end.bank;
+    const std::string& output = draft_.type_of(sender).outputs[from.port].name;
+    const abi::TypeInfo& receiver = draft_.type_of(*to.end.bank);
+    const std::string& input = receiver.inputs[to.port].name;
+    const std::span<const Fact> taken = about(federation_.facts[receiver.name], input);
+    Facts& known = federation_.facts[draft_.type_of(sender).name];
+    const bool by_clients = sender.ingress && !sender.section.has("driver");
+    bool adds_something = !taken.empty();
+    for (const std::span<const Fact> sent : by_clients ? by_port(known) : std::vector{about(known, output)}) {
+      adds_something &= !std::ranges::includes(sent, taken, {}, &Fact::subject, &Fact::subject);
+      const auto found = draft_.purpose == Purpose::plan ? disagreement(sent, taken) : std::nullopt;
+      if (!found) continue;
+      throw Error(
+          "{}{} is {}, but {} {}. Give both the same units, and enumerators of the same names and numbers",
+          fmt::format("{}.{}", to.end.bank->name(), input), found->subject, found->other,
+          by_clients ? fmt::format("{} already feeds an input where it is", sender.name())
+                     : fmt::format("for {}.{} it is", sender.name(), output),
+          found->one);
+    }
+    if (!by_clients || !adds_something) return;
+    Facts more;
+    for (const Fact& fact : taken) {
+      if (!module::marks_a_dict(fact))
+        more.push_back(
+            {fmt::format("{}{}.{}", further_reader, receiver.name, input), fact.subject, fact.sense});
+    }
+    known = with_other_subjects(known, more);
+  }
+
   [[nodiscard]] const std::vector<std::string>* meanings_of(const Bank& bank,
                                                             const abi::PortInfo& port) const {
     const abi::Type* type = draft_.catalog.find(draft_.type_of(bank).name);
@@ -194,6 +225,7 @@ class Wiring {
   void expand(const Section& section, const PortEnd& from, const PortEnd& to) {
     if (too_many_) throw AlreadyReported{};
     match_types(from, to);
+    match_facts(from, to);
     std::array ends{from.end, to.end};
     const Rows rows = pair_ends(section, ends);
     const std::size_t total = federation_.connections.size() + rows.count;

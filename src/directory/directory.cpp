@@ -5,6 +5,7 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "base/ends.hpp"
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
 #include "config/pattern.hpp"
@@ -48,7 +49,7 @@ void check_length(std::string_view pattern) {
   }
 }
 
-/// Gathers ports, and each of their schemas once.
+/// Gathers ports, and each of their types once.
 class PortList {
  public:
   /// Adds the outputs of a federate that `output` names, or all of them.
@@ -98,7 +99,7 @@ class PortList {
     const FederateSpec& spec = shard.federates[federate];
     const abi::TypeInfo& type = shard.types[spec.type];
     protocol::PortEntry entry{.shard = shard.id, .federate = federate, .channel = channel};
-    entry.schema = schema_number(type.outputs[port].schema);
+    entry.schema = schema_number(type.outputs[port], shard.planned_facts(spec.type));
     if (type.kind == abi::Kind::ingress) {
       entry.name = spec.name;
       entry.ingress = spec.ingress.client_tags ? protocol::Ingress::client_tags : protocol::Ingress::stamped;
@@ -108,13 +109,20 @@ class PortList {
     ports_.ports.push_back(std::move(entry));
   }
 
-  std::uint32_t schema_number(const Schema& schema) {
-    const auto [known, added] = schema_numbers_.try_emplace(&schema);
-    if (added) {
-      known->second = std::ranges::find(ports_.schemas, schema) - ports_.schemas.begin();
-      if (known->second == ports_.schemas.size()) ports_.schemas.push_back(schema);
+  std::uint32_t schema_number(const abi::PortInfo& output, const Facts& of_its_type) {
+    const auto [known, added] = schema_numbers_.try_emplace(&output.schema);
+    std::uint32_t& number = known->second;
+    if (!added) return number;
+    Facts facts;
+    std::ranges::copy_if(of_its_type, std::back_inserter(facts), [&](const Fact& fact) {
+      return fact.port == output.name || fact.port.starts_with(further_reader);
+    });
+    for (; number < ports_.schemas.size(); ++number) {
+      if (ports_.schemas[number] == output.schema && ports_.facts[number] == facts) return number;
     }
-    return known->second;
+    ports_.schemas.push_back(output.schema);
+    ports_.facts.push_back(std::move(facts));
+    return number;
   }
 
   protocol::Ports ports_;

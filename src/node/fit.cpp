@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/ends.hpp"
 #include "base/error.hpp"
 #include "base/facts.hpp"
 #include "change/atlas.hpp"
@@ -95,19 +96,32 @@ std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::
     if (const abi::Type* present = catalog.find(other.name)) versions.push_back(facts_of(*present));
     versions.push_back(atlas.facts(other_id));
     for (const Facts& version : versions) {
-      const auto found = contradiction(about(version, other_port), gained);
+      const auto found = disagreement(about(version, other_port), gained);
       if (!found) continue;
       misfits.push_back(
-          fmt::format("type changed: {}, at its connection with {} ({})", gain->first, other.name, *found));
+          fmt::format("type changed: {}, at its connection with {} ({}{} was {}, and is now {})", gain->first,
+                      other.name, other_port, found->subject, found->one, found->other));
       return;
     }
   };
+  // What clients send has no code to speak for it, so its readers must agree with each other.
+  using Readers = std::map<std::pair<std::string_view, std::string>, FederateId>;  // By type and input.
+  std::map<std::string_view, Readers> readers_of_clients;
   for (FederateId receiver = 0; receiver < atlas.size(); ++receiver) {
     for (const audit::Source& source : atlas.sources(receiver)) {
       const std::string& input = atlas.type(receiver).inputs[source.port].name;
       const std::string& output = atlas.type(source.sender).outputs[source.output].name;
       compare(receiver, input, source.sender, output);
       compare(source.sender, output, receiver, input);
+      if (const std::string& sender = atlas.type(source.sender).name; sender.starts_with("ingress "))
+        readers_of_clients[sender].try_emplace({atlas.type(receiver).name, input}, receiver);
+    }
+  }
+  for (const auto& [port, readers] : readers_of_clients) {
+    for (const auto& [one, id] : readers) {
+      for (const auto& [other, other_id] : readers) {
+        if (one != other) compare(id, one.second, other_id, other.second);
+      }
     }
   }
   return misfits;
@@ -155,7 +169,7 @@ Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, con
   require_fit(cluster, plan.cluster);
   const abi::Catalog planned = planned_python_types(plan);
   config::LoadedFederation loaded =
-      config::load_federation(file, cluster, &plan, runs_python ? nullptr : &planned);
+      config::load_federation(file, cluster, &plan, runs_python ? nullptr : &planned, config::Purpose::start);
   if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
   Code code{std::move(loaded.catalog)};
   for (const FederateDecl& federate : loaded.federation->federates)

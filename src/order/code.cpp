@@ -73,7 +73,7 @@ std::optional<std::string> misreading(const State& state, std::uint32_t federate
   if (const auto found = contradiction(about_state(earlier), about_state(own)))
     return fmt::format("{}{}. That takes a higher state_version, and a change", load_failure, *found);
   if (const auto found = contradiction_in_ports(earlier, own))
-    return fmt::format("it would misread messages: {}. That takes a change", *found);
+    return fmt::format("it would misread messages or parameters: {}. That takes a change", *found);
   return std::nullopt;
 }
 

@@ -131,6 +131,8 @@ struct PortEntry {
 struct Ports {
   std::vector<Schema> schemas;
   std::vector<PortEntry> ports;
+  std::vector<Facts>
+      facts;  // For each schema, by the plan. An ingress port may have those of several readers.
 };
 
 struct FederateEntry {

@@ -1,0 +1,32 @@
+# Two ends read one message differently
+
+Closes `enum-ends-differ` and `client-units-unchecked`. Found by a model testing the connectors from outside.
+
+**How it showed.** A Python guard mirrored a C++ enum with `enum.auto()`, which counts from 1, and read `blocked` as `SLOW`. A client whose field was in milliseconds had one minute billed as 60,000 s.
+
+**Cause.** A schema has an enum or a duration as its bare integer. [Facts](bug-units-and-enums-change-unseen.md) say what that means, but were compared only when code changed, and never reached a client.
+
+**Fix.** One function, `disagreement`, compares the facts of two ends.
+
+| Who | Compares |
+|---|---|
+| `check`, `init`, `change` | The ends of each connection, and the inputs that one ingress port feeds |
+| A start | The same, for what a port has gained since the plan |
+| A typed client | Its own type with the plan's facts, which the directory now sends beside each schema |
+
+The comparison of two versions goes by exact spelling, which is wrong between languages: a start had refused a C++ `NoEcho` beside Python's `NO_ECHO`. So ends ignore case, underscores, and words in front of a name, such as `k` or `PATH_`.
+That would let `kNotReady` pass for `READY`, so a name is also refused if it is closer to one of another number.
+
+| Option | Verdict |
+|---|---|
+| Ignore only a prefix that all of an enum's names have | It refuses a C enum that ends in `NUM_PATHS`. |
+| Merge the facts of an ingress port's readers | Their spellings would mix, and a later version would seem to rename a value. A reader that knows more than the first has its own entry. |
+| Refuse in the wiring at each start too | A federation of an earlier format would stop opening with unchanged code. |
+| A further argument to `raw_ports` | It would break clients that are linked already, so it is an overload at the end of the class. |
+
+**Tests.** `Ends` in tests/code/ends_test.cpp, and python/tests/facts_test.py. Each that expects a refusal failed without the fix, as did the one in which both ends gain a value. src/base/ends_test.cpp has the spellings.
+
+**Cost.** Protocol 3: `Ports::facts`. Format 3 has the same layout, with more facts for some ingress ports. Ends that had different words for one value on purpose, or a C++ `count` where the other end has a further value, are refused.
+
+**Left.** A client is compared with the plan, so not on a value that came with a `restart`, and not at all under a plan of format 1 or 2 until its first `change`.
+`ok` passes for `NOT_OK` if neither end has the other name. Two readers of a federate's plain integer are not compared with each other.

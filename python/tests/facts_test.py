@@ -1,0 +1,86 @@
+"""Enums whose numbers mean something else at the other end, or to new code."""
+
+import enum
+import unittest
+
+import tagwarden as tw
+from local_cluster import cluster_of, first, tagwarden
+
+FEDERATION = """
+module = ["lidar.py", "guard.py"]
+ingress.gate = {}
+federate.lidar = { type = "Lidar", params.fallback = 1 }
+federate.guard.type = "Guard"
+connect = [{ from = "gate", to = "lidar" }, { from = "lidar", to = "guard" }]
+"""
+
+RELAY = """
+import enum
+from dataclasses import dataclass
+import tagwarden as tw
+
+Path = enum.Enum("Path", "{paths}", start={start})
+Mode = enum.Enum("Mode", "{modes}", start=0)
+
+class {name}(tw.Federate):
+    @dataclass(frozen=True)
+    class Params:
+        fallback: Mode = Mode(0)
+    given = tw.Input(Path)
+    passed = tw.Output(Path)
+
+    @tw.on(given, writes=[passed])
+    def relay(self, path):
+        self.passed.set(path)
+"""
+
+
+class FactsTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(cluster_of(FEDERATION))
+        self.write("Lidar", "Clear TooClose")
+        self.write("Guard", "CLEAR TOO_CLOSE")
+
+    def write(self, name, paths, start=0, modes="HALT CREEP"):
+        text = RELAY.format(name=name, paths=paths, start=start, modes=modes)
+        (self.cluster.folder / f"{name.lower()}.py").write_text(text)
+
+    def run_once(self):
+        self.cluster.start().close()
+        self.cluster.up.terminate()
+        self.cluster.wait()
+
+    def test_a_connection_is_refused_if_one_end_counts_from_one(self):
+        self.assertEqual(tagwarden("check", self.cluster.file).returncode, 0)
+        self.write("Guard", "CLEAR TOO_CLOSE", start=1)
+        checked = tagwarden("check", self.cluster.file)
+        self.assertNotEqual(checked.returncode, 0)
+        self.assertIn("guard.given value 1 is CLEAR, but for lidar.passed it is TooClose", checked.stdout)
+
+    def test_so_is_a_client(self):
+        client = self.enterContext(self.cluster.start())
+        shifted = enum.Enum("Path", "CLEAR TOO_CLOSE")
+        with self.assertRaisesRegex(tw.ClientError, "value 1 is TOO_CLOSE, but in this program it is CLEAR"):
+            client.subscribe("guard.passed", of=shifted)
+        sound = enum.Enum("Path", "CLEAR TOO_CLOSE BLIND", start=0)
+        with client.publisher() as publisher, client.subscribe("guard.passed", of=sound) as passed:
+            with self.assertRaisesRegex(tw.ClientError, "gate value 1 is TooClose"):
+                publisher.port("gate", shifted)
+            publisher.port("gate", sound).publish(sound.TOO_CLOSE)
+            self.assertIs(first(passed, 1)[0].value, sound.TOO_CLOSE)
+
+    def test_both_ends_may_gain_a_value_in_their_own_styles(self):
+        self.run_once()
+        self.write("Lidar", "Clear TooClose NoEcho")
+        self.write("Guard", "CLEAR TOO_CLOSE NO_ECHO")
+        self.cluster.start().close()
+
+    def test_new_code_does_not_start_with_another_meaning_for_a_parameter(self):
+        self.run_once()
+        self.write("Lidar", "Clear TooClose", modes="HALT RUSH CREEP")
+        with self.assertRaisesRegex(RuntimeError, "Params.fallback name creep was 1, and is now 2"):
+            self.cluster.start().close()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,55 @@
+#include "base/ends.hpp"
+
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+namespace tw {
+namespace {
+
+/// Of an enum whose `names` count up from `first`.
+Facts enum_of(const std::string& names, int first = 0) {
+  Facts facts;
+  std::istringstream words{names};
+  for (std::string name; words >> name;) facts.push_back({"in", " value " + std::to_string(first++), name});
+  return facts;
+}
+
+/// The subject, which must be found from either side.
+std::string dispute(const Facts& one, const Facts& another) {
+  const auto found = disagreement(one, another);
+  EXPECT_EQ(found.has_value(), disagreement(another, one).has_value());
+  return found ? found->subject : "";
+}
+
+TEST(Ends, MaySpellANameInTheirOwnStyle) {
+  for (const char* names : {"clear too_close", "Clear TooClose", "kClear kTooClose", "clear_ too_close_",
+                            "PATH_CLEAR PATH_TOO_CLOSE PATH_COUNT", "PathClear"})
+    EXPECT_EQ(dispute(enum_of(names), enum_of("CLEAR TOO_CLOSE")), "") << names;
+  EXPECT_EQ(dispute(enum_of("kReady kNotReady"), enum_of("READY NOT_READY")), "");
+  EXPECT_EQ(dispute(enum_of("ready"), enum_of("NOT_READY", 1)), "");
+  EXPECT_EQ(dispute(enum_of("mW MW"), enum_of("mW")), "");
+}
+
+TEST(Ends, GiveNoNumberTwoNames) {
+  EXPECT_EQ(dispute(enum_of("clear slow"), enum_of("CLEAR SLOW", 1)), " value 1");
+  EXPECT_EQ(dispute(enum_of("open shut"), enum_of("PARK DRIVE")), " value 0");
+  EXPECT_EQ(dispute(enum_of("kLocked kUnlocked"), enum_of("LOCKED UNLOCKED", 1)), " value 1");
+}
+
+TEST(Ends, GiveNoNameTwoNumbers) {
+  EXPECT_EQ(dispute(enum_of("clear slow"), enum_of("CLEAR SLOW", 5)), " name clear");
+  EXPECT_EQ(dispute(enum_of("kReady kNotReady"), enum_of("READY NOT_READY", 1)), " name kReady");
+  EXPECT_NE(dispute(enum_of("ready not_ready"), enum_of("NOT_READY READY")), "");
+  EXPECT_NE(dispute(enum_of("mW MW"), enum_of("MW mW")), "");
+}
+
+TEST(Ends, CompareOnlyWhatBothKnowOfAField) {
+  const Facts seconds{{"in", ".span unit", "1/1 s"}, {"in", ".code enum", "Code"}};
+  EXPECT_EQ(dispute(seconds, {{"out", ".span unit", "60/1 s"}}), ".span unit");
+  EXPECT_EQ(dispute(seconds, {{"out", ".wait unit", "60/1 s"}, {"out", ".code enum", "OwnCode"}}), "");
+  EXPECT_EQ(dispute(seconds, {}), "");
+}
+
+}  // namespace
+}  // namespace tw

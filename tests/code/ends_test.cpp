@@ -1,0 +1,145 @@
+// Two ends that would read one message differently. The modules are versions of module/stays.cpp.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+using namespace std::chrono;
+
+// NOLINTBEGIN(readability-identifier-naming): a client may have a style of its own.
+enum class Styled : std::uint8_t { kCharge, kRefund, kGift };
+// NOLINTEND(readability-identifier-naming)
+enum class Fewer : std::uint8_t { charge };
+enum class Swapped : std::uint8_t { refund, charge };
+enum class WithFine : std::uint8_t { charge, refund, fine };
+
+template <class Span, class Kind>
+struct Stay {
+  Span span;
+  Kind kind;
+};
+
+constexpr std::string_view in_a_row = R"(
+module = ["stays.so", "till.so"]
+ingress.stays = {}
+federate.desk.type = "Desk"
+federate.till.type = "Till"
+connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
+)";
+
+constexpr std::string_view side_by_side = R"(
+module = ["stays.so", "till.so"]
+ingress.stays = {}
+federate.desk.type = "Desk"
+federate.till.type = "Till"
+connect = [{ from = "stays", to = "desk" }, { from = "stays", to = "till" }]
+subscriber.books.from = "desk.passed"
+)";
+
+class Ends : public BooksTest {
+ protected:
+  Ends() { write_cluster(1); }
+
+  void put(int desk, int till) const {
+    for (const auto& [name, version] : {std::pair{"stays", desk}, std::pair{"till", till}}) {
+      fs::copy_file(fmt::format(VERSIONS "/{}_{}.so", name, version), folder_ / fmt::format("{}.so", name),
+                    fs::copy_options::overwrite_existing);
+    }
+  }
+
+  void run(std::string_view federation, int desk, int till) {
+    put(desk, till);
+    write("books.toml", federation);
+    ASSERT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+    nodes_.resize(1);
+    run_all();
+  }
+
+  void stop() {
+    EXPECT_EQ(command({"stop"}).exit_code(), 0);
+    nodes_[0]->exit_code();
+  }
+
+  /// Empty if the call is not refused.
+  static std::string refusal_of(const std::function<void()>& call) {
+    try {
+      call();
+      return {};
+    } catch (const ClientError& error) {
+      return error.what();
+    }
+  }
+
+  template <class Span, class Kind>
+  std::string refusal_to_publish() {
+    return refusal_of([&] { connect().publisher()->port<Stay<Span, Kind>>("stays"); });
+  }
+
+  template <class Span, class Kind>
+  std::string refusal_to_read(const SubscriptionOptions& options) {
+    return refusal_of([&] { connect().subscribe<Stay<Span, Kind>>(options); });
+  }
+};
+
+TEST_F(Ends, ThatGiveANumberTwoNamesAreNotConnected) {
+  for (const std::string_view federation : {in_a_row, side_by_side}) {
+    write("books.toml", federation);
+    put(3, 1);
+    for (const char* verb : {"check", "init"}) {
+      Program& program = command({verb, "books.toml"});
+      EXPECT_NE(program.exit_code(), 0);
+      EXPECT_THAT(program.out() + program.err(), HasSubstr("till.stays.kind value 0 is charge, but"));
+    }
+    for (const auto& [desk, till] : {std::pair{6, 1}, std::pair{1, 6}}) {
+      put(desk, till);
+      EXPECT_EQ(command({"check", "books.toml"}).exit_code(), 0);
+    }
+  }
+}
+
+TEST_F(Ends, NorDoesAChangeConnectThem) {
+  run(in_a_row, 1, 1);
+  stop();
+  put(6, 7);
+  Program& change = command({"change", "books.toml"});
+  EXPECT_NE(change.exit_code(), 0);
+  EXPECT_THAT(change.out() + change.err(), HasSubstr("value 2 is gift, but for desk.passed it is fine"));
+}
+
+TEST_F(Ends, ThatOneIngressPortFeedsGainNoValueUnderTwoNames) {
+  run(side_by_side, 1, 1);
+  stop();
+  put(6, 7);
+  run_node(0);
+  await("a verdict", [&] {
+    const std::string said = nodes_[0]->err();
+    return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
+  });
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("value 2 was fine, and is now gift"));
+}
+
+TEST_F(Ends, AClientWithOtherUnitsOrEnumeratorsIsRefused) {
+  run(side_by_side, 1, 7);
+  EXPECT_EQ((refusal_to_publish<seconds, Fewer>()),
+            "stays.span unit is 1/1000 s, but in this program it is 1/1 s");
+  EXPECT_THAT((refusal_to_publish<milliseconds, Swapped>()), HasSubstr("kind value 0 is charge"));
+  // Only the port's second reader knows of that value.
+  EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), HasSubstr("kind value 2 is gift"));
+  for (const SubscriptionOptions& options :
+       {SubscriptionOptions{.ports = {"desk.passed"}}, SubscriptionOptions{.durable = "books"}}) {
+    EXPECT_THAT((refusal_to_read<seconds, Fewer>(options)), HasSubstr("span unit"));
+    EXPECT_THAT((refusal_to_read<milliseconds, Swapped>(options)), HasSubstr("kind value 0"));
+  }
+}
+
+TEST_F(Ends, AClientMayKnowFewerOrMoreValuesOrTakePlainNumbers) {
+  run(side_by_side, 1, 7);
+  EXPECT_EQ((refusal_to_publish<milliseconds, Styled>()), "");
+  EXPECT_EQ((refusal_to_publish<milliseconds, Fewer>()), "");
+  EXPECT_EQ((refusal_to_publish<std::int64_t, std::uint8_t>()), "");
+  EXPECT_EQ((refusal_to_read<milliseconds, WithFine>({.ports = {"desk.passed"}})), "");
+}
+
+}  // namespace
+}  // namespace tw::test
