@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "tagwarden/client.hpp"
 
 namespace tw::client {
@@ -15,6 +17,8 @@ class Piecemeal {
  public:
   /// Returns once it has begun on any shard.
   static std::unique_ptr<PiecemealSubscription> subscribe(Client& client, const std::string& pattern);
+  /// The sources whose messages come once they are saved, which may be long before their tags.
+  static std::set<std::string> tagged_by_clients(Client& client, const std::string& pattern);
 };
 
 }  // namespace tw::client

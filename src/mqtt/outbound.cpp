@@ -1,6 +1,7 @@
 #include "mqtt/outbound.hpp"
 
 #include <bit>
+#include <map>
 
 #include "client/piecemeal.hpp"
 #include "mqtt/node_time.hpp"
@@ -15,11 +16,13 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t most_in_burst = 256;
 constexpr std::size_t most_burst_bytes = std::size_t{1} << 20U;
+constexpr std::size_t most_booked_bytes = std::size_t{64} << 20U;
 
 class Outbound final : public Leg {
  public:
   Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, const Shared& shared)
       : client_(client), route_(routes.front()), client_id_(std::move(client_id)), shared_(shared) {
+    if (commands()) bookable_ = client::Piecemeal::tagged_by_clients(client, route_.port);
     subscribe();
     for (const Source& source : subscription_->sources()) {
       std::vector<Target>& targets = targets_.emplace_back();
@@ -163,7 +166,9 @@ class Outbound final : public Leg {
   /// Commands start with the next one, so there is no place from which they could be read again.
   void subscribe() {
     if (commands()) {
-      subscription_ = client::Piecemeal::subscribe(client_, route_.port);
+      auto fresh = client::Piecemeal::subscribe(client_, route_.port);
+      for (auto& [tag, command] : booked_) command.source = &fresh->sources().at(command.source->index);
+      subscription_ = std::move(fresh);
       not_before_ = client_.now();
     } else {
       subscription_ = client_.subscribe_raw({.durable = route_.durable});
@@ -187,11 +192,36 @@ class Outbound final : public Leg {
     }
   }
 
+  static std::size_t held_by(const Received& command) { return 2 * sizeof command + command.payload.size(); }
+
+  /// A command that is tagged ahead waits for its tag. Sent before, it could go by a later connection too.
+  std::optional<Received> next_due(Duration wait) {
+    for (std::size_t read = 0; read < most_in_burst; ++read, wait = 0ms) {
+      if (!booked_.empty()) {
+        const Duration age = client_.age(booked_.begin()->first);
+        if (age >= 0ns) {
+          booked_bytes_ -= held_by(booked_.begin()->second);
+          return std::move(booked_.extract(booked_.begin()).mapped());
+        }
+        wait = std::min(wait, -age);
+      }
+      std::optional<Received> message = next(wait);
+      if (!message || !bookable_.contains(message->source->name)) return message;
+      if (booked_bytes_ > most_booked_bytes && client_.age(message->tag) < 0ns) {
+        ++shared_.counts.stale;
+      } else {
+        booked_bytes_ += held_by(*message);
+        booked_.emplace(message->tag, std::move(*message));
+      }
+    }
+    return std::nullopt;
+  }
+
   void gather(Duration wait) {
     // It may have come from a leader whose clock was ahead.
     if (commands()) not_before_ = std::min(not_before_, latest_node_time(client_));
     for (std::size_t taken = 0, bytes = 0; taken < most_in_burst && bytes < most_burst_bytes; ++taken) {
-      const std::optional<Received> message = next(taken == 0 ? wait : 0ms);
+      const std::optional<Received> message = next_due(taken == 0 ? wait : 0ms);
       if (!message) return;
       // A deposed leader may start a subscription a little in the past, where an earlier bridge has been.
       if (message->tag.time < not_before_ || is_stale(message->tag)) {
@@ -231,6 +261,9 @@ class Outbound final : public Leg {
   const Shared& shared_;
   std::unique_ptr<Subscription> subscription_;
   Time not_before_ = Time::min();
+  std::set<std::string> bookable_;  // The sources whose tags may lie ahead.
+  std::multimap<Tag, Received> booked_;
+  std::size_t booked_bytes_ = 0;
   std::uint64_t oversized_commands_ = 0;
   bool just_refused_ = false;
   std::vector<std::vector<Target>> targets_;  // By source.

@@ -316,6 +316,24 @@ TEST_F(BridgeFaults, RoutesWithOneTopicDoNotTakeEachOthersConnection) {
   EXPECT_THAT(bridge.err(), testing::Not(HasSubstr("no connection")));
 }
 
+TEST_F(BridgeFaults, ACommandThatIsBookedAheadGoesOnceAtItsTag) {
+  launch(1);
+  start_broker();
+  start_bridge("[[out]]\ntopic = 'orders'\nport = 'meter'\ndeadline = '5s'\nformat = 'envelope'\n");
+  Device device(port_, "orders");
+  Client client = connect();
+  const auto publisher = client.publisher();
+  const auto meter = publisher->port<Charge>("meter");
+  const Time due = client.now() + 7s;
+  for (const int amount : {1, 2}) publisher->publish(meter, {amount}, Tag{due + 1ms * amount});
+  publisher->flush();
+  device.listen(1);
+  EXPECT_GT(client.now(), due - 2s);
+  const auto& heard = device.listen(2);
+  for (const int amount : {1, 2})
+    EXPECT_EQ(json::parse(heard[amount - 1].payload).at("value").at("amount"), amount);
+}
+
 TEST_F(BridgeFaults, AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt) {
   launch(1);
   start_broker("allow_anonymous true\nmessage_size_limit 20");
