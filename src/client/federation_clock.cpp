@@ -70,7 +70,7 @@ void FederationClock::note_lead(const ClockSample& sample) {
   if (sample.lead >= lead_ || sample.heard >= led_at_ + lead_lasts) {
     const Duration lead = std::max(sample.lead, Duration{});
     // Its messages may still be held.
-    if (led_ && lead < lead_ - tolerance) note_fall({*led_, sample.heard + bounds_->most});
+    if (led_ && lead < lead_ - tolerance) note_fall({*led_, sample.heard + bounds_->most, sample.heard});
     if (lead < lead_) led_.reset();
     lead_ = lead;
     led_at_ = sample.heard;
@@ -86,10 +86,12 @@ void FederationClock::note_setting(const Bounds& known, const Bounds& told) {
   if (told.least > known.most) {
     // A node that has just started tells its wall clock, until it has found its logs ahead of that.
     for (Fall& fall : falls_) {
-      if (fall.through < fall.before.as_of + fall.before.least) fall.through = now;
+      if (fall.through >= fall.before.as_of + fall.before.least) continue;
+      // They cannot be past where the old time would have been by then.
+      fall.through = std::min(now, fall.noticed + fall.before.at(fall.noticed).most);
     }
   } else if (told.most < known.least - tolerance) {
-    note_fall({bounds_->ahead_by(lead_), now});
+    note_fall({bounds_->ahead_by(lead_), now, told.as_of});
   }
 }
 

@@ -68,7 +68,8 @@ class FederationClock {
   /// leader's has, that was ahead.
   struct Fall {
     Bounds before;
-    Time through{};  // Tags up to this may be from before it.
+    Time through{};      // Tags up to this may be from before it.
+    Duration noticed{};  // A boot time.
   };
 
   [[nodiscard]] Reading read() const;

@@ -91,6 +91,20 @@ TEST_F(Clocks, ALeaderThatWasFarAheadAgesNewTagsOnlyForAFewSeconds) {
   EXPECT_LT(clock_.latest(truth()) - truth(), 10ms);
 }
 
+TEST_F(Clocks, AnEndedLeadOrOutageDoesNotReturnAtALaterStep) {
+  clock_.take({.asked = boot_, .heard = boot_, .told = truth(), .lead = 3s});
+  boot_ += 2s;
+  ping(1ms, 1ms);
+  boot_ += 6s;
+  federation_ahead_of_boot_ -= 6s + 3s;
+  ping(1ms, 1ms);
+  boot_ += 13s;
+  ping(1ms, 1ms);
+  federation_ahead_of_boot_ += 50ms;
+  ping(1ms, 1ms);
+  EXPECT_LT(clock_.latest(truth()) - truth(), 10ms);
+}
+
 TEST_F(Clocks, AStepOfTheHostShowsWithoutAnotherSample) {
   ping(1ms, 1ms);
   for (const Duration step : {Duration{-60s}, Duration{10ms}, Duration{1h}}) {

@@ -24,7 +24,10 @@ ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
   leads_ = parts.tables.leads;
   if (const std::optional<Time> logged = clock.log_ahead(parts.spec.id)) {
     const Time ceiling = parts.state.ceiling;
-    adopt({ceiling > Time{} ? std::max(*logged, ceiling + creep_of_stamps) : *logged});
+    const Time through = ceiling > Time{} ? std::max(*logged, ceiling + creep_of_stamps) : *logged;
+    adopt({through});
+    // That of the stamps from now on is known, and a client can use no other.
+    if (const Time now = clock.local(); ceiling > std::max(now, Time{})) adopt({through, through - now});
   }
   if (clock.is_corrected(parts.spec)) doubt_waiting_messages();
 }
@@ -74,7 +77,27 @@ void ClockLog::note_own_lead() {
   if (parts_.gate.batch().empty()) return;
   const Time now = parts_.engine.now();
   parts_.tables.leads.expire(now);
-  if (const Duration lead = clock_.lead(); lead > parts_.spec.max_skew) bequeath({now, lead});
+  const Duration lead = clock_.lead();
+  if (lead <= parts_.spec.max_skew) return;
+  bequeath({now, lead});
+  highest_setting_ = std::max(highest_setting_, clock_.node().setting());
+  unreviewed_setting_ = std::max(unreviewed_setting_, clock_.node().setting());
+}
+
+// Only what the node's time has lost counts. A lead also ends when peers that were behind are set right.
+bool ClockLog::review_own_leads() {
+  if (unreviewed_setting_ == Duration::min()) return false;
+  const Duration setting = clock_.node().setting();
+  if (setting + parts_.spec.max_skew >= unreviewed_setting_) return false;
+  unreviewed_setting_ = setting;
+  const Duration present = clock_.lead();
+  const Duration most = highest_setting_ - setting + present;
+  bool added = false;
+  for (const history::Lead& lead : parts_.tables.leads.of_own_channels()) {
+    if (lead.by != forever && lead.by > close_to(present))
+      added |= leads_.add({lead.through, std::min(lead.by, most)});
+  }
+  return added;
 }
 
 bool ClockLog::feeds_sink(Channel channel) const {

@@ -22,9 +22,11 @@ class ClockLog {
             ByteView messages);
   /// Call before a batch is sealed.
   void note_own_lead();
+  /// Call at each poll. Returns whether there are more `earlier_leads`.
+  bool review_own_leads();
 
-  /// Those of the shard's own channels, for its receivers.
-  [[nodiscard]] std::vector<history::Lead> inherited_leads() const { return leads_.of_own_channels(); }
+  /// Those of the shard's own channels that its receivers cannot measure any longer.
+  [[nodiscard]] std::vector<history::Lead> earlier_leads() const { return leads_.of_own_channels(); }
   /// How long after its tag the input's message is, at the local time `now`.
   [[nodiscard]] HostClock::Lag lag_of(const InputSpec& input, Time tagged, Time now) const;
 
@@ -45,7 +47,10 @@ class ClockLog {
   const skew::ClockWatch& watch_;
   bool shifts_;  // Some federate's maxwait has leeway.
   bool has_sinks_;
-  LeadBook leads_;  // Inherited, or told by senders.
+  LeadBook leads_;  // Inherited, told by senders, or its own and given up.
+  // The highest of the node's settings while this leader was ahead, and the same since the last review.
+  Duration highest_setting_ = Duration::min();
+  Duration unreviewed_setting_ = Duration::min();
   std::uint64_t stalls_;
   Duration shift_{};
 };

@@ -5,15 +5,11 @@
 #include "shard/message_ages.hpp"
 
 namespace tw::shard {
-namespace {
 
 using namespace std::chrono_literals;
 using history::Lead;
 
-/// An earlier lead that is below this merges with `lead`, so that one that dwindles leaves few entries.
 Duration close_to(Duration lead) { return later_by(lead, lead / 16 + 1ms); }
-
-}  // namespace
 
 bool LeadBook::add(Lead lead) {
   std::vector<Lead>& leads = leads_[{lead.link, lead.channel, lead.by == forever}];
@@ -41,7 +37,7 @@ Duration LeadBook::lead_of(Source source, Time made) const {
 }
 
 LeadBook::Found LeadBook::find(std::uint32_t link, std::uint32_t channel, Time made) const {
-  return {lead_of({link, none, false}, made),
+  return {std::max(lead_of({link, none, false}, made), lead_of({none, channel, false}, made)),
           lead_of({link, none, true}, made) == forever || lead_of({none, channel, true}, made) == forever};
 }
 

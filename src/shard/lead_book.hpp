@@ -8,6 +8,9 @@
 
 namespace tw::shard {
 
+/// An earlier lead that is below this merges with `lead`, so that one that dwindles leaves few entries.
+Duration close_to(Duration lead);
+
 /// How much older than their tags say a shard's messages may be, by where they come from.
 class LeadBook {
  public:

@@ -346,7 +346,7 @@ std::vector<protocol::Backlog> Leader::backlogs() const {
 
 void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.now = seat_.clock.local();
-  status.earlier_leads = clock_log_.inherited_leads();
+  status.earlier_leads = clock_log_.earlier_leads();
   status.furthest = engine_.furthest();
   stops_.describe(status);
   status.uncommitted_bytes = gate_.uncommitted_bytes();

@@ -1,1 +1,1 @@
-tagwarden_tests(recovery tw_sim tw_client tw_health)
+tagwarden_tests(recovery tw_sim tw_change tw_client tw_health)

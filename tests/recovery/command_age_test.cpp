@@ -1,6 +1,8 @@
 // Whatever the nodes' clocks say, an old command is stale, and a wrong clock spoils no other host's commands.
 
 #include "base/text.hpp"
+#include "change/simulated.hpp"
+#include "config/load.hpp"
 #include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
 
@@ -229,6 +231,97 @@ connect = [{ from = "pilot0", to = "drive0", after = "2s" }, { from = "pilot2", 
   }
 }
 
+/// The pilots on nodes 1 and 2 make those hear each other, so that they do not follow node 0.
+class OwnLead : public testing::Test {
+ protected:
+  OwnLead() {
+    journey = {.now = [this] { return cluster_.now(); }};
+    cluster_.start_all();
+    cluster_.run_until(1s);
+    cluster_.kill(0);
+    cluster_.host(0).clock_offset = 4s;
+    cluster_.start(0);
+    cluster_.run_for(3s);
+  }
+
+  protocol::ShardStatus pilots_status() {
+    return std::get<protocol::ShardStatus>(
+        cluster_.ask(cluster_.find("pilot").shard, protocol::GetStatus{}).value());
+  }
+
+  abi::Catalog code_ = catalog_of<Pilot, Drive>();
+  sim::Cluster cluster_{config::prepare_text(R"(
+federate.pilot = { type = "Pilot", pin = 0 }
+federate.pilot1 = { type = "Pilot", pin = 1 }
+federate.pilot2 = { type = "Pilot", pin = 2 }
+federate.near_drive = { type = "Drive", pin = 0, deadline = "500ms" }
+federate.drive = { type = "Drive", pin = 3, deadline = "3s" }
+connect = [{ from = "pilot", to = "drive" }, { from = "pilot", to = "near_drive" }]
+)",
+                                             code_, config::local_cluster(4))
+                            .plan,
+                        code_};
+};
+
+TEST_F(OwnLead, ALeaderThatIsSetRightWhileItRunsTellsIt) {
+  cluster_.kill(3);
+  cluster_.run_for(1s);
+  const Time last = pilots_status().now;
+  cluster_.host(0).clock_offset = {};
+  cluster_.run_for(8500ms);
+  const protocol::ShardStatus status = pilots_status();
+  ASSERT_LT(status.now, cluster_.now() + 10ms);
+  EXPECT_TRUE(std::ranges::any_of(status.earlier_leads, [last](const history::Lead& lead) {
+    return lead.through >= last && lead.by > 3900ms;
+  }));
+  journey.arrivals.clear();
+  cluster_.start(3);
+  cluster_.run_for(2s);
+  expect_stale_through("drive", last + 2500ms);
+  for (const char* drive : {"drive", "near_drive"}) EXPECT_FALSE(journey.arrivals[drive].back().stale);
+}
+
+TEST_F(OwnLead, ItIsNoneIfThePeersWereBehind) {
+  for (NodeId node = 1; node < 4; ++node) cluster_.host(node).clock_offset = 4s;
+  journey.arrivals.clear();
+  cluster_.run_for(3s);
+  EXPECT_TRUE(pilots_status().earlier_leads.empty());
+  EXPECT_EQ(std::ranges::count(journey.arrivals["near_drive"], true, &Journey::Arrival::stale), 0);
+}
+
+TEST(ChangedPlan, KeepsTheLeadsOfWaitingCommands) {
+  const auto file = [](std::string_view pin) {
+    return fmt::format(R"(
+federate.pilot = {{ type = "Pilot", pin = 0 }}
+federate.pilot1 = {{ type = "Pilot", pin = 1 }}
+federate.drive = {{ type = "Drive", pin = {}, deadline = "500ms" }}
+federate.drive1 = {{ type = "Drive", pin = 2, deadline = "500ms" }}
+connect = [{{ from = "pilot", to = "drive", after = "15s" }},
+           {{ from = "pilot1", to = "drive1", after = "15s" }}]
+)",
+                       pin);
+  };
+  const abi::Catalog code = catalog_of<Pilot, Drive>();
+  const auto plan = [&](std::string_view pin) {
+    return config::prepare_text(file(pin), code, config::local_cluster(3)).plan;
+  };
+  for (const char* pin : {"0", "1"}) {
+    sim::Cluster before{plan("2"), code};
+    journey = {.now = [] { return Time{}; }};
+    before.host(0).clock_offset = 3s;
+    before.start_all();
+    before.run_until(4s);
+    changes::expect_clean_stop(before, 8s);
+    const Plan next = plan(pin);
+    const auto after =
+        changes::start_after_change(next, code, changes::carry(before, code, next, code), 14s, 14500ms);
+    after->run_until(31s);
+    expect_stale_through("drive", 21s);
+    EXPECT_FALSE(journey.arrivals["drive"].back().stale);
+    EXPECT_EQ(std::ranges::count(journey.arrivals["drive1"], true, &Journey::Arrival::stale), 0);
+  }
+}
+
 /// The sender `from` and a drive in shards of their own, on three copies, with no pin.
 class FailingOver : public testing::Test {
  protected:
@@ -306,6 +399,19 @@ TEST_F(FailingOverPort, StampsThatGoOnFromALeaderThatWasAheadAreStale) {
   expect_stale_through("drive", forever);
   publish(relay_, "from", {});
   expect_fresh_again();
+}
+
+TEST_F(FailingOverPort, ClientsAreToldHowFarAheadThoseStampsAre) {
+  relay_.kill(lead_from_ahead("from"));
+  relay_.run_for(1s);
+  const Time saved = relay_.now();
+  publish(relay_, "from", {});
+  const protocol::ShardStatus status = relay_.status_of("from");
+  relay_.run_for(4s);
+  const Time stamp = journey.arrivals["drive"].at(0).tag.time;
+  EXPECT_TRUE(std::ranges::any_of(status.earlier_leads, [&](const history::Lead& lead) {
+    return lead.through >= stamp && lead.by >= stamp - saved && lead.by < 3100ms;
+  }));
 }
 
 TEST(BookedCommands, AnOutageCountsForThoseThatWereSavedBeforeIt) {
