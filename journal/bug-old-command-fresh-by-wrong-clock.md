@@ -60,9 +60,29 @@ The same model found the first two. The others came from reading, and were shown
 After a takeover, what was under way may be overstated by a lead, as when the sink's own host was the slow one. While the time is ahead of the clocks, any takeover of a sink's shard makes its booked commands stale.
 A client's commands from any shard look old until the time has passed the last tag of a leader that was ahead, and half a second more. That is 5 s at most.
 
+## Leads that were not passed on
+
+A model testing that fix found these with real nodes. Each test failed before its fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `own-lead-untold-to-sink` and `-to-client`: a leader 4 s ahead was set right while it ran. 50 commands were fresh at up to 5.3 s old, and a new client gave 3.5 s for 7 s. | It told only the leads that it had inherited. | It also tells its own, as its time gives them up. | `OwnLead` |
+| `ended-lead-returns-at-step`, a regression: a step of 50 ms made a new command look 3 s old | A client took any step ahead for a node's leap to its logs, and moved the fall up to the present. Old outages came back too. | No further than the old time would have got when the fall was noticed. | `Clocks.AnEndedLeadOrOutageDoesNotReturnAtALaterStep` |
+| `change-drops-leads`: 150 of 150 were fresh 4 s late | The new shards got none. | `change/carry_leads.cpp` keeps them by the channel of each message that waits for a sink. A shard also gets the own leads of those that its senders were in. | `ChangedPlan` |
+| `port-stamp-young-after-takeover`: an age of 0.1 s for 4 s | The lead up to the ceiling had no size. | For the stamps to come it has one: the ceiling less the time. | `FailingOverPort.ClientsAreToldHowFarAheadThoseStampsAre` |
+
+| Option | Verdict |
+|---|---|
+| Tell a lead while it lasts | A sink on the same host would count it twice. One that is measured against peers that have gone would stop it for good. |
+| Tell every lead that has ended | It also ends when slow peers are set right, and then the tags were sound. |
+
+**Cost.** No layout changes, but a `Lead` for a channel may now have a size. A lead of 4 s that is slewed away leaves about 100 entries in that leader's status. Where a `change` joins shards, all of their old tags get the greater lead.
+
 ## Open
 
 `unseen-lead-leaves-no-trace`: a node runs ahead with no peer in reach, and then stays down for as long as its lead. 63 of 75 commands were fresh at up to 6 s old. Its log is then the same as that of a sound node that died just now.
 Only the file `clock` could tell them apart, and only if the host has not booted since, though a boot is how clocks mostly come to be wrong. To call all that a restarted sender resends stale would cost every sound failover its commands.
 
-These come from reading. A client cannot use a lead of unknown size, so a port's stamps after such a takeover look young to one that never heard the leader before. A `change` drops the leads.
+These come from reading. A leader withholds the part of its book that is within a sixteenth of its present lead, so what it sends late during the slew may lack that much. A client that has seen a lead of hours end takes a step ahead within those hours for a leap to that log, and overstates for 5 s.
+
+The same model saw, with no script, that a node which hears only the one that was ahead leaps to its time once that clock is set right. The lead is then a correction, and in `NodeClock::lead_to_follow` one peer is most of them. Both then lose it at 0.5%, not at half speed. No fix was tried: a lone peer whose log is ahead looks the same.

@@ -89,7 +89,7 @@ struct Parcel {
   Index uncommitted = 0;             // Of the entries up to `through`.
   Term term = 0;                     // The sender's.
   bool rewound = false;              // The sender has lost entries that the receiver got.
-  std::vector<history::Lead> leads;  // Of the sender's earlier leaders, if any of the messages may have one.
+  std::vector<history::Lead> leads;  // The sender's earlier ones, if any of the messages may have one.
 };
 
 /// A message that is less than this behind what its readers have closed keeps its turn.

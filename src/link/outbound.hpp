@@ -12,7 +12,7 @@ namespace tw::link {
 struct Tenure {
   Term term = 0;
   Index committed = 0;
-  std::vector<history::Lead> leads;  // Of earlier leaders.
+  std::vector<history::Lead> leads;  // That a receiver cannot measure any longer.
 };
 
 /// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is
