@@ -71,3 +71,15 @@ Eight more tested the fixes, and found a regression in nearly every group of the
 - `status --copies` exits with 0 after `restart --node` with new code, although a replaced disk of that node would lack it.
 - At the first start after a `change` that migrated it, a federate whose new code cannot load its state is quarantined, and does not keep the earlier code.
 - `merge --from` a time past the run's end gives "1 owed". `incidents` exits with 2 on the folder of a node that a change added (`fixb-incidents-added-node-lost`).
+
+## Fresh seeds on a7a37e7
+
+Four of 50,000 failed in the simulator, and five of 180,000 runs of the sequential model. The last four rows fail alike with the first row's fix.
+
+| Seed | What | State |
+|---|---|---|
+| 817559 | A loop stood still. | [Fixed](bug-busy-loop-never-solved.md). |
+| 843186 | A cycle of microsteps over three shards has more tags than round trips, and runs at a quarter of real time. | Open: `loop-slower-than-its-tags`. Each tag takes a commit in each shard, so only placing it in one shard helps. |
+| 841297, 846107 | An overrun of 16 to 18 ms has a cause, `frozen` or `recovering`, that the check cannot account for. The second has wrong clocks. | Not traced. They look like `stall-called-busy`. |
+| Model, 3695 and 4049 | A replay from a snapshot counts one more round towards the limit on microsteps. | Harmless short of that limit, by reading: a snapshot does not say which actions a tardy handler scheduled. State and outputs are equal. |
+| Model, 10085, 13169 and 15955 | A federate timed out a sender in its own shard. | Not traced. The manual allows it after 8 rounds and 2.5 ms. |
