@@ -20,3 +20,5 @@
 
 **Test.** `BusyLoop.StillPromisesTheSilenceOfAnIdleMember`. Without the fix its reader never left tag 0. The seed passes.
 With the bound on tags left out, five of the nine `sequential_model` tests fail, so they guard its safety.
+
+**A gap**, found by a model that tested this on real nodes: `fixa-slow-line-stalls-busy-loop`. I had seen that a third shard hears the receiver's count later than the sender does, and guessed that it would catch up between two marks. On a line of 40 ms it never did. So each shard now keeps the two marks for every exchange that it hears of, and uses the newest that the receiver's report has reached. `BusyLoop.DoesSoInAThirdShardThatHearsOneOfTheOthersLate` failed without that. The same tester's 49 random loops, with 196 faults, were all right.

@@ -11,8 +11,8 @@ Loop::Loop(const LoopSpec& spec, ShardId own)
   std::sort(shards_.begin(), shards_.end());
   self_ = position_of(own);
   earliest_.resize(shards_.size());
-  next_latest_.resize(shards_.size());
   exchanges_.resize(shards_.size() * shards_.size());
+  next_latest_.resize(exchanges_.size());
 }
 
 std::vector<Loop> Loop::all_of(const State& state) {
@@ -77,10 +77,7 @@ bool Loop::update_own_report(const State& state, Tag earliest) {
   const Tag least = std::exchange(least_unreported_, Tag::never());
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
     Exchange& reported = exchanges_[row_of(self_) + shard];
-    if (own[shard].sent != reported.sent) {
-      reported.latest.least = std::min(reported.latest.least, least);
-      next_latest_[shard].least = std::min(next_latest_[shard].least, least);
-    }
+    if (own[shard].sent != reported.sent) extend_latest(self_, shard, least);
     own[shard].closed = closed_to(state, shard);
     own[shard].latest = reported.latest;
     changed |= std::exchange(reported, own[shard]) != own[shard];
@@ -92,11 +89,37 @@ void Loop::hear(ShardId from, const LoopReport& report) {
   const std::size_t shard = position_of(from);
   if (shard == shards_.size() || report.exchanges.size() != shards_.size()) return;
   earliest_[shard] = report.earliest;
-  std::ranges::copy(report.exchanges, &exchanges_[row_of(shard)]);
+  for (std::size_t to = 0; to < shards_.size(); ++to) hear_exchange(shard, to, report.exchanges[to]);
   // This is no news by itself: it matters only while messages flow, and each of those brings a report.
-  Exchange& own = exchanges_[row_of(self_) + shard];
-  if (report.exchanges[self_].received >= next_latest_[shard].count)
-    own.latest = std::exchange(next_latest_[shard], {own.sent, Tag::never()});
+  narrow_latest(self_, shard, {exchanges_[row_of(self_) + shard].sent, Tag::never()});
+}
+
+// The receiver's reports may come by a slower line, and never reach the count of the sender's last one.
+void Loop::hear_exchange(std::size_t from, std::size_t to, const Exchange& heard) {
+  Exchange& known = exchanges_[row_of(from) + to];
+  const bool leaves_gap = heard.latest.count > known.sent;
+  const SentAfter earlier = std::exchange(known, heard).latest;
+  if (leaves_gap || has_received(from, to, heard.latest)) {
+    next_latest_[row_of(from) + to] = heard.latest;
+    return;
+  }
+  known.latest = earlier;
+  extend_latest(from, to, heard.latest.least);
+  narrow_latest(from, to, heard.latest);
+}
+
+bool Loop::has_received(std::size_t from, std::size_t to, SentAfter latest) const {
+  return exchanges_[row_of(to) + from].received >= latest.count;
+}
+
+void Loop::extend_latest(std::size_t from, std::size_t to, Tag least) {
+  for (SentAfter* each : {&exchanges_[row_of(from) + to].latest, &next_latest_[row_of(from) + to]})
+    each->least = std::min(each->least, least);
+}
+
+void Loop::narrow_latest(std::size_t from, std::size_t to, SentAfter newest) {
+  SentAfter& next = next_latest_[row_of(from) + to];
+  if (has_received(from, to, next)) exchanges_[row_of(from) + to].latest = std::exchange(next, newest);
 }
 
 bool Loop::solve() {
@@ -112,7 +135,7 @@ bool Loop::solve() {
         continue;
       }
       if (const Exchange& sender = exchanges_[row_of(from) + to]; sender.sent != exchange.received) {
-        if (exchange.received < sender.latest.count) return false;
+        if (!has_received(from, to, sender.latest)) return false;
         earliest = std::min(earliest, sender.latest.least);
       }
       if (std::ranges::find(awaited, from) == awaited.end()) awaited.push_back(from);

@@ -83,6 +83,10 @@ class Loop {
 
   [[nodiscard]] std::uint32_t position_of(ShardId shard) const;
   [[nodiscard]] std::optional<Tag> closed_to(const State& state, std::uint32_t shard) const;
+  void hear_exchange(std::size_t from, std::size_t to, const Exchange& heard);
+  [[nodiscard]] bool has_received(std::size_t from, std::size_t to, SentAfter latest) const;
+  void extend_latest(std::size_t from, std::size_t to, Tag least);
+  void narrow_latest(std::size_t from, std::size_t to, SentAfter newest);
   /// Where that shard's exchanges start.
   [[nodiscard]] std::size_t row_of(std::size_t shard) const { return shard * shards_.size(); }
 
@@ -95,7 +99,7 @@ class Loop {
   Few<Tag> earliest_;
   boost::container::small_vector<Exchange, Few<Exchange>::static_capacity * Few<Exchange>::static_capacity>
       exchanges_;
-  Few<SentAfter> next_latest_;  // For each shard. It takes over once that has received `count` messages.
+  std::vector<SentAfter> next_latest_;  // For each exchange. It takes over once `count` have been received.
   Tag least_unreported_ = Tag::never();
   Few<Port> ports_;
   Few<Crossing> outgoing_;

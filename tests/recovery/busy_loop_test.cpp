@@ -44,30 +44,45 @@ struct Timekeeper : Federate {
 };
 
 // The foreman waits for nobody, and the timekeeper waits for the idle worker for as long as it takes.
-TEST(BusyLoop, StillPromisesTheSilenceOfAnIdleMember) {
-  Relay cluster{R"(
-      federate.foreman = { type = "Foreman", pin = 0, maxwait = "0s" }
-      federate.busy = { type = "Labourer", pin = 1, maxwait = "0s" }
-      federate.idle = { type = "Labourer", pin = 0 }
-      federate.timekeeper = { type = "Timekeeper", pin = 2 }
+std::string file(NodeId idle_workers_node) {
+  return fmt::format(R"(
+      federate.foreman = {{ type = "Foreman", pin = 0, maxwait = "0s" }}
+      federate.busy = {{ type = "Labourer", pin = 1, maxwait = "0s" }}
+      federate.idle = {{ type = "Labourer", pin = {} }}
+      federate.timekeeper = {{ type = "Timekeeper", pin = 2 }}
       connect = [
-        { from = "foreman.work", to = "busy.work", after = "50ms" },
-        { from = "foreman.help", to = "idle.work", after = "50ms" },
-        { from = "busy.needs_help", to = "foreman.needs_help", after = "50ms" },
-        { from = "idle.needs_help", to = "foreman.needs_help", after = "50ms" },
-        { from = "idle.needs_help", to = "timekeeper.worked" },
+        {{ from = "foreman.work", to = "busy.work", after = "50ms" }},
+        {{ from = "foreman.help", to = "idle.work", after = "50ms" }},
+        {{ from = "busy.needs_help", to = "foreman.needs_help", after = "50ms" }},
+        {{ from = "idle.needs_help", to = "foreman.needs_help", after = "50ms" }},
+        {{ from = "idle.needs_help", to = "timekeeper.worked" }},
       ])",
-                catalog_of<Foreman, Labourer, Timekeeper>(), 1};
-  cluster.run_until(1s);
+                     idle_workers_node);
+}
 
-  const auto steps = cluster.records<history::Step>(cluster.find("timekeeper").shard);
-  ASSERT_THAT(steps, testing::Not(testing::IsEmpty()));
-  EXPECT_GE(steps.back().tag.time, 900ms);
-  const ShardId foremans = cluster.find("foreman").shard;
-  EXPECT_THAT(cluster.records<history::Timeout>(foremans), testing::IsEmpty());
-  ASSERT_TRUE(cluster.stop_at({1050ms}));
+void expect_the_timekeeper_to_keep_up(Relay& cluster) {
+  cluster.run_until(1s);
+  const Placement timekeeper = cluster.find("timekeeper");
+  Time last{};
+  for (const history::Step& step : cluster.records<history::Step>(timekeeper.shard)) {
+    if (step.federate == timekeeper.federate) last = step.tag.time;
+  }
+  EXPECT_GE(last, 900ms);
+  ASSERT_TRUE(cluster.stop_at({1500ms}));
   for (const audit::Violation& violation : cluster.verify(true).violations.first)
     ADD_FAILURE() << violation.text;
+}
+
+TEST(BusyLoop, StillPromisesTheSilenceOfAnIdleMember) {
+  Relay cluster{file(0), catalog_of<Foreman, Labourer, Timekeeper>(), 1};
+  expect_the_timekeeper_to_keep_up(cluster);
+  EXPECT_THAT(cluster.records<history::Timeout>(cluster.find("foreman").shard), testing::IsEmpty());
+}
+
+TEST(BusyLoop, DoesSoInAThirdShardThatHearsOneOfTheOthersLate) {
+  Relay cluster{file(2), catalog_of<Foreman, Labourer, Timekeeper>(), 1};
+  cluster.fabric.set_weather(1, 2, {.delay = 20ms});
+  expect_the_timekeeper_to_keep_up(cluster);
 }
 
 }  // namespace
