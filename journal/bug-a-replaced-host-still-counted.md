@@ -84,3 +84,5 @@ A node that shares no shard with the replacement still gives out the old address
 ## Tests
 
 `Rivals.*`, `Trust.AReplacementElsewhere...`, and `tests/spin/roster.pml`, which finds two majorities if one claim is enough or rosters are not exchanged. The model leaves out logs, tokens and starts that overlap. `RandomRivals` lets two hosts take turns as one copy, among restarts and cuts, with the shipped code. The whole-system simulator has no fourth process.
+
+**Still open**, found by a model testing the operator's tools: `stop-misses-spare-at-listed-address`. If a node with no shards moves to an address that the peers list for another node, `stop` never calls that address under its name. It showed in 7 of 96 random moves, and also after such nodes began to announce themselves. No fix was tried.

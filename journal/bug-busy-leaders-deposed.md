@@ -76,3 +76,5 @@ Allowing more after each lost election was considered, and not tried: the lead c
 
 Closes `fixc-deputy-never-raised`, from the same model. On one core, a save of 32 MiB still deposed each leader.
 The deputy raised its own priority, which a real-time worker never let it run to do. The worker now raises it. src/net/deputy_test.cpp failed without that.
+
+**Still open**, found by a model that checked a record under faults: `one-large-message-deposes-leaders`. The limit of 20 ms for each MB in a shard with deadlines also meets one large message, which each new leader must send again. On 10 Mbit/s that took 15 to 32 elections. A longer limit would bring back the stalled brakes that this one ended, so none was tried.

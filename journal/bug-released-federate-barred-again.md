@@ -14,3 +14,9 @@ But a bar is dated afresh when its process restarts itself, so it would have out
 **Cost.** Such a follower runs the shard's other federates too, for as long as the bar lasts.
 
 **Left.** A copy that is cut off at the release, for so long that it skips that entry, keeps its bar. A second `release` lifts it.
+
+## Two ways that stay open
+
+A model that checked a record under faults showed both on real nodes: `released-quarantined-after-cut` is the case above, and in `release-forgotten-at-self-restart` another federate's crash restarts the node before its replay has reached the release. Both come from a bar having no lasting date.
+
+**Design, not built.** Hand the date down with the verdict, and move it on as the replay does. Lift the bar when a replay begins at a later round whose checkpoint has no quarantine for the federate. The risk is a crash that only this node meets: each new round would then lift its bar, and cost another restart. Nothing is lost meanwhile, and a second `release` ends it, so it was left.

@@ -39,3 +39,5 @@ The others are now awaited too, after the last node and before the trial. Awaiti
 The cost is up to 5 s a restart, and exit code 2 if such a shard is not home within `--wait` and 5 s.
 
 `fixg-rollback-stopped-by-old-failure` is closed. A sink that had failed for under 10 s at the first look was no trouble yet, so once overdue it stopped the restart that brought its cure. [Counting such a sink as a faulty device](bug-restart-excuses-new-harm.md#a-failing-sink-excused-too-much-and-too-little) had mended that meanwhile: the find's script passed 3 of 3 runs, and failed 2 of 2 with that undone.
+
+**A regression that was kept.** A model that tested the wait for hand-backs found `restart-awaits-slow-shard`: a shard goes home only after 5 s with no lapse, and steps of about 450 ms make lapses. So `restart` can wait long, or exit with 2 on a healthy federation. It says what it waits for, and before it exited with 0 for a sink that had never run, which is worse.
