@@ -190,6 +190,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A session was closed or taken over on some shards only](bug-session-on-some-shards-only.md)
 - [One client's sessions aborted the node, or shut all others out](bug-sessions-fill-the-shard.md)
 - [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)
+- [`status --copies` gave a go-ahead beside a failed incident log](bug-failed-incident-log-unreported.md)
 - [One old fault made `restart` blind to new harm](bug-restart-excuses-new-harm.md)
 - [`restart` passed a sink that failed, or that had missed a host](bug-restart-overlooks-sinks.md)
 - [A sink misread an enumerator that came after the plan](bug-sink-misreads-grown-enum.md)

@@ -35,3 +35,18 @@ Closes `fixd-failing-drive-excuses-starved-one` and `fixd-unplugged-drive-stops-
 **Tests.** `Harm.ASinkThatStillFails*` and `VerdictTest.ASinkThatFailedBefore*`, which failed without the fixes.
 `OneDeviceThatIsNotServedExcusesNoSecond` had expected the first bug: it let a failing sink stand beside one without commands. There the new trouble now replaces the old.
 A model that did not write the change checked it, and found the test as strict. The old input had two sinks behind where one had been, or else one trouble twice, which no verdict has. The first now expects harm, and the other expectations stay.
+
+## A cured sink excused another, and a failing one its fail-safe
+
+Closes `ops-restart-cured-sink-excuses-starved-one` and `ops-restart-passes-broken-fail-safe`. Found by a model testing the operator's tools from outside. Both came with the fixes above, and `restart` exited with 0 in both.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| New code cured one drive and starved another. | A count that had fallen was taken for sinks that had met another obstacle. | A leader names each overdue sink that fails or has a `command_period`. Unless it merely waits, it must have been overdue or faulty before. |
+| New code broke the fail-safe of a drive that failed its deliveries. | Counting that drive as a faulty device excused every fault of it. | A device fault says whether it is the fail-safe's, and only such a fault excuses one. |
+
+**Tests.** `NewGuard.ADrive*`, which fail without the fixes.
+
+**Cost.** `Overdue` and `DeviceFault` each have one more field, within the unreleased protocol 3. A status grows by the name of each such sink.
+
+**Left.** New code that breaks the `open` of a sink that was failing is excused, since that cannot be told from an unplugged device.

@@ -41,3 +41,21 @@ The cost is up to 5 s a restart, and exit code 2 if such a shard is not home wit
 `fixg-rollback-stopped-by-old-failure` is closed. A sink that had failed for under 10 s at the first look was no trouble yet, so once overdue it stopped the restart that brought its cure. [Counting such a sink as a faulty device](bug-restart-excuses-new-harm.md#a-failing-sink-excused-too-much-and-too-little) had mended that meanwhile: the find's script passed 3 of 3 runs, and failed 2 of 2 with that undone.
 
 **A regression that was kept.** A model that tested the wait for hand-backs found `restart-awaits-slow-shard`: a shard goes home only after 5 s with no lapse, and steps of about 450 ms make lapses. So `restart` can wait long, or exit with 2 on a healthy federation. It says what it waits for, and before it exited with 0 for a sink that had never run, which is worse.
+
+## Drives that new code starves
+
+Closes `ops-restart-ends-before-drives-starve`. Found by a model testing the operator's tools from outside.
+
+**How it showed.** A plain `restart` exited with 0 for a guard that commanded no drive.
+
+**Cause.** Federates move at the last node. The trial after it was 1 s, and a sink is overdue only 2 s after its budget.
+The wait for shards to go home, above, had since hidden it for the find's budget of 1 s, but not for one of 6 s.
+
+**Fix.** A leader says how long any of its sinks could go without commands before it is overdue and on its fail-safe. The last trial lasts that long and 0.5 s, up to `--wait`.
+Counting a missed `command_period` at once was rejected: a healthy sink may miss it regularly within its budget, and would then stop every restart.
+
+**Test.** `NewGuard.OneThatStarves*`, which fails without the fix.
+
+**Cost.** One field within the unreleased protocol 3. A restart takes about 2 s longer where a sink has a `command_period`, more with a long budget or deadline.
+
+**Left.** Other federates that new code merely slows may be overdue only after the trial. A rollback that begins before a starved sink is overdue stops when it becomes so, and must be run again.

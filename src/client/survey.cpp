@@ -26,7 +26,7 @@ bool ShardState::copies_current() const {
   const protocol::CodeStatus& code = leading->status->code;
   return !code.moving && code.refusal.empty() && std::ranges::all_of(copies, [](const CopyState& copy) {
     return copy.sound() && copy.status->damage.empty() && !copy.status->code.lacking &&
-           !copy.status->borrows_incidents;
+           !copy.status->borrows_incidents && copy.status->incident_failure.empty();
   });
 }
 

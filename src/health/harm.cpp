@@ -24,8 +24,9 @@ bool is_wait(Obstacle obstacle) {
 /// Whether two troubles of one kind, in one shard, are the same. Leaders move, so their nodes do not count.
 bool is_same(const Trouble& earlier, const Trouble& trouble) {
   switch (trouble.kind) {
-    case Kind::quarantine:
     case Kind::device:
+      return earlier.federate == trouble.federate && (earlier.of_fail_safe || !trouble.of_fail_safe);
+    case Kind::quarantine:
     case Kind::port_ahead:
       return earlier.federate == trouble.federate;
     case Kind::unreachable:
@@ -81,6 +82,8 @@ class Excuses {
   /// A leader names only one of a class, so the rest go by their number. That of those that are merely slow
   /// goes up and down.
   [[nodiscard]] bool were_overdue(const protocol::Overdue& now, ShardId shard) const {
+    if (!is_wait(now.obstacle) && now.obstacle != Obstacle::busy && !were_unserved(now.sinks, shard))
+      return false;
     std::uint32_t count = 0;
     bool was_faulty = false;
     for (const Trouble& earlier : before_.troubles) {
@@ -97,6 +100,17 @@ class Excuses {
       }
     }
     return now.count <= std::max(count, was_faulty ? 1U : 0U);
+  }
+
+  /// Numbers cannot tell this, since a sink that is cured leaves room for another.
+  [[nodiscard]] bool were_unserved(const std::vector<std::string>& sinks, ShardId shard) const {
+    std::set<std::string_view> unserved;
+    for (const Trouble& earlier : before_.troubles) {
+      if (earlier.kind == Kind::device) unserved.insert(earlier.federate);
+      if (const auto found = earlier.overdue.find(shard); found != earlier.overdue.end())
+        unserved.insert(found->second.sinks.begin(), found->second.sinks.end());
+    }
+    return std::ranges::all_of(sinks, [&](const std::string& sink) { return unserved.contains(sink); });
   }
 
   /// How many of those are still behind for the same reason.

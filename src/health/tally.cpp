@@ -28,6 +28,11 @@ void Tally::begin() {
     const auto book = std::ranges::lower_bound(books_, spec.budget, {}, &Book::budget) - books_.begin();
     const Legend::Ancestry ancestry = legend_.ancestry_of(legend_.class_of(shard_, spec));
     const Duration silence = ancestry.client_tags ? forever : later_by(ancestry.planned_wait, grace);
+    if (spec.command_period > Duration{}) {
+      Duration late = later_by(legend_.budgets[spec.budget].within, grace);
+      if (spec.deadline != forever) late = std::max(late, spec.deadline);
+      starvation_shows_in_ = std::max(starvation_shows_in_, later_by(late, spec.command_period));
+    }
     debtor_of_[federate] = debtors_.size();
     debtors_.push_back({{legend_.budgets[spec.budget].within, period_of(spec), ancestry.period, silence},
                         federate,
@@ -89,13 +94,16 @@ void Tally::note_overdue(const Owing& owing, Duration behind) {
   const FederateSpec& spec = shard_.federates[owing.federate];
   const std::uint32_t federate_class = legend_.class_of(shard_, spec);
   protocol::Overdue& kept = overdue_[{federate_class, owing.obstacle}];
+  if (owing.obstacle == Obstacle::failing_sink || spec.command_period > Duration{})
+    kept.sinks.push_back(spec.name);
   if (++kept.count > 1 && behind <= kept.behind) return;
   kept = {legend_.classes[federate_class],
           owing.obstacle,
           kept.count,
           spec.name,
           behind,
-          owing.awaited == none ? "" : shard_.channel_name(owing.awaited)};
+          owing.awaited == none ? "" : shard_.channel_name(owing.awaited),
+          std::move(kept.sinks)};
 }
 
 void Tally::turn_page(Time now) {
@@ -169,6 +177,7 @@ void Tally::describe(protocol::ShardStatus& status, NodeId node, Duration now) {
   if (!status.serving) return;
   for (const auto& [subject, overdue] : overdue_) standing.overdue.push_back(overdue);
   for (const Book& book : books_) standing.budgets.push_back(standing_of(book));
+  standing.starvation_shows_in = starvation_shows_in_;
   standing.cut_off = long_unheard(status.unheard, now);
 }
 

@@ -86,6 +86,7 @@ class Tally {
   std::map<std::pair<std::uint32_t, protocol::Obstacle>, protocol::Overdue> overdue_;  // By class.
   std::map<ShardId, Duration> unheard_since_;
   std::optional<Duration> leaderless_since_;
+  Duration starvation_shows_in_{};
 };
 
 }  // namespace tw::health

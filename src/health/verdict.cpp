@@ -74,6 +74,12 @@ class Judge {
           fmt::format("Check the disk of {}. Restart no other node of that shard until this has passed.",
                       node));
     }
+    if (!status.incident_failure.empty()) {
+      add(copy, Kind::damaged_log,
+          fmt::format("{} has a FAILED INCIDENT LOG: {}", it, status.incident_failure),
+          fmt::format("Check the disk of {}, and restart it. Replace no other disk of that shard until then.",
+                      node));
+    }
     if (const std::optional<CodeId>& code = status.code.lacking) {
       add(copy, Kind::code,
           fmt::format("{} LACKS THE CODE {}, and cannot lead the shards that need it", node,
@@ -86,10 +92,14 @@ class Judge {
           "state_version and `tagwarden change`.");
     }
     for (const protocol::DeviceFault& fault : status.standing.devices) {
-      add(copy, Kind::device, "DEVICE FAULT: " + fault.text,
-          fmt::format("Look at that device, and make sure that it is safe. The log of {} has each failure.",
-                      node),
-          fault.federate);
+      const std::string text = "DEVICE FAULT: " + fault.text;
+      add(copy, text,
+          {.kind = Kind::device,
+           .text = text,
+           .advice = fmt::format(
+               "Look at that device, and make sure that it is safe. The log of {} has each failure.", node),
+           .federate = fault.federate,
+           .of_fail_safe = fault.of_fail_safe});
     }
     add_clock(copy, status.clock);
   }

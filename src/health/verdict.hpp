@@ -47,6 +47,7 @@ struct Trouble {
   std::set<ShardId> shards;
   std::string subject;                           // What sets it apart from the others of its kind.
   std::map<ShardId, protocol::Overdue> overdue;  // What one of that kind is the sum of.
+  bool of_fail_safe = false;                     // A device's fail-safe was called, and failed.
 };
 
 struct Verdict {

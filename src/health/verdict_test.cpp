@@ -54,9 +54,9 @@ class VerdictTest : public testing::Test {
     const ShardStatus before = status(0, node);
     change(status(0, node));
     const Verdict found = verdict();
-    EXPECT_THAT(found.troubles,
-                ElementsAre(testing::FieldsAre(kind, HasSubstr(text), testing::Ne(""), testing::_,
-                                               ElementsAre(node), ElementsAre(0), testing::_, testing::_)));
+    EXPECT_THAT(found.troubles, ElementsAre(testing::FieldsAre(kind, HasSubstr(text), testing::Ne(""),
+                                                               testing::_, ElementsAre(node), ElementsAre(0),
+                                                               testing::_, testing::_, testing::_)));
     EXPECT_THAT(kinds_at_nodes(), ElementsAre(kind));
     EXPECT_EQ(survey_.copies_current(),
               kind != Kind::damaged_log && kind != Kind::code && kind != Kind::earlier_code);
@@ -79,6 +79,8 @@ TEST_F(VerdictTest, WhatPassesInAMomentIsHealthy) {
 TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
   expect_trouble(
       2, [](auto& s) { s.damage = "a bad sum"; }, Kind::damaged_log, "on n2 has a DAMAGED LOG: a bad sum");
+  expect_trouble(
+      2, [](auto& s) { s.incident_failure = "no sync"; }, Kind::damaged_log, "FAILED INCIDENT LOG: no sync");
   expect_trouble(
       0,
       [](auto& s) {

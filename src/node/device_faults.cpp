@@ -11,10 +11,17 @@ constexpr std::size_t most_text_bytes = 1000;
 }  // namespace
 
 void DeviceFaults::raise(const ShardSpec& shard, std::uint32_t federate, std::string text, Duration lasts) {
-  text.resize(std::min(text.size(), most_text_bytes));
+  keep(shard.id, federate, {{shard.federates[federate].name, std::move(text)}, later_by(boot_time(), lasts)});
+}
+
+void DeviceFaults::raise_for_fail_safe(const ShardSpec& shard, std::uint32_t federate, std::string text) {
+  keep(shard.id, federate, {{shard.federates[federate].name, std::move(text), true}, forever});
+}
+
+void DeviceFaults::keep(ShardId shard, std::uint32_t federate, Raised raised) {
+  raised.fault.text.resize(std::min(raised.fault.text.size(), most_text_bytes));
   const std::scoped_lock lock{mutex_};
-  raised_[{shard.id, federate}] = {{shard.federates[federate].name, std::move(text)},
-                                   later_by(boot_time(), lasts)};
+  raised_[{shard, federate}] = std::move(raised);
 }
 
 void DeviceFaults::clear(const ShardSpec& shard, std::uint32_t federate) {
@@ -29,7 +36,8 @@ std::vector<protocol::DeviceFault> DeviceFaults::in(ShardId shard) const {
        ++each) {
     if (boot_time() >= each->second.until) continue;
     const protocol::DeviceFault& fault = each->second.fault;
-    faults.push_back({fault.federate, faults.size() < most_in_full ? fault.text : fault.federate});
+    faults.push_back(
+        {fault.federate, faults.size() < most_in_full ? fault.text : fault.federate, fault.of_fail_safe});
   }
   return faults;
 }

@@ -14,6 +14,8 @@ class DeviceFaults {
  public:
   /// It replaces that federate's last, and lapses after `lasts`.
   void raise(const ShardSpec& shard, std::uint32_t federate, std::string text, Duration lasts = forever);
+  /// The same, for a fail-safe that has failed.
+  void raise_for_fail_safe(const ShardSpec& shard, std::uint32_t federate, std::string text);
   void clear(const ShardSpec& shard, std::uint32_t federate);
   /// All, though only the first few have their own text.
   [[nodiscard]] std::vector<protocol::DeviceFault> in(ShardId shard) const;
@@ -23,6 +25,8 @@ class DeviceFaults {
     protocol::DeviceFault fault;
     Duration until{};
   };
+
+  void keep(ShardId shard, std::uint32_t federate, Raised raised);
 
   mutable std::mutex mutex_;
   std::map<std::pair<ShardId, std::uint32_t>, Raised> raised_;

@@ -246,7 +246,11 @@ void FailSafes::fire(Watched& device) {
 
 void FailSafes::complain(Watched& device, const std::string& text) {
   spdlog::error("{}", text);
-  overseer_.device_faults().raise(device.shard, device.federate, text);
+  if (device.open) {
+    overseer_.device_faults().raise_for_fail_safe(device.shard, device.federate, text);
+  } else {
+    overseer_.device_faults().raise(device.shard, device.federate, text);
+  }
   device.at_fault = true;
 }
 

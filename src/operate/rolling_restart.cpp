@@ -57,6 +57,20 @@ bool are_shards_home(client::Operator& federation, const RestartOptions& options
   return true;
 }
 
+/// Federates move to new code only at the last node, and a sink that they starve is no trouble at first.
+Duration last_trial(const client::Survey& survey, const RestartOptions& options) {
+  constexpr std::chrono::milliseconds slack{500};
+  Duration trial = options.trial;
+  for (const client::ShardState& shard : survey.shards) {
+    for (const client::CopyState& copy : shard.copies) {
+      if (!copy.status || copy.status->standing.starvation_shows_in == Duration{}) continue;
+      trial = std::max(trial,
+                       std::min(later_by(copy.status->standing.starvation_shows_in, slack), options.limit));
+    }
+  }
+  return trial;
+}
+
 /// One node's turn. It fills in the result's obstacles if it cannot finish.
 class Turn {
  public:
@@ -169,7 +183,7 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     }
   }
   if (are_shards_home(federation, options, turns, result) &&
-      !is_unharmed(federation, options, options.trial, turns, result))
+      !is_unharmed(federation, options, last_trial(federation.survey(), options), turns, result))
     result.stopped_at = names.back();
   return result;
 }

@@ -279,6 +279,7 @@ struct ShardStatus {
   std::vector<NodeId> behind;      // As a leader sees it: the copies that are not current.
   std::string damage;              // What is wrong with its log, until that is repaired.
   bool borrows_incidents = false;  // It lacks timeout or tardy records that other copies may have.
+  std::string incident_failure;    // Why it keeps no more of those, until a restart.
   Standing standing;
   CodeStatus code;
   // The rest is filled in by a leader that has finished recovering.

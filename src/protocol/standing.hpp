@@ -48,6 +48,8 @@ struct Overdue {
   std::string federate;
   Duration behind{};
   std::string source;  // The output that it waits for, if it waits for one.
+
+  std::vector<std::string> sinks;  // All of them that fail or have a `command_period`.
 };
 
 /// One budget, in one shard.
@@ -66,6 +68,7 @@ struct BudgetStanding {
 struct DeviceFault {
   std::string federate;
   std::string text;
+  bool of_fail_safe = false;  // It was called, and failed.
 };
 
 /// A node fills it in. A copy that knows of no leader has the budgets alone, with nothing on time.
@@ -74,6 +77,7 @@ struct Standing {
   std::vector<BudgetStanding> budgets;
   std::vector<ShardId> cut_off;      // Senders' shards that have long been out of touch.
   std::vector<DeviceFault> devices;  // From the node that they are pinned to, whether it leads or not.
+  Duration starvation_shows_in{};    // By then, any sink whose commands end is overdue and on its fail-safe.
 };
 
 /// The quota keeps dropping entries that the replay window covers.

@@ -73,6 +73,7 @@ void IncidentKeeper::handle_failure() {
     reason = error.what();
   }
   store_ = nullptr;
+  failure_ = reason;
   observer_.warn(spec_, reason + ". Until a restart, this copy keeps incidents only for the replay window");
 }
 

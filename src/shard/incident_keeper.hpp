@@ -28,6 +28,8 @@ class IncidentKeeper {
   void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message);
   /// It may yet get records from other copies, or has some from them that are not on its disk.
   [[nodiscard]] bool is_borrowing() const;
+  /// Why its store is of no more use, or empty.
+  [[nodiscard]] const std::string& failure() const { return failure_; }
   /// The log should keep its entries whole from this one on.
   [[nodiscard]] Index needed_from() const;
 
@@ -72,6 +74,7 @@ class IncidentKeeper {
   };
   Place place_;
   bool overflowed_ = false;
+  std::string failure_;
 };
 
 }  // namespace tw::shard

@@ -390,6 +390,7 @@ protocol::ShardStatus Replica::status(bool brief) const {
   status.disk_full = log_.disk_full();
   status.damage = mender_.describe_damage();
   status.borrows_incidents = incidents_.is_borrowing();
+  status.incident_failure = incidents_.failure();
   if (!halted_ && mender_.is_in_doubt()) {
     status.role = roles.front();
     status.detail =

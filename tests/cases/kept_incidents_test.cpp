@@ -139,6 +139,25 @@ TEST_P(KeptIncidents, AFailingIncidentLogDoesNotStopTheShardOrItsTrimming) {
   EXPECT_GT(storm().size(), 20U);
 }
 
+TEST_P(KeptIncidents, AFailedIncidentLogIsInTheStatusUntilARestart) {
+  start();
+  const auto failure = [&] {
+    return std::get<protocol::ShardStatus>(cluster_->ask(stage().id, 1, protocol::GetStatus{}, 1s).value())
+        .incident_failure;
+  };
+  EXPECT_EQ(failure(), "");
+  disk(1).fail_syncs(true);
+  storm();
+  cluster_->run_for(2s);
+  disk(1).fail_syncs(false);
+  cluster_->run_for(2s);
+  EXPECT_NE(failure(), "");
+  cluster_->kill(1);
+  cluster_->start(1);
+  cluster_->run_for(2s);
+  EXPECT_EQ(failure(), "");
+}
+
 class CopiedIncidents : public KeptIncidents {};
 INSTANTIATE_TEST_SUITE_P(Simulated, CopiedIncidents, testing::Values(3U), name_by_copies);
 

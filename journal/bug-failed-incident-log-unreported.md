@@ -1,0 +1,21 @@
+# `status --copies` gave a go-ahead beside a failed incident log
+
+Closes `ops-failed-incident-log-unreported`. Found by a model testing the operator's tools from outside.
+
+**How it showed.** One sync of an incident log failed on one of two copies. `status` was healthy and `--copies` exited with 0. The other disk was replaced, and 10,000 of 15,000 timeout records were gone.
+
+**Cause.** The keeper gave up its store with only a warning, and a keeper with no store does not count as borrowing.
+
+**Fix.** The copy's status has the failure until its node restarts. It is a trouble of the kind `damaged_log`, and the shard's copies are not current. After the restart the copy borrows what it missed.
+
+| Option | Verdict |
+|---|---|
+| Halt the copy, as for a failed sync of its log | An only or pinned copy would stop its devices for the sake of diagnostics. `AFailingIncidentLogDoesNotStopTheShardOrItsTrimming` forbids it. |
+| Report it as the log's `damage` | That forbids restarting the other nodes, so two such copies would each wait for the other's cure. |
+| Start afresh, as for damage | It would set sound records aside, on a disk that may fail again. |
+
+**Tests.** `KeptIncidents.AFailedIncidentLogIsInTheStatusUntilARestart`, and a case of `VerdictTest.EachOfTheseIsTrouble*`.
+
+**Cost.** One field within the unreleased protocol 3.
+
+**Left.** Such a copy lends nothing until its restart. `incidents` reports no hole before the first record that it has, since that looks like expiry.

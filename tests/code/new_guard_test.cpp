@@ -1,0 +1,109 @@
+// Rolling restarts that bring new code for drives and the guards that command them.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+constexpr std::string_view federation = R"(
+module = "crane.py"
+federate.guard = { type = "Guard", count = 2 }
+federate.drive = { type = "Drive", count = 2, pin = "node0", deadline = "1s", command_period = "100ms" }
+connect = [{ from = "guard.command", to = "drive.command" }]
+)";
+
+constexpr std::string_view crane = R"(
+import tagwarden as tw
+
+class Guard(tw.Federate):
+    tick = tw.Timer(period=100 * tw.ms)
+    command = tw.Output(int)
+
+    @tw.on(tick, writes=[command])
+    def decide(self):
+        if self.index != {}:
+            self.command.set(1)
+
+class Drive(tw.Sink):
+    command = tw.Input(int)
+
+    @tw.on(command)
+    def apply(self, command):
+        assert self.index != {}
+
+    def fail_safe(self):
+        assert self.index != {}
+)";
+
+/// The drive that has each.
+struct Flaws {
+  int starved = -1;
+  int failing = -1;
+  int unsafe = -1;
+};
+
+class NewGuard : public BooksTest {
+ protected:
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "Python is not built with sanitizers";
+#endif
+    BooksTest::SetUp();
+  }
+
+  void put(Flaws flaws) const {
+    write("crane.py", fmt::format(crane, flaws.starved, flaws.failing, flaws.unsafe));
+  }
+
+  void start_with(Flaws flaws, const std::string& budget = "1s") {
+    write_cluster(3);
+    write("books.toml",
+          fmt::format("{}budget.move = {{ federates = 'drive', within = '{}' }}\n", federation, budget));
+    put(flaws);
+    ASSERT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+    nodes_.resize(3);
+    run_all();
+  }
+
+  void await_failing_drive() {
+    for (int looks = 0; looks < 600; ++looks) {
+      Program& status = command({"status"});
+      if (status.exit_code() == 2 && status.out().find("failing on the same") != std::string::npos) return;
+      std::this_thread::sleep_for(std::chrono::milliseconds{200});
+    }
+    FAIL() << "no drive is overdue";
+  }
+
+  std::string restart(int exit_code, const std::string& wait, const std::string& trial = "1s") {
+    Program& restarting = command({"restart", "--allow-outage", "--wait=" + wait, "--trial=" + trial});
+    EXPECT_EQ(restarting.exit_code(), exit_code) << restarting.out();
+    return restarting.out();
+  }
+};
+
+TEST_F(NewGuard, OneThatStarvesADriveFailsTheRestartAndItsFixDoesNot) {
+  start_with({}, "6s");  // It outlasts the wait for the shards to go home.
+  await_health();
+  put({.starved = 1});
+  EXPECT_THAT(restart(2, "20s"), HasSubstr("no command"));
+  put({});
+  restart(0, "90s");
+  await_health();
+}
+
+TEST_F(NewGuard, ADriveThatFailedBeforeMayNotLoseItsFailSafe) {
+  start_with({.failing = 0});
+  await_failing_drive();
+  put({.failing = 0, .unsafe = 0});
+  EXPECT_THAT(restart(2, "20s"), HasSubstr("the fail-safe of drive[0] failed"));
+}
+
+TEST_F(NewGuard, ADriveThatIsCuredExcusesNoOtherThatIsStarved) {
+  start_with({.failing = 0});
+  await_failing_drive();
+  put({.starved = 1});
+  EXPECT_THAT(restart(2, "20s", "5s"), HasSubstr("no command"));
+}
+
+}  // namespace
+}  // namespace tw::test
