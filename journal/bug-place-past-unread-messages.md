@@ -64,3 +64,9 @@ What C code collects, as in `list(islice(books, 10))`, is the program's once it 
 **Tests.** `test_a_result_that_a_signal_takes_...` failed before in all four ways to call. `test_what_a_c_caller_has_passed_on_...` guards against repeats.
 
 The earlier test stored a batch by `got[len(got):] = books.take()`, and once lost its first. Until Python specialises that `len`, it runs handlers after it, with the batch still on the stack. Cold code lost a batch there in 4% of interruptions, before and after this fix, and none in 130,000 with `+=`. It now uses `extend`.
+
+### Open: `*` and `**` from Python 3.12
+
+A model that tested this fix found `fixb-py312-batch-given-twice`. In `f(*map(store, batches))`, a `store` that raised had its batch given again, with no signal. It seems that 3.12 frees the iterator while the call's instruction unwinds, which looks just like a lost result.
+A duplicate with no signal is worse than the old bug, so from 3.12 a call with `*` or `**` is no longer watched. That reopens the loss there, as `python-312-take-by-keywords-loses-batch`, and the test of the loss leaves those two forms out under 3.12.
+The `by_star` case of `test_what_a_c_caller_has_passed_on_...` shows the duplicate, but only under 3.12. The suite and the known issues run under 3.11.

@@ -12,3 +12,17 @@
 **Cost.** Three comparisons of a type after each call.
 
 **Tests.** In `federate_test.py`, `test_a_sinks_async_hooks_are_refused` and `test_a_decorator_may_make_a_reaction_an_object...`, and in `watchdog_test.py` a case of `test_a_device_that_could_not_be_stopped_is_refused`. Each failed without the fix.
+
+## What that fix missed
+
+A model that tested it found these.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `fixb-async-act-feeds-watchdog` | `supervise` fed the watchdog and dropped the coroutine that `act` made. | It raises before it feeds. If a lambda hides one, the call raises, though it has fed the watchdog, like any `act` that raises. `together` checks its result too. |
+| `fixb-descriptor-reaction-dropped` | Only callables were looked at, and `partialmethod` and `singledispatchmethod` hide the marks in `.func`. | Descriptors count too. One that is made from another method of the class takes no marks from it, or that reaction would run twice. |
+| A callable attribute whose `__getattr__` raises `KeyError` had its module refused. | The search for marks expected only `AttributeError`. | Any exception means that it has none. |
+
+**Cost.** A check of the function and one more Python call for each command.
+
+**Tests.** `test_a_command_that_would_never_run_is_refused` and `test_a_reaction_may_be_a_descriptor_...`, which failed before.

@@ -32,3 +32,8 @@ The node checks the lists at those places. Its answer on a port's progress carri
 **Tests.** `test_so_does_a_port_for_a_type_with_dicts_within_it_...` in `loading_test.py`, and `test_one_key_twice_in_an_inner_dict_...` in `odd_brokers_test.py`. Both failed before.
 
 A `NewType` of a dict lacks the name by which the port first knew one, but has the fact. `test_so_does_a_port_for_a_new_type_of_dict` guards that.
+
+## Open: keys that an enum makes equal
+
+A model testing the clients from outside found `python-enum-keys-collide`. An enum's `_missing_` maps the numbers 7 and 8 to one member. The port compares bytes and saves the message, and the decoder then quarantines its reader.
+No fix was tried. The port cannot run `_missing_`. Letting one entry win would lose the other, and passing `_missing_` by for keys would change how saved steps replay.

@@ -88,6 +88,21 @@ In a node `pickle.load` makes one Python call for each class. Earlier code can n
 
 **Tests.** Ten in `loading_test.py`. Six failed before the fix, and the extension's before its part. Three guard against what the fix could have broken.
 
+### Regressions from outside folders
+
+A model that tested this fix found three standstills.
+
+| Find | Cause | Outcome |
+|---|---|---|
+| `fixb-outside-numpy-loaded-twice` | NumPy in `../vendor` with no `RECORD` was taken for the module's code. A second copy raises `SystemError` or crashes, where `ImportError` was expected. | Undone |
+| `fixb-rebuilt-extension-stops-shard` | Two builds of a pybind11 extension register the same class. | Undone |
+| `fixb-stray-file-prevents-failover` | A package, or the code in a listed folder, is kept whole. A file there that differs between hosts gives each another fingerprint. | Open, as `python-stray-file-prevents-failover` |
+
+**Undone.** An extension outside the module's folder, and the top-level package that holds it, count as installed again. Earlier code that kept files for that name still gets them.
+`test_an_extension_outside_the_modules_folder_...` failed before that.
+
+**Cost.** Such code is not kept, so earlier steps are made again with its present build (`python-outside-extension-rebills`). `replay` needs `--module` to find it by a relative entry, and the older test of an outside extension now passes that.
+
 ### Open
 
 | Known issue | Why |
@@ -96,3 +111,6 @@ In a node `pickle.load` makes one Python call for each class. Earlier code can n
 | `python-first-plugin-rebills` | Earlier code with no file from a folder cannot be told from an earlier release's, which kept none and needs the present ones. A mark in `code/NAME` would tell, but changes every fingerprint. |
 | `python-own-folder-listing-rebills` | Keeping all that is listed beside the module would take in other modules and scripts whenever it looks for its data. What a handler lists is not known when the code is kept. |
 | `python-file-run-by-path-rebills` | `runpy`, `spec_from_file_location`, `exec` and zips read a file as data. Only the folder of links would cover them all. |
+| `python-outside-extension-rebills` | Whether an extension survives a second load cannot be known without the risk of a crash. Earlier code would need a process of its own. |
+| `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. |
+| `python-replay-reads-absolute-entry` | Not tried. In `replay` the home is the kept folder, so an absolute entry gets the place `^/lib` for what was kept as `lib`, and is left to Python. The module's former place is not stored. |

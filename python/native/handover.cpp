@@ -27,7 +27,8 @@ bool is_call(PyFrameObject* frame, int instruction) {
 #ifdef PRECALL
   if (operation == PRECALL) return true;
 #endif
-  return operation == CALL || operation == CALL_FUNCTION_EX;
+  // From Python 3.12, a failure while `*` reads an iterator frees that iterator's batch in the same way.
+  return operation == CALL || (operation == CALL_FUNCTION_EX && PY_MINOR_VERSION < 12);
 }
 
 }  // namespace

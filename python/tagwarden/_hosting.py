@@ -124,8 +124,8 @@ def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Dec
     for name in ("open", "fail_safe") if is_sink else ():
         if not is_plain(attributes.get(name)):
             raise DeclarationError(f"{name} {MUST_RUN}")
-    reactions = [(as_function(name, method), reaction) for name, method in attributes.items()
-                 if callable(method) for reaction in nearest_marks(given, name)]
+    reactions = [(as_function(given, name, method), reaction) for name, method in attributes.items()
+                 if is_method(method) for reaction in nearest_marks(given, name)]
     for method, reaction in in_order_of_inputs(reactions, members) if is_sink else reactions:
         if not members.keys() >= {*reaction.triggers, *reaction.writes}:
             raise DeclarationError(f"{method.__name__} names a port of another class")
@@ -136,7 +136,11 @@ def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Dec
     return declaration
 
 
-def as_function(name: str, method: Any) -> Any:
+def is_method(value: object) -> bool:
+    return callable(value) or inspect.ismethoddescriptor(value) and not isinstance(value, Member)
+
+
+def as_function(given: type, name: str, method: Any) -> Any:
     """What a decorator has made an object is called as any method would be."""
     if inspect.isfunction(method):
         return method
@@ -144,12 +148,23 @@ def as_function(name: str, method: Any) -> Any:
     def through_instance(self: object, *arguments: object) -> object:
         return getattr(self, name)(*arguments)
 
-    return functools.update_wrapper(through_instance, method)
+    if not callable(method):
+        method = method.func if isinstance(method, functools.singledispatchmethod) else getattr(given, name)
+    functools.update_wrapper(through_instance, method).__name__ = name
+    return through_instance
+
+
+def marks_of(given: type, method: object) -> tuple[Reaction, ...]:
+    """Two decorators hide them. What they make from another method of the class is only a way to call it."""
+    if isinstance(method, functools.partialmethod | functools.singledispatchmethod) and not any(
+            each is method.func for base in given.__mro__ for each in vars(base).values()):
+        return reactions_of(method) + marks_of(given, method.func)
+    return reactions_of(method)
 
 
 def nearest_marks(given: type, name: str) -> tuple[Reaction, ...]:
     """A method that overrides a reaction is that reaction, unless it has marks of its own."""
-    return next(filter(None, (reactions_of(vars(base).get(name)) for base in given.__mro__)), ())
+    return next(filter(None, (marks_of(given, vars(base).get(name)) for base in given.__mro__)), ())
 
 
 def hint_of(given: type, name: str) -> Any:

@@ -5,7 +5,7 @@ import importlib.machinery
 import os
 import sys
 import typing
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 from types import ModuleType
 
@@ -21,6 +21,10 @@ class Entry(typing.NamedTuple):
 def given_entries() -> frozenset[str]:
     """Those from before any module ran, such as `PYTHONPATH`'s."""
     return frozenset(os.path.realpath(each) for each in sys.path)
+
+
+def is_outside(path: Path) -> bool:
+    return path.parts[:1] == (OUTSIDE,)
 
 
 def spellings(path: str, home: Path) -> list[tuple[Path, Path]]:
@@ -65,10 +69,40 @@ def installed_in(folder: Path) -> set[str]:
             for line in record.read_text(errors="replace").splitlines()}
 
 
-def entries_for(name: str, home: Path, loaded: ModuleType | None) -> Iterator[Entry]:
+def code_under(folder: Path) -> Iterator[Path]:
+    for place, folders, files in os.walk(folder, followlinks=True):
+        if any(os.path.samefile(place, parent) for parent in Path(place).parents):
+            folders.clear()  # A link back up.
+            continue
+        if "tagwarden-folder" in files or "pyvenv.cfg" in files:
+            folders.clear()  # A node's data folder, which has earlier code, or an environment.
+            continue
+        yield from (file for name in files
+                    if (file := Path(place, name)).suffix in (".py", ".so") and file.is_file())
+
+
+def is_extension(file: Path) -> bool:
+    """A C++ module has the same suffix."""
+    return file.suffix == ".so" and file.is_file() and b"PyInit_" in file.read_bytes()
+
+
+@functools.cache
+def holds_extension(folder: Path, name: str) -> bool:
+    files = [folder / f"{name}{suffix}" for suffix in importlib.machinery.EXTENSION_SUFFIXES]
+    return bool(name) and any(map(is_extension, [*files, *code_under(folder / name)]))
+
+
+def counts_as_installed(name: str, entry: Entry) -> bool:
+    """Many extensions break if they are loaded twice, so versions share those from outside."""
+    return (name in installed_in(entry.folder)
+            or is_outside(entry.place) and holds_extension(entry.folder, name))
+
+
+def entries_for(name: str, home: Path, loaded: ModuleType | None, kept: Container[Path]) -> Iterator[Entry]:
     """Where among the module's own Python would look, before it came to an installed module of that name.
 
     It would give one that is `loaded` already without looking, but goes on looking for a namespace's parts.
+    Earlier code has files for the name in the places `kept`, whatever is there now.
     """
     every = entries(home)
     own = tuple(os.path.join(os.path.abspath(text), name) for text, entry in every if entry)
@@ -76,7 +110,7 @@ def entries_for(name: str, home: Path, loaded: ModuleType | None) -> Iterator[En
     if not own or loaded and not (str(file).startswith(own) if file else hasattr(loaded, "__path__")):
         return
     for text, entry in every:
-        if entry and name not in installed_in(entry.folder):
+        if entry and (entry.place in kept or not counts_as_installed(name, entry)):
             yield entry
         elif (spec := importlib.machinery.PathFinder.find_spec(name, [text])) and spec.origin:
             return
@@ -84,5 +118,5 @@ def entries_for(name: str, home: Path, loaded: ModuleType | None) -> Iterator[En
 
 def installed_parts(package: list[str], home: Path) -> list[str]:
     """Of a namespace package, whose name is given in its parts."""
-    return [part for text, entry in entries(home) if not entry or package[0] in installed_in(entry.folder)
+    return [part for text, entry in entries(home) if not entry or counts_as_installed(package[0], entry)
             if os.path.isdir(part := os.path.join(text, *package))]

@@ -17,8 +17,8 @@ from types import CodeType, ModuleType
 
 from ._contexts import run_top_level
 from ._lookups import LIBRARY, answer_imports, answering_listings, claimed, plain_import_module
-from ._search_path import (OUTSIDE, Entry, entries, entries_for, given_entries, installed_in, installed_parts,
-                           place_within)
+from ._search_path import (Entry, code_under, counts_as_installed, entries, entries_for, given_entries,
+                           installed_parts, is_outside, place_within)
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
 
@@ -40,18 +40,6 @@ def imported_by(source: bytes) -> typing.Iterator[str]:
             yield from (alias.name.partition(".")[0] for alias in node.names)
         elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
             yield node.module.partition(".")[0]
-
-
-def code_under(folder: Path) -> typing.Iterator[Path]:
-    for place, folders, files in os.walk(folder, followlinks=True):
-        if any(os.path.samefile(place, parent) for parent in Path(place).parents):
-            folders.clear()  # A link back up.
-            continue
-        if "tagwarden-folder" in files or "pyvenv.cfg" in files:
-            folders.clear()  # A node's data folder, which has earlier code, or an environment.
-            continue
-        yield from (file for name in files
-                    if (file := Path(place, name)).suffix in (".py", ".so") and file.is_file())
 
 
 def is_installed(name: str) -> bool:
@@ -106,17 +94,13 @@ def is_whole(place: Path, files: Files) -> bool:
     return source is not None and not (source.parent == place and b"extend_path(" in files[source])
 
 
-def is_outside(path: Path) -> bool:
-    return path.parts[:1] == (OUTSIDE,)
-
-
 def is_part_of(companion: Path, name: str, place: Path) -> bool:
     return place in companion.parents and name_of(companion.relative_to(place)) == name
 
 
-def is_listed_code(path: Path) -> bool:
+def is_listed_code(path: Path, place: Path) -> bool:
     is_code = path.suffix in (".py", ".so") and path.is_file() or os.path.isfile(path / "__init__.py")
-    return is_code and name_of(Path(path.name)) not in installed_in(path.parent)
+    return is_code and not counts_as_installed(name_of(Path(path.name)), Entry(place, path.parent))
 
 
 shared: list["Library"] = []
@@ -330,7 +314,9 @@ class Library:
         loaded = None if known or is_kept or name in owners else sys.modules.get(name)
         found: dict[Path, Files] = {}
         unread: list[Path] = []
-        for entry in self.own_first(entries_for(name, self.home, loaded)):
+        kept = {entry.place for _, entry in entries(self.home)
+                if is_kept and entry and self.files_at(name, entry.place)}
+        for entry in self.own_first(entries_for(name, self.home, loaded, kept)):
             if is_outside(entry.place):
                 self.outside[entry] = None
             there = files_of(name, entry.folder)
@@ -382,7 +368,7 @@ class Library:
         place = next((each for each in self.places_at(folder) if each in self.folders or each in added), None)
         if place is None or not os.path.isdir(folder):
             return set(), {}
-        code = list(filter(is_listed_code, Path(folder).iterdir()))
+        code = [each for each in Path(folder).iterdir() if is_listed_code(each, place)]
         files = self.read(Entry(place, Path(folder)),
                           (file for each in code for file in (code_under(each) if each.is_dir() else [each])))
         self.add(set(), files)
@@ -401,7 +387,7 @@ class Library:
         kept = {each.name: each for each in os.scandir(self.folder / place)
                 if each.name in now or not os.path.exists(self.seems_at(place / each.name))}
         return [each for name, each in (now | kept | now).items()
-                if name in kept or not is_listed_code(Path(folder, name))]
+                if name in kept or not is_listed_code(Path(folder, name), place)]
 
     def copy_of(self, path: str) -> Path | None:
         """Of a file or a folder of earlier code."""

@@ -5,6 +5,7 @@ from typing import Any, Generic, TypeVar, overload
 
 from . import _core
 from ._facts import facts_for_client
+from ._plain import require_finished
 from ._scope import Scoped
 from ._shapes import codec_of
 from .errors import ClientError, MessageRefused
@@ -80,7 +81,7 @@ class Publisher(Scoped):
 
     def together(self, sends: Callable[[], object]) -> None:
         """Calls `sends`, and holds back what is published meanwhile, so that it shares packets."""
-        self._core.together(sends)
+        self._core.together(lambda: require_finished(sends()))
 
     @property
     def saved(self) -> int:

@@ -26,7 +26,10 @@ class Reaction:
 
 
 def reactions_of(method: object) -> tuple[Reaction, ...]:
-    reactions = getattr(method, "_tagwarden_reactions", ())
+    try:
+        reactions = getattr(method, "_tagwarden_reactions")
+    except Exception:  # A `__getattr__` may raise anything.
+        return ()
     return reactions if isinstance(reactions, tuple) else ()  # A proxy answers to any name.
 
 

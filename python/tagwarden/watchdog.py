@@ -143,9 +143,12 @@ class Watchdog(Scoped):
         """
         if not 0 <= device < len(self._devices):
             raise IndexError(f"there is no device {device}")
+        if not is_plain(act):
+            raise TypeError(f"act {MUST_RUN}")
         self._commanding.append(threading.get_ident())
         try:
-            self._core.supervise(tag, lag, lag.as_of if isinstance(lag, Age) else None, act, device)
+            self._core.supervise(tag, lag, lag.as_of if isinstance(lag, Age) else None,
+                                 lambda fresh: require_finished(act(fresh)), device)
         finally:
             self._commanding.remove(threading.get_ident())
             if threading.get_ident() in self._closers:

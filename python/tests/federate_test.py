@@ -7,6 +7,9 @@ import tagwarden as tw
 from federates import Charge
 from local_cluster import HERE, MODULES, PATIENCE, cluster_of, first, tagwarden, wait_for
 
+ON = "tw.on(Described.ask, writes=[Described.out])"
+DESCRIPTORS = [order for each in ("Bound", "functools.partialmethod", "functools.singledispatchmethod")
+               for order in ((ON, each), (each, ON))]
 WRAPPED = """
 import functools
 import tagwarden as tw
@@ -30,6 +33,39 @@ class Sound(tw.Federate):
     def count(self):
         self.out.set(7)
 
+class Settings(dict):
+    __getattr__ = dict.__getitem__
+
+    def __call__(self):
+        pass
+
+class Bound:
+    def __init__(self, method):
+        functools.update_wrapper(self, method)
+
+    def __get__(self, instance, owner=None):
+        return self.__wrapped__.__get__(instance, owner)
+
+class Described(tw.Federate):
+    ask = tw.Input(int)
+    out = tw.Output(int)
+    settings = Settings()
+
+    @tw.on(ask, writes=[out])
+    def plain(self, units):
+        self.out.set(units)
+
+    helper = functools.partialmethod(plain, 0)
+
+""" + "".join(f"""
+class Described{number}(Described):
+    plain = None
+
+    @{outer}
+    @{inner}
+    def book(self, units):
+        self.out.set(units + {number})
+""" for number, (outer, inner) in enumerate(DESCRIPTORS, 1)) + """
 class Hidden(Sound):
     @Timed
     async def count(self):
@@ -190,6 +226,19 @@ class DeclarationTest(unittest.TestCase):
         client = self.enterContext(cluster.start())
         self.assertIn("count must run to its end", cluster.quarantined(client, 1)["hidden"])
         self.assertEqual(values(client.subscribe("sound.out", from_start=True), 1), [7])
+
+    def test_a_reaction_may_be_a_descriptor_that_is_not_callable(self):
+        names = ["Described", *(f"Described{number + 1}" for number in range(len(DESCRIPTORS)))]
+        cluster = self.enterContext(cluster_of(
+            'module = "wrapped.py"\ningress.gate = {}\n'
+            + "".join(f'federate.{name}.type = "{name}"\n' for name in names)
+            + "".join(f'[[connect]]\nfrom = "gate"\nto = "{name}.ask"\n' for name in names)))
+        (cluster.folder / "wrapped.py").write_text(WRAPPED)
+        client = self.enterContext(cluster.start())
+        with client.publisher() as publisher:
+            publisher.port("gate").publish(10)
+        for number, name in enumerate(names):
+            self.assertEqual(values(client.subscribe(f"{name}.out", from_start=True), 1), [10 + number])
 
     def test_a_sinks_async_hooks_are_refused(self):
         cluster = self.enterContext(cluster_of('module = "bad.py"\nfederate.one.type = "A"'))

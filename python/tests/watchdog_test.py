@@ -166,6 +166,18 @@ class WatchdogTest(unittest.TestCase):
         os.close(hold)
         os.waitpid(child, 0)
 
+    def test_a_command_that_would_never_run_is_refused(self):
+        async def act(fresh):
+            pass
+
+        def steps(fresh):
+            yield
+
+        with tw.Watchdog(tw.Device(period=tw.ms, deadline=tw.ms, on_lapse=lambda: None)) as watchdog:
+            for each in act, steps, lambda fresh: steps(fresh):
+                with self.assertRaisesRegex(TypeError, "cannot be async"):
+                    watchdog.supervise(tw.Tag(0, 0), 0, each)
+
     def test_a_device_that_could_not_be_stopped_is_refused(self):
         async def stop():
             pass
