@@ -101,7 +101,7 @@ A model that tested this fix found three standstills.
 **Undone.** An extension outside the module's folder, and the top-level package that holds it, count as installed again. Earlier code that kept files for that name still gets them.
 `test_an_extension_outside_the_modules_folder_...` failed before that.
 
-**Cost.** Such code is not kept, so earlier steps are made again with its present build (`python-outside-extension-rebills`). `replay` needs `--module` to find it by a relative entry, and the older test of an outside extension now passes that.
+**Cost.** Such code is not kept, so earlier steps are made again with its present build (`python-outside-extension-rebills`). `replay` needs its folder on `PYTHONPATH`, and the older test of an outside extension now sets that. Plain files in that folder are then read live, unless the module put its entry first.
 
 ### Open
 

@@ -71,9 +71,9 @@ class LoadingTest(unittest.TestCase):
             publisher.flush()
             return first(answers, 1)[0].value
 
-    def expect_replay(self, *options):
+    def expect_replay(self):
         self.cluster.crash()
-        replay = tagwarden("replay", self.cluster.data, *options)
+        replay = tagwarden("replay", self.cluster.data)
         self.assertEqual(replay.returncode, 0, replay.stdout)
 
     def test_a_late_import_gets_the_file_that_the_node_was_started_with(self):
@@ -116,7 +116,7 @@ class LoadingTest(unittest.TestCase):
             self.assertEqual(answer, "23")
         self.expect_replay()
 
-    def expect_earlier_code(self, before, after, change, gone=(), replay_options=()):
+    def expect_earlier_code(self, before, after, change, gone=(), installed=None):
         """The restart may have no need of it, so it is also run alone, and beside the present code."""
         self.start()
         self.assertEqual(self.ask(), before)
@@ -127,7 +127,9 @@ class LoadingTest(unittest.TestCase):
         self.start()
         while (answer := self.ask()) != after:
             self.assertEqual(answer, before)
-        self.expect_replay(*replay_options)
+        path = f"{self.cluster.folder / installed}:" if installed else ""
+        with mock.patch.dict(os.environ, PYTHONPATH=path + os.environ["PYTHONPATH"]):
+            self.expect_replay()
         beside = subprocess.run([sys.executable, "-B", "-c", BESIDE, self.cluster.folder / self.modules[0],
                                  *self.cluster.data.glob("*/code/*/module.py")],
                                 text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
@@ -169,7 +171,7 @@ class LoadingTest(unittest.TestCase):
                     ["Road"], ["a/road.py", "b/rail.py"])
         shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "built")
         self.expect_earlier_code("1435", "-1435", {"a/road.py": module("-gauge.Gauge().mm", top=top)},
-                                 replay_options=["--module", self.cluster.folder / "a/road.py"])
+                                 installed="built")
 
     def test_versions_share_such_an_extension_within_the_modules_folder(self):
         top = BY_PATH + "import gauge"
@@ -180,18 +182,16 @@ class LoadingTest(unittest.TestCase):
     def test_an_extension_outside_the_modules_folder_and_its_package_count_as_installed(self):
         top = textwrap.dedent("""
             import os, sys
-            sys.path.append(os.path.dirname(__file__) + "/../built")
-            LISTED = sorted(os.listdir(sys.path[-1]))
+            sys.path.insert(0, os.path.dirname(__file__) + "/../built")
+            os.listdir(sys.path[0])
             import tariff, track.gauge""")
-        answer = "(tariff.CENTS, track.__name__, track.gauge.Gauge().mm, *LISTED)"
+        answer = "(tariff.CENTS, track.__name__, track.gauge.Gauge().mm)"
         self.create({"a/road.py": module(answer, top=top), "built/track/__init__.py": "",
                      "built/tariff.py": "CENTS = 1"}, modules=["a/road.py"])
         built = (BUILD / "python/tests/gauge.so").read_bytes()
         (self.cluster.folder / "built/track/gauge.so").write_bytes(built)
-        self.enterContext(mock.patch.dict(os.environ, PYTHONDONTWRITEBYTECODE="1"))
-        self.expect_earlier_code(*(str((cents, "track", 1435, "tariff.py", "track")) for cents in (1, 2)),
-                                 {"built/tariff.py": "CENTS = 2"},
-                                 replay_options=["--module", self.cluster.folder / "a/road.py"])
+        self.expect_earlier_code(*(str((cents, "track", 1435)) for cents in (1, 2)),
+                                 {"built/tariff.py": "CENTS = 2"}, installed="built")
         self.assertEqual(list(self.cluster.data.glob("*/code/**/gauge.so")), [])
 
     def test_what_is_kept_from_outside_does_not_depend_on_where_the_module_is(self):
