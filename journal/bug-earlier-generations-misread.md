@@ -40,3 +40,11 @@ That heirloom expires too. A history that begins after a noteworthy entry shows 
 **Left.** A node with shards that 0.1.0 added still gives 2, until those records would have expired.
 
 **Test.** `changes.Generations.IncidentsMissesNothingOnANodeThatAChangeAdded` fails without the fix. The test before it added no node, and only deleted a folder.
+
+## A second change hid that records had been crowded out
+
+**Found by** a model testing the carried records from outside: `crowded-out-heirlooms-unreported`. `incidents` listed about 50,000 of 64,000 tardy messages and warned of nothing.
+Its warning rests on a pruned incident log, and a change starts new ones, whose heirlooms still said that nothing was left behind.
+
+**Fix.** If no copy has a shard's first excerpt, and the rest fill as much of the quota as that warning asks, the ending generation and those before it count as left behind. `incidents` then asks for their folders.
+**Cost.** It asks too where the first records had merely expired from a log that is over a third full. **Test.** `Bequests.SayThatRecordsHadBeenCrowdedOut`.

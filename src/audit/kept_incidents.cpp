@@ -34,8 +34,7 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedR
 }
 
 std::optional<Time> KeptIncidents::crowded_out_before(std::uint64_t quota_bytes) const {
-  // Records go early at three quarters of the quota, some of which the files take for themselves.
-  return fullest_pruned_ > quota_bytes / 3 ? std::optional{oldest_page_} : std::nullopt;
+  return crowds(fullest_pruned_, quota_bytes) ? std::optional{oldest_page_} : std::nullopt;
 }
 
 void KeptIncidents::add(history::Excerpt excerpt) {

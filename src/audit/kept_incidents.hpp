@@ -8,6 +8,11 @@
 
 namespace tw::audit {
 
+/// Records go early at three quarters of the quota, some of which the files take for themselves.
+constexpr bool crowds(std::uint64_t kept_bytes, std::uint64_t quota_bytes) {
+  return kept_bytes > quota_bytes / 3;
+}
+
 /// Splices what the copies' incident logs have kept of one shard into what is left of its log.
 class KeptIncidents {
  public:

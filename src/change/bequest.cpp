@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "audit/carried_records.hpp"
+#include "audit/kept_incidents.hpp"
 #include "folder/incident_logs.hpp"
 
 namespace tw::change {
@@ -77,7 +77,31 @@ struct Estate {
   Time latest{};
 };
 
+/// Whether some shard's first records may have gone for lack of room, and not for their age.
+bool was_crowded(const Testator& testator) {
+  struct Kept {
+    const Excerpt* first = nullptr;
+    std::uint64_t most_bytes = 0;
+  };
+  std::map<ShardId, Kept> shards;
+  for (const SavedRecords& copy : testator.copies) {
+    Kept& kept = shards[copy.shard];
+    std::uint64_t bytes = 0;
+    for (const Excerpt& excerpt : copy.kept) {
+      bytes += size_of(excerpt);
+      if (kept.first == nullptr || excerpt.index < kept.first->index) kept.first = &excerpt;
+    }
+    kept.most_bytes = std::max(kept.most_bytes, bytes);
+  }
+  return std::ranges::any_of(shards, [&](const auto& shard) {
+    const auto [first, bytes] = shard.second;
+    if (first == nullptr || !audit::crowds(bytes, testator.incident_quotas.at(shard.first))) return false;
+    return history::is_heirloom(*first) ? first->index > 1 : first->before && first->before->noted > 0;
+  });
+}
+
 Estate gather(Testator testator) {
+  const bool is_whole = testator.has_all_copies && !was_crowded(testator);
   const auto rank = [](const SavedRecords& copy) { return std::pair{copy.term, copy.last}; };
   std::map<ShardId, std::pair<Term, Index>> best;
   for (const SavedRecords& copy : testator.copies) best[copy.shard] = std::max(best[copy.shard], rank(copy));
@@ -103,7 +127,7 @@ Estate gather(Testator testator) {
   });
   const std::uint32_t generation = testator.identity.generation;
   estate.carried_from =
-      testator.has_all_copies ? inherited.carried_from().value_or(outlived ? 0 : generation) : generation + 1;
+      is_whole ? inherited.carried_from().value_or(outlived ? 0 : generation) : generation + 1;
   estate.generations = inherited.take();
   estate.generations[generation] = std::move(ending);
   return estate;

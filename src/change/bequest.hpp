@@ -27,7 +27,8 @@ struct Testator {
   folder::Identity identity;
   Bytes plan;  // Its file.
   std::vector<SavedRecords> copies;
-  bool has_all_copies = true;  // An export of format 1 or 2 has no records.
+  bool has_all_copies = true;                  // An export of format 1 or 2 has no records.
+  std::vector<std::uint64_t> incident_quotas;  // Of each shard.
 };
 
 /// One for each shard of `after`, and none is empty.

@@ -33,7 +33,8 @@ class Bequests : public testing::Test {
   /// What the shard with three copies gets.
   audit::CarriedRecords carry(std::vector<SavedRecords> copies) const {
     audit::CarriedRecords records;
-    const std::vector<Bequest> bequests = bequeath({{}, plan_, std::move(copies)}, after_);
+    const std::vector<Bequest> bequests =
+        bequeath({{}, plan_, std::move(copies), true, {1U << 20U, 1U << 20U}}, after_);
     for (const history::Excerpt& heirloom : bequests.at(1)) records.add(heirloom);
     return records;
   }
@@ -60,6 +61,19 @@ TEST_F(Bequests, KeepTheNewestWithinTheQuotaAndSayThatOthersWereLeftBehind) {
       carry({{0, 1, 1, {excerpt(1, 2s, 600'000)}}, {1, 1, 1, {excerpt(1, 1s, 600'000)}}});
   EXPECT_EQ(records.carried_from(), 1);
   EXPECT_THAT(records.take().at(0).shards, ElementsAre(Key(0)));
+}
+
+TEST_F(Bequests, SayThatRecordsHadBeenCrowdedOut) {
+  const auto heirloom = [](Index index) { return history::wrap({}, index, {}); };
+  const history::Excerpt large = excerpt(9, {}, 600'000);
+  const SavedRecords crowded{0, 1, 9, {heirloom(2), large}};
+  EXPECT_EQ(carry({crowded}).carried_from(), 1);
+  EXPECT_EQ(carry({crowded, {0, 1, 9, {heirloom(1), heirloom(2), large}}}).carried_from(), 0);
+  EXPECT_EQ(carry({{0, 1, 9, {heirloom(2), excerpt(9)}}}).carried_from(), 0) << "the first has expired";
+
+  history::Excerpt later = large;
+  later.before = history::BatchHeader{{}, 0, 5};
+  EXPECT_EQ(carry({{0, 1, 9, {later}}}).carried_from(), 1);
 }
 
 }  // namespace

@@ -48,8 +48,11 @@ void require_every_node(const Cluster& cluster, const std::vector<Export>& expor
   }
 }
 
-std::vector<Bequest> take_bequests(std::vector<Export>& exports, Bytes plan_before, const Plan& after) {
+std::vector<Bequest> take_bequests(std::vector<Export>& exports, const Plan& before, Bytes plan_before,
+                                   const Plan& after) {
   Testator testator{exports.front().identity, std::move(plan_before)};
+  for (const ShardSpec& shard : before.shards)
+    testator.incident_quotas.push_back(shard.retention.incident_quota_bytes);
   for (Export& each : exports) {
     testator.has_all_copies &= each.records.size() == each.shards.size();
     std::ranges::move(std::exchange(each.records, {}), std::back_inserter(testator.copies));
@@ -153,8 +156,8 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   require_every_node(before.cluster, exports, options);
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
     exports[node].records = read_records(folders[node], options.progress);
-  const std::vector<Bequest> bequests =
-      take_bequests(exports, folder::read_file(folders.front().path() / folder::plan_file), after.plan);
+  const std::vector<Bequest> bequests = take_bequests(
+      exports, before, folder::read_file(folders.front().path() / folder::plan_file), after.plan);
   Carried carried = carry_exports(before, exports, after, bequests, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
@@ -240,7 +243,7 @@ Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const
   const config::Prepared after =
       prepare_successor(*before, options.federation, new_cluster(options, before->cluster));
   require_every_node(before->cluster, exports, options);
-  const std::vector<Bequest> bequests = take_bequests(exports, std::move(plan_file), after.plan);
+  const std::vector<Bequest> bequests = take_bequests(exports, *before, std::move(plan_file), after.plan);
   Carried carried = carry_exports(*before, exports, after, bequests, options);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
