@@ -51,6 +51,12 @@ class MovedNode : public BooksTest {
     write("astray.toml", config::cluster_file_text(astray));
     run_replacement(without_shards, "astray.toml");
     nodes_[without_shards]->await_text("ticket is ");
+    expect_stale_directory(0, without_shards);
+  }
+
+  void expect_stale_directory(NodeId unaware, NodeId node) {
+    client::Operator stale{{addresses_[unaware]}, {.timeout = long_enough}};
+    ASSERT_EQ(stale.outline().nodes[node].address(), addresses_[node]);
   }
 
   void replace_elsewhere(NodeId node, NodeId unaware) {
@@ -59,9 +65,7 @@ class MovedNode : public BooksTest {
     await("its copies", [&] {
       return start({"status", "--copies", "--connect", address_}).exit_code() == 0;
     });
-
-    client::Operator stale{{addresses_[unaware]}, {.timeout = long_enough}};
-    ASSERT_EQ(stale.outline().nodes[node].address(), addresses_[node]);
+    expect_stale_directory(unaware, node);
   }
 
   void misplace_in_cluster_file(NodeId node, std::uint16_t port) {

@@ -302,6 +302,18 @@ TEST_F(Generations, OneThatHasOutlivedItsRecordsMayGo) {
   incidents(0);
 }
 
+TEST_F(Generations, OneThatIsLostAndHasExpiredIsNamedAndIsNoFailure) {
+  remove_from(all_, "generation-0");
+  start_nodes();  // Years have passed, so what the change carries on is far younger than what is lost.
+  stop_nodes();
+  incidents(2);
+  edit("\"forever\"", "\"1h\"");
+  require(command({"change", "depot.toml", "--data=data"}));
+  start_nodes();
+  stop_nodes();
+  EXPECT_THAT(incidents(0).err(), HasSubstr("none of these folders has generation-0"));
+}
+
 TEST_F(Generations, RecordsOutliveTwoChangesAndEveryDisk) {
   remove_from(all_, "generation-0");
   const json before = json::parse(incidents(2).out());
