@@ -46,3 +46,21 @@ Seed 1503 then showed a restored copy taking a dead process's late mark, so only
 
 **Tests.** `TriedBackups.*` and `TriedBackupsOfTwo.*`. Eight of them failed with the earlier rule; those of backups that were not tried guard against a false alarm. The known issue's script passes, and so does the first find's. Backups taken node by node still wait for a vouch, and go on with it.
 `Forks.DoNotShutOutTwoThatRun` fails if a copy trusts its roster before its claim, and if no disk is judged.
+
+## In a change, and while the third node was down
+
+**Found by** a model testing that fix from outside. Each lost 20 of 30 charges.
+
+| Find | Cause | Fix | Test |
+|---|---|---|---|
+| `change-takes-tried-backup` | `change` ranked logs by term and index alone. | Exports have each copy's starts, and `settle` applies the nodes' rule, `judge_disk`, to the copies that have a log. | `Generations.NoneStartsFromABackupThatHasRunElsewhere` |
+| `tried-backup-while-third-was-down` | A disk counted as old only if *both* others knew a start that it lacks. | Two disks that each lack a start of their own that the other knows have forked. Unless the third singles one out, both halt, since either may be the backup. | `TriedBackups.AreNoticedThoughTheThirdWasAwayThroughout` |
+
+**Cost.** An export grows by up to 3 KiB for each copy. `change` now also refuses what would halt the nodes: two old disks beside a newer one, and a disk that is older than the lists.
+
+**Left**, as known issues. No fix was tried for either.
+
+- `live-backup-tried-by-two` is the case above. The starts cannot tell it from an old disk, so it needs a mark in the entries themselves.
+- `tried-backup-after-128-restarts`: one real disk has forgotten the backup's time, and the other was not in the trial. A backup that was not tried looks the same (`TriedBackups.AndWhileEitherOtherRemembers`), so a fix would refuse both.
+
+A backup that was taken and tried under an earlier release has no starts, so it passes for an old disk too.

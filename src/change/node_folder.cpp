@@ -124,8 +124,12 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
     if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);
     const auto read = [&]() -> SavedShard {
       try {
-        return running ? foresee_shard(shard, folder.read_log(shard.id), *shelf)
-                       : read_shard(shard, folder.read_log(shard.id), code, *shelf, kept);
+        storage::LogReader log = folder.read_log(shard.id);
+        const storage::Ballot ballot = log.ballot();
+        SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
+                                  : read_shard(shard, std::move(log), code, *shelf, kept);
+        note_starts(copy, shard, folder.node(), ballot);
+        return copy;
       } catch (const Error& error) {
         return {.id = shard.id, .trouble = error.what()};
       }

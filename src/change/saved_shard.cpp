@@ -224,4 +224,10 @@ SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& s
   return saved;
 }
 
+void note_starts(SavedShard& saved, const ShardSpec& spec, NodeId node, const storage::Ballot& ballot) {
+  const auto place = std::ranges::find(spec.copies, node, &WorkerAddress::node);
+  saved.copy = static_cast<std::uint32_t>(place - spec.copies.begin());
+  saved.starts = ballot.starts;
+}
+
 }  // namespace tw::change

@@ -54,7 +54,9 @@ struct SavedShard {
   std::vector<Channel> overtakable;  // In order; only if a link lacks anything.
   std::vector<std::vector<history::QueuedMessage>> unacknowledged;  // For each durable subscriber.
   std::vector<Owed> owed;
-  std::vector<Facts> facts;  // For each type, by the code that ran last, as far as that is kept.
+  std::vector<Facts> facts;   // For each type, by the code that ran last, as far as that is kept.
+  std::uint32_t copy = none;  // Which of the shard's copies it is, if its `starts` were read.
+  storage::Starts starts{};
 
   static constexpr std::size_t format_2_fields = 11;
 };
@@ -69,5 +71,8 @@ SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCo
 /// For a dry run while the shard is at work: its last snapshots, and the messages that a stop would probably
 /// leave. Its stop is `no_stop_yet`.
 SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf);
+
+/// Adds what shows whether the copy on `node` has the same history as the others.
+void note_starts(SavedShard& saved, const ShardSpec& spec, NodeId node, const storage::Ballot& ballot);
 
 }  // namespace tw::change

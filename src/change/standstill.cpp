@@ -5,9 +5,30 @@
 
 #include "base/text.hpp"
 #include "model/stop_plan.hpp"
+#include "replication/pasts.hpp"
 
 namespace tw::change {
 namespace {
+
+/// Terms and indices rank copies only within one history.
+void find_strangers(const Plan& plan, const std::vector<SavedShard>& copies, Standstill& still) {
+  std::vector<replication::DiskStarts> disks(plan.shards.size());
+  for (const SavedShard& copy : copies) {
+    if (copy.copy != none && copy.last > 0) disks.at(copy.id).at(copy.copy) = &copy.starts;
+  }
+  for (const ShardSpec& shard : plan.shards) {
+    const auto name_of = [&](replication::CopyId copy) {
+      return plan.cluster.nodes.at(shard.copies.at(copy).node).name;
+    };
+    for (replication::CopyId copy = 0; copy < shard.copies.size(); ++copy) {
+      if (disks[shard.id].at(copy) == nullptr) continue;
+      if (const auto stranger = replication::judge_disk(disks[shard.id], copy)) {
+        still.obstacles.push_back(fmt::format("in shard {}, {}", shard.id, describe(*stranger, name_of)));
+        break;
+      }
+    }
+  }
+}
 
 void choose_copies(const Plan& plan, std::vector<SavedShard> copies, Standstill& still) {
   const auto rank = [](const SavedShard& copy) {
@@ -167,6 +188,7 @@ Tag next_event(const history::Snapshot& snapshot) {
 
 Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
   Standstill still{no_stop_yet};
+  find_strangers(atlas.plan(), copies, still);
   choose_copies(atlas.plan(), std::move(copies), still);
   // Shards that are at work were each read at another moment, so their links cannot be compared.
   if (!still.obstacles.empty() || still.stop == no_stop_yet) return still;

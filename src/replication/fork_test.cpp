@@ -156,6 +156,16 @@ TEST_F(TriedBackups, AreNoticedThoughOnlyTwoWereTried) {
   expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "copy 0 and copy 1 have different histories");
 }
 
+TEST_F(TriedBackups, AreNoticedThoughTheThirdWasAwayThroughout) {
+  group.isolate(2);
+  for (const CopyId copy : {0, 1}) group.restart(copy, Origin::vouched);
+  ASSERT_TRUE(commits());
+  const MemoryLog::Image tried = try_out(backups, std::span{vouched}.first(2));
+  group.restart(2);
+  group.heal();
+  expect_a_halt(tried, "copy 0 and copy 1 have different histories");
+}
+
 TEST_F(TriedBackups, AreNoticedByTwoThatRunThoughNoRealNodeHasRestarted) {
   group.restart(0, Origin::restarted, try_out(backups, std::span{vouched}.first(2)));
   group.run(1s);

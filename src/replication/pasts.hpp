@@ -4,6 +4,7 @@
 // shows it is its starts: each has a random number, which its own disk stores before any other learns it, and
 // which a disk that takes that one's place inherits.
 
+#include <functional>
 #include <optional>
 
 #include "replication/local.hpp"
@@ -24,6 +25,16 @@ struct Stranger {
   Sign sign = Sign::unknown_to_both;
   CopyId other = 0;
 };
+
+/// The starts on each copy's disk. Null for one that is not at hand.
+using DiskStarts = std::array<const Starts*, max_copies>;
+
+/// Judges the disk of `copy` by the others. `is_current` says of another copy that its disk cannot be old.
+std::optional<Stranger> judge_disk(const DiskStarts& disks, CopyId copy,
+                                   const std::function<bool(CopyId)>& is_current = {});
+
+/// What is wrong and the way out, for a person to read.
+std::string describe(const Stranger& stranger, const std::function<std::string(CopyId)>& name_of);
 
 /// What a starting copy has heard of the starts on each disk.
 class Pasts {
@@ -46,10 +57,7 @@ class Pasts {
     Roster roster{};
     StartNumber joined_as = 0;
   };
-  enum class Verdict : std::uint8_t { known, lacking, forgotten };
 
-  /// What `own`'s disk says to the starts of `own` that are on `other`'s.
-  [[nodiscard]] Verdict verdict(CopyId own, CopyId other) const;
   /// Whether `own` cannot be old, and so has no excuse for lacking a start that is on `other`'s disk.
   [[nodiscard]] bool is_current(CopyId own, CopyId other) const;
 

@@ -146,25 +146,6 @@ std::optional<Stranger> Recovery::stranger() const {
   return std::nullopt;
 }
 
-std::string Recovery::describe(const Stranger& stranger) const {
-  const std::string name = local_.name_of(stranger.copy);
-  if (stranger.sign == Stranger::Sign::forgotten) {
-    return fmt::format("the disk of {} is too old to tell whether it has run elsewhere: replace it", name);
-  }
-  if (stranger.sign == Stranger::Sign::forked) {
-    return fmt::format(
-        "the disks of {} and {} have different histories. Replace the one that has run elsewhere, as a "
-        "backup "
-        "that was tried out",
-        name, local_.name_of(stranger.other));
-  }
-  return fmt::format(
-      "the disk of {} knows of starts that the other two never made. If it has run elsewhere, as a backup "
-      "that "
-      "was tried out, replace it. If both others are old, vouch for it",
-      name);
-}
-
 Status Recovery::status() const {
   const auto waiting = [](std::string detail) { return Status{Role::recovering, 0, std::move(detail)}; };
   // The answers of one round come from different moments, so it takes two to be sure.
@@ -174,8 +155,10 @@ Status Recovery::status() const {
         "two of the shard's disks are empty, so saved messages may be lost: bring one back, or vouch for a "
         "disk that remains"};
   }
-  if (const std::optional<Stranger> found = stranger(); found && rounds_with_a_stranger_ > 1)
-    return {found->copy == local_.settings().self ? Role::halted : Role::recovering, 0, describe(*found)};
+  if (const std::optional<Stranger> found = stranger(); found && rounds_with_a_stranger_ > 1) {
+    return {found->copy == local_.settings().self ? Role::halted : Role::recovering, 0,
+            describe(*found, [&](CopyId copy) { return local_.name_of(copy); })};
+  }
   if (joining_) return waiting("waiting for its disk to sync");
   if (const std::optional<Position> goal = target()) {
     return waiting(fmt::format("catching up: {} of {} entries synced", local_.log().synced(), goal->index));

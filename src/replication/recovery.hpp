@@ -61,7 +61,6 @@ class Recovery {
   [[nodiscard]] bool empty(DiskState disk) const;
   [[nodiscard]] bool too_many_empty() const;
   [[nodiscard]] std::optional<Stranger> stranger() const;
-  [[nodiscard]] std::string describe(const Stranger& stranger) const;
   [[nodiscard]] bool caught_up() const;
 
   Local& local_;

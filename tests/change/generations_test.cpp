@@ -46,6 +46,27 @@ TEST_F(Generations, IncidentsMissesNothingOnANodeThatAChangeAdded) {
   }
 }
 
+TEST_F(Generations, NoneStartsFromABackupThatHasRunElsewhere) {
+  const auto restore_node0 = [&](const std::string& from) {
+    fs::remove_all(folder_ / "data/node0");
+    fs::copy(folder_ / from / "node0", folder_ / "data/node0", fs::copy_options::recursive);
+  };
+  up();
+  for (const char* name : {"backup", "bench"})
+    fs::copy(folder_ / "data", folder_ / name, fs::copy_options::recursive);
+  up();
+  expect_exit(0, {"up", "counting.toml", "--data=bench", "--nodes=3", "--for=290ms", "--no-realtime"});
+
+  restore_node0("bench");
+  write_federation("timers.tick.period = \"5ms\"");
+  Program& refused = start({"change", "counting.toml", "--data=data"});
+  ASSERT_NE(refused.exit_code(), 0);
+  EXPECT_THAT(refused.out(), HasSubstr("the disk of node0 knows of starts that the other two never made"));
+
+  restore_node0("backup");
+  change();
+}
+
 TEST_F(Generations, ReplayFindsTheirCodeAndDoesNotTakeItsLackForADifference) {
   up();
   change();
