@@ -1,0 +1,78 @@
+"""A node is restored from a backup that was taken while it ran, and tried out with only two copies."""
+import os
+import shutil
+import signal
+import time
+
+from rig import CONTROL, Cluster, build, main, until, write
+
+FEDERATION = '''
+module = "books.so"
+ingress.gate = {}
+federate.ledger.type = "Ledger"
+connect = [{ from = "gate", to = "ledger.charge" }]
+together = [{ federates = ["gate", "ledger"] }]
+subscriber.books.from = "ledger.total"
+'''
+
+
+def charges(first, last):
+    return [{"amount": amount, "note": ""} for amount in range(first, last + 1)]
+
+
+def leader_of(cluster):
+    def leader():
+        status = cluster.status()
+        return status and status["shards"][0].get("leader")
+
+    return until("a leader", leader)
+
+
+def try_out(cluster):
+    """The bench: a's and b's backups on other hosts. It has no client, and never meets the real nodes."""
+    os.rename("data", "real")
+    os.rename("backup", "data")
+    for _ in range(0 if CONTROL else 10):  # Each start raises the term.
+        cluster.start("ab", "--vouch", wait=False)
+        leader_of(cluster)
+        time.sleep(0.5)
+        cluster.kill()
+    os.rename("data", "backup")
+    os.rename("real", "data")
+
+
+def restore_a(cluster):
+    shutil.rmtree("data/a")
+    shutil.copytree("backup/a", "data/a")
+    cluster.start(wait=False)
+    end = time.time() + 12
+    while not ((status := cluster.status()) and status["healthy"]):
+        if time.time() > end:
+            return False, "status is not healthy"
+        time.sleep(0.2)
+    amounts = [line["value"]["amount"] for line in cluster.tail("--durable", "books", seconds=3)]
+    if not amounts:
+        raise RuntimeError("the subscriber got nothing")
+    return len(amounts) < 30, f"30 charges were saved, and the ledger has {len(amounts)}; status is healthy"
+
+
+def scenario():
+    build("books.cpp", "books.so")
+    write("fed.toml", FEDERATION)
+    cluster = Cluster()
+    cluster.init()
+    cluster.start()
+    cluster.publish(charges(1, 10), "gate")
+    time.sleep(1)
+    for name in "ab":  # As a snapshot of the file system would: at one moment, and with no restart.
+        cluster.nodes[name].send_signal(signal.SIGSTOP)
+        shutil.copytree(f"data/{name}", f"backup/{name}")
+        cluster.nodes[name].send_signal(signal.SIGCONT)
+        cluster.await_copies()
+    cluster.publish(charges(11, 30), "gate")
+    cluster.stop()
+    try_out(cluster)
+    return restore_a(cluster)
+
+
+main(scenario)
