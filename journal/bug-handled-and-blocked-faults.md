@@ -80,3 +80,19 @@ A lead from reading: a fail-safe thread's `thread_local` trap outlived the threa
 **Fix.** A thread's stack and lineage belong to `pthread` keys, which go after its `thread_local` objects. Making them `thread_local` would take the loader's lock, and hang a library that waits for a new thread as it loads.
 
 **Test.** `Offspring.AThreadsSignalStackOutlastsItsOwnObjects` failed before.
+
+## Repeated signals, interval timers and process 1
+
+Found by a model that was set to break the fixes above. None was a regression. Their tests are compiled out under the sanitizers.
+
+| Find | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| `fixc-repeated-signal-skips-fail-safes` | Each stray signal parked one more thread, until it took the one that ran the fail-safe. | Only the first waits, and that signal is ignored meanwhile. Later ones return. | `FurtherSignalsDoNotHoldUpTheFailSafes` |
+| `fixc-restart-dies-of-interval-timer` | Interval timers outlast `execve`, and handlers do not. | A restart disarms them and drops their pending signals. | `crashes_with_a_timer` |
+| `fixc-first-process-outlives-abort` | The kernel spares process 1 the signal that it raises after its last duty. | It exits with 128 plus the signal's number. | `TheFirstProcessOfAContainerEndsOnceItHasStoppedItsDevices` |
+
+Blocking stray signals on the fail-safes' threads was not chosen, since programs that a fail-safe starts would inherit the mask.
+
+**Cost.** A node that is process 1 leaves no core dump at a fault. A program that is started while the node ends, or a restart that overtakes that end, inherits the one ignored signal.
+
+**Leads, from reading.** A first stray signal that lands on a fail-safe's own thread still makes it wait for itself. A module's thread that arms a timer again just before `execve` still ends the next process.

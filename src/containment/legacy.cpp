@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -40,6 +41,17 @@ std::vector<Record> read_all(int file) {
 Bytes read_whole(const storage::Descriptor& file) {
   Bytes bytes(static_cast<std::size_t>(std::max<off_t>(::lseek(file.get(), 0, SEEK_END), 0)));
   return ::pread(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes) ? bytes : Bytes{};
+}
+
+/// They and their pending signals outlast `execve`, and their handlers do not.
+void stop_interval_timers() {
+  const itimerval never{};
+  for (const auto timer : {ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF}) ::setitimer(timer, &never, nullptr);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal : {SIGALRM, SIGVTALRM, SIGPROF}) ::sigaddset(&signals, signal);
+  const timespec at_once{};
+  while (::sigtimedwait(&signals, nullptr, &at_once) > 0) continue;
 }
 
 }  // namespace
@@ -183,6 +195,7 @@ void Legacy::restart() {
     ::fcntl(start_file_.get(), F_SETFD, 0);
     if (status_fd_) ::fcntl(*status_fd_, F_SETFD, 0);
     os::set_priority(os::Priority::normal);
+    stop_interval_timers();
     sigset_t nothing;
     ::sigemptyset(&nothing);
     ::pthread_sigmask(SIG_SETMASK, &nothing, nullptr);

@@ -112,10 +112,19 @@ void call(const struct sigaction& action, int signal, siginfo_t* info, void* con
                                       : action.sa_handler(signal);
 }
 
-void raise_by_default(int signal) {
+/// The kernel spares the first process of a container those signals for which it has no handler.
+bool dies_by_default() { return ::getpid() != 1; }
+
+void leave_unhandled(int signal, sighandler_t disposition) {
   struct sigaction action {};
-  action.sa_handler = SIG_DFL;
+  action.sa_handler = disposition;
   c_library().set_action(signal, &action, nullptr);  // A sanitizer's `signal` would call our `sigaction`.
+}
+
+void raise_by_default(int signal) {
+  constexpr int signalled = 128;  // As a shell reports it.
+  if (!dies_by_default()) ::syscall(SYS_exit_group, signalled + signal);
+  leave_unhandled(signal, SIG_DFL);
   c_library().raise(signal);
 }
 
@@ -128,10 +137,13 @@ void die_of(int signal, siginfo_t* info, void* context) {
   errno = error;
 }
 
-/// The kernel spares the first process of a container those signals for which it has no handler.
-bool dies_by_default() { return ::getpid() != 1; }
-
+/// Only the first counts. A later one could hold up the very thread that the last duty waits for.
 void on_stray_signal(int signal) {
+  static constinit std::atomic<bool> ending = false;
+  if (guarded_process == ::getpid()) {
+    if (ending.exchange(true)) return;
+    leave_unhandled(signal, SIG_IGN);  // Or it would cut short a fail-safe's wait for its device.
+  }
   do_last_duty();
   raise_by_default(signal);
 }

@@ -313,9 +313,10 @@ INSTANTIATE_TEST_SUITE_P(Pumps, Reporter,
                                                           "raises_kill", "strays")));
 
 // Sanitizers do not know the threads that the C library starts for itself, and have their own ways with
-// `vfork` and with the masks of handlers.
+// `vfork`, with the delivery of signals and with the masks of handlers.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 INSTANTIATE_TEST_SUITE_P(Handlers, LostThread, testing::Values("strays_in_handler"));
+INSTANTIATE_TEST_SUITE_P(Timers, LostThread, testing::Values("crashes_with_a_timer"));
 INSTANTIATE_TEST_SUITE_P(Children, Reporter,
                          testing::Combine(testing::Values("runtime", "gauge"), testing::Values("vforks")));
 INSTANTIATE_TEST_SUITE_P(Main, LostThreadOfARuntime, testing::Values("overflows_main"));
@@ -327,6 +328,27 @@ TEST_F(PumpsWithARuntime, AHandledFaultInATimerIsNoCrash) {
   node().await_text("the timer goes on");
   order("b", 2);
   EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
+}
+
+TEST_F(Pumps, FurtherSignalsDoNotHoldUpTheFailSafes) {
+  write("a.fail_safe.is_signalled", "");
+  prepare();
+  next_wrapper_ = {"--default-signal"};
+  run_node(0);
+  order("b", 1);
+  node().signal(SIGALRM);
+  EXPECT_NE(node().exit_code(), 0);
+  expect_both_stopped();
+}
+
+TEST_F(Pumps, TheFirstProcessOfAContainerEndsOnceItHasStoppedItsDevices) {
+  prepare();
+  next_wrapper_ = {"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"};
+  run_node(0);
+  order("b", 1);
+  ::kill(std::stoi(read_text(fmt::format("/proc/{0}/task/{0}/children", node().pid()))), SIGABRT);
+  EXPECT_EQ(node().exit_code(), 128 + SIGABRT);
+  expect_both_stopped();
 }
 #endif
 

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -88,6 +89,13 @@ void borrow_signal(int signal) {
   ::sigaction(signal, &earlier, nullptr);
 }
 
+void start_interval_timer() {
+  std::signal(SIGALRM, [](int) {});
+  const timeval period{.tv_sec = 0, .tv_usec = 10'000};
+  const itimerval timer{.it_interval = period, .it_value = period};
+  ::setitimer(ITIMER_REAL, &timer, nullptr);
+}
+
 void fail_as_told(const std::string& place) {
   const auto told = [&](const char* how) { return ::access((place + how).c_str(), F_OK) == 0; };
   while (told(".hangs")) ::usleep(10'000);
@@ -121,6 +129,14 @@ void fail_as_told(const std::string& place) {
   if (told(".borrows_signal")) {
     borrow_signal(SIGQUIT);
     say("the signal is back");
+  }
+  if (told(".is_signalled")) {
+    ::raise(SIGALRM);
+    ::raise(SIGUSR1);
+  }
+  if (told(".crashes_with_a_timer")) {
+    start_interval_timer();
+    std::abort();
   }
   if (told(".takes_signal")) take_free_signal();
   if (told(".throws")) throw std::runtime_error("no such device");
