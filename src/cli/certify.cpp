@@ -42,10 +42,6 @@ void certify(const CertifyOptions& options) {
   if (options.renew) authority.renew_all();
   if (options.withdraw_replaced) authority.withdraw_replaced();
   for (const std::filesystem::path& file : authority.written()) fmt::print("{}\n", file.string());
-  for (const auto& [label, expired] : authority.guests()) {
-    fmt::print(stderr, "{} was certified for a short time, {}. For more, certify it again\n", label,
-               expired ? "which is over, so it has no new key" : "so its new key ends with the old one");
-  }
 }
 
 }  // namespace
@@ -67,7 +63,7 @@ void add_certify(CLI::App& app) {
       .add_option("--withdraw", options->withdraw, "Withdraw all of one holder's, such as client-gatehouse")
       ->type_name("ROLE-NAME");
   action.add_flag("--new-authority", options->new_authority, "Trust a new authority beside the present one");
-  action.add_flag("--renew", options->renew, "Give every holder a new key; short-lived ones keep their end");
+  action.add_flag("--renew", options->renew, "Give every holder a new key, under the newest authority");
   action.add_flag("--withdraw-replaced", options->withdraw_replaced,
                   "Withdraw the certificates and authorities that newer ones have replaced");
 

@@ -17,9 +17,6 @@ constexpr const char* present = "present";
 constexpr const char* replaced = "replaced";
 constexpr const char* withdrawn = "withdrawn";
 
-/// Between two terms that were meant to be the same.
-constexpr Duration term_error = std::chrono::seconds{1};
-
 std::vector<fs::path> files_in(const fs::path& folder) {
   std::vector<fs::path> files;
   for (const fs::path& file : fs::directory_iterator{folder}) {
@@ -89,10 +86,8 @@ void Authority::provide_for(const std::vector<std::string>& nodes) {
     write_pem(written_.emplace_back(token_file(keys_)), make_token() + '\n', Secrecy::secret);
 }
 
-void Authority::issue(const Holder& holder) { issue_for(holder, valid_for_); }
-
-void Authority::issue_for(const Holder& holder, Duration valid_for) {
-  const KeyPair identity = make_identity(holder, valid_for, read_pair(files_in(records(signers)).back()));
+void Authority::issue(const Holder& holder) {
+  const KeyPair identity = make_identity(holder, valid_for_, read_pair(files_in(records(signers)).back()));
   // Recorded first, so that no certificate is about that cannot be withdrawn.
   const fs::path record = identity_file(records(present), holder);
   if (fs::exists(record)) file_under(records(replaced), record);
@@ -101,25 +96,8 @@ void Authority::issue_for(const Holder& holder, Duration valid_for) {
 }
 
 void Authority::renew_all() {
-  const std::vector<Certificate> certificates = read_certificates(records(present));
-  Duration usual_term = valid_for_;
-  for (const Certificate& certificate : certificates) {
-    if (holder_of(certificate.get()).role == Role::node)
-      usual_term = std::min(usual_term, term_of(certificate.get()));
-  }
-  for (const Certificate& certificate : certificates) {
-    const Holder holder = holder_of(certificate.get());
-    if (holder.label() == first_operator().label() || term_of(certificate.get()) + term_error >= usual_term) {
-      issue(holder);
-    } else if (const Duration left = time_left(certificate.get()); left > Duration{}) {
-      issue_for(holder, left);
-      guests_.push_back({holder.label(), false});
-    } else {
-      // Or else it would keep its authority from being withdrawn.
-      file_under(records(replaced), identity_file(records(present), holder));
-      guests_.push_back({holder.label(), true});
-    }
-  }
+  for (const Certificate& certificate : read_certificates(records(present)))
+    issue(holder_of(certificate.get()));
 }
 
 void Authority::add_authority() {

@@ -16,12 +16,6 @@ inline constexpr Duration renewal_margin = std::chrono::days{30};
 /// the subfolder `authority`, which no node or client needs. Every call may throw Error.
 class Authority {
  public:
-  /// A client or an operator that was certified for less time than the nodes, and than a renewal gives.
-  struct Guest {
-    std::string label;
-    bool expired = false;
-  };
-
   /// Makes the folder and the authority if there are none. Waits for any other user of the folder.
   explicit Authority(fs::path keys, Duration valid_for = default_validity);
 
@@ -29,7 +23,7 @@ class Authority {
   void provide_for(const std::vector<std::string>& nodes);
   /// A new key and certificate. The holder's earlier ones are then "replaced", and still work.
   void issue(const Holder& holder);
-  /// The same for every holder, under the newest authority. A guest keeps its end, and gets nothing after it.
+  /// The same for every holder, under the newest authority.
   void renew_all();
   /// Starts to trust a new authority beside the present one.
   void add_authority();
@@ -40,19 +34,15 @@ class Authority {
 
   /// The files that have changed, which their users now need.
   [[nodiscard]] const std::vector<fs::path>& written() const { return written_; }
-  /// Those that `renew_all` has met.
-  [[nodiscard]] const std::vector<Guest>& guests() const { return guests_; }
 
  private:
   [[nodiscard]] fs::path records(const char* kind) const { return keys_ / "authority" / kind; }
-  void issue_for(const Holder& holder, Duration valid_for);
   void publish_trust();
 
   fs::path keys_;
   Duration valid_for_;
   storage::Descriptor lock_{-1};
   std::vector<fs::path> written_;
-  std::vector<Guest> guests_;
 };
 
 }  // namespace tw::trust

@@ -173,14 +173,6 @@ Duration time_left(const X509* certificate) {
   return days{std::min<days::rep>(whole_days, authority_life.count())} + seconds{more_seconds};
 }
 
-Duration term_of(const X509* certificate) {
-  int whole_days = 0;
-  int more_seconds = 0;
-  must(ASN1_TIME_diff(&whole_days, &more_seconds, X509_get0_notBefore(certificate),
-                      X509_get0_notAfter(certificate)));
-  return days{std::min<days::rep>(whole_days, authority_life.count())} + seconds{more_seconds} - backdated;
-}
-
 bool is_issued_by(const Certificate& certificate, const KeyPair& authority) {
   return X509_check_issued(authority.certificate.get(), certificate.get()) == X509_V_OK;
 }

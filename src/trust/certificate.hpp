@@ -28,8 +28,6 @@ Holder holder_of(const X509* certificate);
 std::string fingerprint_of(const X509* certificate);
 /// Negative once it has expired.
 Duration time_left(const X509* certificate);
-/// What it was made valid for, to within a second.
-Duration term_of(const X509* certificate);
 bool is_issued_by(const Certificate& certificate, const KeyPair& authority);
 
 }  // namespace tw::trust

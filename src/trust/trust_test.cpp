@@ -9,7 +9,6 @@
 #include "base/scratch_directory.hpp"
 #include "tagwarden/codec.hpp"
 #include "trust/authority.hpp"
-#include "trust/certificate.hpp"
 #include "trust/packet_cipher.hpp"
 #include "trust/pem.hpp"
 
@@ -231,31 +230,6 @@ TEST_F(Trust, AConnectionLapsesWithItsCertificate) {
   node->refresh();
   EXPECT_TRUE(call.node.lapsed());
   expect_error([&] { const Call late(client, node); }, "expired");
-}
-
-TEST_F(Trust, ARenewalGivesAGuestNoMoreTime) {
-  const fs::path keys = scratch_.path() / "guests";
-  const Holder visitor{Role::client, "visitor"};
-  const Holder gone{Role::operator_, "gone"};
-  const auto time_left = [&](const Holder& holder) {
-    return trust::time_left(
-        first_certificate(read_pem(identity_file(keys, holder), Secrecy::secret), {}).get());
-  };
-  Authority{keys, 2400h}.provide_for({"quay"});
-  Authority{keys, 2400h}.issue(gatehouse_);
-  Authority{keys, 1h}.issue(visitor);
-  Authority{keys, -1h}.issue(gone);
-  Authority authority{keys};
-  authority.add_authority();
-  authority.renew_all();
-  authority.withdraw_replaced();
-  for (const Holder& holder : {quay_, first_operator(), gatehouse_}) EXPECT_GT(time_left(holder), 2400h);
-  EXPECT_LT(time_left(visitor), 2h);
-  EXPECT_TRUE(Call(std::make_shared<Credentials>(identity_file(keys, visitor)),
-                   std::make_shared<Credentials>(identity_file(keys, quay_)))
-                  .node.peer());
-  EXPECT_LT(time_left(gone), 0s);
-  EXPECT_FALSE(fs::exists(keys / "authority/signers/000001.pem"));
 }
 
 TEST_F(Trust, AtEachStepOfARotationThoseAheadStillTalkToThoseBehind) {
