@@ -78,6 +78,20 @@ Gains find_gains(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
   return gains;
 }
 
+/// An edit of such a release's code gains only what none of the kept versions had.
+void excuse_inherited(Gains& gains, const Plan& plan, const folder::DataFolder& folder, CodeStore& kept) {
+  std::set<std::string_view> unplanned;
+  for (const ShardSpec& shard : plan.shards) {
+    if (!shard.facts.empty()) continue;
+    for (const abi::TypeInfo& type : shard.types) unplanned.insert(type.name);
+  }
+  for (auto& [name, gain] : gains) {
+    if (!unplanned.contains(name)) continue;
+    for (const Facts& version : folder::kept_facts(folder.path(), kept, *gain.type, *gain.planned))
+      std::erase_if(gain.facts, [&](const Fact& fact) { return std::ranges::binary_search(version, fact); });
+  }
+}
+
 /// The two ends of a connection may be in different modules, and either may go on with its earlier code.
 std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::Catalog& catalog,
                                                  const Plan& plan, const folder::DataFolder& folder,
@@ -148,9 +162,10 @@ void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpe
   };
   if (std::ranges::none_of(catalog.types, is_news) && find_gains(catalog, shards, folder).empty()) return;
   const Plan plan = folder.load_plan();
-  const Gains gains = find_gains(catalog, plan.shards, folder);
+  Gains gains = find_gains(catalog, plan.shards, folder);
   if (gains.empty()) return;
   folder::KeptCode kept{catalog, {.folders = {folder.path()}}};
+  excuse_inherited(gains, plan, folder, kept);
   std::vector<std::string> misfits = misfits_with_other_ends(gains, catalog, plan, folder, kept);
   // Kept code is compared again, since a change may have brought a version that it never met.
   for (const auto& [name, gain] : gains) {

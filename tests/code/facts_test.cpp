@@ -1,6 +1,7 @@
 // New code that would read saved bytes as something else.
 
 #include "clients/fixture.hpp"
+#include "folder/data_folder.hpp"
 
 namespace tw::test {
 namespace {
@@ -237,6 +238,28 @@ TEST_P(GrownSink, ThatValueGetsAnotherMeaningOnlyByAChange) {
   run_all();
   stop();
   expect_refusal(5, "stays.kind value 2 was fine, and is now gift");
+}
+
+TEST_P(GrownSink, VersionsThatAnEarlierReleaseKeptBarNoEdit) {
+  stop();
+  const fs::path data = folder_ / "tagwarden-data/node0";
+  fs::rename(data, folder_ / "earlier");
+  const folder::FolderView earlier{folder_ / "earlier"};
+  Plan plan = earlier.load_plan();
+  for (ShardSpec& shard : plan.shards) shard.facts.clear();
+  folder::DataFolder::create(data, folder::Packer{plan}.kit_for(0),
+                             folder::new_identity(folder::fingerprint(plan), earlier.identity().origin_ns));
+  put(6);
+  run_all();
+  stop();
+  fs::copy(earlier.path() / "code", data / "code", fs::copy_options::recursive);
+  std::ofstream{folder_ / module_, std::ios::app} << '\n';
+  run_node(0);
+  await("a verdict", [&] {
+    const std::string said = nodes_[0]->err();
+    return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
+  });
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("ready on"));
 }
 
 /// The sender's enum has gained a value since the plan, and its sink is in another module.
