@@ -377,6 +377,25 @@ TEST_F(NewCode, AStandInMakesNewStepsUnderItsOwnNameWhileOtherCopiesHaveTheEarli
   EXPECT_THAT(versions(), ElementsAre(1));
 }
 
+TEST_F(NewCode, ARestartFinishesWhatAStandInOnTheFirstNodeBegan) {
+  put(1);
+  launch(3, R"(
+federate.counter.type = "Counter"
+)");
+  await_health();
+  const std::string earlier = touch_up();
+  kill_node(0);
+  run_stand_in(0, earlier);
+  await("copies that lack the stand-in's code", [&] {
+    Program& status = command({"status"});
+    status.exit_code();
+    return status.out().find("node1 LACKS THE CODE") != std::string::npos &&
+           status.out().find("node2 LACKS THE CODE") != std::string::npos;
+  });
+  restart(0, {"--trial=200ms", "--wait=20s"});
+  await_health();
+}
+
 TEST_F(NewCode, AStandInEndsOnceItsNodeIsRestartedWithOtherCode) {
   launch_chain();
   kill_all();
