@@ -178,7 +178,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`incidents` did not say that the quota had taken records](bug-records-went-early-unannounced.md)
 - [`release` answered before the federate had run, and freed one of a pattern](bug-release-answered-before-it-knew.md)
 - [A federate that had been released was quarantined again at the next failover](bug-released-federate-barred-again.md)
-- [`certify --renew` gave an expired guest a key for a year](bug-renewal-revived-a-guest.md)
+- [`certify --renew` gave an expired guest a key for a year, and the fix was undone](bug-renewal-revived-a-guest.md)
 - [`replay` passed code whose tardy handler differed](bug-replay-skipped-tardy-handlers.md)
 - [One dead replier voided all replies, and `set_maxwait` timed out its own tag](bug-replies-and-maxwait.md)
 - [One timeout made a reply input tardy for good](bug-reply-input-tardy-for-good.md)

@@ -15,3 +15,10 @@ Closes `ops-renew-revives-expired-client`. Found by a model testing the operator
 **Test.** `Trust.ARenewalGivesAGuestNoMoreTime`, which failed without the fix.
 
 **Cost.** A lasting client with a shorter term than the nodes needs `--renew --valid-for` that term, or to be certified again.
+
+## Undone
+
+Closes `fixe-renew-demotes-lasting-client`. Found by a model testing the fix from outside.
+
+A certificate's term does not say whether its holder is a guest. One renewal for a longer term left a lasting client its old end, the next took the time left for its term, and a scheduled job would have let it expire with exit code 0.
+The earlier behaviour broke no promise, so the fix and its test are gone. The manual says that a renewal covers expired holders, and that `--withdraw` ends a guest's access.

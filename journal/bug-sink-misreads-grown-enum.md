@@ -76,3 +76,30 @@ New code is checked for the types of all shards, since a node keeps the whole mo
 **Tests.** `GrownSender.KeptVersionsThatAChangeHasSetApart...` and `ItCannotGiveAValueThatItHasLost...` failed without the fix. Three tests that expected the federate to refuse such code now expect the node to.
 
 **Cost.** Such a federate's node now stays down until the files are put back, as a sink's did. In the find, the rollback to STOP takes a change too. Each start of code with gained facts loads the kept versions, and new code with an enum or a unit in a port loads the plan.
+
+## An upgraded folder refused the next edit
+
+Closes `fixe-upgrade-bars-next-python-edit`. Found by a model testing the fix from outside.
+
+**How it showed.** An enumerator had been renamed under b8dfaeb, which kept both versions. After the upgrade no node started with an edited file, and `change` had nothing to change.
+
+**Cause.** Under a plan with no facts only kept code was let through. Any other code had gained all its enumerators, and one of the kept versions contradicted them.
+
+**Fix.** Under such a plan, a fact that some kept version of the type has is no gain. That covers `Params` and the ends of connections too, which are compared by their gains.
+Taking only the last used version would be stricter, but a restore may garble the folders' times, and then no node would start.
+
+**Test.** `GrownSink.VersionsThatAnEarlierReleaseKeptBarNoEdit` failed without the fix.
+
+**Cost.** `inherited-renaming-misleads-sink` is open: the earlier name may return in edited code, as it already could in kept code. Its script needs an installed b8dfaeb.
+
+## Open: a node that missed a version
+
+A model testing the fix from outside found both. A node is down while 2 becomes GO, and then starts with code in which 2 is STOP. Nothing in its folder contradicts that.
+
+| Known issue | What follows |
+|---|---|
+| `missed-version-misleads-sink` | Its sink obeys GO as STOP. |
+| `missed-version-bars-running-code` | It keeps that version, and so refuses the GO code. `change` compares with the last code, and finds no edit. |
+
+For federates the second came with the comparison of every kept version. That stays, since it stops wrong commands, while this keeps one node down until a folder is deleted.
+Excusing federates alone would keep code that they refuse, which would then bar a rollback at the other end. Both need a node to learn which versions ran elsewhere. No fix was tried.

@@ -21,3 +21,12 @@ The third was first put into `copies_current`. The test from outside waits for t
 **Cost.** If a stand-in's node dies before the others have its module, its shards wait for that code. `--copies` cannot pace a rollout.
 
 **Left.** `up` gives the option again to a node that it starts after a rehearsed kill, as a unit file does that still has it.
+
+## `restart` stopped at a stand-in
+
+Closes `fixe-stand-in-blocks-restart`. Found by a model testing the fix from outside.
+
+Once a stand-in led, no other copy had its code, so it was not safe to restart. If it was the first node, `restart` never got to the others, whose turn would have cured that. It now takes such a leader last.
+Undoing the fix would have brought back steps under a wrong name. `NewCode.ARestartFinishesWhatAStandInOnTheFirstNodeBegan` failed without the new order.
+
+**Left.** The order is chosen once, at the start, and `--node` overrides it.
