@@ -30,3 +30,16 @@ That would let `kNotReady` pass for `READY`, so a name is also refused if it is 
 
 **Left.** A client is compared with the plan, so not on a value that came with a `restart`, and not at all under a plan of format 1 or 2 until its first `change`.
 `ok` passes for `NOT_OK` if neither end has the other name. Two readers of a federate's plain integer are not compared with each other.
+
+## What a tester of this fix found
+
+A model tried it on real nodes, also with folders of b8dfaeb.
+
+| Find | State |
+|---|---|
+| `fixf-kept-params-bar-new-code`, a regression | Mended with the like fault in ports: what any kept version had is no gain. |
+| `fixf-replaced-disk-never-starts`, a regression | Mended. Under a plan with no facts, a disk that keeps no version of a type cannot tell an edit from the code that the others run, and compares nothing. `Ends.ThatAnEarlierReleaseConnectedStartOnANewDisk` failed without that. The cost is that such a disk also takes wrong code, as b8dfaeb did. |
+| `same-values-refused`, a regression | Kept: a refusal at `check` that names both words is better than a misread value. |
+| `ok-passes-for-not-ok`, `client-unchecked-on-grown-enum`, `rollback-sink-misreads-params`, `change-drops-camel-case-queue` | Open, and not tried. The first pulls against the row above: names alone cannot settle both. |
+
+**Leads.** A Python `Flag`'s members with no bit or several seem not to be compared. With such a folder, `restart --allow-outage` twice had not returned after 60 s.

@@ -25,3 +25,10 @@ MQTT wants acknowledgements in order, so none passes the dead shard's message, a
 A bank's one filter would become one for each member, and what is queued would have to move between sessions at a `change`. That redesign was not tried.
 
 **Tests.** `test_the_meter_is_heard_behind_a_round_that_is_refused` and `test_so_it_is_if_only_a_later_connection_brings_it`, which both failed before.
+
+## What a tester of this fix found
+
+A model ran 80,277 messages through 99 faults inside such stalls, and none was lost, doubled or reordered. Two stalls remain, which the earlier code had too, and no fix was tried.
+
+- `question-behind-refused-round`: the question for a port's latest tag goes by the first publisher unless a flush is under way, and so waits behind a refused frame.
+- `expiry-question-stalls-tagged` and `fixg-dead-shard-question-stalls-tagged`: the questions for a shard's time block the one thread that feeds all ports.

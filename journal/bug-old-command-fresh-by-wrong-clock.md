@@ -86,3 +86,12 @@ Only the file `clock` could tell them apart, and only if the host has not booted
 These come from reading. A leader withholds the part of its book that is within a sixteenth of its present lead, so what it sends late during the slew may lack that much. A client that has seen a lead of hours end takes a step ahead within those hours for a leap to that log, and overstates for 5 s.
 
 The same model saw, with no script, that a node which hears only the one that was ahead leaps to its time once that clock is set right. The lead is then a correction, and in `NodeClock::lead_to_follow` one peer is most of them. Both then lose it at 0.5%, not at half speed. No fix was tried: a lone peer whose log is ahead looks the same.
+
+## The second tester of the logged leads
+
+A model found two more cases, which the earlier code had too. No fix was tried.
+
+- `own-host-sink-misses-lead`: `ClockLog::hear` logs a link's lead but does not put it in `leads_`, and `Outbound::leads_for` drops leads that end before a parcel's first message.
+- `lead-expires-before-command`: `LeadBook::expire` drops a lead after 10 minutes, whatever still waits.
+
+After a stamped port fails over to a host that is 3 s slow, a client now overstates those stamps' age by up to 6 s, and not 3 s, until that clock is right.

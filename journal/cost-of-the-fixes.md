@@ -33,3 +33,15 @@ The run of 68% is the worst of twelve on one disk since then, and was not traced
 64c1cd4 and 2b8701e ran in turn, three times each. [Performance](../docs/performance.md#what-the-fixes-cost) has the table. The hosts' CPU was 485, 519 and 517 s before, and 525, 545 and 528 s after: 2% more by the medians, and outside the earlier range.
 With syncs of 1 ms the cores rose from 3.1-3.6 to 3.7-3.9. The likely causes are a reading of the clock between steps and a look-up for each parcel; they were not timed apart.
 On one disk the runs differ far more than the builds. The worst, 50%, was of the earlier build. The later one's worst came in a run whose processors waited 38 s for their host, against about 1 s in most.
+
+## From a7a37e7 to ddd2dc4
+
+Three runs of each in turn, on one machine with 32 cores. The share of brake decisions on time, in %:
+
+| Setting | a7a37e7 | ddd2dc4 |
+|---|---|---|
+| Syncs of 1 ms or 3 ms | 100 | 100 |
+| 4 nodes on one disk | 90.6, 98.1, 64.9 | 99.7, 99.0, 20.4 |
+| 8 nodes on one disk | 38.9, 99.0, 92.2 | 99.9, 99.4, 87.8 |
+
+The median CPU time rose by 2%, within the earlier range. The shared disk varies far more than the code does: the third pair was bad for both, and the first run lost 64 s of CPU to other guests of its host.

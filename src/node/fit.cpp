@@ -87,7 +87,9 @@ void excuse_inherited(Gains& gains, const Plan& plan, const folder::DataFolder& 
   }
   for (auto& [name, gain] : gains) {
     if (!unplanned.contains(name)) continue;
-    for (const Facts& version : folder::kept_facts(folder.path(), kept, *gain.type, *gain.planned))
+    const std::vector<Facts> versions = folder::kept_facts(folder.path(), kept, *gain.type, *gain.planned);
+    if (versions.empty()) gain.facts.clear();  // A new disk cannot tell what is an edit.
+    for (const Facts& version : versions)
       std::erase_if(gain.facts, [&](const Fact& fact) { return std::ranges::binary_search(version, fact); });
   }
 }

@@ -314,7 +314,7 @@ struct ShardStatus {
   std::uint64_t timeouts = 0;
   std::uint64_t tardy = 0;
   std::uint64_t overruns = 0;
-  std::vector<history::Lead> earlier_leads;  // Of the leaders before it, whose messages it may yet send.
+  std::vector<history::Lead> earlier_leads;  // Those that have ended, of messages that it may yet send.
 };
 
 struct Explanation {

@@ -1,6 +1,7 @@
 // Two ends that would read one message differently. The modules are versions of module/stays.cpp.
 
 #include "clients/fixture.hpp"
+#include "folder/data_folder.hpp"
 
 namespace tw::test {
 namespace {
@@ -117,6 +118,25 @@ TEST_F(Ends, ThatOneIngressPortFeedsGainNoValueUnderTwoNames) {
     return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
   });
   EXPECT_THAT(nodes_[0]->err(), HasSubstr("value 2 was fine, and is now gift"));
+}
+
+TEST_F(Ends, ThatAnEarlierReleaseConnectedStartOnANewDisk) {
+  run(side_by_side, 1, 1);
+  stop();
+  const fs::path data = folder_ / "tagwarden-data/node0";
+  fs::rename(data, folder_ / "earlier");
+  const folder::FolderView earlier{folder_ / "earlier"};
+  Plan plan = earlier.load_plan();
+  for (ShardSpec& shard : plan.shards) shard.facts.clear();
+  folder::DataFolder::create(data, folder::Packer{plan}.kit_for(0),
+                             folder::new_identity(folder::fingerprint(plan), earlier.identity().origin_ns));
+  put(6, 7);
+  run_node(0);
+  await("a verdict", [&] {
+    const std::string said = nodes_[0]->err();
+    return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
+  });
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("ready on"));
 }
 
 TEST_F(Ends, AClientWithOtherUnitsOrEnumeratorsIsRefused) {
