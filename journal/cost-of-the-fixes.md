@@ -34,6 +34,17 @@ The run of 68% is the worst of twelve on one disk since then, and was not traced
 With syncs of 1 ms the cores rose from 3.1-3.6 to 3.7-3.9. The likely causes are a reading of the clock between steps and a look-up for each parcel; they were not timed apart.
 On one disk the runs differ far more than the builds. The worst, 50%, was of the earlier build. The later one's worst came in a run whose processors waited 38 s for their host, against about 1 s in most.
 
+## From 64c1cd4 to 2b8701e
+
+The CPU time rose by 2%.
+
+| Logs | On time at 64c1cd4, % | At 2b8701e | p99.9 at 2b8701e, ms | Cores |
+|---|---|---|---|---|
+| 4 nodes, syncs of 1 ms | 100 | 100 | 12 | 3.7-3.9 |
+| 4 nodes, syncs of 3 ms | 100 | 100 | 21-24 | 3.5-3.6 |
+| 4 nodes on one disk | 50.1, 97.5, 100 | 77.9, 98.1, 99.8 | 43-153 | 4.2-4.5 |
+| 8 nodes on one disk | 98.5-99.98 | 91.3, 98.6, 99.8 | 44-100 | 6.8-7.0 |
+
 ## From a7a37e7 to ddd2dc4
 
 Three runs of each in turn, on one machine with 32 cores. The share of brake decisions on time, in %:
