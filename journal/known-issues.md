@@ -83,3 +83,7 @@ Four of 50,000 failed in the simulator, and five of 180,000 runs of the sequenti
 | 841297, 846107 | An overrun of 16 to 18 ms has a cause, `frozen` or `recovering`, that the check cannot account for. The second has wrong clocks. | Not traced. They look like `stall-called-busy`. |
 | Model, 3695 and 4049 | A replay from a snapshot counts one more round towards the limit on microsteps. | Harmless short of that limit, by reading: a snapshot does not say which actions a tardy handler scheduled. State and outputs are equal. |
 | Model, 10085, 13169 and 15955 | A federate timed out a sender in its own shard. | Not traced. The manual allows it after 8 rounds and 2.5 ms. |
+
+## A test that overloaded its own node
+
+`Surroundings.WhatSinksPrintedOutlastsAnExitWithoutADriver` failed once under TSan, in a whole run: its node did not answer `stop` for 10 s. To say that a beat had come, its sink ran `touch` through `system` every 10 ms, which takes longer than that under TSan on a busy machine. The sink then held its thread, as in `tardy-backlog-blocks-the-thread`. That load is no part of what the test checks, so the sink now makes the file itself. The assertions are unchanged.

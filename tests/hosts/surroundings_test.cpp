@@ -136,7 +136,7 @@ TEST_F(Surroundings, ATailWithClosedOutputAcknowledgesNothing) {
 }
 
 TEST_F(Surroundings, WhatSinksPrintedOutlastsAnExitWithoutADriver) {
-  launch(1, horn("flushes = false, runs = 'touch sounded'") +
+  launch(1, horn("flushes = false, marks = 'sounded'") +
                 "ingress.sensor = { driver = 'Deaf', pin = 'node0' }\n");
   await("a beat", [&] { return fs::exists(folder_ / "sounded"); });
   Program& stop = command({"stop"});

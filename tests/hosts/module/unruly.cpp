@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <tagwarden/module.hpp>
 #include <thread>
 
@@ -63,7 +64,8 @@ struct Napper : tw::Federate {
 struct Horn : tw::Sink {
   struct Params {
     std::string moves_to;
-    std::string runs;  // At each beat.
+    std::string runs;   // At each beat.
+    std::string marks;  // A file that it makes, with no process.
     bool flushes = true;
   };
   tw::Input<std::uint64_t> in{this, "in"};
@@ -79,6 +81,7 @@ struct Horn : tw::Sink {
       if (!params.runs.empty()) std::ignore = std::system(params.runs.c_str());
       std::printf("beat %lu\n", *beat);
       if (params.flushes) std::fflush(stdout);
+      if (!params.marks.empty()) std::ofstream{params.marks}.close();
     });
   }
 };
