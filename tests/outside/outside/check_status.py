@@ -4,7 +4,7 @@ from bisect import bisect_left
 from itertools import groupby, pairwise
 from typing import Callable, Iterator
 
-from .record import Json, Record
+from .record import Json, Record, tag_of
 from .verdict import Verdict
 from .wiring import SECOND, Wiring
 
@@ -72,6 +72,18 @@ def needed_by(wiring: Wiring, name: str) -> set[str]:
     return needed
 
 
+def waits_at_stops(record: Record, sink: str) -> Iterator[tuple[int, int]]:
+    """Spans in which it had had its last command before a stop tag, and slower shards were getting there."""
+    for stop in record.events("stop"):
+        if stop.get("result") != "stopped":
+            continue
+        tag = tag_of(stop["tag"])
+        last = max((got for got in record.deliveries(sink) if got.tag <= tag),
+                   key=lambda got: (got.tag, -got.wall_ns), default=None)
+        if last is not None and tag[0] - last.tag[0] <= SECOND:
+            yield last.wall_ns, stop["wall_ns"]
+
+
 def check_decisions(record: Record, skew: int, verdict: Verdict) -> None:
     """A federate with a finite maxwait goes on while it can commit, whatever becomes of pinned senders."""
     for name, sink in record.wiring.sinks.items():
@@ -80,11 +92,15 @@ def check_decisions(record: Record, skew: int, verdict: Verdict) -> None:
             continue
         needed = {record.shards[each] for each in {name, *needed_by(record.wiring, sink.sender)}}
         times = news(record, name)
+        waits = list(waits_at_stops(record, name))
 
         def can_commit(answer: Json) -> bool:
             return needed <= set(answer["current"])
 
-        for stretch in stretches(record, can_commit):
+        def owes(answer: Json) -> bool:
+            return can_commit(answer) and not any(start < answer["asked_ns"] < end for start, end in waits)
+
+        for stretch in stretches(record, owes):
             if (gap := longest_gap(times, stretch)) > LONGEST_UNDECIDED + skew:
                 verdict.fail("decides", f"{sink.sender} gave {name} nothing for {gap / SECOND:.1f} s, "
                                         "while their shards had leaders and every copy")
