@@ -93,3 +93,9 @@ Four of 50,000 failed in the simulator, and five of 180,000 runs of the sequenti
 In the same run, `outside.promises_hold_under_faults` failed with "picket gave bell nothing for 10.7 s". Its record shows that the picket stood at a stop tag, as it must, for the 11 s that other shards needed to work off a backlog of 22 s under TSan. The check owed it commands meanwhile. It now leaves out the time from a sink's last command before a stop tag, if that is within 1 s of the tag, to the end of a stop that completed. The limit of 10 s, the workload and the seed are unchanged. The same record passes with that, and fails without it.
 
 A model that wrote neither change accepted both as strict on what is promised. The exemption has no doctored record yet. It also saw a lead: `status` seems to count a shard's time at a stop tag from the tag, and not from when the shard got there.
+
+## Fresh seeds and the port on 8ed4efd
+
+Three of 12,000 seeds failed. 909215 is a cycle over three shards that advances at an eighth of real time, as in `loop-slower-than-its-tags`. 907834 and 910904 have overruns, `capped` and `busy`, that the check cannot account for, and were not traced. 907834 fails on a7a37e7 too. The other two pass there, which may be chance, since a seed is the same run only at one commit.
+
+One run of the port for 60 s, with four nodes on one disk and straight after the tests, was 9% on time. It had no violation in 122 million messages, and an exact ledger. It was ended from outside after 130 s, when it had printed that.
