@@ -12,4 +12,31 @@ To send it at once would break at most once: a new connection skips only what is
 
 **Test.** `BridgeFaults.ACommandThatIsBookedAheadGoesOnceAtItsTag`, which failed before.
 
-**Open**, found by a model that tested this fix: `booked-command-twice-slow-link`. A command is released by its age, which is an upper bound, so a bridge on a slower link sends it before its tag, and a bridge that takes over sends it again. That was 20 of 980, where before all that were within a deadline were doubled and the rest dropped. The tester also measured the cost: with a deadline of 20 s and a restart of the bridge, 1,068 of 10,000 booked commands arrived, and no counter shows the rest. Before, all arrived, but early.
+## Sent twice over a slow link
+
+**Found by** a model that tested this fix (`booked-command-twice-slow-link`): 20 of 980 came twice.
+
+**Cause.** A command was released by its age, which is an upper bound. So a bridge on a slower link sent it before its tag, and a bridge that took over sent it again. A leader whose clock was ahead had the same effect.
+
+**Fix.** It is released once the earliest that the nodes' time can be is past its tag. A later connection skips all before the latest that the time can be, so it skips that command.
+To have the new connection skip more cannot work, since it does not know the other bridge's doubt.
+
+**Cost.** A booked command's age is twice the clock's doubt when it is released, and its deadline must allow that. The doubt grows by 0.5 ms for each second in which no node is heard.
+
+**Test.** `BridgeFaults.ABookedCommandWaitsForItsTagThoughItsAgeIsOverstated`, which failed before. The script then showed 0 of 957.
+
+## Lost with a restart
+
+The same tester restarted the bridge: 1,068 of 10,000 booked commands arrived, and no counter showed the rest.
+
+**Fix of the count.** Those that a route holds as it ends count as `stale`, and so does a burst that a broken connection leaves unwritten. A bridge that is killed prints no counts.
+`BridgeFaults.TheBookedCommandsThatEndWithABridgeAreCounted` failed before.
+
+**Still open: they are not sent** (`restart-drops-booked-commands`: 0 of 100, and 100 `stale`). That keeps to at most once. Neither way to send them was built.
+
+| Option | Why not |
+|---|---|
+| A new bridge reads the port's log from its start, and sends what is tagged after its connection | The log does not say what was sent. A bridge sends booked commands through an outage, and if the nodes' time then leaves that out, their tags lie ahead again. An earlier version sent them early. Both would go twice. |
+| Record each command on the shard before it is sent | That is safe, but needs a new kind of stored record, and no booked command would go during an outage. |
+
+A federate that holds the order and writes it at its time has no such loss.

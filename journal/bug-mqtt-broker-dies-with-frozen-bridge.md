@@ -20,7 +20,7 @@ It must admit the further client ids. Mosquitto now saves for each message, and 
 
 ## What cannot be mended
 
-Those 13. Mosquitto confirms a message before it saves, and may be killed between the two before the bridge has read it. Nothing but the device then knows of the message.
+Those 13 (`broker-confirms-before-saving`). Mosquitto confirms a message before it saves, and may be killed between the two before the bridge has read it. Nothing but the device then knows of the message.
 Nor can it be reported: the restored broker is, byte for byte, one that never got it, and it gives its packet identifier to the next. To call each restart of the broker a gap would say nothing.
 
 **A slip in the probe.** It asked for a short expiry, and took that back once it had found the bridge's own session. A stop between the two left that session to expire, and 100 of 100 confirmed readings were lost (`fixe-stopped-probe-expires-bridge-session`, found by a model testing the fix).

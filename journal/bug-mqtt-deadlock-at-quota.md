@@ -28,7 +28,11 @@ A bank's one filter would become one for each member, and what is queued would h
 
 ## What a tester of this fix found
 
-A model ran 80,277 messages through 99 faults inside such stalls, and none was lost, doubled or reordered. Two stalls remain, which the earlier code had too, and no fix was tried.
+A model ran 80,277 messages through 99 faults inside such stalls, and none was lost, doubled or reordered. It found two stalls, which the earlier code had too.
 
-- `question-behind-refused-round`: the question for a port's latest tag goes by the first publisher unless a flush is under way, and so waits behind a refused frame.
-- `expiry-question-stalls-tagged` and `fixg-dead-shard-question-stalls-tagged`: the questions for a shard's time block the one thread that feeds all ports.
+- `question-behind-refused-round`: the question for a port's latest tag went by the first publisher unless a flush was under way, and so waited behind a refused frame of its own round.
+  A round's questions now all come before its first message, when nothing can be refused. To use the second publisher for all would cost each bridge more connections.
+  I guessed that the empty promise which closes a round could be refused too, but a shard refuses only payloads. `test_so_it_is_if_it_shares_that_round_and_needs_a_question` failed before.
+- `expiry-question-stalls-tagged` and `fixg-dead-shard-question-stalls-tagged`: the questions for a shard's time block the one thread that feeds all ports. That is open, and nothing is lost.
+  To leave out the question would drop good messages after a leap of the node's time, or let one wild tag hide all later ones. To send later messages ahead during it would pass those of the round that is already taken.
+  It needs questions that do not block, for each shard, asked before a round is taken. That was not built.

@@ -8,7 +8,7 @@
 
 **Cost.** A round trip to the broker for each burst. With a broker 20 ms away, deadlines need 20 ms more.
 
-**That burst, and the way from the broker to the device, cannot be mended here.** Whatever packet releases a command, the bridge has sent it in time, and the line or the broker may then hold it for any time.
+**That burst, and the way from the broker to the device, cannot be mended here** (`command-held-after-ping`). Whatever packet releases a command, the bridge has sent it in time, and the line or the broker may then hold it for any time.
 QoS 2 only makes PUBREL that packet. To reset the connection recalls nothing that has arrived. Only the device sees the delay, so it must check `expires_unix_ms`.
 
 **Test.** `BridgeFaults.APausedBrokerIsGivenNoCommand`, which failed before.

@@ -23,6 +23,24 @@ The name is now a hash of the topic, or of the durable subscriber. Further route
 
 **Cost.** The client ids change, so a bridge does not displace one of an earlier version. A route whose topic is edited in place, as from `bank/0` to `bank/{}`, no longer displaces its old self.
 
-**Still open.** That, and routes which share a topic and change places (`moved-route-of-shared-topic-repeats`).
-
 **Tests.** `BridgeFaults.ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack` and `ABridgeIsReplacedThoughItsRouteHasMovedInTheFile`, which each failed before.
+
+## Any edit of the routes
+
+That left edited topics, and routes which share a topic and change places (`moved-route-of-shared-topic-repeats`, found by a model testing the fix).
+
+**Cause.** No name that is made from a route survives every edit of it.
+
+**Fix.** The fence is one connection for the whole bridge, `ID-out`. A route sends a command only if it was tagged after that connection's welcome, and the broker has answered a ping on it that left after the command was due. Two bridges never hold it at one time, so no command meets both conditions twice.
+A route connects only while its bridge holds the fence. Otherwise one bridge could have the fence and the other the route, and neither would send.
+
+| Option | Verdict |
+|---|---|
+| A fence of its own for a single route too | A broker that names sessions by the login allows one connection. So a bridge's only route of commands is itself the fence. |
+| Name a connection by its federate | It has no gap, but a federate's large messages would hold up its brakes. |
+| Let an answer vouch for the next 100 ms, and have a new holder skip as long | It saves the round trip below, but drops a fifth of the commands during an overlap. |
+
+**Cost.** With several routes of commands: one more connection and thread, and a second ping for each burst, beside the first. A command that comes during a ping waits for the next, so up to two round trips.
+During an overlap, a route that only one of the files has is served only in its bridge's turns.
+
+**Tests.** `BridgeFaults.ABridgeIsReplacedThoughAnotherRouteToItsTopicNowComesFirst`, `ABridgeIsReplacedThoughAllItsTopicsAreEdited` and `ABridgeIsReplacedByOneThatJoinsItsRoutes`, which each failed before.

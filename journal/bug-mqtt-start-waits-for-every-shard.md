@@ -13,6 +13,14 @@ A route for a whole bank had the same fault within it, so its subscription now b
 
 **Test.** `BridgeFaults.ItStartsWithoutAShardThatIsDownAndTakesItUpLater`, which failed before.
 
-**Open.** While an `[[out]]` route's shard is down, a wrong `[[in]]` route does not end the bridge in time (`wrong-file-takes-connections`, found by a model testing this fix). It is a regression: the running bridge loses its connections for 0.5 s, and dropped 78 commands in 3 starts.
-By the code, both waits in `run_bridge` end at the same moment, so the `[[in]]` routes are first checked as the others connect. Their names could be looked up earlier, without taking the session. There was no time to try that.
-The fix stays, since without it a sound crane gets no command at all.
+## A wrong file then cut off a running bridge
+
+**Found by** a model testing this fix (`wrong-file-takes-connections`). While an `[[out]]` route's shard was down, 3 starts with a wrong `[[in]]` route cost the running bridge 78 commands.
+
+**Cause.** Both waits in `run_bridge` ended at the same moment, so the `[[in]]` routes were first checked as the others connected.
+
+**Fix.** They are checked against the directory before anything else. That needs no shard and takes no session. To start them sooner would take the session before the other routes are checked.
+
+**Cost.** One more question for each `[[in]]` route at the start. The directory does not judge a certificate's rights, so only the shard refuses those.
+
+**Test.** `BridgeFaults.AWrongFileMakesNoConnectionThoughAShardIsDown`, which failed before.

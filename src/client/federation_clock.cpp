@@ -126,6 +126,11 @@ Time FederationClock::latest(Time tagged) const {
   return boot + most;
 }
 
+Time FederationClock::earliest() const {
+  const std::scoped_lock lock(mutex_);
+  return read().earliest;
+}
+
 Time FederationClock::now() {
   const std::scoped_lock lock(mutex_);
   const Reading reading = read();

@@ -41,6 +41,8 @@ class FederationClock {
   /// The latest that it can be, here or at any leader that it has lately heard.
   /// With `tagged`, it goes by the time in which that tag was made, which may have fallen since.
   [[nodiscard]] Time latest(Time tagged = forever) const;
+  /// The earliest that it can be, so no client's `latest` is before it.
+  [[nodiscard]] Time earliest() const;
   /// The host's clock, unless that is wrong.
   Time now();
   [[nodiscard]] ClockCheck check() const;

@@ -19,6 +19,10 @@ class Piecemeal {
   static std::unique_ptr<PiecemealSubscription> subscribe(Client& client, const std::string& pattern);
   /// The sources whose messages come once they are saved, which may be long before their tags.
   static std::set<std::string> tagged_by_clients(Client& client, const std::string& pattern);
+  /// The ports as a publisher finds them, but with no handles. It opens no session, and waits for no shard.
+  static std::vector<RawPort> ingress_ports(Client& client, const std::string& pattern);
+  /// The earliest that the nodes' time can be.
+  static Time earliest_time(Client& client);
 };
 
 }  // namespace tw::client

@@ -42,8 +42,8 @@ void keep_running(Leg& leg, const Shared& shared, const std::stop_token& stop,
   leg.finish();
 }
 
-/// Two bridges send no command twice if they take its connection from each other. So a connection is named by
-/// its topic, wherever its route stands in the file. The routes of a durable subscriber share one.
+/// A connection is named by its topic, wherever its route stands in the file. The routes of a durable
+/// subscriber share one.
 std::map<std::string, std::vector<OutRoute>> by_connection(const std::vector<OutRoute>& routes) {
   std::map<std::string, std::vector<OutRoute>> connections;
   for (const OutRoute& route : routes) {
@@ -66,7 +66,11 @@ std::map<std::string, std::vector<OutRoute>> by_connection(const std::vector<Out
 void run_bridge(Client& client, const Settings& settings, Counts& counts, std::stop_source stop,
                 const std::function<void(const std::string&)>& say) {
   const Shared shared{settings.broker, counts, say};
+  // Any connection takes something from a bridge that still runs, which a wrong file must not do.
+  check_inbound(client, settings.in);
   const auto outs = by_connection(settings.out);
+  Fence fence(settings.broker);
+  const bool shares_fence = std::ranges::count(settings.out, "", &OutRoute::durable) > 1;
   const std::size_t legs = outs.size() + (settings.in.empty() ? 0 : 1);
   std::atomic<std::size_t> made = 0;
   std::atomic<std::size_t> unready = legs;
@@ -95,12 +99,15 @@ void run_bridge(Client& client, const Settings& settings, Counts& counts, std::s
   threads.reserve(legs);
   for (const auto& out : outs) {
     threads.push_back(std::async(std::launch::async, serve, [&] {
-      return make_outbound(client, out.second, fmt::format("{}-out{}", settings.broker.client_id, out.first),
-                           shared);
+      const auto& [suffix, routes] = out;
+      const bool commands = routes.front().durable.empty();
+      const bool is_fence = commands && !shares_fence;
+      return make_outbound(client, routes, fence_name(settings.broker) + (is_fence ? "" : suffix),
+                           commands && shares_fence ? &fence : nullptr, shared);
     }));
   }
   if (!settings.in.empty()) {
-    // It takes the session from any bridge that still runs, which a wrong file must not do.
+    // It takes the session from any bridge that still runs, so the other routes are checked first.
     await_made(outs.size());
     threads.push_back(
         std::async(std::launch::async, serve, [&] { return make_inbound(client, settings.in, shared); }));

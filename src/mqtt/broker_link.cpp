@@ -83,9 +83,9 @@ void BrokerLink::unsubscribe_later(const std::string& filter) {
   socket_.send(unsubscribe_packet(request_ = next_packet(), filter));
 }
 
-void BrokerLink::ping() {
+std::uint64_t BrokerLink::ping() {
   send_ping();
-  awaited_pong_ = pings_;
+  return awaited_pong_ = pings_;
 }
 
 void BrokerLink::send_ping() {

@@ -32,8 +32,10 @@ class BrokerLink {
 
   // These leave with the next exchange.
   void unsubscribe_later(const std::string& filter);
-  void ping();
-  /// Whether the broker has answered the last of those two.
+  /// Returns its number. It is answered once `pongs` has reached that.
+  std::uint64_t ping();
+  [[nodiscard]] std::uint64_t pongs() const { return pongs_; }
+  /// Whether the broker has answered the last of those two calls.
   [[nodiscard]] bool answered() const { return request_ == 0 && pongs_ >= awaited_pong_; }
   /// Each message is given back once, in order. Only those at QoS 1 have a packet.
   void acknowledge(std::uint16_t packet, std::size_t held);

@@ -1,8 +1,5 @@
 #include "mqtt/inbound.hpp"
 
-#include <mosquitto.h>
-
-#include <boost/algorithm/string/replace.hpp>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -11,6 +8,7 @@
 #include "base/text.hpp"
 #include "client/bookmarks.hpp"
 #include "client/federation_clock.hpp"
+#include "client/piecemeal.hpp"
 #include "module/conform.hpp"
 #include "mqtt/inbox.hpp"
 #include "mqtt/lineup.hpp"
@@ -19,6 +17,7 @@
 #include "mqtt/payload.hpp"
 #include "mqtt/recent_tags.hpp"
 #include "mqtt/repeats.hpp"
+#include "mqtt/routing.hpp"
 #include "mqtt/spare.hpp"
 
 namespace tw::mqtt {
@@ -57,9 +56,9 @@ class Inbound final : public Leg {
         shared_(shared),
         routes_(routes),
         publisher_(client.publisher(publisher_options())),
-        bookmarks_(dynamic_cast<client::BookmarkingPublisher&>(*publisher_)) {
-    std::vector<RawPort> ports;
-    for (const InRoute& route : routes) add(route, ports);
+        bookmarks_(dynamic_cast<client::BookmarkingPublisher&>(*publisher_)),
+        routing_(routes, [this](const std::string& pattern) { return publisher_->raw_ports(pattern); }) {
+    const std::vector<RawPort>& ports = routing_.ports();
     const std::vector<Tag> progress = publisher_->progress(ports);
     const Duration asked_at = boot_time();
     const std::vector<Time> latest = publisher_->latest(ports);
@@ -120,7 +119,7 @@ class Inbound final : public Leg {
     std::vector<Message> round;
     for (auto& [message, need, is_of_last_round] : lineup_.take_all()) {
       if (need == Lineup::Need::none) continue;
-      if (fits || message.packet == 0 || is_tagged(target_of(message.topic))) {
+      if (fits || message.packet == 0 || is_tagged(routing_.target_of(message.topic))) {
         round.push_back(std::move(message));
       } else if (need == Lineup::Need::save) {
         drop(shared_.counts.rejected, message,
@@ -132,10 +131,7 @@ class Inbound final : public Leg {
   }
 
  private:
-  struct Target {
-    RawPort port;
-    Format format = Format::json;
-  };
+  using Target = Routing::Target;
 
   /// What a port takes.
   struct Range {
@@ -211,7 +207,7 @@ class Inbound final : public Leg {
       std::vector<Repeats::Candidate> candidates;
       std::vector<Lineup::Need*> needs;
       for (Lineup::Entry* entry : entries) {
-        const Target* target = target_of(entry->message.topic);
+        const Target* target = routing_.target_of(entry->message.topic);
         if (target == nullptr) continue;
         if (is_tagged(target)) entry->need = Lineup::Need::save;  // Its tag tells if it is a repeat.
         if (entry->message.went_ahead) continue;
@@ -229,7 +225,7 @@ class Inbound final : public Leg {
 
   void sort_by_tag() {
     lineup_.sort([&](const Message& message) -> std::optional<Lineup::PortAndTag> {
-      const Target* target = target_of(message.topic);
+      const Target* target = routing_.target_of(message.topic);
       if (!is_tagged(target)) return std::nullopt;
       try {
         const Reading reading = read_payload(target->format, *target->port.schema, message.payload);
@@ -245,7 +241,7 @@ class Inbound final : public Leg {
     repeats_.begin_connection();
     try {
       const bool same_session = mark_session(link);
-      for (const std::string& filter : filters_) {
+      for (const std::string& filter : routing_.filters()) {
         const Reason answer = link.subscribe(filter);
         expect_accepted(answer, "the subscription to " + filter);
         if (answer == Reason::granted_at_most_once)
@@ -343,7 +339,7 @@ class Inbound final : public Leg {
     std::vector<const Target*> targets;
     for (const Message& message : messages) {
       if (message.went_ahead) continue;
-      if (const Target* target = target_of(message.topic)) {
+      if (const Target* target = routing_.target_of(message.topic)) {
         candidates.push_back({&message, target->port.handle});
         targets.push_back(target);
       } else {
@@ -369,7 +365,11 @@ class Inbound final : public Leg {
     return items;
   }
 
-  void send(const std::vector<Item>& items) {
+  void send(std::vector<Item> items) {
+    // All questions come first, since a shard hears none that stands behind a message which it refuses.
+    std::erase_if(items, [&](const Item& item) {
+      return item.port->client_tags && !move_progress(*item.message, *item.port, item.reading);
+    });
     // The node judges these too, by its own time, so it must first say what that is.
     std::vector<RawPort> perishable;
     const auto is_perishable = [](const Item& item) {
@@ -392,7 +392,6 @@ class Inbound final : public Leg {
         ++shared_.counts.stale;
         continue;
       }
-      if (port->client_tags && !move_progress(*message, *port, reading)) continue;
       // Tags tell a repeat by themselves, whatever the broker does.
       const auto bookmark = port->client_tags ? std::nullopt : repeats_.mark(port->handle, *message);
       std::optional<Time> last_stamp;
@@ -443,7 +442,7 @@ class Inbound final : public Leg {
     }
     std::vector<Message> chosen;
     const auto choose = [&](Message& message) {
-      const Target* target = message.went_ahead ? nullptr : target_of(message.topic);
+      const Target* target = message.went_ahead ? nullptr : routing_.target_of(message.topic);
       if (!is_tagged(target) || bytes[target->port.handle] >= bytes_ahead) return;
       bytes[target->port.handle] += sizeof message + message.payload.size();
       chosen.push_back(message);
@@ -453,37 +452,6 @@ class Inbound final : public Leg {
     inbox.visit(choose);
     send(sift(chosen, false));
     inbox.throw_if_failed();
-  }
-
-  void add(const InRoute& route, std::vector<RawPort>& all) {
-    const std::vector<RawPort> ports = publisher_->raw_ports(route.port);
-    if (ports.size() > 1 && route.topic.find(index_mark) == std::string::npos)
-      throw Error("{} names {} ports, so the topic {} needs a {{}} for the index", route.port, ports.size(),
-                  route.topic);
-    for (const RawPort& port : ports) {
-      check_format(route.format, *port.schema, port.name);
-      if (port.client_tags != (route.format == Format::envelope))
-        throw Error("{}: the envelope format is for the ports where the client tags, and they need it",
-                    port.name);
-      std::string topic = topic_for(route.topic, port.name);
-      if (topic.find_first_of("+#") != std::string::npos) {
-        by_filter_.emplace_back(std::move(topic), Target{port, route.format});
-      } else if (!by_topic_.try_emplace(topic, Target{port, route.format}).second) {
-        throw Error("two routes take the topic {}", topic);
-      }
-      all.push_back(port);
-    }
-    filters_.insert(boost::replace_all_copy(route.topic, index_mark, "+"));
-  }
-
-  [[nodiscard]] const Target* target_of(const std::string& topic) const {
-    if (const auto found = by_topic_.find(topic); found != by_topic_.end()) return &found->second;
-    for (const auto& [filter, target] : by_filter_) {
-      bool matches = false;
-      mosquitto_topic_matches_sub(filter.c_str(), topic.c_str(), &matches);
-      if (matches) return &target;
-    }
-    return nullptr;
   }
 
   /// Anything that the node would refuse is caught here. So a refusal means that the bridge is set up
@@ -580,6 +548,7 @@ class Inbound final : public Leg {
   std::map<std::uint64_t, PortHandle> unsaved_ahead_;  // By number.
   std::unique_ptr<Publisher> publisher_;
   client::BookmarkingPublisher& bookmarks_;
+  const Routing routing_;
   std::unique_ptr<Publisher> second_publisher_;
   std::future<void> flushed_;  // It may outlast a connection.
   std::uint64_t last_sent_ = 0;
@@ -589,10 +558,7 @@ class Inbound final : public Leg {
   Lineup lineup_;
   RecentTags recent_tags_;
   std::size_t overtaken_ = 0;  // In this round.
-  std::set<std::string> filters_;
-  Spare spare_{shared_, filters_};
-  std::unordered_map<std::string, Target> by_topic_;
-  std::vector<std::pair<std::string, Target>> by_filter_;
+  Spare spare_{shared_, routing_.filters()};
   RawPort last_port_;  // That has a bookmark of the latest round.
   bool any_tagged_ = false;
   std::set<std::string> unknown_fields_;
@@ -607,6 +573,11 @@ class Inbound final : public Leg {
 };
 
 }  // namespace
+
+void check_inbound(Client& client, const std::vector<InRoute>& routes) {
+  const Routing checked(
+      routes, [&](const std::string& pattern) { return client::Piecemeal::ingress_ports(client, pattern); });
+}
 
 std::unique_ptr<Leg> make_inbound(Client& client, const std::vector<InRoute>& routes, const Shared& shared) {
   return std::make_unique<Inbound>(client, routes, shared);

@@ -51,7 +51,8 @@ void Inbox::advance() {
   // Over TLS, Mosquitto would answer two packets that come together before it saves.
   if (phase_ == Phase::changing) {
     phase_ = Phase::saving;
-    return link_.ping();
+    link_.ping();
+    return;
   }
   stored_ = storing_;
   phase_ = stored_ == present_ ? Phase::idle : Phase::changing;

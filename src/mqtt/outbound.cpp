@@ -20,8 +20,13 @@ constexpr std::size_t most_booked_bytes = std::size_t{64} << 20U;
 
 class Outbound final : public Leg {
  public:
-  Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, const Shared& shared)
-      : client_(client), route_(routes.front()), client_id_(std::move(client_id)), shared_(shared) {
+  Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, Fence* fence,
+           const Shared& shared)
+      : client_(client),
+        route_(routes.front()),
+        client_id_(std::move(client_id)),
+        fence_(fence),
+        shared_(shared) {
     if (commands()) bookable_ = client::Piecemeal::tagged_by_clients(client, route_.port);
     subscribe();
     for (const Source& source : subscription_->sources()) {
@@ -31,6 +36,12 @@ class Outbound final : public Leg {
         targets.push_back({topic_for(route.topic, source.name), route.format});
       }
     }
+  }
+
+  ~Outbound() override {
+    if (!commands()) return;
+    // No later bridge sends them.
+    shared_.counts.stale += booked_.size() + std::ranges::count(burst_, Fate::open, &Event::fate);
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
@@ -60,6 +71,7 @@ class Outbound final : public Leg {
   };
 
   void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
+    const std::shared_ptr<Fence::Hold> hold = fence_ != nullptr ? fence_->take(stop) : nullptr;
     BrokerLink link(shared_.broker, client_id_);
     if (commands()) skip_earlier_commands(stop);
     bool is_ready = false;
@@ -74,12 +86,8 @@ class Outbound final : public Leg {
     while (!stop.stop_requested()) {
       say_if_ready();
       if (burst_.empty()) gather(100ms);
-      if (commands() && !burst_.empty()) {
-        // A broker that is paused or cut off would pass them on whenever it came back.
-        for (link.ping(); !link.answered() && !stop.stop_requested();) link.exchange(100ms);
-        if (!link.answered()) break;
-        gather(0ms);
-      }
+      if (hold) hold->throw_if_lost();
+      if (commands() && !burst_.empty() && !clear_the_way(link, hold.get(), stop)) break;
       send(link, burst_);
       for (Event& event : burst_) {
         if (event.fate == Fate::oversized && !pass_over(event, link, stop)) return subscription_->flush();
@@ -91,9 +99,25 @@ class Outbound final : public Leg {
     subscription_->flush();
   }
 
-  /// They may have got through, on this bridge's last connection or on that of another with the same name.
-  /// The broker has ended both by now.
+  /// A broker that is paused or cut off would pass commands on whenever it came back. Returns false if it was
+  /// stopped first.
+  bool clear_the_way(BrokerLink& link, Fence::Hold* hold, const std::stop_token& stop) {
+    // The fence's answer vouches for no command that comes after its ping.
+    if (hold != nullptr) gather(0ms);
+    const std::uint64_t ping = hold != nullptr ? hold->ping() : 0;
+    do {
+      for (link.ping(); !link.answered() && !stop.stop_requested();) link.exchange(100ms);
+      if (!link.answered()) return false;
+      // While the fence's answer is late, the connection's own would grow old.
+    } while (hold != nullptr && !hold->answered(ping, 10ms));
+    if (hold == nullptr) gather(0ms);
+    return true;
+  }
+
+  /// They may have got through, on this bridge's last connection or by another bridge. The broker has ended
+  /// that connection, and the other's hold on the fence.
   void skip_earlier_commands(const std::stop_token& stop) {
+    shared_.counts.stale += std::ranges::count(burst_, Fate::open, &Event::fate);
     burst_.clear();
     not_before_ = latest_node_time(client_);
     // So that no command is skipped once the bridge has said that it is connected.
@@ -194,16 +218,17 @@ class Outbound final : public Leg {
 
   static std::size_t held_by(const Received& command) { return 2 * sizeof command + command.payload.size(); }
 
-  /// A command that is tagged ahead waits for its tag. Sent before, it could go by a later connection too.
+  /// A command that is tagged ahead waits until its tag has surely come. Sent before, it could go by a later
+  /// connection too.
   std::optional<Received> next_due(Duration wait) {
     for (std::size_t read = 0; read < most_in_burst; ++read, wait = 0ms) {
       if (!booked_.empty()) {
-        const Duration age = client_.age(booked_.begin()->first);
-        if (age >= 0ns) {
+        const Duration left = booked_.begin()->first.time - client::Piecemeal::earliest_time(client_);
+        if (left < 0ns) {
           booked_bytes_ -= held_by(booked_.begin()->second);
           return std::move(booked_.extract(booked_.begin()).mapped());
         }
-        wait = std::min(wait, -age);
+        wait = std::min(wait, left);
       }
       std::optional<Received> message = next(wait);
       if (!message || !bookable_.contains(message->source->name)) return message;
@@ -258,6 +283,7 @@ class Outbound final : public Leg {
   Client& client_;
   const OutRoute route_;  // The first. The others differ only in their targets.
   const std::string client_id_;
+  Fence* const fence_;
   const Shared& shared_;
   std::unique_ptr<Subscription> subscription_;
   Time not_before_ = Time::min();
@@ -273,8 +299,8 @@ class Outbound final : public Leg {
 }  // namespace
 
 std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
-                                   const Shared& shared) {
-  return std::make_unique<Outbound>(client, routes, std::move(client_id), shared);
+                                   Fence* fence, const Shared& shared) {
+  return std::make_unique<Outbound>(client, routes, std::move(client_id), fence, shared);
 }
 
 }  // namespace tw::mqtt

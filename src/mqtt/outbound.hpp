@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mqtt/fence.hpp"
 #include "mqtt/leg.hpp"
 #include "tagwarden/client.hpp"
 
@@ -8,7 +9,8 @@ namespace tw::mqtt {
 /// From outputs to topics. A command is sent at most once, and only before its deadline. A durable
 /// subscriber's event is sent until the broker has confirmed it.
 /// The routes are one for commands, or all of one durable subscriber, which has only one place to go on from.
+/// Commands need a `fence`, unless their own connection has its name.
 std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
-                                   const Shared& shared);
+                                   Fence* fence, const Shared& shared);
 
 }  // namespace tw::mqtt

@@ -6,6 +6,15 @@
 namespace tw::test {
 namespace {
 
+constexpr std::string_view two_pinned_ledgers =
+    "ingress.gate = { count = 2, pin = { step = 1 } }\n"
+    "federate.ledger = { type = 'Ledger', count = 2, pin = { step = 1 } }\n"
+    "connect = [{ from = 'gate', to = 'ledger' }]\n";
+
+std::string commands(std::string_view port, std::string_view topic) {
+  return fmt::format("[[out]]\nport = '{}'\ntopic = '{}'\ndeadline = '1h'\n", port, topic);
+}
+
 class BridgeFaults : public Bridge {
  protected:
   void send(std::int64_t first, std::int64_t last) const {
@@ -49,6 +58,38 @@ class BridgeFaults : public Bridge {
   void publish_with_tool(Arguments arguments) const {
     arguments.insert(arguments.end(), {"-V", "5", "-q", "1", "-p", std::to_string(port_)});
     run_tool("mosquitto_pub", arguments);
+  }
+
+  /// Both files send `ledger[0]` to `brake/0`. Each bridge serves it while the other is frozen.
+  void expect_no_command_twice(const std::string& old_routes, const std::string& new_routes) {
+    launch(1,
+           "ingress.gate.count = 2\nfederate.ledger = { type = 'Ledger', count = 2 }\n"
+           "connect = [{ from = 'gate', to = 'ledger' }]\n");
+    start_broker();
+    Device device(port_, "brake/0");
+    const auto publisher = connect().publisher();
+    const auto gate = publisher->port<Charge>("gate[0]");
+    std::int64_t charged = 0;
+    const auto amount_of = [](const Device::Heard& heard) {
+      return json::parse(heard.payload).at("amount").get<std::int64_t>();
+    };
+    const auto charge_until_heard = [&] {
+      return device.listen([&, before = charged](const auto& so_far) {
+        publisher->wait_saved(publisher->publish(gate, {++charged}));
+        return !so_far.empty() && amount_of(so_far.back()) > before;
+      });
+    };
+    Program& old = start_bridge(old_routes);
+    old.signal(SIGSTOP);
+    Program& next = start_bridge(new_routes);
+    next.signal(SIGSTOP);
+    old.signal(SIGCONT);
+    charge_until_heard();
+    crash(old);
+    next.signal(SIGCONT);
+    std::set<std::int64_t> amounts;
+    for (const Device::Heard& heard : charge_until_heard())
+      EXPECT_TRUE(amounts.insert(amount_of(heard)).second) << heard.payload << " came twice";
   }
 
   Program* bridge_ = nullptr;
@@ -304,6 +345,36 @@ TEST_F(BridgeFaults, ABridgeIsReplacedThoughItsRouteHasMovedInTheFile) {
   EXPECT_EQ(json::parse(heard[3].payload).at("amount"), 4);
 }
 
+TEST_F(BridgeFaults, ABridgeIsReplacedThoughAnotherRouteToItsTopicNowComesFirst) {
+  expect_no_command_twice(commands("ledger[0]", "brake/0"),
+                          commands("ledger[1]", "brake/0") + commands("ledger[0]", "brake/0"));
+}
+
+TEST_F(BridgeFaults, ABridgeIsReplacedThoughAllItsTopicsAreEdited) {
+  expect_no_command_twice(commands("ledger[0]", "brake/0") + commands("gate[0]", "horn/0"),
+                          commands("ledger", "brake/{}") + commands("gate", "horn/{}"));
+}
+
+TEST_F(BridgeFaults, ABridgeIsReplacedByOneThatJoinsItsRoutes) {
+  expect_no_command_twice(commands("ledger[0]", "brake/0") + commands("ledger[1]", "brake/1"),
+                          commands("ledger", "brake/{}"));
+}
+
+TEST_F(BridgeFaults, AWrongFileMakesNoConnectionThoughAShardIsDown) {
+  launch(3, two_pinned_ledgers);
+  start_broker();
+  kill_node(1);
+  const std::string routes = commands("ledger[0]", "brake/0") + commands("ledger[1]", "brake/1");
+  for (const auto& [route, cause] : {std::pair{"topic = 'a'\nport = 'gaet'", "gaet"},
+                                     {"topic = 'a'\nport = 'gate'", "needs a {}"},
+                                     {"topic = 'a'\nport = 'ledger[0]'", "not an ingress port"}}) {
+    Program& bridge = try_bridge(routes + "[[in]]\n" + route);
+    expect_failure(bridge, cause);
+  }
+  const Device after_the_last(port_, "none");
+  EXPECT_EQ(in_broker_log("as quay"), 0);
+}
+
 TEST_F(BridgeFaults, RoutesWithOneTopicDoNotTakeEachOthersConnection) {
   launch(1);
   start_broker();
@@ -334,6 +405,53 @@ TEST_F(BridgeFaults, ACommandThatIsBookedAheadGoesOnceAtItsTag) {
     EXPECT_EQ(json::parse(heard[amount - 1].payload).at("value").at("amount"), amount);
 }
 
+TEST_F(BridgeFaults, ABookedCommandWaitsForItsTagThoughItsAgeIsOverstated) {
+  create(3,
+         "ingress.meter = { tags = 'client', pin = 2 }\nfederate.metered = { type = 'Ledger', pin = 2 }\n"
+         "connect = [{ from = 'meter', to = 'metered' }]\n");
+  run_node(0);
+  run_node(1);
+  start({"node", "books.toml", "--cluster=cluster.toml", "--name=node2", "--no-realtime",
+         "--fault=at=0s,node=2,skew=3s"});
+  await("its clock to be measured", [&] {
+    Program& status = command({"status", "--json"});
+    return status.exit_code() != 1 && !status.out().empty() &&
+           std::ranges::any_of(json::parse(status.out()).at("troubles"),
+                               [](const json& trouble) { return trouble.at("kind") == "clock"; });
+  });
+  start_broker();
+  Device device(port_, "orders");
+  Client client = connect();
+  const auto publisher = client.publisher();
+  const auto meter = publisher->port<Charge>("meter");
+  start_bridge(commands("meter", "orders"));
+  const auto time = [&] { return Time{std::chrono::system_clock::now() - client.origin()}; };
+  const Time due = time() + 6s;
+  publisher->wait_saved(publisher->publish(meter, {1}, Tag{due}));
+  device.listen(1);
+  EXPECT_GT(time(), due - 1s);
+}
+
+TEST_F(BridgeFaults, TheBookedCommandsThatEndWithABridgeAreCounted) {
+  launch(1,
+         "ingress.meter = { tags = 'client', max_ahead = '2h', count = 2, pin = 0 }\n"
+         "federate.metered = { type = 'Ledger', count = 2, pin = 0 }\n"
+         "connect = [{ from = 'meter', to = 'metered' }]\n");
+  start_broker();
+  Device device(port_, "orders");
+  Program& bridge = start_bridge(commands("meter", "orders"));
+  Client client = connect();
+  const auto publisher = client.publisher();
+  const auto later = publisher->port<Charge>("meter[0]");
+  for (const int amount : {1, 2, 3})
+    publisher->publish(later, {amount}, Tag{client.now() + 1h + 1s * amount});
+  publisher->flush();
+  // It stands behind them in the shard's log.
+  publisher->publish(publisher->port<Charge>("meter[1]"), {4}, Tag{client.now() + 1s});
+  device.listen(1);
+  EXPECT_EQ(counts_at_exit(bridge)["stale"], 3);
+}
+
 TEST_F(BridgeFaults, AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt) {
   launch(1);
   start_broker("allow_anonymous true\nmessage_size_limit 20");
@@ -361,10 +479,7 @@ TEST_F(BridgeFaults, AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSen
 }
 
 TEST_F(BridgeFaults, ItStartsWithoutAShardThatIsDownAndTakesItUpLater) {
-  launch(3,
-         "ingress.gate = { count = 2, pin = { step = 1 } }\n"
-         "federate.ledger = { type = 'Ledger', count = 2, pin = { step = 1 } }\n"
-         "connect = [{ from = 'gate', to = 'ledger' }]\n");
+  launch(3, two_pinned_ledgers);
   start_broker();
   kill_node(1);
   Device by_bank(port_, "bank/0");

@@ -86,6 +86,15 @@ class FullShardTest(ScriptedBrokerTest):
         self.assertEqual(connection.acknowledged, list(range(1, 8)))
         self.assertEqual({name: count for name, count in self.counts().items() if count}, {"saved": 7})
 
+    def test_so_it_is_if_it_shares_that_round_and_needs_a_question(self):
+        self.start()
+        connection = self.start_bridge(GATE + METER)
+        self.fill()
+        progress = {"progress": f"{self.client.now()}ns"}
+        connection.send(message(1, "a"), message(2, progress, topic="meter"))
+        connection.send(message(3, {"end": True}, topic="meter"), message(4, "b"))
+        self.assertEqual(self.booked_through("b"), ["a", "b"])
+
     def test_so_it_is_if_only_a_later_connection_brings_it(self):
         broken = self.stall()
         broken.cut()
