@@ -48,3 +48,15 @@ The gateways that got no command were a race in the driver, which made their cer
 | `FieldFault.ADeadSensorHoldsBilling...` | A lag of 21.504 ms, against 21.5 | It allowed one commit after the timeout. Without leases there are two, of up to 0.8 ms each. It passed by its seed: 22 of 150 seeds failed, and 18 with the new frames about stops left out. It now allows two, and `...CostsTheGuardItsMaxwaitAndTwoCommits` pins the lag to 20 µs on the slowest disks. |
 | `Stack.TheCodeIsStoppedAndNamed` | No verdict in the log yet | It read the log once the node said "restarting", which now comes at once. It waits for the verdict. |
 | `test_two_dead_nodes_are_named...` | Under the thread sanitizer, a third node was blamed | It killed two nodes just after a slow start, and the two outages were one incident. I made it wait for health and calm. A model that checked this found that the wait hid [a bug](bug-late-starter-blamed.md), so it is gone. |
+
+## The gateways again: a run that ended before its cluster had formed
+
+The certificates were not the whole cause. `port.driver` failed again under a sanitizer, with "some drives never got a command". Six runs at once on two busy cores showed it in over 20 of 36.
+
+Tags start at the launch. If a node is killed at 1 s before the new disks have met, no shard has a leader until it is back. On a slow machine that is after 2.5 s, the run's last tag. The shards then make up every tag, and the ledger is exact. But the drives subscribe from the present, as they should, and the present has no more commands. The driver says so, rightly. The test had assumed that a cluster forms within 2.5 s, which is a bound on the wall clock.
+
+| Option | Verdict |
+|---|---|
+| A longer run, or a later kill | The same bound, and another workload. |
+| Let the drives read from the start | They would be given stale commands for the sake of a test. |
+| Split the claims | Taken. The runs with a set end are unchanged, and must have an exact ledger and no other failure. That every drive gets commands, and that the late lidar is tardy, is asserted in runs with the same faults that go on until the gateways have worked. |

@@ -1,11 +1,13 @@
 """Runs a small port on real processes."""
 
 import json
+import math
 import signal
 import subprocess
 import tempfile
 import time
 import unittest
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -13,11 +15,15 @@ from .layout import lay_out
 from .processes import TAGWARDEN
 
 RUN = Path(__file__).resolve().parent.parent / "run"
+GATEWAYS_AND_A_KILL = ("--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned",
+                       "--fault", "at=1s,node=1,kill=500ms",
+                       "--fault", "at=0s,federates=lidar[0..1],delay=1s")
 
 
 class DriverTest(unittest.TestCase):
     def setUp(self) -> None:
         self.data = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.began = time.monotonic()
 
     def run_port(self, *arguments: str) -> tuple[int, str, dict[str, Any]]:
         report = self.data / "report.json"
@@ -25,26 +31,45 @@ class DriverTest(unittest.TestCase):
                               capture_output=True, text=True, check=False)
         return done.returncode, done.stderr, json.loads(report.read_text() or "{}")
 
-    def run_until_the_subscriber_has(self, statements: int, *arguments: str) -> None:
-        printed = self.data / "port" / "statements.jsonl"
+    def printed(self) -> str:
+        statements = self.data / "port" / "statements.jsonl"
+        return statements.read_text() if statements.exists() else ""
+
+    def run_until(self, is_done: Callable[[], bool], *arguments: str) -> dict[str, Any]:
         report = self.data / "report.json"
         deadline = time.monotonic() + 120
-
-        def has_them() -> bool:
-            return printed.exists() and f'"number":{statements},' in printed.read_text()
-
-        if has_them():
-            return
         with tempfile.TemporaryFile("w+") as errors, subprocess.Popen(
                 [RUN, "--data", self.data, "--report", report, "--verify", "--for", "forever", *arguments],
                 stdout=subprocess.DEVNULL, stderr=errors) as port:
-            while not (in_time := has_them()) and port.poll() is None and time.monotonic() < deadline:
+            while not (in_time := is_done()) and port.poll() is None and time.monotonic() < deadline:
                 time.sleep(0.05)
             port.send_signal(signal.SIGINT)
             code = port.wait()
             errors.seek(0)
             self.assertEqual((in_time, code), (True, 0), errors.read())
-        self.assertLessEqual(json.loads(report.read_text())["ledger"]["checked"], statements + 10)
+        return json.loads(report.read_text())
+
+    def run_until_the_subscriber_has(self, statements: int, *arguments: str) -> None:
+        def has_them() -> bool:
+            return f'"number":{statements},' in self.printed()
+
+        if not has_them():
+            self.assertLessEqual(self.run_until(has_them, *arguments)["ledger"]["checked"], statements + 10)
+
+    def run_until_gateways_have_worked(self, *arguments: str) -> dict[str, Any]:
+        """Statement N needs every gateway's moves up to N s. One that is not due at the launch shows that
+        they have begun, and a late lidar first speaks 1 s after that."""
+        def progress() -> Iterator[bool]:
+            for seconds_ahead in (1, 2):
+                number = math.ceil(time.monotonic() - self.began) + seconds_ahead
+                while f'"number":{number},' not in self.printed():
+                    yield False
+            yield True
+
+        report = self.run_until(progress().__next__, *arguments)
+        self.assertEqual(report["budgets"]["avoid"]["timed_by_clients"], report["budgets"]["avoid"]["owed"])
+        self.assertLessEqual(report["ledger"]["awaited"], 10)
+        return report
 
     def test_the_subscriber_reads_on_across_a_kill(self) -> None:
         self.run_until_the_subscriber_has(3, "--scale", "0.004", "--nodes", "3", "--free-running", "--pinned",
@@ -54,10 +79,10 @@ class DriverTest(unittest.TestCase):
         self.run_until_the_subscriber_has(3, "--scale", "0.004", "--nodes", "3", "--unaligned",
                                           "--fault", "at=1s,node=1,kill=500ms")
 
-    def test_the_subscriber_reads_on_across_a_kill_with_gateways(self) -> None:
-        self.run_until_the_subscriber_has(
-            3, "--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned",
-            "--fault", "at=1s,node=1,kill=500ms", "--fault", "at=0s,federates=lidar[0..1],delay=1s")
+    def test_gateways_drives_and_the_subscriber_go_on_across_a_kill_and_a_rerun(self) -> None:
+        report = self.run_until_gateways_have_worked(*GATEWAYS_AND_A_KILL)
+        self.assertGreater(report["tardy"], 0)
+        self.run_until_gateways_have_worked()
 
     def test_the_ledger_is_checked_across_a_kill_and_a_rerun(self) -> None:
         code, errors, _ = self.run_port("--scale", "0.004", "--nodes", "3", "--unaligned", "--for", "2500ms",
@@ -122,21 +147,26 @@ class DriverTest(unittest.TestCase):
             self.assertEqual(code, 1)
             self.assertIn(f"{flag} changes the sensors in the nodes", errors)
 
+    def run_with_gateways_to_a_set_end(self, *arguments: str) -> dict[str, Any]:
+        """The clock does not wait for the nodes, so a slow start may leave the drives no command to get."""
+        code, errors, report = self.run_port(*arguments)
+        avoid = report["budgets"]["avoid"]
+        missed = ["port: some drives never got a command, so their figures are the nodes'"] * (
+            avoid["timed_by_clients"] != avoid["owed"])
+        failures = [line for line in errors.splitlines() if line.startswith(("port: ", "tagwarden: "))]
+        self.assertEqual((code, failures, report["verify"]["violations"]), (len(missed), missed, 0), errors)
+        self.assertIn("Stopped at tag", errors)
+        return report
+
     def test_gateways_keep_the_ledger_exact_across_a_kill_and_a_rerun(self) -> None:
-        code, errors, report = self.run_port(
-            "--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned", "--for", "2500ms",
-            "--fault", "at=1s,node=1,kill=500ms", "--fault", "at=0s,federates=lidar[0..1],delay=1s")
-        self.assertEqual(code, 0, errors)
-        self.assertEqual(report["budgets"]["avoid"]["timed_by_clients"], report["budgets"]["avoid"]["owed"])
-        self.assertGreater(report["tardy"], 0)
+        self.run_with_gateways_to_a_set_end(*GATEWAYS_AND_A_KILL, "--for", "2500ms")
         # `up` writes the cluster file before the run begins. Certificates made later would take from the run.
         made = [file.stat().st_mtime_ns for file in self.data.glob("keys/client-gateway*.pem")]
         self.assertEqual(len(made), 2)
         self.assertLessEqual(max(made), (self.data / "cluster.toml").stat().st_mtime_ns)
 
-        code, errors, report = self.run_port("--for", "2s")
-        self.assertEqual(code, 0, errors)
+        report = self.run_with_gateways_to_a_set_end("--for", "2s")
         self.assertGreaterEqual(report["ledger"]["checked"], 3)
         self.assertGreater(report["ledger"]["moves"], 0)
-        if report["ledger"]["awaited"]:  # A few more give the gateways time to join that run too.
-            self.run_until_the_subscriber_has(report["ledger"]["checked"] + 3)
+        if report["ledger"]["awaited"]:
+            self.run_until_gateways_have_worked()

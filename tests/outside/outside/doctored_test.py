@@ -12,10 +12,12 @@ from threading import Thread
 from typing import Callable
 
 from .check import check
+from .check_status import check_decisions
 from .cli import FEDERATION, run_runaway
 from .nodes import Nodes
 from .record import Json, Record, note, whole_lines
 from .recorder import Load, Recorder
+from .verdict import Verdict
 from .wiring import MS, SECOND
 
 PROGRAM = Path(os.environ["TAGWARDEN_PROGRAM"])
@@ -369,6 +371,25 @@ class DoctoredRecords(Doctoring):
         shards = self.record.shards
         self.tell(11, down=["host0"], current=[shards["sentry"], shards["lamp"]])
         self.assert_caught("decides", "sentry gave lamp nothing")
+
+    def stand_until_a_stop_ends(self, short_of_its_tag: int, result: str = "stopped") -> Verdict:
+        last = max(got.tag for got in self.record.deliveries("lamp"))
+        self.tell(11, current=list(self.record.shards.values()))
+        self.record.diary.append({"event": "stop", "result": result,
+                                  "tag": {"time_ns": last[0] + short_of_its_tag, "microstep": 0},
+                                  "wall_ns": self.record.diary[-1]["wall_ns"] + 1})
+        verdict = Verdict()
+        check_decisions(self.record, 5 * MS, verdict)
+        return verdict
+
+    def test_a_wait_at_a_stop_tag_passes(self) -> None:
+        self.assertNotIn("gave lamp nothing", str(self.stand_until_a_stop_ends(0).examples))
+
+    def test_a_standstill_short_of_a_stop_tag(self) -> None:
+        self.assertIn("gave lamp nothing", str(self.stand_until_a_stop_ends(2 * SECOND).examples))
+
+    def test_a_standstill_at_a_stop_that_is_suspended(self) -> None:
+        self.assertIn("gave lamp nothing", str(self.stand_until_a_stop_ends(0, "suspended").examples))
 
     def test_a_standstill_that_status_owns_up_to_passes(self) -> None:
         self.tell(30, down=["host0"])
