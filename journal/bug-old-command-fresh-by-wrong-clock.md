@@ -78,20 +78,35 @@ A model testing that fix found these with real nodes. Each test failed before it
 
 **Cost.** No layout changes, but a `Lead` for a channel may now have a size. A lead of 4 s that is slewed away leaves about 100 entries in that leader's status. Where a `change` joins shards, all of their old tags get the greater lead.
 
+## Leads that were missed, dropped or followed
+
+Models testing the logged leads found these. The earlier code had them too. Each test failed before its fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `own-host-sink-misses-lead`: a host 4 s ahead was set right while its own commands waited on an `after`. They were fresh, and late by the lead. | The sink noted a sender's setting only if that was ahead of its own. | Also if it is ahead of most peers'. The setting is against the steady clock, so the lag grows by just what the time loses. | `OnOneHost` |
+| `lead-expires-before-command`: a command that waited for over 10 minutes was fresh after its sink's restart | `LeadBook` dropped a lead after 10 minutes. So did `MessageAges`, once a later one came. | None is dropped. A book's leads fall by a sixteenth each, which bounds their number. Past 1,024 old ones, `MessageAges` merges the closest two. | `AnHourLater`, `OldLeads` |
+| `unseen-lead-leaves-no-trace`: a node ran ahead with no peer in reach, and stayed down for as long as its lead. 63 of 75 commands were fresh at up to 6 s old. | Its log was that of a sound node that died just now. | The file `clock` has the last process's setting. If that was higher, an only copy logs the difference as a lead, for its own channels and for senders that are only on this node. | `LoneClock.ALeadThatNoPeerHeard...` |
+| A node that heard only the one that was ahead leapt to its time when that clock was set right. 15 s later both were still 3.9 s ahead, in the simulator. | The lead had become a correction, and one peer was most of them. | A node that has seen its only peer's clock set back from ahead of its own time waits for twice that lead, and 3 s more. The peer comes down meanwhile. | `LonePeer` |
+
+| Wrong guess or option | Verdict |
+|---|---|
+| Put a link's logged lead into the present leader's book | It would count while it lasts, and stop a device whose commands are on time. `OnOneHost.ALeadThatLasts...` guards that. |
+| Note every sender's setting | While all times run 0.5% slow, which may be for days, every command with a long `after` would be stale. |
+| Keep a lead for the longest `after` | A sender does not know its receivers', and a `change` may lengthen it. |
+| Merge all old leads into one | A lead of an hour, long ago, would be added to the old commands of every later one. |
+| Never follow a lone peer's small lead | A node that starts after a leap second must. So must one whose peer stays ahead with others, or its commands are stale for minutes. |
+
+**Cost.** No layout changes. A shard that has had a lead keeps about 100 entries for one of 4 s, in its checkpoints and its status, and its leaders read each parcel once more for good.
+A lead has no beginning, so it also counts for what was made earlier and still waits. The file `clock` is written again when the setting has moved by 50 ms, and not by 1 s.
+
 ## Open
 
-`unseen-lead-leaves-no-trace`: a node runs ahead with no peer in reach, and then stays down for as long as its lead. 63 of 75 commands were fresh at up to 6 s old. Its log is then the same as that of a sound node that died just now.
-Only the file `clock` could tell them apart, and only if the host has not booted since, though a boot is how clocks mostly come to be wrong. To call all that a restarted sender resends stale would cost every sound failover its commands.
+`unseen-lead-leaves-no-trace` remains if the host boots during the outage, if the lead is under 50 ms and `max_skew`, or if the process has led for under a second.
+
+After a boot no fix can be right. Take one node that ran 4 s ahead and died 4 s ago, and a sound one that died just now. Their disks are equal, no peer has heard either, and the boot clock has started again. So the sink must judge both alike.
+To call all that was tagged with no peer in reach stale would stop sound devices: each command that a lone node has left waiting would be lost to any restart. The kernel's word does not help, since a host that is cut off is not synchronised either.
 
 These come from reading. A leader withholds the part of its book that is within a sixteenth of its present lead, so what it sends late during the slew may lack that much. A client that has seen a lead of hours end takes a step ahead within those hours for a leap to that log, and overstates for 5 s.
-
-The same model saw, with no script, that a node which hears only the one that was ahead leaps to its time once that clock is set right. The lead is then a correction, and in `NodeClock::lead_to_follow` one peer is most of them. Both then lose it at 0.5%, not at half speed. No fix was tried: a lone peer whose log is ahead looks the same.
-
-## The second tester of the logged leads
-
-A model found two more cases, which the earlier code had too. No fix was tried.
-
-- `own-host-sink-misses-lead`: `ClockLog::hear` logs a link's lead but does not put it in `leads_`, and `Outbound::leads_for` drops leads that end before a parcel's first message.
-- `lead-expires-before-command`: `LeadBook::expire` drops a lead after 10 minutes, whatever still waits.
 
 After a stamped port fails over to a host that is 3 s slow, a client now overstates those stamps' age by up to 6 s, and not 3 s, until that clock is right.

@@ -62,3 +62,16 @@ On the old code, with the old faults, the comparison of gaps failed in 12 of the
 
 A shard that keeps *running* while it is cut off from both the coordinator and the decider ticks through the pause, and warns when it learns of it. Nothing can tell it from a dead one, short of the lease above.
 A shard that answers a suspended stop without ever halting is given only the coordinator's lead in which to exit.
+
+## Why two kinds of stray ticks stay
+
+They are `cut-off-shard-ticks-through-pause` and `early-node-ticks-through-pause`: a shard hears nobody, and its timers go on.
+
+**No fix can keep both promises.** Take two runs in which a node hears neither the decider nor a coordinator. In one the others were stopped, and in the other they are only out of reach. The node has the same disk, clock and frames in both, so it does the same in both.
+If it ticks, it strays in the first. If it waits, it stands in the second for as long as the partition, and so does each guard that it feeds. A tick that has reached a sink cannot be taken back.
+
+| Attempt | Result |
+|---|---|
+| After a start, timers that feed a deadline wait for the decider too | Tried. Both meters of the second script then have the same 8 ticks. But `ATimerWithADeadlineGoesOnWithoutIt...` fails: a lone node's timer still stood at 0.2 s, 11 s after its start. Any restart during a partition would stop that node's devices. Undone. |
+| The lease above, for running shards | It is that same wait, at each outage of the decider. A stop would also have to outwait each lease before it chose its tag. Not built. |
+| The stop does not take place without every shard | Then one dead node would have every other shard make up the whole pause, which is the first bug in this file. |

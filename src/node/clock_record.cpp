@@ -35,6 +35,11 @@ ClockRecord::ClockRecord(const std::filesystem::path& folder, skew::NodeClock& c
       last_ = LastClock{"unknown"};
     }
   }
+  if (last_ && last_->boot == boot_) {
+    // In this order, a delay between the readings makes no lead of a sound clock.
+    const Duration since_boot = os::read_clock(CLOCK_BOOTTIME);
+    clock.set_last_setting(last_->booted_at + since_boot - origin_ - os::read_clock(CLOCK_MONOTONIC));
+  }
   clock.set_witness(std::bind_front(&ClockRecord::bears_out, this));
   keeper_ = std::jthread{[this](const std::stop_token& stop) {
     for (bool goes_on = true; goes_on; note_setting()) goes_on = os::rest(between_looks, stop);
@@ -43,7 +48,8 @@ ClockRecord::ClockRecord(const std::filesystem::path& folder, skew::NodeClock& c
 
 // Unlike the steady clock, this one counts the time for which the host was suspended.
 Duration ClockRecord::booted_at(Duration setting) const {
-  return origin_ + setting + os::read_clock(CLOCK_MONOTONIC) - os::read_clock(CLOCK_BOOTTIME);
+  const Duration steady = os::read_clock(CLOCK_MONOTONIC);
+  return origin_ + setting + steady - os::read_clock(CLOCK_BOOTTIME);
 }
 
 bool ClockRecord::bears_out(Duration setting) {
@@ -65,7 +71,9 @@ void ClockRecord::note_setting() {
   const LastClock now{boot_, booted_at(clock_.setting())};
   {
     const std::scoped_lock lock{mutex_};
-    if (last_ && last_->boot == boot_ && std::chrono::abs(now.booted_at - last_->booted_at) < 1s) return;
+    if (last_ && last_->boot == boot_ &&
+        std::chrono::abs(now.booted_at - last_->booted_at) < skew::record_grain)
+      return;
     last_ = now;
   }
   try {

@@ -2,7 +2,8 @@
 
 // By the wall clock alone, a host that is set ahead looks just like a long outage. While no peer can be
 // asked, two things on the host can tell them apart: the kernel knows whether the clock is synchronised, and
-// until the next boot it has counted the time since the node last led.
+// until the next boot it has counted the time since the node last led. That count also shows a time that
+// was ahead then, and has been set right since.
 
 #include <filesystem>
 #include <mutex>

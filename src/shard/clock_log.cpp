@@ -20,7 +20,6 @@ ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
       stalls_(watch_.stalls()) {
   // If that stall cost it the shard, this is its first chance to say so.
   log(watch_.worst_stall());
-  parts.tables.leads.expire(parts.engine.now());
   leads_ = parts.tables.leads;
   if (const std::optional<Time> logged = clock.log_ahead(parts.spec.id)) {
     const Time ceiling = parts.state.ceiling;
@@ -30,6 +29,16 @@ ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
     if (const Time now = clock.local(); ceiling > std::max(now, Time{})) adopt({through, through - now});
   }
   if (clock.is_corrected(parts.spec)) doubt_waiting_messages();
+  if (const auto lost = clock.lost_since_last_process(parts.spec.id)) adopt_for_this_node(*lost);
+}
+
+void ClockLog::adopt_for_this_node(history::Lead lead) {
+  adopt(lead);
+  if (!has_sinks_) return;
+  for (lead.link = 0; lead.link < parts_.spec.inbound.size(); ++lead.link) {
+    const std::vector<WorkerAddress>& senders = parts_.spec.inbound[lead.link].copies;
+    if (senders.size() == 1 && senders.front().node == parts_.spec.copies.front().node) adopt(lead);
+  }
 }
 
 void ClockLog::log(history::Stall stall) {
@@ -75,11 +84,9 @@ void ClockLog::adopt(const history::Lead& lead) {
 
 void ClockLog::note_own_lead() {
   if (parts_.gate.batch().empty()) return;
-  const Time now = parts_.engine.now();
-  parts_.tables.leads.expire(now);
   const Duration lead = clock_.lead();
   if (lead <= parts_.spec.max_skew) return;
-  bequeath({now, lead});
+  bequeath({parts_.engine.now(), lead});
   highest_setting_ = std::max(highest_setting_, clock_.node().setting());
   unreviewed_setting_ = std::max(unreviewed_setting_, clock_.node().setting());
 }

@@ -35,6 +35,8 @@ class ClockLog {
   /// For later leaders. This one has the worker's own measure.
   void bequeath(const history::Lead& lead);
   void adopt(const history::Lead& lead);
+  /// For all that can only have been tagged on the node of this sole copy.
+  void adopt_for_this_node(history::Lead lead);
   /// Messages that were saved ahead of their tags lie past the end of the log.
   void doubt_waiting_messages();
   void doubt_early_messages(const InboundLinkSpec& link, Time sent, ByteView messages);

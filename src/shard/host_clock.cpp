@@ -62,6 +62,17 @@ void HostClock::keep_up_with(const ShardSpec& shard, Time logged) {
   steer(now);
   if (is_corrected(shard) || logged > now + setting_ + correction_ + shard.max_skew)
     ages_.doubt_log(shard.id, logged);
+  // With other copies, a peer has heard each leader.
+  const auto [lost, is_first] = lost_leads_.try_emplace(shard.id);
+  if (const Duration own = setting_ + correction_;
+      is_first && shard.copies.size() == 1 &&
+      node_.last_setting() > own + shard.max_skew + skew::record_grain)
+    lost->second = history::Lead{logged, node_.last_setting() - own};
+}
+
+std::optional<history::Lead> HostClock::lost_since_last_process(ShardId shard) const {
+  const auto found = lost_leads_.find(shard);
+  return found == lost_leads_.end() ? std::nullopt : found->second;
 }
 
 std::optional<Time> HostClock::log_ahead(ShardId shard) const {
@@ -71,7 +82,7 @@ std::optional<Time> HostClock::log_ahead(ShardId shard) const {
 
 void HostClock::hear(const ShardSpec& shard, ShardId from, const history::Passage& passage,
                      ByteView messages) {
-  ages_.hear(shard, from, passage, messages, setting_ + correction_, is_corrected(shard));
+  ages_.hear(shard, from, passage, messages, setting_ + correction_, lead(), is_corrected(shard));
 }
 
 HostClock::Lag HostClock::lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged, Time now,

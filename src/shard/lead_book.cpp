@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "shard/message_ages.hpp"
-
 namespace tw::shard {
 
 using namespace std::chrono_literals;
@@ -20,13 +18,8 @@ bool LeadBook::add(Lead lead) {
       leads.begin(), end, [most = close_to(lead.by)](const Lead& earlier) { return earlier.by <= most; });
   if (merged != end) lead.by = std::max(lead.by, merged->by);
   leads.insert(leads.erase(merged, end), lead);
-  std::erase_if(leads, [&](const Lead& old) { return later_by(old.through, leads_kept_for) < lead.through; });
   last_affected_ = std::max(last_affected_, lead.through);
   return true;
-}
-
-void LeadBook::expire(Time now) {
-  if (!leads_.empty() && later_by(last_affected_, leads_kept_for) < now) *this = {};
 }
 
 Duration LeadBook::lead_of(Source source, Time made) const {

@@ -11,7 +11,8 @@ namespace tw::shard {
 /// An earlier lead that is below this merges with `lead`, so that one that dwindles leaves few entries.
 Duration close_to(Duration lead);
 
-/// How much older than their tags say a shard's messages may be, by where they come from.
+/// How much older than their tags say a shard's messages may be, by where they come from. A message may
+/// wait for any length of time, so no lead expires.
 class LeadBook {
  public:
   struct Found {
@@ -21,8 +22,6 @@ class LeadBook {
 
   /// Returns false if the book says as much already.
   bool add(history::Lead lead);
-  /// Drops all, if each is for tags long before `now`.
-  void expire(Time now);
 
   /// Of a message that was made at that time. `link` is `none` for one of the shard's own channels.
   [[nodiscard]] Found find(std::uint32_t link, std::uint32_t channel, Time made) const;

@@ -26,7 +26,7 @@ void MessageAges::doubt_log(ShardId shard, Time logged) {
 }
 
 void MessageAges::hear(const ShardSpec& shard, ShardId from, const history::Passage& passage,
-                       ByteView messages, Duration setting, bool corrected) {
+                       ByteView messages, Duration setting, Duration own_lead, bool corrected) {
   const Duration lead = lead_of_sender(passage);
   const auto [found, is_first] = senders_.try_emplace(from);
   Sender& sender = found->second;
@@ -36,10 +36,13 @@ void MessageAges::hear(const ShardSpec& shard, ShardId from, const history::Pass
     sender.went_on_from_log = corrected || lead > skew::far_off;
     if (sender.went_on_from_log || doubted_logs_.contains(shard.id)) sender.doubted_through = passage.sent;
   }
-  if (messages.empty()) return;
-  if (sender.doubted_through) doubt_backlog(sender, passage.sent, messages);
-  if (lead > shard.max_skew)
-    note_lead(sender, {passage.sent, setting + lead}, std::max<Duration>(shard.max_skew, 1ms));
+  if (!messages.empty()) {
+    if (sender.doubted_through) doubt_backlog(sender, passage.sent, messages);
+    sender.last_messages = {passage.sent, setting + lead};
+  }
+  // A time that we share is ahead too, though that may show only once the messages have come.
+  if (lead + own_lead > shard.max_skew && sender.last_messages.setting > setting - own_lead + shard.max_skew)
+    note_lead(sender, sender.last_messages, std::max<Duration>(shard.max_skew, 1ms));
 }
 
 // A log may be this far ahead of its leader's time, which then waits for it.
@@ -62,8 +65,24 @@ void MessageAges::note_lead(Sender& sender, Lead lead, Duration grain) {
   }
   if (!leads.empty() && lead.through <= leads.back().through) return;
   leads.push_back(lead);
-  while (later_by(leads.front().through, leads_kept_for) < lead.through) leads.pop_front();
+  thin_out(leads);
   last_affected_ = std::max(last_affected_, lead.through);
+}
+
+// A message may wait for any length of time, so no lead is dropped. Of many old ones, the closest two merge.
+void MessageAges::thin_out(std::deque<Lead>& leads) {
+  constexpr Duration old_after = 10min;
+  constexpr std::ptrdiff_t most_old = 1024;
+  const auto fall_after = [](const auto& lead) { return lead->setting - std::next(lead)->setting; };
+  while (std::ssize(leads) > most_old &&
+         later_by(leads[most_old].through, old_after) < leads.back().through) {
+    auto closest = leads.begin();
+    for (auto lead = closest; lead != leads.begin() + most_old; ++lead) {
+      if (fall_after(lead) < fall_after(closest)) closest = lead;
+    }
+    closest->through = std::next(closest)->through;
+    leads.erase(std::next(closest));
+  }
 }
 
 bool MessageAges::may_predate_outage(ShardId from, Time sent) const {

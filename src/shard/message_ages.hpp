@@ -11,9 +11,6 @@
 
 namespace tw::shard {
 
-/// A message that is older than this is judged by the sender's later leads.
-inline constexpr Duration leads_kept_for = std::chrono::minutes{10};
-
 /// How far the parcel's sender is ahead. Only what is certain counts, so that a slow network is not taken for
 /// a clock.
 Duration lead_of_sender(const history::Passage& passage);
@@ -25,15 +22,16 @@ class MessageAges {
  public:
   /// A setting is a time less our steady clock.
   struct Origin {
-    Duration setting = Duration::min();  // The sender's, if that was ahead of ours.
+    Duration setting = Duration::min();  // The sender's, if that was ahead of ours or our peers'.
     bool age_unknown = false;
   };
 
   /// The shard is about to be led here, and how long ago its log reached `logged` is not known.
   void doubt_log(ShardId shard, Time logged);
-  /// `setting` is ours, and `corrected` says that it is ahead of the wall clock's.
+  /// `setting` is ours, and `own_lead` ahead of most peers'. `corrected` says that it is ahead of the wall
+  /// clock's.
   void hear(const ShardSpec& shard, ShardId from, const history::Passage& passage, ByteView messages,
-            Duration setting, bool corrected);
+            Duration setting, Duration own_lead, bool corrected);
 
   /// Whether what it sends at that time may have been saved before an outage that the time has left out.
   [[nodiscard]] bool may_predate_outage(ShardId from, Time sent) const;
@@ -50,11 +48,13 @@ class MessageAges {
     Time first_sent{};
     bool went_on_from_log = false;
     std::optional<Time> doubted_through;
+    Lead last_messages{.setting = Duration::min()};
     std::deque<Lead> leads;  // Later ones are smaller.
   };
 
   void doubt_backlog(Sender& sender, Time sent, ByteView messages);
   void note_lead(Sender& sender, Lead lead, Duration grain);
+  static void thin_out(std::deque<Lead>& leads);
 
   std::map<ShardId, Time> doubted_logs_;
   std::map<ShardId, Sender> senders_;

@@ -1,6 +1,7 @@
 #include "skew/node_clock.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tw::skew {
 namespace {
@@ -39,12 +40,19 @@ void NodeClock::hear(std::span<const Sighting> sightings) {
   if (!lock || sightings.empty()) return;
   for (const Sighting& sighting : sightings) {
     Sighting& known = peers_.try_emplace(sighting.node, sighting).first->second;
-    if (sighting.heard_at >= known.heard_at) known = sighting;
+    if (sighting.heard_at >= known.heard_at) note_setting_back(std::exchange(known, sighting), sighting);
     a_peer_leads_ = a_peer_leads_ || sighting.correction > Duration{};
   }
   const Duration now = std::ranges::max(sightings, {}, &Sighting::heard_at).heard_at;
   find_setting_ahead(now);
   peers_level_ = level_of_peers(now);
+}
+
+// Its lead has become a correction, like that of a log. But it gives that up at half speed, unless we follow.
+void NodeClock::note_setting_back(const Sighting& before, const Sighting& after) {
+  const Duration lead = before.wall.value - before.wall.bound + before.correction - setting_.load();
+  if (has_started() && lead > tolerance_ && after.correction > before.correction + tolerance_)
+    awaits_peer_until_ = after.heard_at + 2 * std::min(lead, far_off) + stale;
 }
 
 void NodeClock::find_setting_ahead(Duration now) {
@@ -144,6 +152,7 @@ Duration NodeClock::lead_to_follow(Duration goal, Duration now) {
     votes_.push_back(within_reach ? offer : goal);
     if (within_reach && offer > goal + far_off) lead = std::max(lead, offer);
   }
+  if (votes_.size() == 1 && now < awaits_peer_until_) return lead;
   std::ranges::sort(votes_);
   return std::max(lead, votes_[(votes_.size() - 1) / 2]);
 }

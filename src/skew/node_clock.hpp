@@ -26,6 +26,8 @@ namespace tw::skew {
 inline constexpr Duration far_off = std::chrono::seconds{5};
 /// What a peer or the keeper said this long ago no longer counts.
 inline constexpr Duration stale = std::chrono::seconds{3};
+/// A node's setting is stored again once it has moved by this much.
+inline constexpr Duration record_grain = std::chrono::milliseconds{50};
 
 /// What a time that is ahead of its wall clock gives up meanwhile. It is too little for a fail-safe to
 /// notice.
@@ -58,6 +60,8 @@ class NodeClock {
   /// Before any worker starts. While no peer is heard, a wall clock whose setting leaps far ahead is believed
   /// only if `bears_out` says so.
   void set_witness(std::function<bool(Duration wall)> bears_out) { bears_out_ = std::move(bears_out); }
+  /// Before any worker starts, if the node has led since the host's boot.
+  void set_last_setting(Duration setting) { last_setting_ = setting; }
   void hear(std::span<const Sighting> sightings);
   /// A peer could not be talked to, because its wall clock is far from ours.
   void hear_of_far_clock(const Sighting& refused);
@@ -78,6 +82,8 @@ class NodeClock {
   [[nodiscard]] bool has_peers() const { return has_peers_; }
   [[nodiscard]] bool has_led_since(Duration time) const { return led_at_.load() >= time; }
   [[nodiscard]] bool has_started() const { return started_.load() != Duration::min(); }
+  /// That with which an earlier process last led, or the least.
+  [[nodiscard]] Duration last_setting() const { return last_setting_; }
   /// As of the last steering.
   [[nodiscard]] Duration correction() const { return correction_; }
   [[nodiscard]] Duration setting() const { return setting_; }
@@ -92,6 +98,7 @@ class NodeClock {
 
  private:
   void start(Duration now, Duration setting);
+  void note_setting_back(const Sighting& before, const Sighting& after);
   void find_setting_ahead(Duration now);
   [[nodiscard]] std::vector<PeerOffset> still_refused(Duration now, Duration wall);
   [[nodiscard]] Duration goal(Duration wall);
@@ -100,6 +107,7 @@ class NodeClock {
   [[nodiscard]] Duration next_setting(Duration now, Duration wall);
 
   std::function<bool(Duration wall)> bears_out_ = [](Duration) { return true; };
+  Duration last_setting_ = Duration::min();
   std::atomic<Duration> setting_{};
   std::atomic<Duration> correction_{};
   std::atomic<Duration> started_{Duration::min()};
@@ -116,7 +124,8 @@ class NodeClock {
   Duration steered_at_{};
   std::map<NodeId, Sighting> peers_;
   std::map<NodeId, Sighting> refused_;
-  bool a_peer_leads_ = false;  // Its time may be ahead of its wall clock.
+  bool a_peer_leads_ = false;                     // Its time may be ahead of its wall clock.
+  Duration awaits_peer_until_ = Duration::min();  // One whose clock was set back is coming down to our time.
   std::vector<Duration> votes_;
 };
 

@@ -65,5 +65,24 @@ TEST_F(LoneClock, AfterABootItTakesAnOperatorsWord) {
   await_sums();
 }
 
+TEST_F(LoneClock, ALeadThatNoPeerHeardCountsAfterAnOutageAsLong) {
+  const Duration right = folder::load<node::LastClock>(record_, 0).booted_at;
+  nodes_[0] =
+      &command({"node", "books.toml", "--name=node0", "--no-realtime", "--fault=at=0s,node=0,skew=3s"});
+  await_sums();
+  await("a record of the lead",
+        [&] { return folder::load<node::LastClock>(record_, 0).booted_at > right + 2s; });
+  kill_node(0);
+  std::this_thread::sleep_for(3s);
+  run_all();
+  Client client = connect();
+  const auto commands = client.subscribe<std::uint64_t>({.ports = {"counter.count"}});
+  await("the lead in the age of an old tag", [&] {
+    const Duration old = client.age(Tag{});
+    const Duration later = client.age(Tag{1h});
+    return old > later + 1h + 2s;
+  });
+}
+
 }  // namespace
 }  // namespace tw::test

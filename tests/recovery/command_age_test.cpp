@@ -5,6 +5,8 @@
 #include "config/load.hpp"
 #include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
+#include "shard/lead_book.hpp"
+#include "shard/message_ages.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -412,6 +414,125 @@ TEST_F(FailingOverPort, ClientsAreToldHowFarAheadThoseStampsAre) {
   EXPECT_TRUE(std::ranges::any_of(status.earlier_leads, [&](const history::Lead& lead) {
     return lead.through >= stamp && lead.by >= stamp - saved && lead.by < 3100ms;
   }));
+}
+
+/// Node 0 is 4 s ahead. It has the port `from`, whose commands wait for their drive.
+class WaitingCommands : public testing::Test {
+ protected:
+  WaitingCommands(NodeId drive, Duration after)
+      : relay_{fmt::format(R"(
+ingress.from = {{ tags = "node", pin = 0 }}
+federate.drive = {{ type = "Drive", pin = {}, deadline = "500ms" }}
+connect = [{{ from = "from", to = "drive", after = "{}s" }}]
+apart = [{{ federates = ["from", "drive"] }}]
+)",
+                           drive, after / 1s),
+               catalog_of<Pilot, Drive>(), 3} {
+    journey = {.now = [this] { return relay_.now(); }};
+    relay_.run_until(1s);
+    restart(0, 4s);
+  }
+
+  void restart(NodeId node, Duration clock_offset) {
+    relay_.kill(node);
+    relay_.host(node).clock_offset = clock_offset;
+    relay_.start(node);
+    relay_.run_for(3s);
+  }
+
+  void set_clocks(Duration offset) {
+    for (NodeId node = 0; node < 3; ++node) relay_.host(node).clock_offset = offset;
+  }
+
+  /// Leaves a command of the wrong time waiting, and one of the right time.
+  void publish_around_the_setting() {
+    publish(relay_, "from", {});
+    set_clocks({});
+    relay_.run_for(10s);
+    publish(relay_, "from", {});
+  }
+
+  void expect_only_the_first_stale() {
+    relay_.run_for(40s);
+    ASSERT_EQ(journey.arrivals["drive"].size(), 2U);
+    EXPECT_TRUE(journey.arrivals["drive"][0].stale);
+    EXPECT_FALSE(journey.arrivals["drive"][1].stale);
+  }
+
+  Relay relay_;
+};
+
+struct OnOneHost : WaitingCommands {
+  OnOneHost() : WaitingCommands(0, 5s) {}
+};
+
+TEST_F(OnOneHost, WhatItsTimeLosesWhileTheyWaitCounts) {
+  publish_around_the_setting();
+  expect_only_the_first_stale();
+}
+
+TEST_F(OnOneHost, ALeadThatLastsDelaysNothing) {
+  publish(relay_, "from", {});
+  relay_.run_for(2s);
+  set_clocks(4s);
+  relay_.run_for(4s);
+  ASSERT_EQ(journey.arrivals["drive"].size(), 1U);
+  EXPECT_FALSE(journey.arrivals["drive"][0].stale);
+}
+
+struct AnHourLater : WaitingCommands {
+  AnHourLater() : WaitingCommands(2, 1h + 30s) {
+    publish_around_the_setting();
+    set_clocks(1h);
+    relay_.run_for(2s);
+  }
+};
+
+TEST_F(AnHourLater, TheSinksNextLeaderKnowsTheLead) {
+  restart(2, 1h);
+  expect_only_the_first_stale();
+}
+
+TEST(OldLeads, OutlastALaterAndSmallerOne) {
+  ShardSpec shard;
+  shard.inbound.emplace_back();
+  shard::MessageAges ages;
+  shard::LeadBook book;
+  const Bytes messages = to_bytes(std::int64_t{1});
+  for (int seconds = 0; seconds < 3000; ++seconds) {
+    const Time sent = seconds * 1s;
+    const Duration lead = 40s - seconds * 10ms;
+    ages.hear(shard, shard.inbound[0].from, {.sent = sent, .arrived = sent, .offset = {1s, {}}}, messages,
+              lead - 1s, {}, false);
+    book.add({sent, lead});
+  }
+  for (const int seconds : {0, 1000, 2999}) {
+    const Duration lead = 40s - seconds * 10ms;
+    const Duration setting = ages.origin_of(shard, InputSpec{}, seconds * 1s).setting;
+    EXPECT_GE(setting, lead);
+    EXPECT_LE(setting, lead + 50ms);
+    EXPECT_GE(book.find(none, 0, seconds * 1s).by, lead);
+  }
+}
+
+TEST(LonePeer, ItsTimeIsNotFollowedWhenItsClockIsSetRight) {
+  Relay relay{R"(
+federate.pilot = { type = "Pilot", pin = 0 }
+federate.drive = { type = "Drive", pin = 1, deadline = "500ms" }
+connect = [{ from = "pilot", to = "drive" }]
+)",
+              catalog_of<Pilot, Drive>(), 1};
+  journey = {.now = [&relay] { return relay.now(); }};
+  relay.run_until(1s);
+  relay.kill(0);
+  relay.host(0).clock_offset = 4s;
+  relay.start(0);
+  relay.run_for(3s);
+  relay.host(0).clock_offset = {};
+  relay.run_for(15s);
+  for (const char* federate : {"pilot", "drive"})
+    EXPECT_LT(relay.status_of(federate).now, relay.now() + 20ms) << federate;
+  EXPECT_FALSE(journey.arrivals["drive"].back().stale);
 }
 
 TEST(BookedCommands, AnOutageCountsForThoseThatWereSavedBeforeIt) {

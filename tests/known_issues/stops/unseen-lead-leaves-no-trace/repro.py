@@ -1,4 +1,9 @@
-"""A pilot's node runs alone, 4 s ahead, and stays down for that long. Control: its peers have heard it."""
+"""A pilot's node runs alone, 4 s ahead, and stays down for that long, while its host boots. Control: no boot.
+
+A boot voids the node's file `clock`, so deleting that stands in for one.
+"""
+import glob
+import os
 import signal
 import time
 
@@ -14,16 +19,15 @@ def scenario():
     cluster.start()
     time.sleep(2)
     origin = min(at - tag for at, what, tag in drives.calls() if what == "fresh")
-    cluster.end("a" if rig.CONTROL else "abc", signal.SIGKILL)
+    cluster.end("abc", signal.SIGKILL)
     cluster.set_clock("a", 4)
     cluster.start("a", wait=False)
-    if rig.CONTROL:
-        time.sleep(3)
-        cluster.end("bc", signal.SIGKILL)
     time.sleep(3)
     cluster.end("a", signal.SIGKILL)
     died = time.time()
     cluster.set_clock("a", 0)
+    if not rig.CONTROL:
+        os.remove(*glob.glob("**/a/clock", recursive=True))
     cluster.start("bc", wait=False)
     time.sleep(4.1)
     cluster.start("a")
