@@ -65,8 +65,16 @@ What C code collects, as in `list(islice(books, 10))`, is the program's once it 
 
 The earlier test stored a batch by `got[len(got):] = books.take()`, and once lost its first. Until Python specialises that `len`, it runs handlers after it, with the batch still on the stack. Cold code lost a batch there in 4% of interruptions, before and after this fix, and none in 130,000 with `+=`. It now uses `extend`.
 
-### Open: `*` and `**` from Python 3.12
+### `*` and `**` from Python 3.12
 
 A model that tested this fix found `fixb-py312-batch-given-twice`. In `f(*map(store, batches))`, a `store` that raised had its batch given again, with no signal. It seems that 3.12 frees the iterator while the call's instruction unwinds, which looks just like a lost result.
-A duplicate with no signal is worse than the old bug, so from 3.12 a call with `*` or `**` is no longer watched. That reopens the loss there, as `python-312-take-by-keywords-loses-batch`, and the test of the loss leaves those two forms out under 3.12.
+A duplicate with no signal is worse than the old bug, so from 3.12 a call with `*` or `**` is no longer watched. That reopened the loss there, as `python-312-take-by-keywords-loses-batch`.
 The `by_star` case of `test_what_a_c_caller_has_passed_on_...` shows the duplicate, but only under 3.12. The suite and the known issues run under 3.11.
+
+**Fix.** Python 3.12 does inline such a call if it is of a plain function, though not of a bound method, and then runs no handler as it returns. So `take` and `next` are functions that each subscription makes for itself.
+
+**Cost.** They are attributes of a subscription, and no longer of its class.
+
+**Test.** `by_keywords` and `by_star` of `test_a_result_that_a_signal_takes_...` now run under any Python. Under 3.12 both failed before the fix. Under 3.11 they pass without it.
+
+**Open** (`python-312-partial-loses-batch`). A call that has `*` or `**` and also goes through C, as `partial(books.take)(**options)` does, is neither inlined nor watched. Under 3.12 the test skips that form, and says why.

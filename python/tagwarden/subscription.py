@@ -31,8 +31,23 @@ class Subscription(Scoped, Generic[T]):
         self._core = core
         self.ports = core.ports()
 
-    # Python runs signals' handlers at calls and loops, but not at an assignment or a return. So nothing can
-    # come between `given` and the return. The extension notices if the caller then drops the result unseen.
+        # Python runs signals' handlers at calls and loops, but not at an assignment or a return. So nothing
+        # can come between `given` and the return. The extension notices if the caller then drops the result.
+
+        def next(timeout: float | None = None) -> Message[T] | None:
+            """None if `timeout` seconds pass first, or the subscription has ended."""
+            message = core.offer_one(wait_of(timeout))
+            core.given = True
+            return message
+
+        def take(most: int = 1000, timeout: float | None = None) -> list[Message[T]]:
+            """Waits for one message as `next` does, and adds those that have come already."""
+            messages = core.offer(most, wait_of(timeout))
+            core.given = True
+            return messages
+
+        # From Python 3.12 no handler runs as a call with `*` or `**` returns, unless it is of a method.
+        self.next, self.take = next, take
 
     def __iter__(self) -> Iterator[Message[T]]:
         """Ends only with `until_stop`."""
@@ -40,18 +55,6 @@ class Subscription(Scoped, Generic[T]):
         while message := core.offer_one(forever):
             core.given = True
             yield (message, message := None)[0]  # Keeps no reference to it, and makes no call.
-
-    def next(self, timeout: float | None = None) -> Message[T] | None:
-        """None if `timeout` seconds pass first, or the subscription has ended."""
-        message = self._core.offer_one(wait_of(timeout))
-        self._core.given = True
-        return message
-
-    def take(self, most: int = 1000, timeout: float | None = None) -> list[Message[T]]:
-        """Waits for one message as `next` does, and adds those that have come already."""
-        messages = self._core.offer(most, wait_of(timeout))
-        self._core.given = True
-        return messages
 
     @property
     def ended(self) -> bool:

@@ -118,6 +118,9 @@ class InterruptionsTest(unittest.TestCase):
         def through_c():
             return take()
 
+        def by_keywords_through_c():
+            return take(**{})
+
         def by_iterator():
             return [next(iterator[0])]
 
@@ -127,10 +130,11 @@ class InterruptionsTest(unittest.TestCase):
         with self.client.publisher() as publisher:
             publisher.port("gate", Charge).publish_many(map(Charge, range(10 * total)))
         signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
-        unpacking = [by_keywords, by_star] if sys.version_info < (3, 12) else []  # Later ones still lose it.
-        for read in *unpacking, through_c, by_iterator:
+        for read in by_keywords, by_star, through_c, by_keywords_through_c, by_iterator:
             with self.subTest(read.__name__), self.client.subscribe("ledger", from_start=True,
                                                                     of=Balance) as books:
+                if read is by_keywords_through_c and sys.version_info >= (3, 12):
+                    self.skipTest("from Python 3.12 it is the known issue python-312-partial-loses-batch")
                 got, take, iterator = [], functools.partial(books.take, 3, PATIENCE), [iter(books)]
                 while len(got) < total:
                     try:

@@ -1,7 +1,9 @@
-"""A signal's handler raises in `books.take(**options)`. --control: the same arguments are written out.
+"""A signal's handler raises in `partial(books.take)(**options)`. --control: there is no `partial`.
 
-It needs Python 3.12 or later, and the package built for it.
+Run it with the package that was built for that Python.
 """
+# Needs Python 3.12.
+import functools
 import os
 import signal
 import sys
@@ -25,16 +27,14 @@ def interrupt(*_):
 
 def read(subscription):
     global armed
+    take = subscription.take if CONTROL else functools.partial(subscription.take)
     got, interruptions, end = [], 0, time.monotonic() + 8
     signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
     while got[-1:] != [COUNT - 1] and time.monotonic() < end:
         batch = []
         try:
             armed = True
-            if CONTROL:
-                batch = subscription.take(most=20, timeout=1)
-            else:
-                batch = subscription.take(**OPTIONS)
+            batch = take(**OPTIONS)
             armed = False
         except KeyboardInterrupt:
             interruptions += 1
