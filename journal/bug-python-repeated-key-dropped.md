@@ -37,3 +37,4 @@ A `NewType` of a dict lacks the name by which the port first knew one, but has t
 
 A model testing the clients from outside found `python-enum-keys-collide`. An enum's `_missing_` maps the numbers 7 and 8 to one member. The port compares bytes and saves the message, and the decoder then quarantines its reader.
 No fix was tried. The port cannot run `_missing_`. Letting one entry win would lose the other, and passing `_missing_` by for keys would change how saved steps replay.
+Passing it by only in a message that collides changes no saved step, and keeps both entries. But a handler that asks for `counts[Kind.UNKNOWN]` would then miss both in silence, which is worse than the quarantine. No dict holds two values under one member.

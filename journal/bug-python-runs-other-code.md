@@ -103,14 +103,37 @@ A model that tested this fix found three standstills.
 
 **Cost.** Such code is not kept, so earlier steps are made again with its present build (`python-outside-extension-rebills`). `replay` needs its folder on `PYTHONPATH`, and the older test of an outside extension now sets that. Plain files in that folder are then read live, unless the module put its entry first.
 
+## What earlier code did not find
+
+Models testing the fixes above left these.
+
+| Find | How it showed | Cause | Fix |
+|---|---|---|---|
+| `python-first-plugin-rebills` | 50 units that were booked at 1 cent were booked again at 1,000. | Earlier code with no file from a folder could not be told from an earlier release's, which needs the present ones. With the same source it was even given the present module. | Code that has findings is refused a file that it lacks. |
+| `python-own-folder-listing-rebills` | Earlier steps were made again without a plugin. | Keeping all that is listed beside the module would take in scripts, so that listing was live. | The findings name the code that each listing had. Earlier code is shown that, and what it kept. |
+| `python-replay-reads-absolute-entry` | `replay` said that a sound history differs. | In `replay` the home is the kept folder, so an absolute entry got another place. | The findings have each entry's place. |
+| `python-sys-modules-rebills` | As the first. | `sys.modules` is one dict for all versions. | Earlier code that imports `sys` gets a stand-in, whose `modules` leads its plain names to its own copies. |
+| `python-file-run-by-path-rebills` | As the first. | `runpy` and `SourceFileLoader` read the live file. | What a top level runs with them, in its folder or one that it put on `sys.path`, is kept like an import. |
+
+The findings are `found.json` in `code/NAME`. The earlier guess was that any mark there must change every fingerprint. But it need not be hashed, and must not be: it holds paths, and names scripts, that differ between hosts.
+A mark that is hashed only if the module adds an entry would depend on `PYTHONPATH` and on the order of the modules.
+
+Hiding all code that was not kept from a listing needs no findings. But a module that gives each listed file to `exec` would then lose them all, with no file changed.
+A name that is also installed is not refused. Otherwise a new version that brings its own copy of a package would stop the earlier one.
+
+**What a trial broke.** A module with many installed packages and data files ran on three nodes, through failovers, new code and an upgrade. It pickled a class from a file that it had run by its path and put in `sys.modules`.
+Both versions wanted that name, and `pickle` refused whichever had lost it. Earlier code's copy now has a private name then, as an import has. `load_module` would even have run the earlier file in the present module, so it makes a new one.
+
+**Cost.** A module that runs a file by its path has a new fingerprint, that file must be the same on each host, and a handler that runs it again gets the bytes from the start. A start writes one small file if the findings have changed. A top level's listing near the module is made twice.
+
+**Tests.** Seven in `loading_test.py`. The five for the finds failed before. Two guard against what the fix could have broken.
+
 ### Open
 
 | Known issue | Why |
 |---|---|
-| `python-sys-modules-rebills` | `sys.modules` is one dict, and both versions run at once. The same holds for what an installed library caches. |
-| `python-first-plugin-rebills` | Earlier code with no file from a folder cannot be told from an earlier release's, which kept none and needs the present ones. A mark in `code/NAME` would tell, but changes every fingerprint. |
-| `python-own-folder-listing-rebills` | Keeping all that is listed beside the module would take in other modules and scripts whenever it looks for its data. What a handler lists is not known when the code is kept. |
-| `python-file-run-by-path-rebills` | `runpy`, `spec_from_file_location`, `exec` and zips read a file as data. Only the folder of links would cover them all. |
-| `python-outside-extension-rebills` | Whether an extension survives a second load cannot be known without the risk of a crash. Earlier code would need a process of its own. |
-| `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. |
-| `python-replay-reads-absolute-entry` | Not tried. In `replay` the home is the kept folder, so an absolute entry gets the place `^/lib` for what was kept as `lib`, and is left to Python. The module's former place is not stored. |
+| `python-sys-modules-rebills` | An installed library runs once for all versions, and has the real `sys`. What it caches is shared too. Only a process for each version would part them. |
+| `python-handler-listing-rebills` | What a handler lists is not known when the code is kept. Showing earlier code only what it kept would hide files that the same handler saw. |
+| `python-file-run-by-path-rebills` | To `open`, code is data, and so is a zip. Keeping each `.py` that is read would take in every file of a traceback. What only a handler runs is not known when the code is kept. A file elsewhere, such as one in `/etc`, is meant to differ between hosts. |
+| `python-outside-extension-rebills` | Whether an extension survives a second load cannot be known without the risk of a crash, which is why its fix was undone. Hashing it and refusing the earlier code is that same standstill, also for a build that changes no result. Earlier code would need a process of its own. |
+| `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. Keeping the others unhashed would let two codes share a name. |

@@ -42,3 +42,4 @@ In Python 3.11.2 `CONFORM` is the default, and a class does not show whether it 
 **Tests.** Three in `codec_test.py`, which failed before.
 
 **Open** (`python-flag-complement-drops-unknown`). `faults &= ~Fault.HOT` clears unknown bits too, as it does for an `IntFlag`. `~Fault.HOT` is the very object `Fault.WET`, so `&` cannot know which was meant, and another `~` would break programs that have no strays.
+A marked copy that equals `Fault.WET` would lose its mark in a snapshot, so a mask in a state would act differently after a restart. Reading the caller's instruction would make `faults & ~Fault.HOT` differ from the same with the mask in a variable. Neither was built.

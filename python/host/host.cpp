@@ -105,14 +105,16 @@ extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const ch
 }
 
 /// The path and content of each file that a loaded one was run from, by the name to keep it under. Its own
-/// name is empty.
+/// name is empty. `findings` is what it found around it.
 extern "C" [[gnu::visibility("default")]] void tagwarden_python_files(
-    const char* file, std::map<std::string, std::pair<std::string, std::string>>& files) {
+    const char* file, std::map<std::string, std::pair<std::string, std::string>>& files,
+    std::string& findings) {
   namespace py = pybind11;
   const py::gil_scoped_acquire gil;
   try {
-    for (const py::handle each :
-         py::module_::import("tagwarden._hosting").attr("files_run")(py::bytes{file})) {
+    const py::module_ hosting = py::module_::import("tagwarden._hosting");
+    findings = hosting.attr("findings_of")(py::bytes{file}).cast<std::string>();
+    for (const py::handle each : hosting.attr("files_run")(py::bytes{file})) {
       const auto [name, path, content] = each.cast<std::tuple<std::string, std::string, std::string>>();
       files[name] = {path, content};
     }

@@ -58,6 +58,11 @@ def files_run(file: bytes) -> list[tuple[bytes, bytes, bytes]]:
               for name, text in version.companions.items())]
 
 
+def findings_of(file: bytes) -> bytes:
+    version, _ = present[Path(os.fsdecode(file))]
+    return version.findings.encode() if version.findings else b""
+
+
 def kept_version(file: Path, home: Path) -> Version:
     """At home with the present module that has its classes, if there is one."""
     kept = Version.kept(file)

@@ -5,7 +5,7 @@ import importlib.machinery
 import os
 import sys
 import typing
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
 
@@ -17,6 +17,10 @@ class Entry(typing.NamedTuple):
     folder: Path
 
 
+Entries = list[tuple[str, Entry | None]]
+"""All of `sys.path`. Those that lead to installed code have no `Entry`."""
+
+
 @functools.cache
 def given_entries() -> frozenset[str]:
     """Those from before any module ran, such as `PYTHONPATH`'s."""
@@ -25,6 +29,10 @@ def given_entries() -> frozenset[str]:
 
 def is_outside(path: Path) -> bool:
     return path.parts[:1] == (OUTSIDE,)
+
+
+def is_in_site(path: Path) -> bool:
+    return not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
 
 
 def spellings(path: str, home: Path) -> list[tuple[Path, Path]]:
@@ -51,15 +59,17 @@ def own_entry(entry: str, home: Path) -> Entry | None:
     if os.path.realpath(entry) in given_entries() or os.path.isfile(entry):
         return None
     if place := place_within(entry, home):
-        return None if {"site-packages", "dist-packages"} & set(place.parts) else Entry(place, home / place)
+        return None if is_in_site(place) else Entry(place, home / place)
     folder = Path(os.path.abspath(entry))
-    if {"site-packages", "dist-packages"} & set(folder.parts) or folder.is_relative_to("/usr/lib"):
+    if is_in_site(folder) or folder.is_relative_to("/usr/lib"):
         return None
     return Entry(place_outside(entry, home), folder)
 
 
-def entries(home: Path) -> list[tuple[str, Entry | None]]:
-    return [(each, own_entry(each, home)) for each in sys.path if isinstance(each, str)]
+def entries(home: Path, places: Mapping[str, str]) -> Entries:
+    """Earlier code knows the `places` that entries had, wherever its home is now."""
+    return [(each, Entry(Path(places[each]), Path(os.path.abspath(each))) if each in places
+             else own_entry(each, home)) for each in sys.path if isinstance(each, str)]
 
 
 @functools.cache
@@ -98,13 +108,13 @@ def counts_as_installed(name: str, entry: Entry) -> bool:
             or is_outside(entry.place) and holds_extension(entry.folder, name))
 
 
-def entries_for(name: str, home: Path, loaded: ModuleType | None, kept: Container[Path]) -> Iterator[Entry]:
+def entries_for(name: str, every: Entries, loaded: ModuleType | None,
+                kept: Container[Path]) -> Iterator[Entry]:
     """Where among the module's own Python would look, before it came to an installed module of that name.
 
     It would give one that is `loaded` already without looking, but goes on looking for a namespace's parts.
     Earlier code has files for the name in the places `kept`, whatever is there now.
     """
-    every = entries(home)
     own = tuple(os.path.join(os.path.abspath(text), name) for text, entry in every if entry)
     file = getattr(loaded, "__file__", None)
     if not own or loaded and not (str(file).startswith(own) if file else hasattr(loaded, "__path__")):
@@ -116,7 +126,12 @@ def entries_for(name: str, home: Path, loaded: ModuleType | None, kept: Containe
             return
 
 
-def installed_parts(package: list[str], home: Path) -> list[str]:
+def is_also_installed(name: str, every: Entries) -> bool:
+    installed = [text for text, entry in every if not entry or counts_as_installed(name, entry)]
+    return name in sys.stdlib_module_names or bool(importlib.machinery.PathFinder.find_spec(name, installed))
+
+
+def installed_parts(package: list[str], every: Entries) -> list[str]:
     """Of a namespace package, whose name is given in its parts."""
-    return [part for text, entry in entries(home) if not entry or counts_as_installed(package[0], entry)
+    return [part for text, entry in every if not entry or counts_as_installed(package[0], entry)
             if os.path.isdir(part := os.path.join(text, *package))]

@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import contextvars
+import errno
 import hashlib
 import importlib.abc
 import importlib.machinery
@@ -16,9 +17,12 @@ from pathlib import Path
 from types import CodeType, ModuleType
 
 from ._contexts import run_top_level
+from ._findings import Findings
 from ._lookups import LIBRARY, answer_imports, answering_listings, claimed, plain_import_module
-from ._search_path import (Entry, code_under, counts_as_installed, entries, entries_for, given_entries,
-                           installed_parts, is_outside, place_within)
+from ._own_modules import OwnModules, sys_with
+from ._search_path import (OUTSIDE, Entries, Entry, code_under, counts_as_installed, entries, entries_for,
+                           given_entries, installed_parts, is_also_installed, is_in_site, is_outside,
+                           place_within)
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
 
@@ -99,14 +103,24 @@ def is_part_of(companion: Path, name: str, place: Path) -> bool:
 
 
 def is_listed_code(path: Path, place: Path) -> bool:
-    is_code = path.suffix in (".py", ".so") and path.is_file() or os.path.isfile(path / "__init__.py")
+    is_code = path.suffix in (".py", ".so") and os.path.isfile(path) or os.path.isfile(path / "__init__.py")
     return is_code and not counts_as_installed(name_of(Path(path.name)), Entry(place, path.parent))
+
+
+def code_names_in(folder: str, place: Path) -> list[str]:
+    with contextlib.suppress(OSError):
+        return sorted(each.name for each in os.scandir(folder)
+                      if (each.name.endswith((".py", ".so")) or each.is_dir())
+                      and is_listed_code(Path(folder, each.name), place))
+    return []
 
 
 shared: list["Library"] = []
 """Those of present modules."""
 owners: dict[str, "Library"] = {}
 """Whose companion each plain name stands for."""
+run_as: set[str] = set()
+"""The names in `sys.modules` of files that some version ran by their paths."""
 aliases: set[str] = set()
 """The private names that stand for installed modules."""
 extensions: dict[bytes, ModuleType] = {}
@@ -125,7 +139,7 @@ class Version:
     """A file and its companions."""
 
     def __init__(self, file: Path, folder: Path, source: bytes, companions: Files,
-                 shares: bool = False) -> None:
+                 shares: bool = False, findings: Findings | None = None) -> None:
         """The companions were read from `folder`."""
         self.file = file
         self.folder = folder
@@ -133,6 +147,7 @@ class Version:
         self.source = source
         self.companions = companions
         self.shares = shares
+        self.findings = findings
         self.origins: dict[Path, Path] = {}  # Of the companions that lie outside the folder.
         self.package = self.digest()
         self.context = contextvars.Context()  # Such as `decimal`'s, which would otherwise be the thread's.
@@ -146,7 +161,8 @@ class Version:
     def kept(cls, file: Path) -> "Version":
         folder = file.parent / "with"
         return cls(file, folder, file.read_bytes(),
-                   {each.relative_to(folder): each.read_bytes() for each in code_under(folder)})
+                   {each.relative_to(folder): each.read_bytes() for each in code_under(folder)},
+                   findings=Findings.beside(file))
 
     def digest(self) -> str:
         """Alike on every host, since a class's name can reach a message."""
@@ -164,9 +180,10 @@ class Version:
     def run(self) -> ModuleType:
         while self.package in finished:
             module, earlier = finished[self.package]
-            if not self.shares or earlier.home == self.home or earlier.companions == self.companions:
+            is_alike = earlier.home == self.home if self.shares else self.findings is None
+            if is_alike or earlier.companions == self.companions:
                 self.context, self.companions = earlier.context, earlier.companions
-                self.origins = earlier.origins
+                self.origins, self.findings = earlier.origins, earlier.findings
                 return module
             self.package = self.package.replace(">", "'>")  # In this folder `sys.path` leads to other files.
         given_entries()
@@ -198,7 +215,7 @@ class Version:
         while unread:
             file, source = unread.popitem()
             wanted = {*imported_by(source), *library.sought.get(file, ())}
-            found: Files = {}
+            found = library.read_run(file)
             for folder in library.listed.get(file, ()):
                 listed, files = library.read_listed(folder)
                 wanted |= listed
@@ -213,6 +230,7 @@ class Version:
             unread |= {str(library.seems_at(path)): found[path] for path in found.keys() - read}
             read |= found.keys()
         self.origins = library.origins
+        self.findings = library.findings()
 
     def library(self) -> "Library":
         library = next((each for each in shared if self.shares and each.agrees_with(self)), None)
@@ -235,18 +253,23 @@ class Library:
         self.home = first.home
         self.package = first.package
         self.shares = first.shares
+        self.then = first.findings  # Those of earlier code.
         self.is_open = False  # To further files, while a present module loads.
         self.companions: Files = {}
         self.names: set[str] = set()
         self.places: dict[str, list[Path]] = {}  # Of the names that were found by way of `sys.path`.
         self.sought: dict[str | None, set[str]] = {}  # While it was open, by the importing file if known.
         self.listed: dict[str | None, set[str]] = {}  # Likewise.
+        self.run: dict[str | None, Files] = {}  # Likewise: what was run by its path.
+        self.listings: dict[str, list[str]] = {}  # The code in each place that was listed while it was open.
+        self.absent: dict[Path, str] = {}  # What was asked for while it was open, and was not there.
         self.searched: dict[str, list[str]] = {}  # What `sys.path` was when each name was last sought.
         alike = next((each for each in shared if each.home == self.home), None)
         self.entries_before: Counter[Entry | None] = alike.entries_before if alike else self.count_entries()
         self.outside: dict[Entry, None] = {}  # Those that it has met, in order.
         self.origins: dict[Path, Path] = {}
         self.folders: set[Path] = set()
+        self.sys = sys if self.shares else sys_with(OwnModules(f"{self.package}.", self.has_own))
         package = sys.modules[self.package] = ModuleType(self.package)
         package.__path__ = []
         sys.meta_path.insert(0, self)
@@ -272,8 +295,18 @@ class Library:
     def files_at(self, name: str, place: Path) -> Files:
         return {path: text for path, text in self.companions.items() if is_part_of(path, name, place)}
 
+    def entries(self) -> Entries:
+        return entries(self.home, self.then.entries if self.then else {})
+
     def count_entries(self) -> Counter[Entry | None]:
-        return Counter(entry for _, entry in entries(self.home))
+        return Counter(entry for _, entry in self.entries())
+
+    def findings(self) -> Findings:
+        return Findings(
+            homes=[os.path.abspath(self.home), os.path.realpath(self.home)],
+            given=sorted(given_entries()), listed=dict(self.listings),
+            entries={text: str(entry.place) for text, entry in self.entries() if entry},
+            missing=sorted(str(place) for place, path in self.absent.items() if not os.path.exists(path)))
 
     def own_first(self, some: typing.Iterable[Entry]) -> list[Entry]:
         """Those that only another folder's module has added come last."""
@@ -300,7 +333,7 @@ class Library:
     def seek(self, name: str, importer: str | None = None) -> None:
         """Makes a companion of what the entries that modules added lead to, or Python would read it unhashed.
 
-        An earlier release kept nothing of such a place. Its code gets what is there now.
+        An earlier release kept nothing of such a place, and no findings. Its code gets what is there now.
         """
         if self.is_open:
             self.sought.setdefault(importer, set()).add(name)
@@ -314,9 +347,9 @@ class Library:
         loaded = None if known or is_kept or name in owners else sys.modules.get(name)
         found: dict[Path, Files] = {}
         unread: list[Path] = []
-        kept = {entry.place for _, entry in entries(self.home)
+        kept = {entry.place for _, entry in self.entries()
                 if is_kept and entry and self.files_at(name, entry.place)}
-        for entry in self.own_first(entries_for(name, self.home, loaded, kept)):
+        for entry in self.own_first(entries_for(name, self.entries(), loaded, kept)):
             if is_outside(entry.place):
                 self.outside[entry] = None
             there = files_of(name, entry.folder)
@@ -330,7 +363,7 @@ class Library:
                 break
             if files:
                 found.setdefault(entry.place, {}).update(files)
-            elif there and (self.shares or entry.place.parts and entry.place in self.folders):
+            elif there and (self.shares or self.came_later(name, entry)):
                 unread.append(entry.folder)
         if found:
             self.places[name] = list(dict.fromkeys([*known, *found]))
@@ -340,11 +373,26 @@ class Library:
                                       "at the top level", name=name,
                                       path=str(unread[0]) if self.shares else None)
 
+    def came_later(self, name: str, entry: Entry) -> bool:
+        """Of a name that the entry now leads to, and that earlier code has no file for."""
+        if entry.place.parts and entry.place in self.folders:
+            return True
+        return bool(self.then and os.path.realpath(entry.folder) not in self.then.given
+                    and not is_also_installed(name, self.entries()))
+
+    def has_own(self, module: str) -> bool:
+        """Whether that name in `sys.modules` was one of its files, while this was the present code."""
+        top = module.partition(".")[0]
+        return module in run_as or top in self.names and top not in sys.stdlib_module_names
+
     def prefix_of(self, name: str) -> str:
         return "" if owners.get(name) is self else f"{self.package}."
 
     def prefix_for(self, name: str, importer: str | None) -> str:
         """What must come before a top-level name, for Python to import what this library means by it."""
+        registered = sys.modules.get(f"{self.package}.{name}") if name in run_as else None
+        if registered and not hasattr(registered, "__path__"):
+            return f"{self.package}."
         self.seek(name, importer)
         if name in self.names:
             return self.prefix_of(name)
@@ -354,18 +402,20 @@ class Library:
         return ""
 
     def places_at(self, path: str) -> list[Path]:
-        """What a file or a folder could be kept as."""
-        self.outside |= {entry: None for _, entry in entries(self.home) if entry and is_outside(entry.place)}
+        """What a file or a folder could be kept as. The module's own folder is `.`."""
+        self.outside |= {entry: None for _, entry in self.entries() if entry and is_outside(entry.place)}
         whole = Path(os.path.abspath(path))
-        places = [place_within(path, self.home), *(entry.place / whole.relative_to(entry.folder)
-                                                   for entry in self.outside
-                                                   if whole.is_relative_to(entry.folder))]
-        return [place for place in places if place and place.parts]
+        homes = [self.folder, self.home, *map(Path, self.then.homes if self.then else ())]
+        places = [*(place_within(path, home) for home in dict.fromkeys(homes)),
+                  *(entry.place / whole.relative_to(entry.folder) for entry in self.outside
+                    if whole.is_relative_to(entry.folder))]
+        return [place for place in places if place]
 
     def read_listed(self, folder: str) -> tuple[set[str], Files]:
         """The names and files of the code in it, if it is one that code is imported from."""
-        added = {entry.place for _, entry in entries(self.home) if entry}
-        place = next((each for each in self.places_at(folder) if each in self.folders or each in added), None)
+        added = {entry.place for _, entry in self.entries() if entry}
+        place = next((each for each in self.places_at(folder)
+                      if each.parts and (each in self.folders or each in added)), None)
         if place is None or not os.path.isdir(folder):
             return set(), {}
         code = [each for each in Path(folder).iterdir() if is_listed_code(each, place)]
@@ -376,23 +426,75 @@ class Library:
 
     def listing_of(self, folder: str, importer: str | None) -> list[os.DirEntry[str]] | None:
         """Code that a top level lists is kept, so earlier code finds the same. None: as it is now."""
+        places = self.places_at(folder)
         if self.is_open:
             self.listed.setdefault(importer, set()).add(os.path.abspath(folder))
-        place = None if self.shares else next(filter(self.folders.__contains__, self.places_at(folder)), None)
-        if place is None:
+            self.listings |= {str(place): code_names_in(folder, place) for place in places}
+        found = {place: code for place in places
+                 if self.then and (code := self.then.code_in(place)) is not None}
+        place = next(iter([each for each in places if each.parts and each in self.folders] or found), None)
+        if self.shares or place is None or not (place in self.folders or os.path.isdir(folder)):
             return None
         now: dict[str, os.DirEntry[str]] = {}
         with contextlib.suppress(FileNotFoundError):
             now = {each.name: each for each in os.scandir(folder)}
-        kept = {each.name: each for each in os.scandir(self.folder / place)
-                if each.name in now or not os.path.exists(self.seems_at(place / each.name))}
+        kept = {each.name: each for each in (os.scandir(self.folder / place) if place in self.folders else ())
+                if each.name in now
+                or each.name != OUTSIDE and not os.path.exists(self.seems_at(place / each.name))}
+        had = {*kept, *found.get(place, ())}
         return [each for name, each in (now | kept | now).items()
-                if name in kept or not is_listed_code(Path(folder, name), place)]
+                if name in had or not is_listed_code(Path(folder, name), place)]
+
+    def note_absence(self, path: str) -> None:
+        if self.is_open:
+            self.absent |= dict.fromkeys(self.places_at(path), os.path.abspath(path))
+
+    def lacked(self, path: str) -> bool:
+        """Whether earlier code looked for that file of code in vain."""
+        return bool(self.then and path.endswith(".py")
+                    and any(str(place) in self.then.missing and place not in self.companions
+                            for place in self.places_at(path)))
+
+    def run_by_path(self, name: str, path: str, runner: str | None) -> "Loader | None":
+        """What a top level runs is kept like what it imports. None: the file counts as data."""
+        if self.lacked(path):
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+        # Folders outside the module's may share a place.
+        places = [each for each in self.places_at(path) if each.suffix == ".py" and not is_in_site(each)
+                  and os.path.realpath(self.origins.get(each, path)) == os.path.realpath(path)]
+        if not self.is_open:
+            if place := next(filter(self.companions.__contains__, places), None):
+                return self.loader_at(name, place, self.companions[place])
+            if self.shares or not places:
+                return None
+            # An earlier release kept none. Its code must still leave the present code's copy alone.
+            return Loader(name, Path(path), Path(path), Path(path).read_bytes(), self)
+        if not (places and os.path.isfile(path)):
+            self.note_absence(path)
+            return None
+        if is_outside(places[0]):
+            self.origins.setdefault(places[0], Path(os.path.abspath(path)))
+        source = self.run.setdefault(runner, {})[places[0]] = Path(path).read_bytes()
+        return self.loader_at(name, places[0], source)
+
+    def register(self, name: str, module: ModuleType) -> None:
+        """One that is run by its path. `pickle` and `typing` look for a class's module under its name."""
+        run_as.add(name)
+        self.sys.modules[name] = module
+        if sys.modules[name] is not module:
+            module.__name__ = f"{self.package}.{name}"
+
+    def read_run(self, runner: str) -> Files:
+        """One that the top level went on to change or delete is its own work."""
+        files = {place: source for place, source in self.run.get(runner, {}).items()
+                 if self.seems_at(place).is_file() and self.seems_at(place).read_bytes() == source}
+        self.add(set(), files)
+        return files
 
     def copy_of(self, path: str) -> Path | None:
         """Of a file or a folder of earlier code."""
         return next((self.folder / place for place in ([] if self.shares else self.places_at(path))
-                     if place in self.companions or place in self.folders), None)
+                     if place in self.companions or place.parts and place in self.folders), None)
 
     def find_spec(self, name: str, path: Sequence[str] | None,
                   target: ModuleType | None = None) -> importlib.machinery.ModuleSpec | None:
@@ -410,7 +512,7 @@ class Library:
             is_namespace &= not whole
         places = [each / parts[-1] for each in folders]
         inside = [str(self.seems_at(place)) for place in places if place in self.folders]
-        installed = installed_parts(parts, self.home) if is_namespace else []
+        installed = installed_parts(parts, self.entries()) if is_namespace else []
         for place, file in [(place, file) for place in places for file in sources_for(place)]:
             if file in self.companions:
                 within = [str(self.seems_at(file).parent)] if is_whole(place, self.companions) else inside
@@ -422,7 +524,7 @@ class Library:
             namespace = importlib.machinery.ModuleSpec(name, None)
             namespace.submodule_search_locations = inside + installed
             return namespace
-        others = installed_parts(parts[:-1], self.home) if is_namespace and parts[:-1] else []
+        others = installed_parts(parts[:-1], self.entries()) if is_namespace and parts[:-1] else []
         spec = importlib.machinery.PathFinder.find_spec(plain, others) if others else None
         if plain != name and (spec or name.rpartition(".")[0] in aliases):
             return importlib.machinery.ModuleSpec(name, Alias(plain))
@@ -434,9 +536,12 @@ class Library:
     def read_from(self, file: Path) -> Path:
         return self.seems_at(file) if self.shares else self.folder / file
 
+    def loader_at(self, name: str, file: Path, source: bytes) -> "Loader":
+        return Loader(name, self.seems_at(file), self.read_from(file), source, self)
+
     def loader_of(self, name: str, file: Path) -> importlib.abc.Loader:
         if file.suffix == ".py":
-            return Loader(name, self.seems_at(file), self.read_from(file), self.companions[file], self)
+            return self.loader_at(name, file, self.companions[file])
         if self.read_from(file).read_bytes() != self.companions[file]:
             raise ImportError(f"{self.read_from(file)} has changed since the node started: restart it")
         return ExtensionLoader(name, str(self.read_from(file)), self.companions[file])
@@ -491,6 +596,7 @@ class Loader(importlib.machinery.SourceFileLoader):
         super().__init__(name, str(seems_at))
         self.read_from = read_from
         self.source = source
+        self.library = library
         self.given = {LIBRARY: library, "__file__": str(seems_at)}
 
     def get_code(self, fullname: str) -> CodeType:

@@ -219,6 +219,95 @@ class LoadingTest(unittest.TestCase):
                                  dict.fromkeys(["lib/a.py", "lib/b.py", "lib/c/__init__.py"], "CENTS = 1000"),
                                  gone=["lib/fuel.py", "lib/night"])
 
+    def test_earlier_code_finds_no_file_in_a_folder_that_had_none(self):
+        top = BY_PATH + textwrap.dedent("""
+            import glob, pathlib, pkgutil, runpy
+            HERE = pathlib.Path(__file__).parent
+            try:
+                from tariff import CENTS
+            except ImportError:
+                CENTS = 1
+            def cents(files):
+                return max([1, *(runpy.run_path(str(each))["CENTS"] for each in files)])
+            FOUND = [cents(HERE / f"a/{each.name}.py" for each in pkgutil.iter_modules([str(HERE / "a")])),
+                     cents(HERE.glob("b/*.py")), cents(glob.glob(f"{HERE}/c/*.py")),
+                     cents(filter(os.path.exists, [HERE / "d.py"]))]
+            try:
+                FOUND.append(cents([HERE / "e.py"]))
+            except FileNotFoundError:
+                pass""")
+        self.create({"road.py": module("{CENTS, *FOUND}", top=top), "c/notes.txt": ""})
+        self.expect_earlier_code("{1}", "{2}", {f"{name}.py": "CENTS = 2"
+                                                for name in ("lib/tariff", "a/a", "b/b", "c/c", "d", "e")})
+
+    def test_earlier_code_lists_the_plugins_that_it_had_in_its_own_folder(self):
+        top = BY_PATH.replace("'lib'", "''") + textwrap.dedent("""
+            import pkgutil
+            FEES = {each.name: importlib.import_module(each.name).CENTS
+                    for each in pkgutil.iter_modules([sys.path[0]]) if each.name.startswith("fee_")}""")
+        self.create({"road.py": module("FEES", top=top), "fee_toll.py": "CENTS = 1", "script.py": ""})
+        self.expect_earlier_code("{'fee_toll': 1}", "{'fee_fuel': 2}", {"fee_fuel.py": "CENTS = 2"},
+                                 gone=["fee_toll.py"])
+        self.assertEqual(list(self.cluster.data.glob("*/code/**/script.py")), [])
+
+    def test_earlier_code_finds_its_own_files_in_sys_modules(self):
+        top = BY_PATH + textwrap.dedent("""
+            import tariff, fees.night
+            from sys import modules
+            sys.dont_write_bytecode = True
+            def ways():
+                assert sys.modules[__name__].ways is ways and sys.modules["os"] is os and "no" not in modules
+                return [sys.modules["tariff"].CENTS, modules.get("fees.night").CENTS,
+                        dict(sys.modules)["tariff"].CENTS]
+            AT_FIRST = ways()""")
+        names = "lib/tariff.py", "fees/night.py"
+        self.create({"road.py": module("set(AT_FIRST + ways())", top=top)}
+                    | dict.fromkeys(names, "CENTS = 1"))
+        self.expect_earlier_code("{1}", "{2}", dict.fromkeys(names, "CENTS = 2"))
+
+    def test_earlier_code_keeps_the_files_that_it_ran_by_their_paths(self):
+        top = BY_PATH + textwrap.dedent("""
+            import importlib.machinery, importlib.util, runpy
+            HERE = os.path.dirname(__file__)
+            def ways():
+                spec = importlib.util.spec_from_file_location("fuel", HERE + "/plugins/fuel.py")
+                spec.loader.exec_module(fuel := importlib.util.module_from_spec(spec))
+                return [runpy.run_path(HERE + "/lib/tariff.py")["CENTS"], fuel.CENTS]
+            AT_FIRST = ways()
+            old = importlib.machinery.SourceFileLoader("old", HERE + "/old.py").load_module()
+            if "toll" not in sys.modules:
+                spec = importlib.util.spec_from_file_location("toll", HERE + "/plugins/toll_1.py")
+                sys.modules["toll"] = importlib.util.module_from_spec(spec)
+                spec.loader.exec_module(sys.modules["toll"])""")
+        names = "lib/tariff.py", "lib/rates.py", "old.py", "plugins/toll_1.py"
+        answer = "{*AT_FIRST, *ways(), old.CENTS, toll.CENTS, sys.modules['toll'].CENTS}"
+        source = "class Rate: pass\nCENTS = "
+        before = "import pickle, toll; pickle.dumps(toll.Rate)"
+        self.create({"road.py": module(answer, top=top, before=before),
+                     "plugins/fuel.py": "from rates import CENTS"} | dict.fromkeys(names, source + "1"))
+        self.expect_earlier_code("{1}", "{2}", dict.fromkeys(names, source + "2"))
+
+    def test_what_is_installed_in_its_folder_or_made_and_deleted_is_not_kept(self):
+        top = textwrap.dedent("""
+            import ours, pathlib, runpy
+            made = pathlib.Path(__file__).with_name("made.py")
+            made.write_text("CENTS = 1")
+            CENTS = runpy.run_path(str(made))["CENTS"]
+            made.unlink()""")
+        self.create({"road.py": top, "site/ours.py": ""})
+        with mock.patch("sys.path", [str(self.cluster.folder / "site"), *sys.path]), \
+                mock.patch("tagwarden._search_path.given_entries", lambda: set(sys.path)):
+            version = Version.present(self.cluster.folder / "road.py")
+            self.assertEqual((version.run().CENTS, version.companions), (1, {}))
+
+    def test_replay_runs_the_kept_files_of_an_absolute_entry(self):
+        self.create({"app/lib/tariff.py": "CENTS = 1", "app/fuel.py": "CENTS = 1"}, modules=["app/road.py"])
+        app = self.cluster.folder / "app"
+        top = f"import runpy, sys\nsys.path.append('{app}/lib')\nimport tariff\n"
+        top += f"FUEL = runpy.run_path('{app}/fuel.py')['CENTS']"
+        self.write({"app/road.py": module("{tariff.CENTS, FUEL}", top=top)})
+        self.expect_earlier_code("{1}", "{2}", {"app/lib/tariff.py": "CENTS = 2", "app/fuel.py": "CENTS = 2"})
+
     def test_a_namespace_package_has_its_parts_wherever_and_whenever_python_would_find_them(self):
         top = BY_PATH + textwrap.dedent("""
             import acme.beside, acme.first, acme.installed.rates, old.first
@@ -297,6 +386,20 @@ class LoadingTest(unittest.TestCase):
         kept = Version.kept(self.cluster.folder / "kept/module.py")
         kept.home = present.home
         self.assertEqual(kept.run().CENTS, 20)
+
+    def test_and_runs_the_present_ones_by_their_paths_as_a_copy_of_its_own(self):
+        source = textwrap.dedent("""
+            import importlib.util, os, pickle, sys
+            spec = importlib.util.spec_from_file_location("levy", os.path.dirname(__file__) + "/levy.py")
+            levy = sys.modules["levy"] = importlib.util.module_from_spec(spec)
+            spec.loader.exec_module(levy)
+            def is_found():
+                return pickle.loads(pickle.dumps(levy.Rate)) is levy.Rate""")
+        self.create({"road.py": source, "kept/module.py": source + " ", "levy.py": "class Rate: pass"})
+        present = Version.present(self.cluster.folder / "road.py")
+        kept = Version.kept(self.cluster.folder / "kept/module.py")
+        kept.home = present.home
+        self.assertEqual([each.is_found() for each in [present.run(), kept.run()]], [True, True])
 
     def test_each_module_gets_the_files_beside_it(self):
         answer, top = "tariff.CENTS + calendar.DAYS", "import calendar, tariff"

@@ -18,8 +18,24 @@ constexpr std::chrono::hours of_use{24};
 
 void note_use(const fs::path& kept) { ::utimensat(AT_FDCWD, kept.c_str(), nullptr, 0); }
 
+void write_findings(const module::Source& source, const fs::path& kept) {
+  if (source.findings.empty()) return;
+  const fs::path file = kept / module::findings_name;
+  if (!fs::exists(file) || module::content_of(file) != source.findings)
+    storage::write_atomically(*storage::open_disk(kept), file.filename(), source.findings);
+}
+
+void refresh(const module::Source& source, const fs::path& kept) {
+  // A node whose disk is full must still start with code that it has kept.
+  try {
+    write_findings(source, kept);
+  } catch (const storage::DiskFull&) {  // NOLINT(bugprone-empty-catch)
+  }
+  note_use(kept);
+}
+
 void copy(const module::Source& source, const fs::path& kept) {
-  if (fs::exists(kept) && module::read_kept(kept).id == source.id) return note_use(kept);
+  if (fs::exists(kept) && module::read_kept(kept).id == source.id) return refresh(source, kept);
   const fs::path draft = kept.string() + std::string{storage::draft_suffix};
   fs::remove_all(kept);
   fs::remove_all(draft);
@@ -28,6 +44,7 @@ void copy(const module::Source& source, const fs::path& kept) {
     storage::make_directory(to.parent_path());
     storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), source.read(name));
   }
+  write_findings(source, draft);
   const std::unique_ptr<storage::Disk> disk = storage::open_disk(kept.parent_path());
   disk->rename(draft.filename(), kept.filename());
   disk->sync_names();

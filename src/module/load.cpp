@@ -76,16 +76,18 @@ abi::Catalog python_types(const fs::path& path, const fs::path& home = {}) {
 
 Source python_source(const fs::path& path) {
   using Contents = std::map<std::string, std::pair<std::string, std::string>>;
-  const auto list = python_entry<void(const char*, Contents&)>("tagwarden_python_files", path);
+  const auto list = python_entry<void(const char*, Contents&, std::string&)>("tagwarden_python_files", path);
   const fs::path file = fs::absolute(path);
   Contents run;
-  ask(path, [&] { list(file.c_str(), run); });
+  std::string findings;
+  ask(path, [&] { list(file.c_str(), run, findings); });
   const auto kept_as = [](const std::string& name) {
     return name.empty() ? std::string{python_name} : std::string{companions} + name;
   };
   Files files;
   for (const auto& [name, each] : run) files[kept_as(name)] = each.first;
   Source source{std::move(files)};
+  source.findings.assign(findings.begin(), findings.end());
   for (const auto& [name, each] : run) {
     const std::string& content = each.second;
     if (source.read(kept_as(name)) != Bytes(content.begin(), content.end()))

@@ -17,16 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Bytes content_of(const fs::path& path) {
-  std::error_code error;
-  const std::uintmax_t size = fs::file_size(path, error);
-  if (error) throw Error("cannot read {}: {}", path.string(), error.message());
-  Bytes bytes(size);
-  if (!std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes)))
-    throw Error("cannot read {}", path.string());
-  return bytes;
-}
-
 std::uint64_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 const char* path_of(void* handle) {
@@ -36,6 +26,16 @@ const char* path_of(void* handle) {
 }
 
 }  // namespace
+
+Bytes content_of(const fs::path& path) {
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(path, error);
+  if (error) throw Error("cannot read {}: {}", path.string(), error.message());
+  Bytes bytes(size);
+  if (!std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes)))
+    throw Error("cannot read {}", path.string());
+  return bytes;
+}
 
 Source::Source(Files all) : files(std::move(all)) {
   Bytes summary;
@@ -56,7 +56,9 @@ Bytes Source::read(const std::string& name) const {
 Source read_kept(const fs::path& folder) {
   Files files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator{folder}) {
-    if (entry.is_regular_file()) files[entry.path().lexically_relative(folder)] = entry.path();
+    const std::string name = entry.path().lexically_relative(folder);
+    // A crash may leave a draft of the findings.
+    if (entry.is_regular_file() && !name.starts_with(findings_name)) files[name] = entry.path();
   }
   return Source{std::move(files)};
 }

@@ -19,6 +19,8 @@ inline constexpr std::string_view library_name = "module.so";
 inline constexpr std::string_view python_name = "module.py";
 /// The other names start with this.
 inline constexpr std::string_view companions = "with/";
+/// It lies among kept files, but may differ between hosts, so it is not one of them.
+inline constexpr std::string_view findings_name = "found.json";
 
 struct Source {
   /// Reads the files. Throws Error.
@@ -32,8 +34,12 @@ struct Source {
   Files files;
   std::map<std::string, std::uint64_t> hashes;
   CodeId id = unknown_code;
+  Bytes findings;               // What a Python module found around it as it loaded.
   bool runs_from_copy = false;  // So its libraries are not loaded under their own names.
 };
+
+/// Throws Error.
+Bytes content_of(const std::filesystem::path& path);
 
 /// Of a folder in which a source's files were put under their names. Throws Error.
 Source read_kept(const std::filesystem::path& folder);

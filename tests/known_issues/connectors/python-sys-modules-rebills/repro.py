@@ -1,4 +1,5 @@
-"""Earlier code gets the new lib/tariff.py from `sys.modules`. --control: it uses what it imported."""
+"""A library gives earlier code the new lib/tariff.py from `sys.modules`. --control: it looks there itself."""
+import os
 import time
 
 from rig import CONTROL, main, until
@@ -9,8 +10,8 @@ import tagwarden as tw
 import os, sys
 HERE = os.path.dirname(__file__)
 sys.path.insert(0, os.path.join(HERE, "lib"))
-import tariff
-CENTS = sys.modules["tariff"].CENTS
+import finder, tariff
+CENTS = finder.find("tariff").CENTS
 
 class Road(tw.Federate):
     ask = tw.Input(int)
@@ -44,7 +45,9 @@ def answer(rig, books, question):
 
 
 def scenario(rig):
-    rig.write("road.py", MODULE.replace('sys.modules["tariff"]', "tariff") if CONTROL else MODULE)
+    rig.write("site/finder.py", "import sys\ndef find(name):\n    return sys.modules[name]")
+    os.environ["PYTHONPATH"] = f"{rig.dir}/site"
+    rig.write("road.py", MODULE.replace("finder.find", "sys.modules.get") if CONTROL else MODULE)
     rig.write("lib/tariff.py", "CENTS = 1")
     rig.write("fed.toml", 'module = "road.py"' + FILE)
     rig.create(1)

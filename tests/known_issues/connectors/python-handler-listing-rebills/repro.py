@@ -1,4 +1,5 @@
-"""Earlier code that had no file in lib gets one that was added since. --control: it had another."""
+"""A handler of earlier code lists lib, from which a plugin has gone. --control: only the top level does."""
+import os
 import time
 
 from rig import CONTROL, main, until
@@ -6,17 +7,13 @@ from rig import CONTROL, main, until
 MODULE = """
 from dataclasses import dataclass
 import tagwarden as tw
-import os, sys
+import importlib, os, pkgutil, sys
 HERE = os.path.dirname(__file__)
-sys.path.insert(0, os.path.join(HERE, "lib"))
-try:
-    import other
-except ImportError:
-    pass
-try:
-    from tariff import CENTS
-except ImportError:
-    CENTS = 1
+PLUGINS = HERE + "/lib"
+sys.path.insert(0, PLUGINS)
+def cents():
+    return sum(importlib.import_module(each.name).CENTS for each in pkgutil.iter_modules([PLUGINS]))
+CENTS = cents()
 
 class Road(tw.Federate):
     ask = tw.Input(int)
@@ -30,7 +27,7 @@ class Road(tw.Federate):
 
     @tw.on(ask, writes=[answer])
     def book(self, units):
-        self.state.cents += units * CENTS
+        self.state.cents += units * cents()
         if not units:
             self.answer.set(str(self.state.cents))
 """
@@ -50,8 +47,8 @@ def answer(rig, books, question):
 
 
 def scenario(rig):
-    rig.write("road.py", MODULE)
-    rig.write("lib/other.py" if CONTROL else "lib/notes.txt", "")
+    rig.write("road.py", MODULE.replace("* cents()", "* CENTS") if CONTROL else MODULE)
+    rig.write("lib/fee_toll.py", "CENTS = 1")
     rig.write("fed.toml", 'module = "road.py"' + FILE)
     rig.create(1)
     books = rig.tail("--durable", "books")
@@ -60,7 +57,7 @@ def scenario(rig):
     rig.ask("publish", "gate", input="1\n" * 50)
     time.sleep(0.15)
     rig.end(rig.nodes[0], 9)
-    rig.write("lib/tariff.py", "CENTS = 1000")
+    os.remove("lib/fee_toll.py")
     rig.node(0)
     total = answer(rig, books, "0")
     return total != "50", f"50 units that were booked at 1 cent come to {total}"
