@@ -1,10 +1,12 @@
 #include "containment/offspring.hpp"
 
 #include <pthread.h>
+#include <threads.h>
 
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <cstdint>
 #include <cstdlib>
 #include <utility>
 
@@ -101,6 +103,31 @@ int create_thread(pthread_t* thread, const pthread_attr_t* attributes, Routine r
   return error;
 }
 
+struct C11Start {
+  thrd_start_t routine = nullptr;
+  void* argument = nullptr;
+};
+
+void* begin_c11_thread(void* given) {
+  const C11Start start = *std::unique_ptr<C11Start>{static_cast<C11Start*>(given)};
+  return std::bit_cast<void*>(std::intptr_t{start.routine(start.argument)});  // As `thrd_join` reads it.
+}
+
+/// The C library's own would start it by an inner call.
+int create_c11_thread(thrd_t* thread, thrd_start_t routine, void* argument) {
+  auto* const start = new (std::nothrow) C11Start{routine, argument};
+  if (start == nullptr) return thrd_nomem;
+  if (create_thread(thread, nullptr, begin_c11_thread, start) == 0) return thrd_success;
+  delete start;
+  return thrd_error;
+}
+
+int hold_signal(int signal) {
+  sigset_t held;
+  ::sigemptyset(&held);
+  return ::sigaddset(&held, signal) != 0 ? -1 : ::sigprocmask(SIG_BLOCK, &held, nullptr);
+}
+
 template <std::size_t Place>
 void begin_timer_thread(sigval value) {
   prepare_for_faults();
@@ -158,6 +185,10 @@ extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attribute
   return tw::containment::create_thread(thread, attributes, routine, argument);
 }
 
+extern "C" int thrd_create(thrd_t* thread, thrd_start_t routine, void* argument) {
+  return tw::containment::create_c11_thread(thread, routine, argument);
+}
+
 extern "C" int timer_create(clockid_t clock, sigevent* event, timer_t* timer) noexcept {
   return tw::containment::create_timer(clock, event, timer);
 }
@@ -169,4 +200,6 @@ extern "C" int pthread_sigmask(int how, const sigset_t* signals, sigset_t* earli
 extern "C" int sigprocmask(int how, const sigset_t* signals, sigset_t* earlier) noexcept {
   return tw::containment::change_mask(tw::containment::c_library().sigprocmask, how, signals, earlier);
 }
+
+extern "C" int sighold(int signal) noexcept { return tw::containment::hold_signal(signal); }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

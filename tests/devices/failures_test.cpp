@@ -319,6 +319,7 @@ INSTANTIATE_TEST_SUITE_P(Handlers, LostThread, testing::Values("strays_in_handle
 INSTANTIATE_TEST_SUITE_P(Timers, LostThread, testing::Values("crashes_with_a_timer"));
 INSTANTIATE_TEST_SUITE_P(Children, Reporter,
                          testing::Combine(testing::Values("runtime", "gauge"), testing::Values("vforks")));
+INSTANTIATE_TEST_SUITE_P(OtherCalls, LostThreadOfARuntime, testing::Values("holds", "overflows_c11_thread"));
 INSTANTIATE_TEST_SUITE_P(Main, LostThreadOfARuntime, testing::Values("overflows_main"));
 INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime,
                          testing::Values("strays_in_timer", "overflows_in_timer"));

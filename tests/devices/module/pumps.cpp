@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/time.h>
 #include <sys/wait.h>
+#include <threads.h>
 #include <unistd.h>
 
 #include <array>
@@ -47,6 +48,21 @@ void call_from_timer(void (*callback)(sigval)) {
   const itimerspec soon{.it_interval = {}, .it_value = {.tv_sec = 0, .tv_nsec = 1}};
   ::timer_settime(timer, 0, &soon, nullptr);
 }
+
+void overflow_c11_thread() {
+  thrd_t thread{};
+  int result = 0;
+  const thrd_start_t refuse = [](void*) { return -7; };
+  if (::thrd_create(&thread, refuse, nullptr) != thrd_success || ::thrd_join(thread, &result) != thrd_success)
+    return;
+  const thrd_start_t overflow = [](void*) { return descend("."); };
+  if (result == -7) ::thrd_create(&thread, overflow, nullptr);
+}
+
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+void hold_faults() { ::sighold(SIGSEGV); }
+#pragma GCC diagnostic pop
 
 void call_from_signal(sighandler_t handler, pid_t thread) {
   struct sigaction action {};
@@ -107,6 +123,11 @@ void fail_as_told(const std::string& place) {
     block_signals();
     touch(barred_page);
   }
+  if (told(".holds")) {
+    hold_faults();
+    touch(barred_page);
+  }
+  if (told(".overflows_c11_thread")) overflow_c11_thread();
   if (told(".polls")) {
     poll_guard();
     say(place + " goes on");
