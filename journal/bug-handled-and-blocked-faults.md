@@ -71,7 +71,12 @@ A wrong guess was that a reporter which faults itself dies with the signal block
 | SIGKILL from outside, and bare system calls | No code of the node runs. |
 | A handler that is set after the module has loaded | Putting the trap before it would quarantine a JVM that is started in `open`, since every fault in a call is a crash. |
 | SIGKILL by `pthread_kill` | Its two versions answer differently for a thread that has ended, and one stand-in would serve both. |
-| `sighold`, an overflow under `thrd_create`, SIGTERM set back to the default | Not tried. |
+| An overflow in a callback of `aio_read` or `mq_notify` | Not tried. The first would mean editing the caller's own request. |
+| SIGTERM set back to the default | Not tried. |
+
+No fix can close the first row: a process that the kernel has ended runs nothing, and a second process has neither the device's handle nor the sink's state.
+
+`sighold` and `thrd_create` got around the program's own `sigprocmask` and `pthread_create` by inner calls. It now has its own of both, so a driver also answers for its C11 threads. Both cases of `OtherCalls/LostThreadOfARuntime` failed before.
 
 ## A signal stack that was freed too early
 

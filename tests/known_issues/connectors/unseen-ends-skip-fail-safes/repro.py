@@ -5,7 +5,7 @@ import subprocess
 from rig import CONTROL, PREFIX, main, until
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-WAYS = ["killed", "reset-signal", "bare-mask", "c11-overflow", "many-timers", "late-handler", "bare-exit",
+WAYS = ["killed", "reset-signal", "bare-mask", "aio-overflow", "many-timers", "late-handler", "bare-exit",
         "pthread-kill"]
 FILE = """
 module = "module.so"
