@@ -1,8 +1,10 @@
 #include "base/ends.hpp"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <map>
+#include <set>
 
 namespace tw {
 namespace {
@@ -46,39 +48,91 @@ std::string folded(std::string_view name) {
   return letters;
 }
 
+bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
+
 bool starts_a_word(std::string_view name, std::size_t place) {
-  return name[place - 1] == '_' || (is_capital(name[place]) && !is_capital(name[place - 1]));
+  const char last = name[place - 1];
+  return last == '_' || (is_capital(name[place]) && !is_capital(last)) ||
+         (is_digit(name[place]) && !is_digit(last));
+}
+
+using Prefixes = std::set<std::string>;  // Folded.
+
+/// Each run of words that a name starts with, short of one that turns the rest into its opposite.
+Prefixes fronts_of(std::string_view name) {
+  constexpr std::array<std::string_view, 6> denials{"not", "no", "non", "un", "dont", "never"};
+  Prefixes fronts;
+  for (std::size_t word = 0, place = 1; place < name.size(); ++place) {
+    if (!starts_a_word(name, place)) continue;
+    if (std::ranges::count(denials, folded(name.substr(word, place - word))) > 0) break;
+    fronts.insert(folded(name.substr(0, place)));
+    word = place;
+  }
+  return fronts;
+}
+
+/// Words that only some names have tell values apart. But a C enum may end in a count, such as `NUM_PATHS`,
+/// so it is enough that most have them, and all whose numbers the other end knows.
+Prefixes prefixes_of(const Names& names, const Names& others) {
+  std::map<std::string, std::pair<std::size_t, std::size_t>> bearers;  // Among all, and among the shared.
+  std::size_t shared = 0;
+  for (const auto& [number, name] : names) {
+    shared += others.count(number);
+    for (const std::string& front : fronts_of(name)) {
+      ++bearers[front].first;
+      bearers[front].second += others.count(number);
+    }
+  }
+  Prefixes prefixes;
+  for (const auto& [front, count] : bearers) {
+    if (2 * count.first > names.size() && count.second == shared) prefixes.insert(front);
+  }
+  return prefixes;
+}
+
+struct Name {
+  std::string_view spelling;
+  std::string letters;
+  Prefixes prefixes;  // What it may be read without, which includes nothing.
+};
+using Enum = std::map<std::string_view, Name>;  // By number.
+
+Enum read_names(const Names& names, const Prefixes& prefixes) {
+  Enum read;
+  for (const auto& [number, spelling] : names) {
+    Name& name = read[number] = {spelling, folded(spelling), {""}};
+    std::ranges::set_intersection(fronts_of(spelling), prefixes,
+                                  std::inserter(name.prefixes, name.prefixes.end()));
+  }
+  return read;
 }
 
 constexpr std::size_t same_but_for_style = 1;
 constexpr std::size_t unrelated = std::numeric_limits<std::size_t>::max();
 
-/// Zero for the same spelling. It grows with the words that one name has in front of the other.
-std::size_t distance(std::string_view one, std::string_view other) {
-  if (one == other) return 0;
-  std::string letters = folded(one);
-  std::string fewer = folded(other);
-  if (letters == fewer) return same_but_for_style;
-  if (letters.size() < fewer.size()) {
-    std::swap(one, other);
-    std::swap(letters, fewer);
+/// Zero for the same spelling. It grows with the prefixes that must be left out.
+std::size_t distance(const Name& one, const Name& other) {
+  if (one.spelling == other.spelling) return 0;
+  const auto is_style = [](const std::string& prefix) { return prefix.empty() || prefix == "k"; };
+  std::size_t least = unrelated;
+  for (const std::string& first : one.prefixes) {
+    for (const std::string& second : other.prefixes) {
+      if (!is_style(first) && !is_style(second)) continue;  // `OPEN_DOOR` is not `SHUT_DOOR`.
+      if (one.letters.compare(first.size(), std::string::npos, other.letters, second.size()) == 0)
+        least = std::min(least, same_but_for_style + first.size() + second.size());
+    }
   }
-  if (!letters.ends_with(fewer)) return unrelated;
-  for (std::size_t place = 1; place < one.size(); ++place) {
-    if (starts_a_word(one, place) && folded(one.substr(place)) == fewer)
-      return same_but_for_style + letters.size() - fewer.size();
-  }
-  return unrelated;
+  return least;
 }
 
 /// A name that the other end spells differently, or not at all, for the same number.
 struct Loose {
   std::string_view number;
-  std::string_view name;
+  Name name;
   std::size_t distance = unrelated;
 };
 
-std::vector<Loose> loose_in(const Names& names, const Names& others) {
+std::vector<Loose> loose_in(const Enum& names, const Enum& others) {
   std::vector<Loose> loose;
   for (const auto& [number, name] : names) {
     const auto other = others.find(number);
@@ -88,20 +142,20 @@ std::vector<Loose> loose_in(const Names& names, const Names& others) {
   return loose;
 }
 
-std::optional<Disagreement> compare_names(const std::string& path, const Names& ones, const Names& others) {
+std::optional<Disagreement> compare_names(const std::string& path, const Enum& ones, const Enum& others) {
   const std::vector<Loose> loose = loose_in(ones, others);
   for (const Loose& one : loose) {
     if (one.distance == unrelated && others.contains(one.number)) {
-      return Disagreement{(path + " value ").append(one.number), std::string{one.name},
-                          std::string{others.at(one.number)}};
+      return Disagreement{(path + " value ").append(one.number), std::string{one.name.spelling},
+                          std::string{others.at(one.number).spelling}};
     }
   }
-  // `ready` may pass for `NOT_READY`, but not if the other end has a `READY` too.
+  // `mW` may pass for `MW`, but not if the other end has an `mW` too.
   for (const Loose& other : loose_in(others, ones)) {
     for (const Loose& one : loose) {
       const std::size_t by_number = std::min(one.distance, other.distance);
       if (distance(one.name, other.name) < (by_number == unrelated ? same_but_for_style + 1 : by_number)) {
-        return Disagreement{(path + " name ").append(one.name), std::string{one.number},
+        return Disagreement{(path + " name ").append(one.name.spelling), std::string{one.number},
                             std::string{other.number}};
       }
     }
@@ -112,14 +166,24 @@ std::optional<Disagreement> compare_names(const std::string& path, const Names& 
 }  // namespace
 
 std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other) {
-  const auto others = fields_in(other);
+  return disagreement(one, other, other);
+}
+
+std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other,
+                                         std::span<const Fact> part) {
+  auto wholes = fields_in(other);
+  const auto others = fields_in(part);
   for (const auto& [path, field] : fields_in(one)) {
     const auto found = others.find(path);
     if (found == others.end()) continue;
     const std::string_view unit = found->second.unit;
     if (!field.unit.empty() && !unit.empty() && field.unit != unit)
       return Disagreement{std::string{path} + " unit", std::string{field.unit}, std::string{unit}};
-    if (auto names = compare_names(std::string{path}, field.names, found->second.names)) return names;
+    const Names& whole = wholes[path].names;
+    if (auto names =
+            compare_names(std::string{path}, read_names(field.names, prefixes_of(field.names, whole)),
+                          read_names(found->second.names, prefixes_of(whole, field.names))))
+      return names;
   }
   return std::nullopt;
 }

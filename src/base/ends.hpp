@@ -16,8 +16,12 @@ struct Disagreement {
 };
 
 /// Each has the facts of one port. Only what both know of counts. The ends may be in different languages, so
-/// `too_close` is also `TooClose`, `kTooClose` and `REASON_TOO_CLOSE`.
+/// `too_close` is also `TooClose`, `kTooClose` and `REASON_TOO_CLOSE`, if the whole enum has that prefix.
 std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other);
+
+/// The same, but only a `part` of the other's facts counts.
+std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other,
+                                         std::span<const Fact> part);
 
 /// An ingress port with no driver has the facts of the first input that it feeds. Those of another that knows
 /// more are kept beside them, as of a port whose name starts with this.

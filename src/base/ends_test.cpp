@@ -31,6 +31,29 @@ TEST(Ends, MaySpellANameInTheirOwnStyle) {
   EXPECT_EQ(dispute(enum_of("mW MW"), enum_of("mW")), "");
 }
 
+TEST(Ends, MayHaveAPrefixBesideTheOthersK) {
+  EXPECT_EQ(dispute(enum_of("kClear kTooClose"), enum_of("PATH_CLEAR PATH_TOO_CLOSE NUM_PATHS")), "");
+  EXPECT_EQ(dispute(enum_of("k20Ft k40Ft"), enum_of("_20FT _40FT")), "");
+  EXPECT_EQ(dispute(enum_of("kW mW"), enum_of("KW MW")), "");
+  EXPECT_EQ(dispute(enum_of("OPEN_DOOR OPEN_GATE"), enum_of("SHUT_DOOR SHUT_GATE")), " value 0");
+}
+
+TEST(Ends, TakeWordsInFrontForAPrefixOnlyIfTheWholeEnumHasThem) {
+  EXPECT_EQ(dispute(enum_of("unknown ok"), enum_of("UNKNOWN NOT_OK")), " value 1");
+  EXPECT_EQ(dispute(enum_of("stop ahead back"), enum_of("STOP FULL_AHEAD FULL_BACK")), " value 1");
+  EXPECT_EQ(dispute(enum_of("kStop kAhead"), enum_of("GEAR_STOP GEAR_FULL_AHEAD")), " value 1");
+  EXPECT_EQ(dispute(enum_of("mW kW"), enum_of("mW W")), " value 1");
+  EXPECT_EQ(dispute(enum_of("hot"), enum_of("TOO_HOT COLD")), " value 0");
+  EXPECT_EQ(dispute(enum_of("ok ready"), enum_of("IS_NOT_OK IS_NOT_READY")), " value 0");
+}
+
+TEST(Ends, ReadAGainedNameAsOneOfItsEnum) {
+  const Facts known = enum_of("stop ahead");
+  EXPECT_TRUE(disagreement(known, enum_of("STOP FULL_AHEAD"), enum_of("FULL_AHEAD", 1)));
+  EXPECT_FALSE(disagreement(known, enum_of("GEAR_STOP GEAR_AHEAD"), enum_of("GEAR_AHEAD", 1)));
+  EXPECT_FALSE(disagreement(known, enum_of("HALT AHEAD"), enum_of("AHEAD", 1)));
+}
+
 TEST(Ends, GiveNoNumberTwoNames) {
   EXPECT_EQ(dispute(enum_of("clear slow"), enum_of("CLEAR SLOW", 1)), " value 1");
   EXPECT_EQ(dispute(enum_of("open shut"), enum_of("PARK DRIVE")), " value 0");
@@ -39,7 +62,7 @@ TEST(Ends, GiveNoNumberTwoNames) {
 
 TEST(Ends, GiveNoNameTwoNumbers) {
   EXPECT_EQ(dispute(enum_of("clear slow"), enum_of("CLEAR SLOW", 5)), " name clear");
-  EXPECT_EQ(dispute(enum_of("kReady kNotReady"), enum_of("READY NOT_READY", 1)), " name kReady");
+  EXPECT_EQ(dispute(enum_of("kReady kNotReady"), enum_of("READY NOT_READY", 1)), " value 1");
   EXPECT_NE(dispute(enum_of("ready not_ready"), enum_of("NOT_READY READY")), "");
   EXPECT_NE(dispute(enum_of("mW MW"), enum_of("MW mW")), "");
 }
