@@ -40,6 +40,41 @@ A model tried it on real nodes, also with folders of b8dfaeb.
 | `fixf-kept-params-bar-new-code`, a regression | Mended with the like fault in ports: what any kept version had is no gain. |
 | `fixf-replaced-disk-never-starts`, a regression | Mended. Under a plan with no facts, a disk that keeps no version of a type cannot tell an edit from the code that the others run, and compares nothing. `Ends.ThatAnEarlierReleaseConnectedStartOnANewDisk` failed without that. The cost is that such a disk also takes wrong code, as b8dfaeb did. |
 | `same-values-refused`, a regression | Kept: a refusal at `check` that names both words is better than a misread value. |
-| `ok-passes-for-not-ok`, `client-unchecked-on-grown-enum`, `rollback-sink-misreads-params`, `change-drops-camel-case-queue` | Open, and not tried. The first pulls against the row above: names alone cannot settle both. |
+| `ok-passes-for-not-ok`, `client-unchecked-on-grown-enum`, `rollback-sink-misreads-params`, `change-drops-camel-case-queue` | See the sections below, and [an inherited name](bug-sink-misreads-grown-enum.md#an-inherited-name-came-back). |
+
+## Words in front that were no prefix
+
+Closes `ok-passes-for-not-ok`, and narrows `same-values-refused`.
+
+**Cause.** Each pair of names was judged alone, so any words in front passed for a prefix, and only at one end.
+
+**Fix.** A prefix belongs to an enum. Most of its names must have it, and all those whose numbers the other end knows. It ends before a word such as `not`. The other end may have a `k`, and a digit starts a word.
+A start compares only gained names, but takes the prefix from the whole enum.
+
+| Option | Verdict |
+|---|---|
+| A list of negations alone | `ahead` would still pass for `FULL_AHEAD`. It only covers an enum whose names all start with one. |
+| A prefix that most names have | `STOP FULL_AHEAD FULL_BACK` would pass for `stop ahead back`. |
+| Any prefix at each end | `OPEN_DOOR OPEN_GATE` would pass for `SHUT_DOOR SHUT_GATE`. |
+| The enum's own name as the prefix | Plans lack it, and an enum may be renamed. |
+| Aliases | A compiler spells a number by its first name alone, so C++ cannot give them. Not tried for Python. |
+
+**Tests.** `Ends.TakeWordsInFront...`, `MayHaveAPrefixBeside...` and `ReadAGainedName...` in src/base/ends_test.cpp.
+
+**Cost.** An enum with a prefix on only some of the shared names is now refused.
+
+**Left.** `low high` passes for `TOO_LOW TOO_HIGH`. No rule on names can tell that from `PATH_LOW PATH_HIGH`.
+
+## A change held a reader to its sender's spelling
+
+Closes `change-drops-camel-case-queue`. `change` gave an input its sender's facts, and then compared versions by exact spelling. It now does so only if the reader's new code has a `disagreement` with that sender.
+`GrownSender.ToAChangeItsSinkMaySpell...` failed without that.
+
+## A client and a value that came with a restart
+
+Narrows `client-unchecked-on-grown-enum`. The directory adds the node's [noted facts](bug-sink-misreads-grown-enum.md#a-node-that-missed-a-version) to the plan's, for outputs and for the readers of an ingress port.
+A plan with no facts gets none: nobody has compared the readers of its ports, so no typed client might fit them all. `Ends.AClientIsAlsoCompared...` failed without the fix.
+
+**Left.** A client is compared once, as it opens a port, and by one node, which may lack that code. To compare again at each reconnection would not do: a value may be saved before any node has the version that names it. The node would have to note what clients call each number, and refuse new code for it. That was not tried.
 
 **Leads.** A Python `Flag`'s members with no bit or several seem not to be compared. With such a folder, `restart --allow-outage` twice had not returned after 60 s.

@@ -13,4 +13,4 @@ Converting the planned values was no option, since the same number in the file m
 
 **Cost.** To rename an enumerator of Params takes a change. Format 3 has the same layout, with more facts.
 
-**Left.** A plan of format 1 or 2 has no facts. Until its first `change`, new code is compared only with kept code, and a C++ module that was built for an earlier release gives none.
+**Left.** A plan of format 1 or 2 has no facts. Until its first `change`, new code is compared only with kept code and with [the first start after the upgrade](bug-sink-misreads-grown-enum.md#an-inherited-name-came-back), and a C++ module that was built for an earlier release gives none.

@@ -90,9 +90,9 @@ Taking only the last used version would be stricter, but a restore may garble th
 
 **Test.** `GrownSink.VersionsThatAnEarlierReleaseKeptBarNoEdit` failed without the fix.
 
-**Cost.** `inherited-renaming-misleads-sink` is open: the earlier name may return in edited code, as it already could in kept code. Its script needs an installed b8dfaeb.
+**Cost.** The earlier name could return in edited code, as it already could in kept code. See [below](#an-inherited-name-came-back).
 
-## Open: a node that missed a version
+## A node that missed a version
 
 A model testing the fix from outside found both. A node is down while 2 becomes GO, and then starts with code in which 2 is STOP. Nothing in its folder contradicts that.
 
@@ -102,4 +102,34 @@ A model testing the fix from outside found both. A node is down while 2 becomes 
 | `missed-version-bars-running-code` | It keeps that version, and so refuses the GO code. `change` compares with the last code, and finds no edit. |
 
 For federates the second came with the comparison of every kept version. That stays, since it stops wrong commands, while this keeps one node down until a folder is deleted.
-Excusing federates alone would keep code that they refuse, which would then bar a rollback at the other end. Both need a node to learn which versions ran elsewhere. No fix was tried.
+Excusing federates alone would keep code that they refuse, which would then bar a rollback at the other end. Both need a node to learn which versions ran elsewhere.
+
+**Fix.** Each node notes the facts of the code that it starts with, in the file `facts`. Before it starts with a fact that neither the plan nor its own folder has, it asks all other nodes for theirs, and compares them like kept versions. So wrong code is neither run nor kept.
+`change` takes any value that the stored plan lacks for an edit, also if the last code had it. It is therefore always a way out, which closes `missed-version-bars-running-code`.
+
+| Option | Verdict |
+|---|---|
+| Answer from the present code | It misses a value that was rolled back while its messages wait. |
+| Answer from kept code | A running node would load modules, and die with one that crashes. |
+| Ask about all that the plan lacks | One node with a wrong version would bar the others' next start. |
+| Wait until a majority has answered | The first node of a cold start with new code would never start, since it does not listen yet. Nor need a majority of nodes have had that module. |
+| Compare as links connect | It needs no answer at the start, but both nodes then run and keep their code, and one must yield. Not tried. |
+
+**Tests.** `MissedVersion` and `Ends.AChangeBringsThePlan...` in tests/code/ends_test.cpp. Those that expect a refusal or an edit failed without the fix.
+
+**Cost.** Format 3: the file `facts`. Protocol 3: `GetFacts`. A silent node puts such a start off by 5 s. After a restart that added a value, a `change` with unchanged files starts a generation.
+
+**Left.** `missed-version-misleads-sink`, if no node that ran the version answers.
+
+## An inherited name came back
+
+Closes `rollback-sink-misreads-params`, and narrows `inherited-renaming-misleads-sink`.
+
+**Cause.** Under a plan with no facts, all that a kept version had was let through. A federate is still compared with the code that its log names, but a sink had nothing to go by.
+
+**Fix.** Under such a plan, a sink or a driver must agree with the noted facts, in which the first version counts. `change` takes those for its earlier facts, so it lists the difference.
+Federates are left out: a node may have noted code that they refused.
+
+**Test.** `GrownSink.AVersionThatAnEarlierReleaseKeptReturnsOnlyByAChange` failed without the fix.
+
+**Left.** The first start after the upgrade is believed. The earlier release left no record of a sink's code but the folders' times, which a restore garbles and a federate's replay touches. If that start has the wrong code, the right one takes a `change`.

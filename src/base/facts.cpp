@@ -12,6 +12,12 @@ const Facts& facts_of(const abi::Type& type) {
   return source == nullptr ? unknown : source->facts();
 }
 
+const Facts& facts_of(std::span<const TypeFacts> all, std::string_view type) {
+  static const Facts unknown;
+  const auto found = std::ranges::find(all, type, &TypeFacts::type);
+  return found == all.end() ? unknown : found->facts;
+}
+
 std::span<const Fact> about(const Facts& facts, std::string_view port) {
   return std::ranges::equal_range(facts, port, std::less{}, &Fact::port);
 }

@@ -16,6 +16,15 @@ class FactSource {
   [[nodiscard]] virtual const Facts& facts() const = 0;
 };
 
+struct TypeFacts {
+  std::string type;
+  Facts facts;
+  friend bool operator==(const TypeFacts&, const TypeFacts&) = default;
+};
+
+/// None if `all` has no such type.
+const Facts& facts_of(std::span<const TypeFacts> all, std::string_view type);
+
 /// Sorted. None if its module was built before there were any.
 const Facts& facts_of(const abi::Type& type);
 

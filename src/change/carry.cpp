@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/ends.hpp"
 #include "change/compare.hpp"
 #include "change/crossing.hpp"
 #include "change/moved_rows.hpp"
@@ -69,21 +70,26 @@ Plan with_facts_of_last_code(Plan plan, const std::vector<SavedShard>& copies) {
   return plan;
 }
 
-/// An input may hold a value that only its sender's code has a name for.
-Plan with_facts_of_senders(Plan plan) {
+/// An input may hold a value that only its sender's code has a name for. The sender spells it in its own
+/// style, so a reader that will agree with it is not held to that spelling.
+Plan with_facts_of_senders(Plan plan, const Atlas& after) {
   std::map<std::string, Facts> heard;
-  std::set<std::array<std::string_view, 4>> seen;
+  std::set<std::array<std::string_view, 5>> seen;
   const Atlas atlas{plan};
+  const Lineage lineage{atlas, after};
   for (FederateId id = 0; id < atlas.size(); ++id) {
+    const FederateId heir = lineage.successor(id);
+    const std::string_view new_type = heir == none ? std::string_view{} : after.type(heir).name;
     for (const audit::Source& source : atlas.sources(id)) {
       const abi::TypeInfo& type = atlas.type(id);
       const abi::TypeInfo& sender = atlas.type(source.sender);
       const std::string& input = type.inputs[source.port].name;
       const std::string& output = sender.outputs[source.output].name;
-      if (!seen.insert({type.name, input, sender.name, output}).second) continue;
+      if (!seen.insert({type.name, new_type, input, sender.name, output}).second) continue;
+      const std::span<const Fact> said = about(atlas.facts(source.sender), output);
+      if (heir == none || !disagreement(said, about(after.facts(heir), input))) continue;
       Facts sent;
-      for (const Fact& fact : about(atlas.facts(source.sender), output))
-        sent.push_back({input, fact.subject, fact.sense});
+      for (const Fact& fact : said) sent.push_back({input, fact.subject, fact.sense});
       heard[type.name] = with_other_subjects(heard[type.name], sent);
     }
   }
@@ -95,7 +101,8 @@ Plan with_facts_of_senders(Plan plan) {
 }
 
 /// A node may have refused such a value for what an earlier version made of it, so the plan must hear of it.
-std::optional<Edit> find_gained_value(const Lineage& lineage) {
+/// That holds also if the last code has it already: some node may keep a version that never ran.
+std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored) {
   std::set<std::string_view> seen;
   for (FederateId is = 0; is < lineage.after.size(); ++is) {
     const FederateId was = lineage.predecessor(is);
@@ -106,7 +113,9 @@ std::optional<Edit> find_gained_value(const Lineage& lineage) {
     const auto is_checked = [&](const Fact& fact) {
       return type.kind == abi::Kind::ingress && module::marks_a_dict(fact);
     };
-    for (const Fact& fact : beyond(known, lineage.after.facts(is))) {
+    const Facts& planned =
+        stored.shards[lineage.before.shard(was).id].planned_facts(lineage.before.federate(was).type);
+    for (const Fact& fact : beyond(planned, lineage.after.facts(is))) {
       if (is_checked(fact) || (!fact.port.empty() && !about(known, fact.port).empty()))
         return Edit{"type grown", type.name, fmt::format("{}{} is {}", fact.port, fact.subject, fact.sense)};
     }
@@ -122,9 +131,9 @@ std::optional<Edit> find_gained_value(const Lineage& lineage) {
 
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf, const std::vector<Index>& heirlooms) {
-  const Plan before = with_facts_of_senders(with_facts_of_last_code(stored, copies));
-  const Atlas old_atlas{before};
   const Atlas new_atlas{after};
+  const Plan before = with_facts_of_senders(with_facts_of_last_code(stored, copies), new_atlas);
+  const Atlas old_atlas{before};
   const Lineage lineage{old_atlas, new_atlas};
   const std::set<std::string> states = expand(old_atlas, drops.state, false);
   const std::set<std::string> messages = expand(old_atlas, drops.messages, true, newcomers(lineage));
@@ -133,7 +142,8 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   review.obstacles = find_moved_rows(lineage);
   if (review.refused()) return carried;
   review.edits = compare(lineage, Purpose::change);
-  if (auto gain = review.edits.empty() ? find_gained_value(lineage) : std::nullopt) review.edits = {*gain};
+  if (auto gain = review.edits.empty() ? find_gained_value(lineage, stored) : std::nullopt)
+    review.edits = {*gain};
   if (review.edits.empty() && folder::fingerprint(before) == folder::fingerprint(after)) return carried;
   if (review.edits.empty())
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});

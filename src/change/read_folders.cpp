@@ -35,13 +35,15 @@ class NamedCode final : public CodeStore {
 };
 
 void add_facts_of_sinks_and_drivers(const folder::FolderView& folder, CodeStore& kept, Export& saved) {
+  const std::vector<TypeFacts> noted = folder::noted_facts(folder.path(), folder.identity());
   for (const ShardSpec& shard : folder.load_node_plan().shards) {
     std::vector<Facts>& facts = std::ranges::find(saved.shards, shard.id, &SavedShard::id)->facts;
     for (std::uint32_t type = 0; type < facts.size(); ++type) {
       const abi::TypeInfo& info = shard.types[type];
       // A port without a driver has a type of its own making.
-      if (info.kind != abi::Kind::federate && !info.name.starts_with("ingress "))
-        facts[type] = folder::grown_facts(folder.path(), kept, info, shard.planned_facts(type));
+      if (info.kind == abi::Kind::federate || info.name.starts_with("ingress ")) continue;
+      const Facts& known = shard.facts.empty() ? facts_of(noted, info.name) : shard.planned_facts(type);
+      facts[type] = folder::grown_facts(folder.path(), kept, info, known);
     }
   }
 }

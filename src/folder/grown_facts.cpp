@@ -2,7 +2,6 @@
 
 #include <charconv>
 
-#include "base/facts.hpp"
 #include "folder/files.hpp"
 #include "module/load.hpp"
 
@@ -52,6 +51,35 @@ Facts grown_facts(const fs::path& folder, CodeStore& codes, const abi::TypeInfo&
   Facts all = planned;
   for (const Facts& version : kept_facts(folder, codes, type, planned)) {
     if (!contradiction_in_ports(all, version)) all = with_other_subjects(all, version);
+  }
+  return all;
+}
+
+std::vector<TypeFacts> noted_facts(const fs::path& folder, const Identity& identity) {
+  try {
+    return load<std::vector<TypeFacts>>(folder / facts_file, seed_of(identity, 0));
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
+std::vector<TypeFacts> note_facts(const DataFolder& folder, const abi::Catalog& catalog) {
+  const std::vector<TypeFacts> before = noted_facts(folder.path(), folder.identity());
+  std::vector<TypeFacts> all = before;
+  for (const auto& type : catalog.types) {
+    const Facts& facts = facts_of(*type);
+    const Facts of_ports{facts.begin() + std::ssize(about_state(facts)), facts.end()};
+    if (of_ports.empty()) continue;
+    const auto known = std::ranges::find(all, type->info().name, &TypeFacts::type);
+    if (known == all.end()) {
+      all.push_back({type->info().name, of_ports});
+    } else if (!contradiction_in_ports(known->facts, of_ports)) {
+      known->facts = with_other_subjects(known->facts, of_ports);
+    }
+  }
+  try {
+    if (all != before) store(folder.path() / facts_file, all, seed_of(folder.identity(), 0));
+  } catch (const storage::DiskFull&) {  // NOLINT(bugprone-empty-catch): the node still starts.
   }
   return all;
 }

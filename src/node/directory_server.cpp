@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "net/listener.hpp"
+#include "node/gains.hpp"
 
 namespace tw::node {
 namespace {
@@ -14,14 +15,12 @@ bool is_for_anyone(const protocol::Question& question) {
 
 }  // namespace
 
-DirectoryServer::DirectoryServer(const net::Station& station, std::function<Plan()> load_plan,
-                                 Controls& controls, Monitor& monitor, OnExit on_exit)
-    : station_(station),
-      load_plan_(std::move(load_plan)),
+DirectoryServer::DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, OnExit on_exit)
+    : setup_(setup),
       controls_(controls),
       monitor_(monitor),
       on_exit_(std::move(on_exit)),
-      clients_(loop_, station),
+      clients_(loop_, station_),
       thread_([this] {
         while (!quitting_) loop_.turn(forever);
       }) {}
@@ -82,6 +81,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       return clients_.send(client, to_bytes(find(*asked)));
     if (const auto* stated = std::get_if<protocol::StateAddress>(&question))
       return clients_.send(client, to_bytes(hear(*stated)));
+    if (std::holds_alternative<protocol::GetFacts>(question))
+      return clients_.send(client, to_bytes(protocol::Answer{protocol::NotedFacts{setup_.facts}}));
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
     if (auto* overview = std::get_if<protocol::Overview>(&answer)) {
@@ -119,7 +120,7 @@ protocol::Answer DirectoryServer::hear(const protocol::StateAddress& stated) {
 }
 
 directory::Directory& DirectoryServer::directory() {
-  if (!directory_) directory_.emplace(plan_.emplace(load_plan_()));
+  if (!directory_) directory_.emplace(plan_.emplace(with_gains(setup_.load_plan(), setup_.facts)));
   return *directory_;
 }
 

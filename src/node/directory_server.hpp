@@ -7,6 +7,7 @@
 #include "node/controls.hpp"
 #include "node/monitor.hpp"
 #include "node/permits.hpp"
+#include "node/setup.hpp"
 
 namespace tw::node {
 
@@ -15,9 +16,8 @@ class DirectoryServer {
  public:
   using OnExit = std::function<void(const protocol::StopOutcome&)>;
 
-  /// Both functions are called on the server's thread.
-  DirectoryServer(const net::Station& station, std::function<Plan()> load_plan, Controls& controls,
-                  Monitor& monitor, OnExit on_exit);
+  /// `on_exit` is called on the server's thread.
+  DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, OnExit on_exit);
   ~DirectoryServer();
   DirectoryServer(const DirectoryServer&) = delete;
   DirectoryServer& operator=(const DirectoryServer&) = delete;
@@ -35,8 +35,8 @@ class DirectoryServer {
   protocol::Answer hear(const protocol::StateAddress& stated);
   directory::Directory& directory();
 
-  const net::Station& station_;
-  std::function<Plan()> load_plan_;
+  const Setup& setup_;
+  const net::Station& station_ = setup_.station;
   Controls& controls_;
   Monitor& monitor_;
   OnExit on_exit_;

@@ -94,10 +94,12 @@ void excuse_inherited(Gains& gains, const Plan& plan, const folder::DataFolder& 
   }
 }
 
+/// The facts of each version of a type that counts, given those in the plan.
+using Versions = std::function<std::vector<Facts>(const abi::TypeInfo& type, const Facts& planned)>;
+
 /// The two ends of a connection may be in different modules, and either may go on with its earlier code.
 std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::Catalog& catalog,
-                                                 const Plan& plan, const folder::DataFolder& folder,
-                                                 CodeStore& kept) {
+                                                 const Plan& plan, const Versions& versions_of) {
   const change::Atlas atlas{plan};
   std::vector<std::string> misfits;
   std::set<std::array<std::string_view, 4>> compared;
@@ -108,11 +110,12 @@ std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::
     if (gain == gains.end() || !compared.insert({gain->first, port, other.name, other_port}).second) return;
     const std::span<const Fact> gained = about(gain->second.facts, port);
     if (gained.empty()) return;
-    std::vector<Facts> versions = folder::kept_facts(folder.path(), kept, other, atlas.facts(other_id));
+    std::vector<Facts> versions = versions_of(other, atlas.facts(other_id));
     if (const abi::Type* present = catalog.find(other.name)) versions.push_back(facts_of(*present));
     versions.push_back(atlas.facts(other_id));
+    const std::span<const Fact> whole = about(facts_of(*catalog.find(gain->first)), port);
     for (const Facts& version : versions) {
-      const auto found = disagreement(about(version, other_port), gained);
+      const auto found = disagreement(about(version, other_port), whole, gained);
       if (!found) continue;
       misfits.push_back(
           fmt::format("type changed: {}, at its connection with {} ({}{} was {}, and is now {})", gain->first,
@@ -143,6 +146,37 @@ std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::
   return misfits;
 }
 
+std::vector<std::string> misfits_of(const Gains& gains, const abi::Catalog& catalog, const Plan& plan,
+                                    const Versions& versions_of) {
+  std::vector<std::string> misfits = misfits_with_other_ends(gains, catalog, plan, versions_of);
+  for (const auto& [name, gain] : gains) {
+    for (const Facts& version : versions_of(*gain.type, *gain.planned)) {
+      const auto found = contradiction_in_ports(version, gain.facts);
+      if (!found) continue;
+      misfits.push_back(fmt::format("type changed: {} ({})", name, *found));
+      break;
+    }
+  }
+  return misfits;
+}
+
+/// No log names the code of a sink or a driver. So where the plan has no facts, those that the node first
+/// noted stand in for them, whatever an earlier release has kept.
+std::vector<std::string> misfits_with_noted(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
+                                            std::span<const TypeFacts> noted) {
+  std::set<std::string> misfits;
+  for (const ShardSpec& shard : shards) {
+    if (!shard.facts.empty()) continue;
+    for (const abi::TypeInfo& info : shard.types) {
+      const abi::Type* type = catalog.find(info.name);
+      if (type == nullptr || info.kind == abi::Kind::federate) continue;
+      if (const auto found = contradiction_in_ports(facts_of(noted, info.name), facts_of(*type)))
+        misfits.insert(fmt::format("type changed: {} ({})", info.name, *found));
+    }
+  }
+  return {misfits.begin(), misfits.end()};
+}
+
 }  // namespace
 
 void require_fit(const Cluster& cluster, const Cluster& before) {
@@ -157,7 +191,10 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
 }
 
 void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
-                           const folder::DataFolder& folder) {
+                           const folder::DataFolder& folder,
+                           const std::function<std::vector<TypeFacts>()>& ask_others) {
+  const std::vector<TypeFacts> noted = folder::noted_facts(folder.path(), folder.identity());
+  require_none(misfits_with_noted(catalog, shards, noted), "the modules' code");
   // New code is about to be kept, and then speaks for the types of other nodes' shards too.
   const auto is_news = [&](const auto& type) {
     return tells_of_ports(facts_of(*type)) && !folder::is_kept(folder.path(), *type);
@@ -168,17 +205,29 @@ void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpe
   if (gains.empty()) return;
   folder::KeptCode kept{catalog, {.folders = {folder.path()}}};
   excuse_inherited(gains, plan, folder, kept);
-  std::vector<std::string> misfits = misfits_with_other_ends(gains, catalog, plan, folder, kept);
   // Kept code is compared again, since a change may have brought a version that it never met.
-  for (const auto& [name, gain] : gains) {
-    for (const Facts& version : folder::kept_facts(folder.path(), kept, *gain.type, *gain.planned)) {
-      const auto found = contradiction_in_ports(version, gain.facts);
-      if (!found) continue;
-      misfits.push_back(fmt::format("type changed: {} ({})", name, *found));
-      break;
-    }
+  const Versions kept_versions = [&](const abi::TypeInfo& type, const Facts& planned) {
+    return folder::kept_facts(folder.path(), kept, type, planned);
+  };
+  require_none(misfits_of(gains, catalog, plan, kept_versions), "the modules' code");
+  // What it has had stays out of this, or one node with a wrong version would bar the others' next start.
+  for (auto& [name, gain] : gains) {
+    gain.facts = beyond(facts_of(noted, name), gain.facts);
+    for (const Facts& version : kept_versions(*gain.type, *gain.planned))
+      gain.facts = beyond(version, gain.facts);
   }
-  require_none(misfits, "the modules' code");
+  std::erase_if(gains, [](const auto& gain) { return !tells_of_ports(gain.second.facts); });
+  if (gains.empty()) return;
+  const std::vector<TypeFacts> told = ask_others();
+  const Versions told_versions = [&](const abi::TypeInfo& type, const Facts& planned) {
+    std::vector<Facts> versions;
+    for (const auto& [name, facts] : told) {
+      if (name == type.name && !contradiction_in_ports(planned, facts)) versions.push_back(facts);
+    }
+    return versions;
+  };
+  require_none(misfits_of(gains, catalog, plan, told_versions),
+               "beside what other nodes have run, the modules' code");
 }
 
 Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan,

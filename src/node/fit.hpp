@@ -4,9 +4,11 @@
 // say the same, so that an edit is never silently ignored.
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <vector>
 
+#include "base/facts.hpp"
 #include "folder/data_folder.hpp"
 #include "model/plan.hpp"
 #include "tagwarden/abi.hpp"
@@ -21,9 +23,11 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
 
 /// Any kept version may still run, or have sent what waits. So what a type adds to the plan's facts must
 /// agree with every version of it, and of the other ends of its connections. Call it before the catalog's
-/// modules are kept, so that refused code bars no rollback. Throws Error.
+/// modules are kept, so that refused code bars no rollback. The node may have missed a version, so it
+/// calls `ask_others` about what is new to it. Throws Error.
 void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
-                           const folder::DataFolder& folder);
+                           const folder::DataFolder& folder,
+                           const std::function<std::vector<TypeFacts>()>& ask_others);
 
 struct Code {
   abi::Catalog catalog;

@@ -9,14 +9,19 @@ constexpr Duration after_no_answer = std::chrono::milliseconds{500};
 
 }  // namespace
 
+client::Topology topology_of(const net::Station& station) {
+  client::Topology topology;
+  for (const NodeSpec& node : station.cluster.nodes)
+    topology.nodes.push_back({node.name, node.host, node.port});
+  topology.federation = station.federation;
+  topology.plan = station.plan;
+  topology.generation = station.generation;
+  return topology;
+}
+
 Herald::Herald(boost::asio::io_context& io, const net::Station& station,
                const std::vector<WorkerAddress>& peers)
-    : io_(io), station_(station) {
-  for (const NodeSpec& node : station.cluster.nodes)
-    expected_.nodes.push_back({node.name, node.host, node.port});
-  expected_.federation = station.federation;
-  expected_.plan = station.plan;
-  expected_.generation = station.generation;
+    : io_(io), station_(station), expected_(topology_of(station)) {
   for (const WorkerAddress peer : peers) peers_.push_back({peer.node});
 }
 

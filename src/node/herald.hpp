@@ -5,6 +5,9 @@
 
 namespace tw::node {
 
+/// What a node expects of the others when it calls them as a client does.
+client::Topology topology_of(const net::Station& station);
+
 /// Tells some peers the address of a node that has no links, so that commands find it after it has moved. It
 /// does so again and again, since a peer that restarts forgets. Use it on its io_context's thread.
 class Herald {

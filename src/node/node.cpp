@@ -122,20 +122,18 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
           [this] { return setup_.now(); }, containment_, *this),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
                 room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
-      directory_(
-          setup_.station, [this] { return setup_.load_plan(); }, controls_, monitor_,
-          [this](const protocol::StopOutcome& outcome) {
-            loop_.post([this, outcome] {
-              spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
-                           to_text(outcome.tag));
-              if (outcome.complete) forget_arithmetic(setup_.folder);
-              tell(outcome);
-              if (meter_) meter_->stopped(outcome);
-              stopped_ = true;
-              stay_down();
-              quit();
-            });
-          }) {}
+      directory_(setup_, controls_, monitor_, [this](const protocol::StopOutcome& outcome) {
+        loop_.post([this, outcome] {
+          spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
+                       to_text(outcome.tag));
+          if (outcome.complete) forget_arithmetic(setup_.folder);
+          tell(outcome);
+          if (meter_) meter_->stopped(outcome);
+          stopped_ = true;
+          stay_down();
+          quit();
+        });
+      }) {}
 
 std::optional<int> Node::run() {
   if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);

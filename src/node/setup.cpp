@@ -3,9 +3,11 @@
 #include <malloc.h>
 
 #include "config/load.hpp"
+#include "folder/grown_facts.hpp"
 #include "net/listener.hpp"
 #include "node/arithmetic.hpp"
 #include "node/fit.hpp"
+#include "node/gains.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "os/system_clock.hpp"
@@ -89,7 +91,8 @@ Code load_code(const Options& options, const Setup& setup, const Cluster& planne
     code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
                         std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
   }
-  require_fit_with_kept(code.catalog, setup.shards, setup.folder);
+  require_fit_with_kept(code.catalog, setup.shards, setup.folder,
+                        [&] { return ask_for_facts(setup.station); });
   folder::keep_code(setup.folder, code.catalog);
   return code;
 }
@@ -139,6 +142,11 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
       folder(lock_folder(options)),
       listen_host(choose_host(options, station.cluster.nodes[station.node])) {
   warn_if_out_of_reach(listen_host, station.cluster);
+  const folder::Identity& identity = folder.identity();
+  station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
+  station.plan =
+      storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
+  station.generation = identity.generation;
   folder::NodePlan part = folder.load_node_plan();
   shards = std::move(part.shards);
   name = std::move(part.name);
@@ -146,6 +154,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   stops = std::move(part.stops);
   Code code = choose_code(options, *this, part.cluster);
   catalog = std::move(code.catalog);
+  facts = folder::note_facts(folder, catalog);
   if (!code.time_limits.empty()) {
     for (ShardSpec& shard : shards) {
       for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];
@@ -161,11 +170,6 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());
   ::malloc_trim(0);  // The rest of the federation is not needed again.
 
-  const folder::Identity& identity = folder.identity();
-  station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
-  station.plan =
-      storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
-  station.generation = identity.generation;
   station.origin = Duration{identity.origin_ns};
   station.correction = [this] { return clock.correction(); };
   // Before any worker starts, since one may have no peer of its own.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/facts.hpp"
 #include "containment/legacy.hpp"
 #include "folder/data_folder.hpp"
 #include "folder/kept_code.hpp"
@@ -36,6 +37,7 @@ struct Setup {
   folder::DataFolder folder;
   std::string listen_host;
   abi::Catalog catalog;
+  std::vector<TypeFacts> facts;  // See folder::noted_facts.
   std::optional<folder::KeptCode> codes;
   std::vector<ShardSpec> shards;  // Those with a copy on this node.
   std::string name;               // The federation's.

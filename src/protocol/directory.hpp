@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/facts.hpp"
 #include "base/ids.hpp"
 #include "history/excerpt.hpp"
 #include "protocol/client_messages.hpp"
@@ -90,8 +91,11 @@ struct StateAddress {
   std::uint16_t port = 0;
 };
 
+/// A node asks this before it starts with an enumerator that is new to it. The answer is NotedFacts.
+struct GetFacts {};
+
 using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, FindNodes, StateAddress>;
+                              Restart, GetReading, FindNodes, StateAddress, GetFacts>;
 
 struct NodeEntry {
   std::string name;
@@ -131,8 +135,7 @@ struct PortEntry {
 struct Ports {
   std::vector<Schema> schemas;
   std::vector<PortEntry> ports;
-  std::vector<Facts>
-      facts;  // For each schema, by the plan. An ingress port may have those of several readers.
+  std::vector<Facts> facts;  // For each schema. An ingress port may have those of several readers.
 };
 
 struct FederateEntry {
@@ -180,11 +183,17 @@ struct Whereabouts {
   std::vector<NodeEntry> nodes;  // In the order asked.
 };
 
+/// Of all the code that the node has started with in this generation.
+struct NotedFacts {
+  std::vector<TypeFacts> types;
+};
+
 /// The question was malformed or named something that does not exist.
 struct Unknown {
   std::string reason;
 };
 
-using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts>;
+using Answer =
+    std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts, NotedFacts>;
 
 }  // namespace tw::protocol

@@ -6,7 +6,7 @@ foreach(version 1 2 3 4 5 6 7)
   tagwarden_module(stays_${version} module/stays.cpp)
   target_compile_definitions(stays_${version} PRIVATE VERSION=${version})
 endforeach()
-foreach(version 1 5 6 7)
+foreach(version 1 5 6 7 8)
   tagwarden_module(till_${version} module/stays.cpp)
   target_compile_definitions(till_${version} PRIVATE VERSION=${version} SINK_ALONE)
 endforeach()
@@ -24,5 +24,5 @@ target_compile_definitions(code_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>
                                              SLOW_SYNCS="$<TARGET_FILE:slow_syncs>"
                                              COUNTING_MODULE="" BOOKS_MODULE="")
 add_dependencies(code_test product slow_syncs versions_1 versions_2 versions_3 versions_4 versions_5
-                 stays_1 stays_2 stays_3 stays_4 stays_5 stays_6 stays_7 till_1 till_5 till_6 till_7
+                 stays_1 stays_2 stays_3 stays_4 stays_5 stays_6 stays_7 till_1 till_5 till_6 till_7 till_8
                  tariffs_1 tariffs_2 tariffs_3 tariffs_4)

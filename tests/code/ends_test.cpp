@@ -153,6 +153,96 @@ TEST_F(Ends, AClientWithOtherUnitsOrEnumeratorsIsRefused) {
   }
 }
 
+TEST_F(Ends, AClientIsAlsoComparedOnAValueThatCameAfterThePlan) {
+  run(side_by_side, 1, 1);
+  for (const int version : {7, 1}) {  // Messages with that value may outlast a rollback.
+    stop();
+    put(version, version);
+    run_all();
+    EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), HasSubstr("kind value 2 is gift"));
+    EXPECT_THAT((refusal_to_read<milliseconds, WithFine>({.durable = "books"})),
+                HasSubstr("value 2 is gift"));
+    EXPECT_EQ((refusal_to_publish<milliseconds, Styled>()), "");
+    EXPECT_EQ((refusal_to_read<milliseconds, Fewer>({.ports = {"desk.passed"}})), "");
+  }
+}
+
+/// Node 0 is down while the desk gains `fine`.
+class MissedVersion : public Ends {
+ protected:
+  MissedVersion() {
+    addresses_.clear();
+    Cluster cluster = write_cluster(3);
+    for (NodeSpec& node : cluster.nodes) node.host = "localhost";  // A name takes longer to call.
+    write("cluster.toml", config::cluster_file_text(cluster));
+    put(1, 1);
+    write("books.toml", in_a_row);
+    EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+    nodes_.resize(3);
+    run_all();
+    end(0);
+    for (const NodeId node : {1, 2}) EXPECT_THAT(start_with(node, 6, 1), HasSubstr("ready on"));
+  }
+
+  void end(NodeId node) {
+    if (!nodes_[node]) return;
+    nodes_[node]->signal(SIGKILL);
+    nodes_[node]->exit_code();
+    nodes_[node] = nullptr;
+  }
+
+  /// Returns what the node says until it is ready, or has given up.
+  std::string start_with(NodeId node, int desk, int till) {
+    end(node);
+    put(desk, till);
+    run_node(node);
+    std::string said;
+    await("a verdict", [&] {
+      said = nodes_[node]->err();
+      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
+    });
+    if (said.find("Undo") != std::string::npos) std::exchange(nodes_[node], nullptr)->exit_code();
+    return said;
+  }
+};
+
+TEST_F(MissedVersion, TheOtherNodesSpeakForIt) {
+  EXPECT_THAT(start_with(0, 7, 1), HasSubstr("Desk (given.kind value 2 was fine, and is now gift)"));
+  EXPECT_THAT(start_with(0, 1, 7), HasSubstr("with Desk (passed.kind value 2 was fine, and is now gift)"));
+  EXPECT_THAT(start_with(0, 6, 6), HasSubstr("ready on"));
+}
+
+TEST_F(MissedVersion, TheyDoSoAfterARollbackToo) {
+  for (const NodeId node : {1, 2}) ASSERT_THAT(start_with(node, 1, 1), HasSubstr("ready on"));
+  EXPECT_THAT(start_with(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+}
+
+TEST_F(MissedVersion, ANodeThatHadNobodyToAskBarsNoOther) {
+  for (const NodeId node : {1, 2}) end(node);
+  ASSERT_THAT(start_with(0, 7, 1), HasSubstr("ready on"));
+  EXPECT_THAT(start_with(1, 6, 1), HasSubstr("ready on"));
+}
+
+TEST_F(Ends, AChangeBringsThePlanAValueThatTheLastCodeHas) {
+  run(R"(
+module = ["stays.so", "till.so"]
+ingress.stays = {}
+federate.desk.type = "Desk"
+federate.till.type = "Till"
+connect = [{ from = "stays", to = "till" }, { from = "stays", to = "desk" }]
+)",
+      1, 1);
+  stop();
+  put(6, 1);
+  run_all();
+  stop();
+  for (const char* verdict : {"type grown", "nothing to change"}) {
+    Program& change = command({"change", "books.toml"});
+    EXPECT_EQ(change.exit_code(), 0) << change.err();
+    EXPECT_THAT(change.out(), HasSubstr(verdict));
+  }
+}
+
 TEST_F(Ends, AClientMayKnowFewerOrMoreValuesOrTakePlainNumbers) {
   run(side_by_side, 1, 7);
   EXPECT_EQ((refusal_to_publish<milliseconds, Styled>()), "");

@@ -212,9 +212,29 @@ connect = [{ from = "stays", to = "till" }]
     nodes_[0]->exit_code();
   }
 
+  /// Leaves a stopped folder whose plan has no facts. It has run version 6, and keeps 5 as well.
+  void inherit_both_names() {
+    stop();
+    const fs::path data = folder_ / "tagwarden-data/node0";
+    fs::rename(data, folder_ / "earlier");
+    const folder::FolderView earlier{folder_ / "earlier"};
+    Plan plan = earlier.load_plan();
+    for (ShardSpec& shard : plan.shards) shard.facts.clear();
+    folder::DataFolder::create(data, folder::Packer{plan}.kit_for(0),
+                               folder::new_identity(folder::fingerprint(plan), earlier.identity().origin_ns));
+    put(6);
+    run_all();
+    stop();
+    fs::copy(earlier.path() / "code", data / "code", fs::copy_options::recursive);
+  }
+
   /// Starts the node with that version.
   void expect_refusal(int version, const std::string& cause) {
     put(version);
+    expect_refusal(cause);
+  }
+
+  void expect_refusal(const std::string& cause) {
     run_node(0);
     await("a verdict", [&] {
       const std::string said = nodes_[0]->err();
@@ -240,19 +260,19 @@ TEST_P(GrownSink, ThatValueGetsAnotherMeaningOnlyByAChange) {
   expect_refusal(5, "stays.kind value 2 was fine, and is now gift");
 }
 
-TEST_P(GrownSink, VersionsThatAnEarlierReleaseKeptBarNoEdit) {
-  stop();
-  const fs::path data = folder_ / "tagwarden-data/node0";
-  fs::rename(data, folder_ / "earlier");
-  const folder::FolderView earlier{folder_ / "earlier"};
-  Plan plan = earlier.load_plan();
-  for (ShardSpec& shard : plan.shards) shard.facts.clear();
-  folder::DataFolder::create(data, folder::Packer{plan}.kit_for(0),
-                             folder::new_identity(folder::fingerprint(plan), earlier.identity().origin_ns));
-  put(6);
+TEST_P(GrownSink, AVersionThatAnEarlierReleaseKeptReturnsOnlyByAChange) {
+  inherit_both_names();
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(5, "stays.kind value 2 was fine, and is now gift"));
+  std::ofstream{folder_ / module_, std::ios::app} << '\n';
+  ASSERT_NO_FATAL_FAILURE(expect_refusal("stays.kind value 2 was fine, and is now gift"));
+  Program& change = command({"change", "books.toml"});
+  EXPECT_EQ(change.exit_code(), 0) << change.err();
+  EXPECT_THAT(change.out(), HasSubstr("value 2 was fine"));
   run_all();
-  stop();
-  fs::copy(earlier.path() / "code", data / "code", fs::copy_options::recursive);
+}
+
+TEST_P(GrownSink, VersionsThatAnEarlierReleaseKeptBarNoEdit) {
+  inherit_both_names();
   std::ofstream{folder_ / module_, std::ios::app} << '\n';
   run_node(0);
   await("a verdict", [&] {
@@ -260,6 +280,12 @@ TEST_P(GrownSink, VersionsThatAnEarlierReleaseKeptBarNoEdit) {
     return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
   });
   EXPECT_THAT(nodes_[0]->err(), HasSubstr("ready on"));
+}
+
+TEST_P(GrownSink, ADamagedRecordOfFactsBarsNoStart) {
+  stop();
+  write("tagwarden-data/node0/facts", "garbled");
+  run_all();
 }
 
 /// The sender's enum has gained a value since the plan, and its sink is in another module.
@@ -339,6 +365,14 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
 };
 
 TEST_F(GrownSender, ItsSinkMayGainTheSameValue) { restart_with(6, 6); }
+
+TEST_F(GrownSender, ToAChangeItsSinkMaySpellThatValueInItsOwnStyle) {
+  stop();
+  put(6, 8);
+  Program& change = command({"change", "books.toml"});
+  EXPECT_EQ(change.exit_code(), 0) << change.err();
+  EXPECT_THAT(change.out(), AllOf(HasSubstr("type grown"), testing::Not(HasSubstr("type changed"))));
+}
 
 TEST_F(GrownSender, BothGiveThatValueAnotherMeaningOnlyByAChange) { expect_that_only_a_change_brings(5, 5); }
 

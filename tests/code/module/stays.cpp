@@ -1,6 +1,6 @@
 // Versions of a ledger whose bytes are the same, and mean something else. Version 2 has another unit of time,
 // 3 its enum in another order, and 4 its State's fields. Version 5 only renames types and adds to the enum.
-// Version 6 adds another value in the same place, and 7 that of 5, with no renaming.
+// Version 6 adds another value in the same place, and 7 that of 5, with no renaming. 8 is 6 in another style.
 
 #include <tagwarden/module.hpp>
 
@@ -15,6 +15,8 @@ using Kind = Booking;
 enum class Kind : std::uint8_t { charge, refund, fine };
 #elif VERSION == 7
 enum class Kind : std::uint8_t { charge, refund, gift };
+#elif VERSION == 8
+enum class Kind : std::uint8_t { charge, refund, Fine };  // NOLINT(readability-identifier-naming)
 #else
 enum class Kind : std::uint8_t { charge, refund };
 #endif

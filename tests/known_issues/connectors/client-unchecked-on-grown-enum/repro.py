@@ -1,4 +1,4 @@
-"""A client has another name for a value that came with a restart. --control: the plan has the value."""
+"""A restart adds a value that a running client has another name for. --control: the client comes later."""
 import enum
 
 import tagwarden as tw
@@ -29,14 +29,18 @@ GROWN = "CLEAR SLOW FAST_LANE"
 Path = enum.Enum("Path", "CLEAR SLOW BLOCKED", start=0)
 
 
-def scenario(rig):
-    rig.write("guard.py", MODULE % (GROWN if CONTROL else "CLEAR SLOW"))
-    rig.write("fed.toml", FILE)
-    rig.create(1)
+def grow(rig):
     rig.write("guard.py", MODULE % GROWN)
     rig.ask("restart", "--allow-outage")
     rig.healthy()
-    books = rig.tail("--durable", "books")
+
+
+def scenario(rig):
+    rig.write("guard.py", MODULE % "CLEAR SLOW")
+    rig.write("fed.toml", FILE)
+    rig.create(1)
+    if CONTROL:
+        grow(rig)
     with tw.Client(cluster="cluster.toml") as client, client.publisher() as publisher:
         try:
             gate = publisher.port("gate", Path)
@@ -44,8 +48,9 @@ def scenario(rig):
             if "value 2" not in str(error):
                 raise
             return False, f"refused: {error}"
+        grow(rig)
         gate.publish(Path.BLOCKED)
-    read = until(books, 20, "the guard")[0]["value"]
+    read = until(rig.tail("--durable", "books"), 20, "the guard")[0]["value"]
     return read == "Path.FAST_LANE", f"the client sent {Path.BLOCKED}, and the guard read {read}"
 
 

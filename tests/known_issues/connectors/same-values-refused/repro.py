@@ -33,8 +33,8 @@ subscriber.books.from = "guard.read"
 connect = [{ from = "gate", to = "probe.ask" }, { from = "probe.brakes", to = "guard.brakes" }]
 """
 CASES = {
-    "two prefixes": ("kClear kTooClose", "PATH_CLEAR PATH_TOO_CLOSE", "CLEAR TOO_CLOSE"),
-    "a digit first": ("k20Ft k40Ft", "_20FT _40FT", "K20_FT K40_FT"),
+    "two prefixes": ("ROUTE_CLEAR ROUTE_SHUT", "PATH_CLEAR PATH_SHUT", "CLEAR SHUT"),
+    "a prefix on some names": ("PATH_CLEAR PATH_SHUT OTHER", "CLEAR SHUT OTHER", "CLEAR SHUT"),
     "an alias first": ({"first": 0, "clear": 0, "blocked": 1}, "CLEAR BLOCKED", "FIRST BLOCKED"),
 }
 

@@ -1,4 +1,4 @@
-"""2 went from GO to STOP under b8dfaeb, and GO returns after the upgrade. --control: 2 was always STOP.
+"""2 went from GO to STOP under b8dfaeb, and GO returns with the upgrade. --control: one start later.
 
 TAGWARDEN_EARLIER is where b8dfaeb is installed.
 """
@@ -49,20 +49,25 @@ def scenario():
         raise Broken("set TAGWARDEN_EARLIER to an installed b8dfaeb")
     os.environ["PYTHONPATH"] = earlier + "/lib/python3/dist-packages"
     write("fed.toml", FILE)
-    write("crane.py", MODULE % ("STOP = 2" if CONTROL else "GO = 2"))
+    write("crane.py", MODULE % "GO = 2")
     cluster = Cluster(program=earlier + "/bin/tagwarden")
     cluster.init(), cluster.start(), cluster.stop()
     write("crane.py", MODULE % "STOP = 2")
-    cluster.start(), cluster.stop()
-    cluster.program, os.environ["PYTHONPATH"] = None, path
-    write("obeyed.txt", "")
     cluster.start()
-    until("STOP", lambda: "STOP" in read("obeyed.txt"))
-    sender, = {code for shard in cluster.status()["shards"] for code in shard["code"]}
-    write("crane.py", MODULE % "GO = 2" + "# A comment.\n")
-    cluster.tw("restart", "--wait", "8s", ok=(0, 2))
     time.sleep(2)
-    same = any(sender in shard["code"] for shard in cluster.status()["shards"])
+    sender, = {code for shard in cluster.status()["shards"] for code in shard["code"]}
+    cluster.stop()
+    cluster.program, os.environ["PYTHONPATH"] = None, path
+    if CONTROL:
+        cluster.start(), cluster.stop()
+    write("obeyed.txt", "")
+    write("crane.py", MODULE % "GO = 2")
+    cluster.start(wait=False)
+    until("a command", lambda: read("obeyed.txt") or cluster.nodes["a"].poll() is not None)
+    if not read("obeyed.txt"):
+        return False, "the nodes refuse that code"
+    time.sleep(2)
+    same = any(sender in shard.get("code", []) for shard in cluster.status()["shards"])
     last = read("obeyed.txt").split()[-1]
     return same and last == "GO", f"the guard still sends STOP: {same}; the drive obeys {last}"
 

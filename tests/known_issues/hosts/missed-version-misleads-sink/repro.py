@@ -1,4 +1,7 @@
-"""A sink's node misses the version in which 2 is GO, and gets one with STOP. --control: STOP is 3."""
+"""A sink's node misses the version in which 2 is GO, and starts with STOP while the others are frozen.
+
+--control: they answer.
+"""
 import signal
 
 from rig import CONTROL, Cluster, main, read, until, write
@@ -56,8 +59,15 @@ def scenario():
         cluster.kill([name], signal.SIGTERM), cluster.start([name])
     cluster.kill(["a"])
     until("the move", lambda: codes() - first)
-    write("crane.py", MODULE % ("GO = 2; STOP = 3" if CONTROL else "STOP = 2"))
+    write("crane.py", MODULE % "STOP = 2")
+    write("a.log", "")
+    others = [] if CONTROL else [cluster.nodes[name] for name in "bc"]
+    for node in others:
+        node.send_signal(signal.SIGSTOP)
     cluster.start(["a"], wait=False)
+    until("a verdict", lambda: "ready on" in read("a.log") or cluster.nodes["a"].poll() is not None)
+    for node in others:
+        node.send_signal(signal.SIGCONT)
     until("a command", lambda: read("obeyed.txt") or cluster.nodes["a"].poll() is not None)
     obeyed = set(read("obeyed.txt").split())
     return "STOP" in obeyed, f"the guard sends GO, and the drive obeys {sorted(obeyed)}"
