@@ -42,7 +42,7 @@ Seed 1503 then showed a restored copy taking a dead process's late mark, so only
 
 **Cost.** A disk from before the last 128 starts of both other copies must be replaced. Format 3 has the lists, in the state's slots of 4 KiB as they were. `Hello` and `Report` grew, and `Vouched` is new.
 
-**Left.** A backup that was taken while its node ran, tried with only one other copy, and restored before that node has restarted, while the real node of the other copy restarts. No start of the real nodes is then missing from it, and the starts are just what they would be if that other copy had been restored, which must be survived.
+**Left then.** A backup that was taken while its node ran, tried with only one other copy, and restored before that node has restarted, while the real node of the other copy restarts. No start of the real nodes is then missing from it, and the starts are just what they would be if that other copy had been restored, which must be survived.
 
 **Tests.** `TriedBackups.*` and `TriedBackupsOfTwo.*`. Eight of them failed with the earlier rule; those of backups that were not tried guard against a false alarm. The known issue's script passes, and so does the first find's. Backups taken node by node still wait for a vouch, and go on with it.
 `Forks.DoNotShutOutTwoThatRun` fails if a copy trusts its roster before its claim, and if no disk is judged.
@@ -58,9 +58,34 @@ Seed 1503 then showed a restored copy taking a dead process's late mark, so only
 
 **Cost.** An export grows by up to 3 KiB for each copy. `change` now also refuses what would halt the nodes: two old disks beside a newer one, and a disk that is older than the lists.
 
-**Left**, as known issues. No fix was tried for either.
+## A trial of two copies, and one under an earlier release
 
-- `live-backup-tried-by-two` is the case above. The starts cannot tell it from an old disk, so it needs a mark in the entries themselves.
-- `tried-backup-after-128-restarts`: one real disk has forgotten the backup's time, and the other was not in the trial. A backup that was not tried looks the same (`TriedBackups.AndWhileEitherOtherRemembers`), so a fix would refuse both.
+That fix left three cases. Each lost 20 of 30 charges. We had thought that the first needed a mark in the entries, and that the second looked like a backup that was not tried. Both guesses were wrong.
 
-A backup that was taken and tried under an earlier release has no starts, so it passes for an old disk too.
+| Case | What shows it | Tests in `TriedBackups` |
+|---|---|---|
+| `live-backup-tried-by-two`: the backup lacks no start of its own, so the real second disk passed for an old one | Two of three copies run only on a vouch. Its mark now comes with the end of that log. A disk that lacks the mark is older, if there is one history, so its log cannot go further. | `...AndTheirNodeHasNotRestarted`, `AreNoticedHoweverOften...`, `...AwaySinceTheBackup` |
+| `tried-backup-after-128-restarts`: one disk has forgotten, and the other was not in the trial | The backup has starts of its own that no other disk knows. One that was not tried has none, since each claim takes over the peers' lists. | `AreRefusedOnceTheSecond...`, `AreRefusedThoughTheirOwn...` |
+| Tried under b8dfaeb, and restored after its node has run under this release | It has no starts, so both others are later and have all that it committed. Yet its log is ahead of both. | `OfAnEarlierRelease...` |
+
+The first two rules apply only to a disk with a start that no other confirms. The rules are in `judge_disk`, so `change` has them too. The six tests fail without them.
+
+A restored disk may take entries before it has heard both peers, and would then seem to have gone further. So it first stores where its own log ended (`Ballot::own_end`). `NorOnceThatPartnerHasTakenEntries...` fails without that.
+
+| Option | Verdict |
+|---|---|
+| Refuse any disk that knows a start which both others lack | It halts a sound disk whose partner in a vouch comes back old (`ASoundDiskIsNotTakenForOne...`). |
+| A new mark every few seconds | What is saved before the next is unprotected, and 128 are soon used up. |
+| Look for the other's last entry in the backup's log | It may be trimmed, both histories may use the same term, and a deposed leader's tail is missing there too. |
+| Keep the log's end with all 128 starts | 6 KiB more do not fit the state's slot. Eight vouches of each peer do. |
+
+**Cost.** The ballot and an export grow by the vouches and `own_end`, and so do `Report` and `Vouched`. A disk that is 128 starts behind on its own node and on one other must now be replaced.
+A sound disk waits for a vouch if its partner is restored from before eight vouched starts that the third never heard of.
+
+**Left.** In each case a run with one old disk, which must be survived, leaves the same starts and log ends.
+
+- `live-backup-of-two-copies`. Such a shard is tried with plain starts. Those do not say that a disk is current: a leader's backup with an uncommitted tail, restored after its disk was replaced, also goes further than a start that it lacks.
+- The same with three copies, if the second node stayed down from the backup until the restore. Only the third then has the saved entries, just as a deposed leader has its tail.
+- `tried-backup-restored-at-upgrade`. No disk has any start, and a higher term is what a sound disk has after one other was cut off and the third restored. After the upgrade, a backup whose log is not ahead passes too, and keeps any entry whose term and index both histories used.
+
+A stored commit index would tell most of these from a tail. It would need a write with each commit, and no earlier release has one. It was not tried.

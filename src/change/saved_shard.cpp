@@ -228,6 +228,8 @@ void note_starts(SavedShard& saved, const ShardSpec& spec, NodeId node, const st
   const auto place = std::ranges::find(spec.copies, node, &WorkerAddress::node);
   saved.copy = static_cast<std::uint32_t>(place - spec.copies.begin());
   saved.starts = ballot.starts;
+  saved.vouches = ballot.vouches;
+  saved.own_end = ballot.own_end;
 }
 
 }  // namespace tw::change

@@ -57,6 +57,8 @@ struct SavedShard {
   std::vector<Facts> facts;   // For each type, by the code that ran last, as far as that is kept.
   std::uint32_t copy = none;  // Which of the shard's copies it is, if its `starts` were read.
   storage::Starts starts{};
+  storage::Vouches vouches{};
+  std::optional<storage::Position> own_end{};
 
   static constexpr std::size_t format_2_fields = 11;
 };

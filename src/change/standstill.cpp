@@ -12,16 +12,18 @@ namespace {
 
 /// Terms and indices rank copies only within one history.
 void find_strangers(const Plan& plan, const std::vector<SavedShard>& copies, Standstill& still) {
-  std::vector<replication::DiskStarts> disks(plan.shards.size());
+  std::vector<replication::DiskTraces> disks(plan.shards.size());
   for (const SavedShard& copy : copies) {
-    if (copy.copy != none && copy.last > 0) disks.at(copy.id).at(copy.copy) = &copy.starts;
+    if (copy.copy == none || copy.last == 0) continue;
+    const storage::Position end = copy.own_end.value_or(storage::Position{copy.term, copy.last});
+    disks.at(copy.id).at(copy.copy).emplace(replication::Traces{copy.starts, copy.vouches, end});
   }
   for (const ShardSpec& shard : plan.shards) {
     const auto name_of = [&](replication::CopyId copy) {
       return plan.cluster.nodes.at(shard.copies.at(copy).node).name;
     };
     for (replication::CopyId copy = 0; copy < shard.copies.size(); ++copy) {
-      if (disks[shard.id].at(copy) == nullptr) continue;
+      if (!disks[shard.id].at(copy)) continue;
       if (const auto stranger = replication::judge_disk(disks[shard.id], copy)) {
         still.obstacles.push_back(fmt::format("in shard {}, {}", shard.id, describe(*stranger, name_of)));
         break;

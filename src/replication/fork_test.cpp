@@ -75,9 +75,14 @@ TEST_F(Forks, TwoOldDisksWaitForAVouchSinceTheyLookTheSame) {
 }
 
 /// Three disks of one stop, started on a bench. Returns copy 0's once it has the highest term.
-MemoryLog::Image try_out(const Disks& backups, std::span<const Origin> origins, std::uint32_t copies = 3) {
+MemoryLog::Image try_out(const Disks& backups, std::span<const Origin> origins, std::uint32_t copies = 3,
+                         std::size_t restarts = 0) {
   sim::Group bench{{.copies = copies, .seed = 2}};
   for (CopyId copy = 0; copy < origins.size(); ++copy) bench.restart(copy, origins[copy], backups.at(copy));
+  for (; restarts > 0; --restarts) {
+    bench.run(200ms);
+    for (CopyId copy = 0; copy < origins.size(); ++copy) bench.restart(copy, origins[copy]);
+  }
   bench.payload_bytes = 32;
   const auto works = [&] { return bench.run_until([&] { return bench.leader().has_value(); }); };
   for (int run = 0; run < 10 && works(); ++run) {
@@ -120,6 +125,27 @@ struct TriedBackups : sim::Scenario {
   void expect_it_to_catch_up(const MemoryLog::Image& disk) {
     group.restart(0, Origin::restarted, disk);
     EXPECT_TRUE(becomes_healthy());
+  }
+
+  void restart_until_it_forgets(CopyId copy, std::size_t times = storage::starts_kept + 1) {
+    for (; times > 0; --times) {
+      group.restart(copy);
+      ASSERT_TRUE(group.run_until([&] { return role(copy) == Role::follower; }));
+    }
+  }
+
+  /// Copy 2 is away while the others are vouched for, and never hears of that.
+  void run_two_on_a_vouch() {
+    group.power_off(2);
+    for (const CopyId copy : {0, 1}) group.restart(copy, Origin::vouched);
+    ASSERT_TRUE(commits());
+    group.run(100ms);
+  }
+
+  /// As an earlier release would have left it.
+  static MemoryLog::Image without_starts(MemoryLog::Image disk) {
+    disk.ballot = {disk.ballot.term, disk.ballot.voted_for, disk.ballot.incarnation};
+    return disk;
   }
 
   void replace_both_others() {
@@ -171,6 +197,68 @@ TEST_F(TriedBackups, AreNoticedByTwoThatRunThoughNoRealNodeHasRestarted) {
   group.run(1s);
   EXPECT_EQ(role(0), Role::halted);
   EXPECT_TRUE(commits());
+}
+
+TEST_F(TriedBackups, AreNoticedThoughOnlyTwoWereTriedAndTheirNodeHasNotRestarted) {
+  group.run(100ms);
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "has run beside another disk of copy 1");
+}
+
+TEST_F(TriedBackups, AreNoticedHoweverOftenTwoWereTried) {
+  group.run(100ms);
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2), 3, 2 * storage::vouches_kept),
+                "has run beside");
+}
+
+TEST_F(TriedBackups, AreNoticedThoughTheThirdWasAwaySinceTheBackup) {
+  group.power_off(2);
+  group.run(100ms);
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "has run beside");
+}
+
+TEST_F(TriedBackups, AreRefusedOnceTheSecondOfTwoThatWereTriedCannotRemember) {
+  restart_until_it_forgets(1);
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "too old to tell");
+}
+
+TEST_F(TriedBackups, AreRefusedThoughTheirOwnStartsAreForgottenToo) {
+  restart_until_it_forgets(1);
+  restart_until_it_forgets(0);
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "too old to tell");
+}
+
+TEST_F(TriedBackups, OfAnEarlierReleaseAreNoticedOnceTheirNodeHasRunUnderThisOne) {
+  group.run(100ms);
+  expect_a_halt(without_starts(try_out(backups, plainly)), "from before the upgrade");
+}
+
+TEST_F(TriedBackups, OneOfAnEarlierReleaseThatWasNotTriedCatchesUp) {
+  group.run(100ms);
+  expect_it_to_catch_up(without_starts(backups[0]));
+}
+
+TEST_F(TriedBackups, ASoundDiskIsNotTakenForOneWhenItsPartnerInAVouchComesBackOld) {
+  run_two_on_a_vouch();
+  group.restart(1, Origin::restarted, backups[1]);
+  group.restart(0);
+  group.restart(2);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(TriedBackups, NorOnceThatPartnerHasTakenEntriesWithoutHearingTheThird) {
+  run_two_on_a_vouch();
+  const Index end = log(1).last();
+  group.restart(2, Origin::vouched);
+  group.filter = [](CopyId, CopyId to, const Message& message) {
+    return to != 2 || !(std::holds_alternative<Vouched>(message) || std::holds_alternative<Hello>(message));
+  };
+  group.restart(1, Origin::restarted, backups[1]);
+  ASSERT_TRUE(group.run_until([&] { return log(1).synced() > end; }));
+  for (CopyId copy = 0; copy < 3; ++copy) group.power_off(copy);
+  group.run(50ms);
+  group.filter = {};
+  group.start_all(Origin::restarted);
+  EXPECT_TRUE(becomes_healthy());
 }
 
 TEST_F(TriedBackups, AreRefusedOnceTheOthersCannotRemember) {

@@ -119,6 +119,7 @@ void Local::save_incarnation(std::uint64_t incarnation, CopyId voted_for) {
 void Local::save_start(CopyId copy, StartNumber start) {
   storage::Ballot ballot = log_.ballot();
   ballot.roster.at(copy) = start;
+  if (copy == settings_.self) ballot.own_end.reset();
   // One that has never claimed goes by a number that its disk does not hold.
   if (count_of(start) > 0) add_starts(ballot.starts.at(copy), {&start, 1});
   save_with_starts(ballot);
@@ -128,6 +129,27 @@ void Local::save_starts(const Starts& starts) {
   storage::Ballot ballot = log_.ballot();
   for (CopyId copy = 0; copy < max_copies; ++copy) add_starts(ballot.starts[copy], starts[copy]);
   if (ballot.starts != log_.ballot().starts) save_with_starts(ballot);
+}
+
+void Local::save_vouch(CopyId copy, const storage::Vouch& vouch) {
+  storage::Ballot ballot = log_.ballot();
+  if (std::ranges::binary_search(ballot.starts.at(copy), vouch.mark)) return;
+  add_starts(ballot.starts[copy], {&vouch.mark, 1});
+  if (copy == settings_.self) {
+    ballot.own_end.reset();
+  } else {
+    std::vector<storage::Vouch>& vouches = ballot.vouches[copy];
+    if (vouches.size() == storage::vouches_kept) vouches.erase(vouches.begin());
+    vouches.push_back(vouch);
+  }
+  save_with_starts(ballot);
+}
+
+void Local::keep_own_end() {
+  if (log_.ballot().own_end) return;
+  storage::Ballot ballot = log_.ballot();
+  ballot.own_end = end_of(log_);
+  log_.save_ballot(ballot);
 }
 
 void Local::save_with_starts(const storage::Ballot& ballot) {

@@ -79,6 +79,13 @@ class Local {
   [[nodiscard]] Starts starts_to_tell() const;
   /// Adds them to those that are known, and leaves the roster as it is.
   void save_starts(const Starts& starts);
+  [[nodiscard]] const Vouches& vouches() const { return log_.ballot().vouches; }
+  /// Its mark goes among the starts.
+  void save_vouch(CopyId copy, const storage::Vouch& vouch);
+  /// How far the log had come in the history that its starts tell of.
+  [[nodiscard]] Position own_end() const { return log_.ballot().own_end.value_or(end_of(log_)); }
+  /// Call before taking entries without the other disks' starts. It holds until a start of its own is saved.
+  void keep_own_end();
   /// Unlike any other that counts as many starts as `count`.
   StartNumber new_start_number(std::uint64_t count);
   /// From now on it goes by its own number in the roster.

@@ -14,6 +14,7 @@ namespace tw::replication {
 using storage::Roster;
 using storage::StartNumber;
 using storage::Starts;
+using storage::Vouches;
 /// When the processes in a roster started, as far as that is known. It is not stored.
 using StartTimes = std::array<std::optional<Time>, std::tuple_size_v<Roster>>;
 
@@ -97,6 +98,8 @@ struct Report {
   Roster roster{};  // As far as it is on the sender's disk.
   StartTimes started{};
   std::optional<Starts> starts;  // Unless the asker holds them.
+  Vouches vouches{};
+  Position own_end{};  // As in the ballot, or else `end`.
   StartNumber start = 0;
 };
 
@@ -123,6 +126,7 @@ struct SignOfLife {
 /// be kept among the starts.
 struct Vouched {
   StartNumber mark = 0;
+  Position end{};          // Of the sender's log as it started.
   bool is_answer = false;  // The receiver's mark has been stored.
   StartNumber start = 0;
 };

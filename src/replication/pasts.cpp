@@ -10,17 +10,68 @@ namespace {
 enum class Verdict : std::uint8_t { known, lacking, forgotten };
 
 /// What `own`'s disk says to the starts of `own` that are on `other`'s.
-Verdict verdict(const DiskStarts& disks, CopyId own, CopyId other) {
-  const std::vector<StartNumber>& made = (*disks[own])[own];
-  const std::vector<StartNumber>& told = (*disks[other])[own];
+Verdict verdict(const DiskTraces& disks, CopyId own, CopyId other) {
+  const std::vector<StartNumber>& made = disks[own]->starts[own];
+  const std::vector<StartNumber>& told = disks[other]->starts[own];
   const auto comparable =
       made.size() < storage::starts_kept ? told.begin() : std::ranges::lower_bound(told, made.front());
   if (!told.empty() && comparable == told.end()) return Verdict::forgotten;
   return std::includes(made.begin(), made.end(), comparable, told.end()) ? Verdict::known : Verdict::lacking;
 }
 
+/// Whether `test` holds for every other disk that is at hand.
+template <class Test>
+bool all_others(const DiskTraces& disks, CopyId copy, const Test& test) {
+  for (CopyId other = 0; other < max_copies; ++other) {
+    if (other != copy && disks[other] && !test(*disks[other])) return false;
+  }
+  return true;
+}
+
+/// Whether no disk but that of `holder` has this start of `of`, though each would remember it.
+bool is_only_on(const DiskTraces& disks, CopyId holder, CopyId of, StartNumber start) {
+  return all_others(disks, holder, [&](const Traces& disk) {
+    const std::vector<StartNumber>& known = disk.starts[of];
+    return (known.size() < storage::starts_kept || start > known.front()) &&
+           !std::ranges::binary_search(known, start);
+  });
+}
+
+/// Whether the disk has been started in a way that no other can confirm, as any backup that was tried has.
+bool has_unconfirmed_start(const DiskTraces& disks, CopyId copy) {
+  const std::vector<StartNumber>& own = disks[copy]->starts[copy];
+  const auto lacks_latest = [&](const Traces& disk) {
+    return !std::ranges::binary_search(disk.starts[copy], own.back());
+  };
+  return !own.empty() &&
+         (all_others(disks, copy, lacks_latest) ||
+          std::ranges::any_of(own, [&](StartNumber start) { return is_only_on(disks, copy, copy, start); }));
+}
+
+/// Whether `own` has forgotten the last starts of it that `other` knows, but perhaps for one claim. The marks
+/// that followed that claim may be lower, and so have gone before it.
+bool has_all_but_forgotten(const DiskTraces& disks, CopyId own, CopyId other) {
+  const std::vector<StartNumber>& made = disks[own]->starts[own];
+  const std::vector<StartNumber>& told = disks[other]->starts[own];
+  return made.size() == storage::starts_kept && !told.empty() && told.back() <= made.front();
+}
+
+/// A disk of `other` that lacks a vouched start is older than that start, if there is one history. So its log
+/// cannot go further than the one that was vouched for.
+bool has_run_beside_another(const DiskTraces& disks, CopyId copy, CopyId other) {
+  std::size_t unknown = 0;
+  for (const storage::Vouch& vouch : disks[copy]->vouches[other]) {
+    if (!is_only_on(disks, copy, other, vouch.mark)) continue;
+    if (disks[other]->end > vouch.end) return true;
+    ++unknown;
+  }
+  // The first is no longer kept. A blank disk shows nothing, and without a third any old one looks like this.
+  return unknown == storage::vouches_kept && disks[other]->end.index > 0 &&
+         std::ranges::all_of(disks, [](const auto& disk) { return disk.has_value(); });
+}
+
 /// Finds a disk that the signs point to, and not to another as well.
-std::optional<Stranger> single_out(const DiskStarts& disks, CopyId copy,
+std::optional<Stranger> single_out(const DiskTraces& disks, CopyId copy,
                                    const std::function<bool(CopyId)>& is_current) {
   using Sign = Stranger::Sign;
   std::size_t others = 0;
@@ -29,7 +80,7 @@ std::optional<Stranger> single_out(const DiskStarts& disks, CopyId copy,
   CopyId lacker = copy;
   bool is_old = true;
   for (CopyId other = 0; other < max_copies; ++other) {
-    if (other == copy || disks[other] == nullptr) continue;
+    if (other == copy || !disks[other]) continue;
     ++others;
     const Verdict theirs = verdict(disks, other, copy);
     if (theirs == Verdict::forgotten) ++forgotten;
@@ -46,21 +97,38 @@ std::optional<Stranger> single_out(const DiskStarts& disks, CopyId copy,
   // the newer lacks.
   if (lacking == 1 && (is_old || (is_current && is_current(lacker))))
     return Stranger{copy, Sign::forked, lacker};
+
+  // An earlier release kept no starts. But the others' disks are later, so they have all that it committed.
+  const Traces& disk = *disks[copy];
+  const auto is_behind = [&](const Traces& later) { return later.end.index > 0 && later.end < disk.end; };
+  if (others > 0 && is_old && disk.starts[copy].empty() && all_others(disks, copy, is_behind))
+    return Stranger{copy, Sign::old_but_ahead};
+  return std::nullopt;
+}
+
+/// Finds a disk that has run with one other copy, whose present disk shows no start that the trial lacks.
+std::optional<Stranger> find_trial_of_two(const DiskTraces& disks, CopyId copy) {
+  if (!has_unconfirmed_start(disks, copy)) return std::nullopt;
+  for (CopyId other = 0; other < max_copies; ++other) {
+    if (other == copy || !disks[other]) continue;
+    if (has_all_but_forgotten(disks, other, copy)) return Stranger{copy, Stranger::Sign::forgotten};
+    if (has_run_beside_another(disks, copy, other)) return Stranger{copy, Stranger::Sign::ran_beside, other};
+  }
   return std::nullopt;
 }
 
 }  // namespace
 
-std::optional<Stranger> judge_disk(const DiskStarts& disks, CopyId copy,
+std::optional<Stranger> judge_disk(const DiskTraces& disks, CopyId copy,
                                    const std::function<bool(CopyId)>& is_current) {
   if (const std::optional<Stranger> found = single_out(disks, copy, is_current)) return found;
   // Two have forked, and the third was away for both histories. Either may be the one that ran elsewhere.
   for (CopyId other = 0; other < max_copies; ++other) {
-    if (other != copy && disks[other] != nullptr && verdict(disks, copy, other) == Verdict::lacking &&
+    if (other != copy && disks[other] && verdict(disks, copy, other) == Verdict::lacking &&
         verdict(disks, other, copy) == Verdict::lacking && !single_out(disks, other, {}))
       return Stranger{copy, Stranger::Sign::forked, other};
   }
-  return std::nullopt;
+  return find_trial_of_two(disks, copy);
 }
 
 std::string describe(const Stranger& stranger, const std::function<std::string(CopyId)>& name_of) {
@@ -73,6 +141,18 @@ std::string describe(const Stranger& stranger, const std::function<std::string(C
         "the disks of {} and {} have different histories. Replace the one that has run elsewhere, as a "
         "backup that was tried out",
         name, name_of(stranger.other));
+  }
+  if (stranger.sign == Stranger::Sign::ran_beside) {
+    return fmt::format(
+        "the disk of {0} has run beside another disk of {1}. If it has run elsewhere, as a backup that was "
+        "tried out, replace it. If that of {1} was restored instead, vouch for {0}",
+        name, name_of(stranger.other));
+  }
+  if (stranger.sign == Stranger::Sign::old_but_ahead) {
+    return fmt::format(
+        "the disk of {} is from before the upgrade, yet ahead of the others, as a backup that was tried out "
+        "is: replace it",
+        name);
   }
   return fmt::format(
       "the disk of {} knows of starts that the other two never made. If it has run elsewhere, as a backup "
@@ -90,6 +170,8 @@ bool Pasts::note(CopyId from, const Report& report) {
   } else if (past.digest == 0 || report.answers.starts_held != past.digest) {
     return false;
   }
+  past.vouches = report.vouches;
+  past.end = report.own_end;
   past.roster = report.roster;
   past.joined_as = report.start;
   return true;
@@ -97,6 +179,11 @@ bool Pasts::note(CopyId from, const Report& report) {
 
 const Starts& Pasts::starts_on(CopyId copy) const {
   return copy == local_.settings().self ? local_.starts() : peers_[copy].starts;
+}
+
+Traces Pasts::traces_on(CopyId copy) const {
+  if (copy == local_.settings().self) return {local_.starts(), local_.vouches(), local_.own_end()};
+  return {peers_[copy].starts, peers_[copy].vouches, peers_[copy].end};
 }
 
 bool Pasts::has_heard_all() const {
@@ -112,8 +199,8 @@ bool Pasts::is_current(CopyId own, CopyId other) const {
 
 std::optional<Stranger> Pasts::judge(CopyId copy) const {
   if (peers_[copy].joined_as != 0 || !has_heard_all()) return std::nullopt;
-  DiskStarts disks{};
-  for (CopyId each = 0; each < local_.settings().copies; ++each) disks[each] = &starts_on(each);
+  DiskTraces disks{};
+  for (CopyId each = 0; each < local_.settings().copies; ++each) disks[each].emplace(traces_on(each));
   return judge_disk(disks, copy, [&](CopyId other) { return is_current(other, copy); });
 }
 

@@ -20,17 +20,26 @@ struct Stranger {
     unknown_to_both,  // It knows of starts of both others which their own disks lack.
     forked,           // It and `other` each lack a start of their own that is known elsewhere.
     forgotten,        // It is older than the others remember.
+    ran_beside,       // It has run beside a disk of `other` that the present one is no older form of.
+    old_but_ahead,    // It is from before starts were kept, and its log is ahead of all later ones.
   };
   CopyId copy = 0;
   Sign sign = Sign::unknown_to_both;
   CopyId other = 0;
 };
 
-/// The starts on each copy's disk. Null for one that is not at hand.
-using DiskStarts = std::array<const Starts*, max_copies>;
+/// What a disk shows of its history.
+struct Traces {
+  const Starts& starts;
+  const Vouches& vouches;
+  Position end;
+};
+
+/// Nothing for a copy whose disk is not at hand.
+using DiskTraces = std::array<std::optional<Traces>, max_copies>;
 
 /// Judges the disk of `copy` by the others. `is_current` says of another copy that its disk cannot be old.
-std::optional<Stranger> judge_disk(const DiskStarts& disks, CopyId copy,
+std::optional<Stranger> judge_disk(const DiskTraces& disks, CopyId copy,
                                    const std::function<bool(CopyId)>& is_current = {});
 
 /// What is wrong and the way out, for a person to read.
@@ -53,11 +62,14 @@ class Pasts {
  private:
   struct Past {
     Starts starts;
+    Vouches vouches;
+    Position end;
     std::uint64_t digest = 0;
     Roster roster{};
     StartNumber joined_as = 0;
   };
 
+  [[nodiscard]] Traces traces_on(CopyId copy) const;
   /// Whether `own` cannot be old, and so has no excuse for lacking a start that is on `other`'s disk.
   [[nodiscard]] bool is_current(CopyId own, CopyId other) const;
 

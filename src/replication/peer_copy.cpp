@@ -104,6 +104,7 @@ void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
 
 void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
   if (recovery_ && !recovery_->takes_entries()) return;
+  if (!trusts_rosters()) local_.keep_own_end();
   if (append.pull != from_leader) {
     if (!pulls_.accept(from, append)) return;
     adopt(append.term);
@@ -190,7 +191,7 @@ void PeerCopy::answer(CopyId to, const Hello& hello) {
   std::optional<Starts> starts = local_.starts_to_tell();
   if (hello.starts_held == digest_of(*starts)) starts.reset();
   local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token, saved_roster_,
-                         started_, std::move(starts)});
+                         started_, std::move(starts), local_.vouches(), local_.own_end()});
 }
 
 void PeerCopy::confirm_claims() {

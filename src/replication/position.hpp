@@ -1,19 +1,12 @@
 #pragma once
 
 #include <algorithm>
-#include <compare>
 
 #include "storage/log.hpp"
 
 namespace tw::replication {
 
-/// Names an entry. Two logs that hold the same position are the same up to it, and of two logs the one that
-/// ends at the greater position is the better.
-struct Position {
-  Term term = 0;
-  Index index = 0;
-  friend auto operator<=>(const Position&, const Position&) = default;
-};
+using storage::Position;
 
 inline Position position_at(const storage::Log& log, Index index) { return {log.term_at(index), index}; }
 inline Position end_of(const storage::Log& log) { return position_at(log, log.last()); }

@@ -4,22 +4,16 @@ namespace tw::replication {
 
 void VouchMarks::make() {
   const CopyId self = local_.settings().self;
-  own_ = local_.new_start_number(count_of(local_.roster()[self]));
-  save(self, own_);
+  own_ = {local_.new_start_number(count_of(local_.roster()[self])), end_of(local_.log())};
+  local_.save_vouch(self, own_);
   for (const CopyId peer : local_.peers()) is_owed_[peer] = true;
-}
-
-void VouchMarks::save(CopyId copy, StartNumber mark) {
-  Starts starts;
-  starts.at(copy) = {mark};
-  local_.save_starts(starts);
 }
 
 void VouchMarks::on_message(CopyId from, const Vouched& vouched) {
   if (!vouched.is_answer) {
-    save(from, vouched.mark);
+    local_.save_vouch(from, {vouched.mark, vouched.end});
     local_.send(from, Vouched{.mark = vouched.mark, .is_answer = true});
-  } else if (vouched.mark == own_) {
+  } else if (vouched.mark == own_.mark) {
     is_owed_[from] = false;
   }
 }
@@ -29,7 +23,7 @@ void VouchMarks::poll() {
   is_on_disk_ = is_on_disk_ || local_.log().settled();
   if (!is_on_disk_ || !local_.due(told_at_ + local_.settings().heartbeat)) return;
   for (const CopyId peer : local_.peers()) {
-    if (is_owed_[peer]) local_.send(peer, Vouched{.mark = own_});
+    if (is_owed_[peer]) local_.send(peer, Vouched{.mark = own_.mark, .end = own_.end});
   }
   told_at_ = local_.now();
 }

@@ -16,10 +16,8 @@ class VouchMarks {
   void poll();
 
  private:
-  void save(CopyId copy, StartNumber mark);
-
   Local& local_;
-  StartNumber own_ = 0;
+  storage::Vouch own_;
   bool is_on_disk_ = false;
   std::array<bool, max_copies> is_owed_{};
   Duration told_at_ = long_ago;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <functional>
 #include <limits>
@@ -32,6 +33,23 @@ using Roster = std::array<StartNumber, 3>;
 using Starts = std::array<std::vector<StartNumber>, 3>;
 inline constexpr std::size_t starts_kept = 128;
 
+/// Names an entry. Two logs that hold the same position are the same up to it, and of two logs the one that
+/// ends at the greater position is the better.
+struct Position {
+  Term term = 0;
+  Index index = 0;
+  friend auto operator<=>(const Position&, const Position&) = default;
+};
+
+/// A start that an operator vouched for, and where that copy's log then ended.
+struct Vouch {
+  StartNumber mark = 0;
+  Position end;
+};
+/// For each other copy, the last `vouches_kept` that it told of, oldest first.
+using Vouches = std::array<std::vector<Vouch>, 3>;
+inline constexpr std::size_t vouches_kept = 8;
+
 /// What a copy remembers beside its entries.
 struct Ballot {
   Term term = 0;
@@ -39,6 +57,9 @@ struct Ballot {
   std::uint64_t incarnation = 0;
   Roster roster{};
   Starts starts{};
+  Vouches vouches{};
+  /// Where the log ended before it took entries, if it has done so without the other disks' starts.
+  std::optional<Position> own_end{};
 
   static constexpr std::size_t format_2_fields = 3;
 };
