@@ -48,3 +48,13 @@ Its warning rests on a pruned incident log, and a change starts new ones, whose 
 
 **Fix.** If no copy has a shard's first excerpt, and the rest fill as much of the quota as that warning asks, the ending generation and those before it count as left behind. `incidents` then asks for their folders.
 **Cost.** It asks too where the first records had merely expired from a log that is over a third full. **Test.** `Bequests.SayThatRecordsHadBeenCrowdedOut`.
+
+## A change hid that it had only some records
+
+**Found by** reading what was left above. If a node had over 1 GiB or a damaged page, only `change` said so. If no copy had ever seen some records, nothing did. The heirlooms said that nothing was left behind.
+
+**Fix.** An export marks such a copy as partial. Unless each shard has one that is not, the generation counts as left behind, and `incidents` asks for its folders.
+**Cost.** One field in an export. It asks too where partial copies fill each other's holes. **Test.** `Bequests.SayThatNoCopyCouldPassOnAll`.
+
+**Left.** `earlier-releases-generation-not-carried`: a later change does not go back for a generation that an earlier release ended. `incidents` names it and exits with 2. Exports would need each such folder's plan and latest copy; that was not tried.
+What exceeds a quota cannot be both carried and within it, and stays in `generation-N`.

@@ -18,4 +18,12 @@ Closes `ops-failed-incident-log-unreported`. Found by a model testing the operat
 
 **Cost.** One field within the unreleased protocol 3.
 
-**Left.** Such a copy lends nothing until its restart. `incidents` reports no hole before the first record that it has, since that looks like expiry.
+**Left.** Such a copy lends nothing until its restart.
+
+## A hole before the first record
+
+`incidents` took whatever came before its first record for expired. With an only copy's incident log removed, it listed fewer timeouts and said nothing. It also missed a later hole that ended right before a record, as in a storm.
+
+**Fix.** Each copy's last page says which entries it never saw. If no copy at hand saw the one before, that is a hole. At the beginning it is reported until it would have expired.
+
+**Cost.** Nothing stores the age of a record that is gone. So disks that were all replaced after the last record had expired get the remark too. **Tests.** `Splicing.WhatNoCopySawBefore...` and `Splicing.AStretchThatEnds...` fail without the fix.

@@ -62,6 +62,12 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
                       "have gone early",
                       shard, to_text(*oldest)));
     }
+    if (const auto begin = kept_[shard].never_kept_before(plan().shards[shard].retention.incidents)) {
+      problems_.push_back(
+          fmt::format("these folders never had some records of shard {} from before {}, which may not have "
+                      "expired",
+                      shard, to_text(*begin)));
+    }
     for (const auto [from, until] : kept_[shard].holes()) {
       problems_.push_back(fmt::format("these folders lack some records of shard {} between {} and {}", shard,
                                       to_text(from), to_text(until)));

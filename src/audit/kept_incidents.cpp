@@ -9,6 +9,7 @@ namespace tw::audit {
 std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedRecords* inherited) {
   std::optional<std::string> damage;
   std::uint64_t bytes = 0;
+  history::IncidentPage& last = last_pages_.emplace_back();
   for (Index index = pages.first(); index <= pages.last(); ++index) {
     try {
       if (pages.position() != index) pages.seek(index);
@@ -16,6 +17,7 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedR
       auto page = from_bytes<history::IncidentPage>(*payload);
       bytes += storage::record_bytes(payload->size());
       oldest_page_ = std::min(oldest_page_, page.written);
+      last = {page.written, page.through, std::move(page.missing)};
       for (history::Excerpt& excerpt : page.excerpts) {
         if (!history::is_heirloom(excerpt)) {
           add(std::move(excerpt));
@@ -35,6 +37,21 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedR
 
 std::optional<Time> KeptIncidents::crowded_out_before(std::uint64_t quota_bytes) const {
   return crowds(fullest_pruned_, quota_bytes) ? std::optional{oldest_page_} : std::nullopt;
+}
+
+std::optional<Time> KeptIncidents::never_kept_before(Duration retention) const {
+  if (never_kept_before_ && later_by(*never_kept_before_, retention) < last_sealed_) return std::nullopt;
+  return never_kept_before_;
+}
+
+bool KeptIncidents::no_copy_saw(Index index) const {
+  const auto holds_it = [&](history::EntryRange range) {
+    return range.first <= index && index <= range.last;
+  };
+  const auto saw = [&](const history::IncidentPage& page) {
+    return index <= page.through && std::ranges::none_of(page.missing, holds_it);
+  };
+  return !last_pages_.empty() && std::ranges::none_of(last_pages_, saw);
 }
 
 void KeptIncidents::add(history::Excerpt excerpt) {
@@ -63,19 +80,29 @@ Index KeptIncidents::pass_excerpts_through(Index last, const Consumer& consume) 
   return passed_;
 }
 
+void KeptIncidents::extend_hole(Time until) {
+  if (!std::exchange(in_hole_, true)) holes_.push_back({last_whole_});
+  holes_.back().until = until;
+}
+
 void KeptIncidents::pass(const storage::Entry& entry, const Consumer& consume) {
   ByteView records = *entry.payload;
   const history::BatchHeader header = history::take_header(records);
   const bool shown = header.noted == entry.index && !entry.thin;
+  // Of the entry before one that is shown, nothing says whether it had records.
+  const Index previous = shown ? entry.index - 1 : header.noted;
+  const bool follows_unseen = previous > passed_ && no_copy_saw(previous);
   if (passed_ == 0) lacks_its_beginning_ = !shown && header.noted > 0;
+  if (follows_unseen && noted_ == 0) never_kept_before_ = header.sealed;
+  last_sealed_ = header.sealed;
   if (shown) {
+    if (follows_unseen && noted_ > 0) extend_hole(header.sealed);
     noted_ = header.noted;
     last_whole_ = header.sealed;
     in_hole_ = false;
   } else if (noted_ > 0 && header.noted > noted_) {
     noted_ = header.noted;
-    if (!std::exchange(in_hole_, true)) holes_.push_back({last_whole_});
-    holes_.back().until = header.sealed;
+    extend_hole(header.sealed);
   }
   passed_ = entry.index;
   // A thin entry may still have some records of a federate that was behind.

@@ -37,8 +37,11 @@ class KeptIncidents {
   /// When the oldest page that is left was written, if a copy has dropped earlier ones and is still so full
   /// that it did so for lack of room. Another copy may have kept more.
   [[nodiscard]] std::optional<Time> crowded_out_before(std::uint64_t quota_bytes) const;
-  /// Those after the oldest record only: before that, records have expired.
+  /// Those after the oldest record only.
   [[nodiscard]] const std::vector<Hole>& holes() const { return holes_; }
+  /// When the history begins, if no copy at hand ever had the records before that, and they could be within
+  /// `retention`. Otherwise one of them has let those go.
+  [[nodiscard]] std::optional<Time> never_kept_before(Duration retention) const;
   /// There were records, or heirlooms, before the first entry that was passed on.
   [[nodiscard]] bool lacks_its_beginning() const { return lacks_its_beginning_; }
 
@@ -46,8 +49,13 @@ class KeptIncidents {
   /// Returns the last of them.
   Index pass_excerpts_through(Index last, const Consumer& consume);
   void pass(const storage::Entry& entry, const Consumer& consume);
+  void extend_hole(Time until);
+  [[nodiscard]] bool no_copy_saw(Index index) const;
 
   std::map<Index, history::Excerpt> excerpts_;
+  std::vector<history::IncidentPage> last_pages_;  // Of each copy, without their excerpts.
+  std::optional<Time> never_kept_before_;
+  Time last_sealed_{};
   Time oldest_page_ = forever;
   std::uint64_t fullest_pruned_ = 0;  // The bytes of a copy that has dropped pages.
   Index passed_ = 0;

@@ -39,6 +39,7 @@ Index read_kept(storage::LogReader pages, SavedRecords& saved, std::string& trou
       auto page = from_bytes<history::IncidentPage>(*read_entry(pages, index).payload);
       std::ranges::move(page.excerpts, std::back_inserter(saved.kept));
       through = page.through;
+      saved.is_partial = !page.missing.empty();
     } catch (const storage::Damaged& error) {
       trouble = error.what();
     }
@@ -51,13 +52,16 @@ void read_tail(storage::LogReader log, Index after, SavedRecords& saved) {
   if (log.last() < log.first()) return;
   saved.term = log.last_term();
   saved.last = log.last();
-  for (Index index = read_header(log, log.last()).noted; index > after && index >= log.first();) {
+  Index index = read_header(log, log.last()).noted;
+  while (index > after && index >= log.first()) {
     std::optional<history::BatchHeader> before;
     if (index > log.first()) before = read_header(log, index - 1);
-    if (const storage::Entry entry = read_entry(log, index); !entry.thin)
-      saved.tail.push_back({index, before, history::excerpt_of(*entry.payload)});
-    index = before ? before->noted : 0;
+    const storage::Entry entry = read_entry(log, index);
+    if (!entry.thin) saved.tail.push_back({index, before, history::excerpt_of(*entry.payload)});
+    saved.is_partial |= entry.thin;
+    index = before ? before->noted : index - 1;
   }
+  saved.is_partial |= index > after;
 }
 
 /// Returns whether any had to go.
@@ -100,8 +104,15 @@ bool was_crowded(const Testator& testator) {
   });
 }
 
+bool has_a_full_copy_of_each(const Testator& testator) {
+  std::map<ShardId, bool> has_one;
+  for (const SavedRecords& copy : testator.copies) has_one[copy.shard] |= !copy.is_partial && copy.last > 0;
+  return std::ranges::all_of(has_one, [](const auto& shard) { return shard.second; });
+}
+
 Estate gather(Testator testator) {
-  const bool is_whole = testator.has_all_copies && !was_crowded(testator);
+  const bool is_whole =
+      testator.has_all_copies && has_a_full_copy_of_each(testator) && !was_crowded(testator);
   const auto rank = [](const SavedRecords& copy) { return std::pair{copy.term, copy.last}; };
   std::map<ShardId, std::pair<Term, Index>> best;
   for (const SavedRecords& copy : testator.copies) best[copy.shard] = std::max(best[copy.shard], rank(copy));
@@ -240,6 +251,7 @@ std::vector<SavedRecords> read_records(const folder::FolderView& folder,
     if (keep_newest(saved.kept, share))
       trouble = fmt::format("only the newest {} MiB are taken", share >> 20U);
     if (!trouble.empty()) {
+      saved.is_partial = true;
       complain(fmt::format("{} cannot pass on all timeout and tardy records of shard {}: {}",
                            folder.node_name(), shard, trouble));
     }

@@ -14,6 +14,7 @@ struct SavedRecords {
   Index last = 0;
   std::vector<history::Excerpt> kept;  // From its incident log, so committed. With any heirlooms.
   std::vector<history::Excerpt> tail;  // Later ones from its log. Only the latest copy's count.
+  bool is_partial = false;             // It never had some, cannot read them, or has too many to pass on.
 };
 
 /// Damage costs only what it hides. `complain` hears of that, and of records that are too many to carry.

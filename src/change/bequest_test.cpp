@@ -76,5 +76,11 @@ TEST_F(Bequests, SayThatRecordsHadBeenCrowdedOut) {
   EXPECT_EQ(carry({{0, 1, 9, {later}}}).carried_from(), 1);
 }
 
+TEST_F(Bequests, SayThatNoCopyCouldPassOnAll) {
+  const SavedRecords partial{0, 1, 9, {excerpt(9)}, {}, true};
+  EXPECT_EQ(carry({partial, partial}).carried_from(), 1);
+  EXPECT_EQ(carry({partial, {0, 1, 9, {excerpt(1), excerpt(9)}}}).carried_from(), 0);
+}
+
 }  // namespace
 }  // namespace tw::change
