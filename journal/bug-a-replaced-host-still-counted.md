@@ -85,4 +85,12 @@ A node that shares no shard with the replacement still gives out the old address
 
 `Rivals.*`, `Trust.AReplacementElsewhere...`, and `tests/spin/roster.pml`, which finds two majorities if one claim is enough or rosters are not exchanged. The model leaves out logs, tokens and starts that overlap. `RandomRivals` lets two hosts take turns as one copy, among restarts and cuts, with the shipped code. The whole-system simulator has no fourth process.
 
-**Still open**, found by a model testing the operator's tools: `stop-misses-spare-at-listed-address`. If a node with no shards moves to an address that the peers list for another node, `stop` never calls that address under its name. It showed in 7 of 96 random moves, and also after such nodes began to announce themselves. No fix was tried.
+## One node answered for another
+
+A model testing the operator's tools found `stop-misses-spare-at-listed-address`, in 7 of 96 random moves. A node with no shards moved to an address that the directory had for another, and `stop` exited with 0 while that other ran on.
+
+**Cause.** Whoever answered at a node's address was taken for that node, so nobody looked for it. `status` showed the wrong node's answer too, and `drain` gave it the order.
+
+**Fix.** `canvass` takes an answer only from the node that was meant, except for calls to exit and to seeds. The search follows up the node that it met instead, and a cluster file's address that is listed for another. An order goes only after a call that changes nothing, since with keys it is sent before the greeting is read.
+
+**Cost.** One more call for each order of `drain` and `restart`. **Tests.** `MovedNode.IsNotMistakenFor...`, `MovedNode.MayStillRunIfItIsSilentAtAnAddressThatIsListed...` and `MovedNode.IsNotDrainedInPlaceOf...` fail without the fix.

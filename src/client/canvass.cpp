@@ -28,6 +28,12 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
   const auto start = [&](std::size_t i) {
     const auto on_frame = [&, i](ByteView frame) {
       if (errands[i].answer) return;
+      if (const NodeId met = connections[i]->welcome().node;
+          met != errands[i].node && !errands[i].is_for_any) {
+        errands[i].met = met;
+        errands[i].failure = "another node has its address";
+        return finish(i);
+      }
       errands[i].answer = copy_of(frame);
       moved_at = steady_now();
       if (linger == Duration{}) return finish(i);

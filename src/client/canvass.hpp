@@ -14,10 +14,12 @@ struct Errand {
   Connection::Purpose purpose;
   Bytes frames;
   std::optional<Address> address;  // Where it is called. Unless it is given, `canvass` fills in the node's.
+  bool is_for_any = false;         // Whichever node is at that address may answer.
 
   std::optional<Bytes> answer;  // The first frame back.
   std::string failure = "no answer";
-  bool closed = false;  // The call failed, or the node hung up.
+  bool closed = false;        // The call failed, or the node hung up.
+  std::optional<NodeId> met;  // Another node, which has moved to that address. Its answer was not taken.
 };
 
 template <class Message>

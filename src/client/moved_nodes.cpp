@@ -49,10 +49,12 @@ std::vector<Errand> ask_witnesses(Hub& hub, const std::vector<NodeId>& missing,
   return errands;
 }
 
-/// A call to each address that the answers give for a missing node, but for the one that has failed.
-std::vector<Errand> leads_from(const std::vector<Errand>& inquiries,
-                               const std::map<NodeId, Address>& failed) {
-  std::set<std::pair<NodeId, Address>> leads;
+using Leads = std::set<std::pair<NodeId, Address>>;
+
+/// A call to each of `leads`, and to each address that the answers give for a missing node, but for the one
+/// that has failed.
+std::vector<Errand> leads_from(const std::vector<Errand>& inquiries, const std::map<NodeId, Address>& failed,
+                               Leads leads) {
   for (const Errand& inquiry : inquiries) {
     const std::optional<protocol::Whereabouts> told = whereabouts_in(inquiry);
     if (!told || told->nodes.size() != failed.size()) continue;
@@ -79,6 +81,22 @@ Owners owners_of(Hub& hub, const NamedSeeds& seeds) {
       owners[node] = Address::parse(seed->second);
   }
   return owners;
+}
+
+/// Where missing nodes have taken, or by their seeds may have taken, an address that is listed for another.
+Leads at_listed_addresses(const std::vector<Errand>& errands, const std::map<NodeId, Address>& failed,
+                          const Owners& owners) {
+  Leads leads;
+  for (const auto& [node, called] : failed) {
+    const auto seed = owners.find(node);
+    for (const Errand& errand : errands) {
+      if (errand.node == node || !errand.address) continue;
+      // If the listed node has answered there, that seed is stale.
+      const bool is_seed = seed != owners.end() && seed->second == errand.address && !errand.answer;
+      if (errand.met ? errand.met == node : is_seed) leads.emplace(node, *errand.address);
+    }
+  }
+  return leads;
 }
 
 /// The missing nodes that may be at a seed which does not answer. If it is nobody's, any of them may.
@@ -117,9 +135,10 @@ Search search_for_missing(Hub& hub, const std::vector<Errand>& errands, Duration
   std::vector<Errand> asked = ask_witnesses(hub, missing, present);
   const std::size_t witnesses = asked.size();
   for (const Address& seed : hub.run([&] { return hub.directory().unlisted_seeds(); }))
-    asked.push_back(ask_for(missing, missing.front(), seed));
+    asked.emplace_back(ask_for(missing, missing.front(), seed)).is_for_any = true;
   canvass(hub, asked, timeout);
-  std::vector<Errand> leads = leads_from(asked, failed);
+  const Owners owners = owners_of(hub, named);
+  std::vector<Errand> leads = leads_from(asked, failed, at_listed_addresses(errands, failed, owners));
   canvass(hub, leads, timeout);
 
   Search search;
@@ -131,7 +150,6 @@ Search search_for_missing(Hub& hub, const std::vector<Errand>& errands, Duration
     search.moved.push_back(lead.node);
   }
   std::erase_if(missing, [&](NodeId node) { return !failed.contains(node); });
-  const Owners owners = owners_of(hub, named);
   for (const Errand& seed : std::span{asked}.subspan(witnesses)) {
     if (seed.answer) continue;
     // A peer's word on whose it is comes first.

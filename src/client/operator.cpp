@@ -97,9 +97,15 @@ void Operator::update(Survey& survey, const std::vector<NodeId>& nodes, bool bri
 }
 
 void Operator::tell(NodeId node, const protocol::Question& order) {
-  std::vector errands{make_errand(node, protocol::DirectoryPurpose{}, order)};
+  // Another node that has moved to its address would obey too.
+  std::vector errands{
+      make_errand(node, protocol::DirectoryPurpose{}, protocol::Question{protocol::FindNodes{}})};
   canvass(*hub_, errands, hub_->options().timeout);
-  if (answer_to<protocol::Answer, protocol::NodeStatus>(errands[0])) return;
+  if (errands[0].answer) {
+    errands = {make_errand(node, protocol::DirectoryPurpose{}, order)};
+    canvass(*hub_, errands, hub_->options().timeout);
+    if (answer_to<protocol::Answer, protocol::NodeStatus>(errands[0])) return;
+  }
   throw Unavailable(fmt::format("{} did not confirm the request: {}",
                                 hub_->run([&] { return hub_->topology().nodes[node].name; }),
                                 errands[0].failure));

@@ -301,8 +301,10 @@ std::vector<Errand> call_to_exit(Hub& hub, std::vector<Errand> calls, bool await
 void tell_nodes_to_exit(Hub& hub, std::future<Search> roll, bool awaits, StopResult& result) {
   const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
   const auto exit_call = [&](NodeId node) {
-    return make_errand(node, protocol::DirectoryPurpose{},
-                       protocol::Question{protocol::Exit{{result.tag, result.complete}}});
+    Errand call = make_errand(node, protocol::DirectoryPurpose{},
+                              protocol::Question{protocol::Exit{{result.tag, result.complete}}});
+    call.is_for_any = true;
+    return call;
   };
   // A suspension does not wait, since a shard that has not halted ticks on meanwhile.
   if (result.complete) roll.wait();

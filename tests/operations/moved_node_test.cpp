@@ -16,6 +16,7 @@ class MovedNode : public BooksTest {
  protected:
   static constexpr NodeId with_shards = 3;
   static constexpr NodeId without_shards = 5;  // So it has no links either.
+  static constexpr NodeId also_without_shards = 6;
 
   void SetUp() override {
     BooksTest::SetUp();
@@ -103,6 +104,21 @@ class MovedNode : public BooksTest {
     });
   }
 
+  /// The other node with no shards moves to the first one's old address, where the directory still has that.
+  void move_both_without_shards() {
+    const std::uint16_t old_port = config::read_cluster(folder_ / "cluster.toml").nodes[without_shards].port;
+    replace_unheard();
+    kill_node(also_without_shards);
+    misplace_in_cluster_file(also_without_shards, old_port);
+    Cluster astray = config::read_cluster(folder_ / "astray.toml");
+    astray.nodes[also_without_shards].port = old_port;
+    write("astray.toml", config::cluster_file_text(astray));
+    const std::string name = fmt::format("--name=node{}", also_without_shards);
+    nodes_[also_without_shards] =
+        &start({"node", "books.toml", name, "--no-realtime", "--cluster=astray.toml"});
+    nodes_[also_without_shards]->await_text("ticket is ");
+  }
+
   std::string address_;
 };
 
@@ -170,6 +186,25 @@ TEST_F(MovedNode, MayStillRunIfItHasNoShardsAndIsSilentAtAnothersOldAddress) {
   misplace_in_cluster_file(with_shards, port);
   nodes_[without_shards]->signal(SIGSTOP);
   expect_stop_to_name(without_shards, "--cluster=cluster.toml");
+}
+
+TEST_F(MovedNode, IsNotMistakenForTheOneThatHasTakenItsOldAddress) {
+  move_both_without_shards();
+  expect_to_be_seen_and_stopped(without_shards, "--cluster=cluster.toml");
+  EXPECT_EQ(nodes_[also_without_shards]->exit_code(), 0);
+}
+
+TEST_F(MovedNode, MayStillRunIfItIsSilentAtAnAddressThatIsListedForAnother) {
+  move_both_without_shards();
+  nodes_[also_without_shards]->signal(SIGSTOP);
+  expect_stop_to_name(also_without_shards, "--cluster=cluster.toml");
+}
+
+TEST_F(MovedNode, IsNotDrainedInPlaceOfTheOneWhoseAddressItHasTaken) {
+  move_both_without_shards();
+  kill_node(without_shards);
+  EXPECT_NE(command({"drain", fmt::format("node{}", without_shards), "--timeout=90s"}).exit_code(), 0);
+  EXPECT_FALSE(exists(folder_ / fmt::format("tagwarden-data/node{}/drained", also_without_shards)));
 }
 
 TEST_F(MovedNode, HasEndedIfEveryAddressRefuses) {
