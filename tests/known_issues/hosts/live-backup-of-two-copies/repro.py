@@ -1,4 +1,4 @@
-"""A node is restored from a backup that was taken while it ran, and tried out with only two copies."""
+"""A shard has two copies. One is restored from a backup that was taken while it ran, and tried out."""
 import os
 import shutil
 import signal
@@ -33,7 +33,7 @@ def try_out(cluster):
     os.rename("data", "real")
     os.rename("backup", "data")
     for _ in range(0 if CONTROL else 10):  # Each start raises the term.
-        cluster.start("ab", "--vouch", wait=False)
+        cluster.start(wait=False)
         leader_of(cluster)
         time.sleep(0.5)
         cluster.kill()
@@ -59,7 +59,7 @@ def restore_a(cluster):
 def scenario():
     build("books.cpp", "books.so")
     write("fed.toml", FEDERATION)
-    cluster = Cluster()
+    cluster = Cluster("ab", copies=2)
     cluster.init()
     cluster.start()
     cluster.publish(charges(1, 10), "gate")

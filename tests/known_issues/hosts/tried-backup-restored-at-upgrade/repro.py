@@ -1,9 +1,13 @@
-"""A backup that was tried with two copies passes once the second one's node has restarted 128 times."""
+"""A backup is tried out under b8dfaeb, and restored at the upgrade. --control: it is not tried.
+
+TAGWARDEN_EARLIER is where b8dfaeb is installed. With --upgraded the nodes first run under this release.
+"""
 import os
 import shutil
+import sys
 import time
 
-from rig import CONTROL, Cluster, build, main, until, write
+from rig import CONTROL, Broken, Cluster, build, main, until, write
 
 FEDERATION = '''
 module = "books.so"
@@ -28,11 +32,11 @@ def leader_of(cluster):
 
 
 def try_out(cluster):
-    """The bench: a's and b's backups on other hosts. It has no client, and never meets the real nodes."""
+    """The bench: the backups on other hosts. It has no client, and never meets the real nodes."""
     os.rename("data", "real")
     os.rename("backup", "data")
     for _ in range(0 if CONTROL else 10):  # Each start raises the term.
-        cluster.start("ab", "--vouch", wait=False)
+        cluster.start(wait=False)
         leader_of(cluster)
         time.sleep(0.5)
         cluster.kill()
@@ -56,9 +60,12 @@ def restore_a(cluster):
 
 
 def scenario():
-    build("books.cpp", "books.so")
+    earlier = os.environ.get("TAGWARDEN_EARLIER")
+    if not earlier:
+        raise Broken("set TAGWARDEN_EARLIER to an installed b8dfaeb")
+    build("books.cpp", "books.so", prefix=earlier)
     write("fed.toml", FEDERATION)
-    cluster = Cluster()
+    cluster = Cluster(program=earlier + "/bin/tagwarden")
     cluster.init()
     cluster.start()
     cluster.publish(charges(1, 10), "gate")
@@ -66,11 +73,12 @@ def scenario():
     shutil.copytree("data", "backup")
     cluster.start()
     cluster.publish(charges(11, 30), "gate")
-    for _ in range(130):
-        cluster.kill("b")
-        cluster.start("b")
     cluster.stop()
     try_out(cluster)
+    cluster.program = None
+    if "--upgraded" in sys.argv:
+        cluster.start()
+        cluster.stop()
     return restore_a(cluster)
 
 
