@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 namespace tw::health {
 namespace {
@@ -155,6 +156,29 @@ std::span<const std::uint32_t> failing_sinks(const client::ShardState& shard) {
   return shard.leader()->status->failing_sinks;
 }
 
+/// The sinks whose fail-safe failed at its last call, each with whether that is still a trouble.
+std::map<std::string, bool> failed_fail_safes(const client::ShardState& shard) {
+  std::map<std::string, bool> sinks;
+  for (const client::CopyState& copy : shard.copies) {
+    if (!copy.status) continue;
+    for (const protocol::DeviceFault& fault : copy.status->standing.devices) {
+      if (fault.of_fail_safe) sinks[fault.federate] = !fault.text.empty();
+    }
+  }
+  return sinks;
+}
+
+void add_failed_fail_safes(const client::ShardState& before, const client::ShardState& now,
+                           operate::Objections& harm) {
+  const std::map<std::string, bool> earlier = failed_fail_safes(before);
+  for (const auto& [sink, is_trouble] : failed_fail_safes(now)) {
+    if (is_trouble || earlier.contains(sink)) continue;
+    harm.passing.push_back(
+        fmt::format("the fail-safe of {} failed at its last call; see its node's log", sink));
+    break;
+  }
+}
+
 }  // namespace
 
 Verdict judge_before_restart(const client::Survey& survey, const FederateName& federate_name) {
@@ -204,6 +228,7 @@ operate::Objections harm_since(const Verdict& before, const Verdict& now,
 void add_failing_sinks(const client::Survey& before, const Verdict& verdict_before, const client::Survey& now,
                        const FederateName& federate_name, operate::Objections& harm) {
   for (ShardId shard = 0; shard < now.shards.size(); ++shard) {
+    add_failed_fail_safes(before.shards.at(shard), now.shards[shard], harm);
     const std::span<const std::uint32_t> earlier = failing_sinks(before.shards.at(shard));
     for (const std::uint32_t sink : failing_sinks(now.shards[shard])) {
       if (std::ranges::binary_search(earlier, sink)) continue;

@@ -18,7 +18,7 @@ operate::Objections harm_since(const Verdict& before, const Verdict& now,
                                const std::vector<client::ShardState>& shards = {});
 
 /// Adds the sinks that fail now and were well `before`. Such a sink is no trouble until it is overdue, and a
-/// whole restart may take less.
+/// whole restart may take less. Likewise a fail-safe that has failed, though fresh commands have followed.
 void add_failing_sinks(const client::Survey& before, const Verdict& verdict_before, const client::Survey& now,
                        const FederateName& federate_name, operate::Objections& harm);
 

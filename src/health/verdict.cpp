@@ -92,6 +92,7 @@ class Judge {
           "state_version and `tagwarden change`.");
     }
     for (const protocol::DeviceFault& fault : status.standing.devices) {
+      if (fault.text.empty()) continue;  // Its fail-safe has failed, but it has had a fresh command since.
       const std::string text = "DEVICE FAULT: " + fault.text;
       add(copy, text,
           {.kind = Kind::device,

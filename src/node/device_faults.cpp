@@ -31,13 +31,14 @@ void DeviceFaults::clear(const ShardSpec& shard, std::uint32_t federate) {
 
 std::vector<protocol::DeviceFault> DeviceFaults::in(ShardId shard) const {
   std::vector<protocol::DeviceFault> faults;
+  std::size_t texts = 0;
   const std::scoped_lock lock{mutex_};
   for (auto each = raised_.lower_bound({shard, 0}); each != raised_.end() && each->first.first == shard;
        ++each) {
     if (boot_time() >= each->second.until) continue;
     const protocol::DeviceFault& fault = each->second.fault;
-    faults.push_back(
-        {fault.federate, faults.size() < most_in_full ? fault.text : fault.federate, fault.of_fail_safe});
+    const bool in_full = fault.text.empty() || ++texts <= most_in_full;  // An empty one marks a past fault.
+    faults.push_back({fault.federate, in_full ? fault.text : fault.federate, fault.of_fail_safe});
   }
   return faults;
 }

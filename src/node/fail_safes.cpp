@@ -70,7 +70,9 @@ class FailSafes::LentSink final : public abi::Instance {
       }
     });
     if (failure) device_.delivery_abandoned = true;
-    if (!failure && !thrown && !delivery.stale) owner_.absolve(device_);
+    // The trouble is over, but this says nothing for the fail-safe, so its failure stays on record.
+    if (!failure && !thrown && !delivery.stale && device_.at_fault.exchange(false))
+      owner_.overseer_.device_faults().raise_for_fail_safe(device_.shard, device_.federate, {});
     // It has fed the watchdog, but the command that was owed has not come in time after all.
     if (!delivery.stale && device_.judge != nullptr && device_.judge->last_was_stale())
       device_.bank.watchdog->fire(device_.position);
@@ -255,7 +257,8 @@ void FailSafes::complain(Watched& device, const std::string& text) {
 }
 
 void FailSafes::absolve(Watched& device) {
-  if (device.at_fault.exchange(false)) overseer_.device_faults().clear(device.shard, device.federate);
+  device.at_fault = false;
+  overseer_.device_faults().clear(device.shard, device.federate);
 }
 
 bool FailSafes::stop_devices(Duration patience) {

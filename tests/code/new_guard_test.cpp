@@ -13,6 +13,8 @@ connect = [{ from = "guard.command", to = "drive.command" }]
 )";
 
 constexpr std::string_view crane = R"(
+import time
+
 import tagwarden as tw
 
 class Guard(tw.Federate):
@@ -33,6 +35,10 @@ class Drive(tw.Sink):
 
     def fail_safe(self):
         assert self.index != {}
+
+    def open(self):
+        if self.index == {}:
+            time.sleep(2)  # So its start is a lapse.
 )";
 
 /// The drive that has each.
@@ -40,6 +46,7 @@ struct Flaws {
   int starved = -1;
   int failing = -1;
   int unsafe = -1;
+  int slow_to_open = -1;
 };
 
 class NewGuard : public BooksTest {
@@ -52,7 +59,7 @@ class NewGuard : public BooksTest {
   }
 
   void put(Flaws flaws) const {
-    write("crane.py", fmt::format(crane, flaws.starved, flaws.failing, flaws.unsafe));
+    write("crane.py", fmt::format(crane, flaws.starved, flaws.failing, flaws.unsafe, flaws.slow_to_open));
   }
 
   void start_with(Flaws flaws, const std::string& budget = "1s") {
@@ -96,6 +103,16 @@ TEST_F(NewGuard, ADriveThatFailedBeforeMayNotLoseItsFailSafe) {
   await_failing_drive();
   put({.failing = 0, .unsafe = 0});
   EXPECT_THAT(restart(2, "20s"), HasSubstr("the fail-safe of drive[0] failed"));
+}
+
+TEST_F(NewGuard, AFailSafeThatHasFailedStopsTheRestartThoughFreshCommandsFollow) {
+  start_with({});
+  await_health();
+  put({.unsafe = 0, .slow_to_open = 0});
+  EXPECT_THAT(restart(2, "20s"), HasSubstr("the fail-safe of drive[0] failed"));
+  await_health();
+  put({});
+  restart(0, "90s");
 }
 
 TEST_F(NewGuard, ADriveThatIsCuredExcusesNoOtherThatIsStarved) {
