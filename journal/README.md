@@ -151,6 +151,9 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [New code that crashed as it started a federate had that quarantined](bug-new-code-crashes-as-it-starts.md)
 - [A library's thread or a closed terminal ended a node with no fail-safe](bug-node-ends-without-fail-safes.md)
 - [A handled fault ended the node, and a blocked one skipped its fail-safes](bug-handled-and-blocked-faults.md)
+- [A signal's handler held up the fail-safe that it waited for](bug-signal-holds-up-fail-safe.md)
+- [One hang counted as two offences, and cost a sink its fail-safe](bug-one-hang-costs-the-fail-safe.md)
+- [A node that was restarting lost SIGTERM](bug-restart-loses-sigterm.md)
 - [A client of 0.1.0 loaded the new library, and booked charges twice](bug-old-client-takes-new-library.md)
 - [A session from an earlier release was closed in part](bug-old-session-closed-in-part.md)
 - [Old steps were made again by new code, and 1,000 was billed as 2,000](bug-old-steps-made-by-new-code.md)
@@ -192,6 +195,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)
 - [`status --copies` gave a go-ahead beside a failed incident log](bug-failed-incident-log-unreported.md)
 - [One old fault made `restart` blind to new harm](bug-restart-excuses-new-harm.md)
+- [`restart` passed a fail-safe that it had seen fail](bug-restart-passes-failed-fail-safe.md)
 - [`restart` passed a sink that failed, or that had missed a host](bug-restart-overlooks-sinks.md)
 - [A sink misread an enumerator that came after the plan](bug-sink-misreads-grown-enum.md)
 - [Sinks got messages again though nothing had crashed](bug-sinks-repeat-without-a-crash.md)

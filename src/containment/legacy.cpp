@@ -7,8 +7,10 @@
 
 #include <csignal>
 #include <map>
+#include <utility>
 
 #include "base/error.hpp"
+#include "containment/dismissal.hpp"
 #include "os/own_process.hpp"
 #include "os/priority.hpp"
 
@@ -26,7 +28,8 @@ enum class Kind : std::uint32_t {
   condemned,
   requested,
   occasion,
-  started
+  started,
+  replaced
 };
 
 template <class Record>
@@ -86,6 +89,7 @@ Legacy::Legacy(std::optional<int> status_fd)
         append(record);
       }
     }
+    append({Kind::replaced});
     ::unsetenv(variable);
     inherited_ = true;
   }
@@ -133,12 +137,18 @@ std::vector<Verdict> Legacy::verdicts() const {
   return verdicts;
 }
 
+// One fault can fail several calls, as when a fail-safe waits for the lock of a delivery that hangs.
 std::uint32_t Legacy::convictions(FederateId federate) const {
   std::uint32_t count = 0;
+  bool counted = false;
   for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.kind == Kind::replaced) counted = false;
     if (record.subject != federate) continue;
-    if (record.kind == Kind::convicted) ++count;
-    if (record.kind == Kind::pardoned) count = 0;
+    if (record.kind == Kind::convicted && !std::exchange(counted, true)) ++count;
+    if (record.kind == Kind::pardoned) {
+      count = 0;
+      counted = false;
+    }
   }
   return count;
 }
@@ -196,9 +206,7 @@ void Legacy::restart() {
     if (status_fd_) ::fcntl(*status_fd_, F_SETFD, 0);
     os::set_priority(os::Priority::normal);
     stop_interval_timers();
-    sigset_t nothing;
-    ::sigemptyset(&nothing);
-    ::pthread_sigmask(SIG_SETMASK, &nothing, nullptr);
+    hand_down_dismissal();
     ::execve(os::own_program, argv_.data(), envp_.data());
   }
   std::_Exit(1);

@@ -44,7 +44,7 @@ class Legacy {
   void pardon(FederateId federate);
   /// Those that stand, from this process and the ones before it.
   [[nodiscard]] std::vector<Verdict> verdicts() const;
-  /// How often it has been convicted since it was last pardoned.
+  /// In how many processes it has been convicted since it was last pardoned.
   [[nodiscard]] std::uint32_t convictions(FederateId federate) const;
   /// That code failed as it took the federate over, so the verdict is on the code and the federate is
   /// pardoned.

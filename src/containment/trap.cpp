@@ -10,6 +10,7 @@
 
 #include "containment/c_library.hpp"
 #include "containment/offspring.hpp"
+#include "containment/undertaker.hpp"
 
 namespace tw::containment {
 namespace {
@@ -27,6 +28,9 @@ constexpr std::size_t most_verdicts = 4096;
 constexpr int careful_tries = 200;
 /// An orderly restart that takes longer is waiting for the thread that was lost.
 constexpr auto longest_restart = 20s;
+/// A thread that a stray signal lands on is held this long, so that it seldom goes on past a failed write.
+constexpr auto longest_hold = 100ms;
+constexpr int signalled = 128;  // As a shell reports it.
 
 /// A fault that the module's own handler is looking at.
 struct Offer {
@@ -122,30 +126,57 @@ void leave_unhandled(int signal, sighandler_t disposition) {
 }
 
 void raise_by_default(int signal) {
-  constexpr int signalled = 128;  // As a shell reports it.
   if (!dies_by_default()) ::syscall(SYS_exit_group, signalled + signal);
   leave_unhandled(signal, SIG_DFL);
   c_library().raise(signal);
 }
 
-/// An earlier handler may report it, but the process cannot go on after its last duty.
-void die_of(int signal, siginfo_t* info, void* context) {
-  const int error = errno;
-  do_last_duty();
-  if (has_handler(earlier_actions.at(signal))) call(earlier_actions.at(signal), signal, info, context);
-  raise_by_default(signal);
-  errno = error;
+/// Returns the calling thread's mask from before.
+sigset_t let_in(int signal) {
+  sigset_t one;
+  ::sigemptyset(&one);
+  ::sigaddset(&one, signal);
+  sigset_t before;
+  c_library().pthread_sigmask(SIG_UNBLOCK, &one, &before);
+  return before;
 }
 
-/// Only the first counts. A later one could hold up the very thread that the last duty waits for.
+/// An earlier handler may report it, but the process cannot go on after its last duty.
+void die_of(int signal, siginfo_t* info, void* context) {
+  if (has_handler(earlier_actions.at(signal))) call(earlier_actions.at(signal), signal, info, context);
+  raise_by_default(signal);
+}
+
+/// Only the first from outside counts. A later one could hold up the very thread that the duty waits for.
+void on_crash_from_outside(int signal, siginfo_t* info, void* context) {
+  static constinit std::atomic<bool> ending = false;
+  if (guarded_process == ::getpid() && ending.exchange(true)) return;
+  // Or the next would go to another thread, and could cut short a fail-safe's wait for its device.
+  const sigset_t mask = let_in(signal);
+  do_last_duty();
+  c_library().pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  die_of(signal, info, context);
+}
+
+void die_by_undertaker(int signal) {
+  do_last_duty();
+  let_in(signal);
+  raise_by_default(signal);
+  ::syscall(SYS_exit_group, signalled + signal);  // The module has taken the signal this very moment.
+}
+
+/// No memory is damaged, so the thread may go on and let go of its locks. Only the first counts.
 void on_stray_signal(int signal) {
   static constinit std::atomic<bool> ending = false;
-  if (guarded_process == ::getpid()) {
-    if (ending.exchange(true)) return;
-    leave_unhandled(signal, SIG_IGN);  // Or it would cut short a fail-safe's wait for its device.
-  }
-  do_last_duty();
-  raise_by_default(signal);
+  const bool guarded = guarded_process == ::getpid();
+  if (guarded && ending.exchange(true)) return;
+  if (!guarded || process_legacy->last_duty() == nullptr) return raise_by_default(signal);
+  const int error = errno;
+  leave_unhandled(signal, SIG_IGN);  // Or it would cut short a fail-safe's wait for its device.
+  process_legacy->forbid_restart();
+  send_for_undertaker(signal);
+  std::this_thread::sleep_for(longest_hold);
+  errno = error;
 }
 
 void handle_if_stray(int signal) {
@@ -264,11 +295,12 @@ void Trap::prepare() {
   for (const int signal : crash_signals) handlers_before_modules.at(signal) = handler_of(signal);
 }
 
-void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
+void Trap::install(Legacy& legacy, abi::Interpreter* interpreter, bool realtime) {
   process_interpreter = interpreter;
   process_legacy = &legacy;
   guarded_process = ::getpid();
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
+  hire_undertaker(die_by_undertaker, realtime);
   for (const int signal : crash_signals) handle(signal, on_crash);
   handle(interrupt_signal, on_interrupt);
   for (int signal = 1; signal < NSIG; ++signal) handle_if_stray(signal);
@@ -304,18 +336,24 @@ void Trap::spring(Offence offence, const void* place) {
 }
 
 void Trap::on_crash(int signal, siginfo_t* info, void* context) {
+  const int error = errno;
   const bool by_fault = info->si_code > 0;
-  if (by_fault || info->si_pid == ::getpid()) {
-    const ucontext_t& failed = *static_cast<ucontext_t*>(context);
-    spring_from_handler(offence_of(signal), failed);
-    if (offer.signal == signal && context < offer.context) {  // It comes from the module's handler itself.
-      take_back_offer();
-      return raise_by_default(signal);
-    }
-    if (by_fault && module_may_handle(signal)) return offer_to_module(signal, info, context);
-    lose_thread(signal, place_of(failed));
+  if (!by_fault && info->si_pid != ::getpid()) {
+    on_crash_from_outside(signal, info, context);
+    errno = error;
+    return;
   }
-  die_of(signal, info, context);  // No federate is to blame.
+  const ucontext_t& failed = *static_cast<ucontext_t*>(context);
+  spring_from_handler(offence_of(signal), failed);
+  if (offer.signal == signal && context < offer.context) {  // It comes from the module's handler itself.
+    take_back_offer();
+    return raise_by_default(signal);
+  }
+  if (by_fault && module_may_handle(signal)) return offer_to_module(signal, info, context);
+  lose_thread(signal, place_of(failed));
+  do_last_duty();  // No federate is to blame.
+  die_of(signal, info, context);
+  errno = error;
 }
 
 void Trap::on_interrupt(int /*signal*/, siginfo_t* /*info*/, void* context) {

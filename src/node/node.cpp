@@ -4,13 +4,15 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
-#include <boost/asio/signal_set.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <csignal>
 #include <future>
 
 #include "base/overloaded.hpp"
 #include "base/text.hpp"
 #include "client/address.hpp"
 #include "client/stop.hpp"
+#include "containment/dismissal.hpp"
 #include "net/listener.hpp"
 #include "node/arithmetic.hpp"
 #include "node/bulletin.hpp"
@@ -28,7 +30,6 @@
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
 #include "os/forks.hpp"
-#include "os/signals.hpp"
 #include "storage/followed_folders.hpp"
 
 namespace tw::node {
@@ -78,7 +79,8 @@ class Node final : Overseer {
   Logging& logging_;
   Duration began_ = os::wall_time();
   net::EventLoop loop_;
-  net::asio::signal_set signals_{loop_.io(), SIGINT, SIGTERM, os::is_ignored(SIGHUP) ? SIGTERM : SIGHUP};
+  net::asio::posix::stream_descriptor signals_{loop_.io(), containment::heed_dismissal()};
+  std::uint64_t signal_count_ = 0;
   Setup setup_;
   const NodeSpec& self_;
   containment::Containment containment_;
@@ -217,7 +219,8 @@ std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream
 }
 
 void Node::await_signal() {
-  signals_.async_wait([this](net::ErrorCode cancelled, int /*signal*/) {
+  const auto count = net::asio::buffer(&signal_count_, sizeof signal_count_);
+  signals_.async_read_some(count, [this](net::ErrorCode cancelled, std::size_t /*size*/) {
     if (cancelled) return;
     await_signal();
     service_.reach(ServiceManager::Stage::leaving);
@@ -444,6 +447,7 @@ int run(const Options& as_typed) {
   const std::optional<int> code = node->run();
   const int failure = node->failure_code();
   node.reset();
+  if (code) containment::stop_heeding_dismissal();
   const bool printed = finish_printing();
   const bool logged = logging.finish();
   if (!code) legacy.restart();

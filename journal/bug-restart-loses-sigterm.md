@@ -1,0 +1,18 @@
+# A node that was restarting lost SIGTERM
+
+**Found by** a model testing the clients from outside (`first-process-loses-sigterm`). A container's first process ran on, and so did its valve.
+
+**Cause.** Across `execve` the signal had its default action, and the kernel drops such a signal for process 1. Reading showed a second gap, for any process: once the event loop had ended, the handler still took the signal, and nobody read it. That lasted as long as the last fail-safes and a stuck driver.
+
+**Fix.** The handler is now the node's own, stays until `execve`, and sets a flag. A restart blocks SIGINT, SIGTERM and SIGHUP, and exits with 0 if the flag is set. The next process unblocks them once it has the handler, before it loads any module.
+
+| Option | Why not |
+|---|---|
+| Only block them | That leaves the second gap, and other threads take the signal until `execve`. |
+| Turn the event loop once more | The gap moves, and a restart from a crash has no loop. |
+
+**Cost.** A signal that comes during `execve` is heeded once the node has started, so its sinks are opened and stopped once more.
+
+**Tests.** `Brakes.ANodeThatIsToldToLeaveLate*` and `Brakes.TheFirstProcessOfAContainerHeeds*` failed before.
+
+**Open.** `first-process-misses-early-signal`: at a first start nobody has blocked the signal, so process 1 loses one that comes before it has a handler. No program can set one before it is loaded.

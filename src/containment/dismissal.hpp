@@ -1,0 +1,17 @@
+#pragma once
+
+// SIGINT, SIGTERM and SIGHUP tell a node to leave. One must count at whatever point of a restart it comes,
+// and the kernel drops it if a container's first process has neither a handler for it nor blocked it.
+
+namespace tw::containment {
+
+/// Handles them from now on, but for a SIGHUP that is ignored. Each adds one to the semaphore, an `eventfd`,
+/// of which this returns a descriptor for the caller to own. Call it once. Throws Error.
+int heed_dismissal();
+/// The process is ending, and they have their default action again.
+void stop_heeding_dismissal();
+/// Just before `execve`. Exits if one has come, and has a later one wait for the next process. No other
+/// signal stays blocked. Safe in a signal handler.
+void hand_down_dismissal();
+
+}  // namespace tw::containment

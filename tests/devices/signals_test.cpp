@@ -1,0 +1,101 @@
+// Signals that come at an awkward place or time.
+
+#include "clients/fixture.hpp"
+
+// Sanitizers have their own ways with the delivery of signals, and do not see what `sigset` sets.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+
+namespace tw::test {
+namespace {
+
+class Brakes : public BooksTest {
+ protected:
+  /// With the default period the brake never lapses.
+  void run(const Arguments& wrapper = {}, const std::string& period = "1h") {
+    module_ = BRAKES_MODULE;
+    create(1, fmt::format(R"(
+ingress.lever = {{}}
+federate.brake = {{ type = "Brake", pin = 0, command_period = "{0}", deadline = "{0}" }}
+connect = [{{ from = "lever", to = "brake" }}])",
+                          period));
+    for (const std::string& file : files_) write(file, "");
+    next_wrapper_ = {"--default-signal"};
+    next_wrapper_.insert(next_wrapper_.end(), wrapper.begin(), wrapper.end());
+    run_node(0);
+  }
+
+  Program& node() { return *nodes_[0]; }
+
+  /// It does not wait for a receipt, since the node may end first.
+  void order_so_that(const std::string& deed) {
+    node().await_text("ready on");
+    write(deed, "");
+    write("order", "1\n");
+    command({"publish", "lever", "--input=order", "--timeout=90s"});
+  }
+
+  void expect_end_by(int signal) {
+    EXPECT_EQ(node().exit_code(), signal);
+    EXPECT_THAT(node().out(), HasSubstr("stopped"));
+  }
+
+  std::vector<std::string> files_;  // They are there when the node starts.
+};
+
+TEST_F(Brakes, ASignalInADeliveryDoesNotKeepItsLockFromTheFailSafe) {
+  run();
+  order_so_that("delivery.is_signalled");
+  expect_end_by(SIGXFSZ);
+}
+
+TEST_F(Brakes, AFailSafeDoesNotWaitForItselfAtASignal) {
+  files_ = {"fail_safe.is_signalled"};
+  run({}, "10ms");
+  expect_end_by(SIGUSR1);
+}
+
+TEST_F(Brakes, ASecondAbortFromOutsideDoesNotHoldUpTheFailSafe) {
+  files_ = {"fail_safe.is_aborted"};
+  run();
+  node().await_text("ready on");
+  node().signal(SIGABRT);
+  expect_end_by(SIGABRT);
+}
+
+TEST_F(Brakes, ASignalThatSigsetHasPutBackStillStopsTheDevice) {
+  run();
+  order_so_that("delivery.borrows_signal");
+  node().await_text("the signal was ");
+  EXPECT_THAT(node().out(), HasSubstr("the signal was free"));
+  node().signal(SIGUSR1);
+  expect_end_by(SIGUSR1);
+}
+
+TEST_F(Brakes, AReporterThatGivesUpBySigsetLetsTheNodeStopTheDevice) {
+  files_ = {"load.sets_reporter"};
+  run();
+  order_so_that("delivery.starts_stray_thread");
+  expect_end_by(SIGABRT);
+}
+
+TEST_F(Brakes, ANodeThatIsToldToLeaveLateInARestartStaysDown) {
+  files_ = {"fail_safe.terminates"};
+  run();
+  order_so_that("delivery.crashes");
+  EXPECT_EQ(node().exit_code(), 0);
+}
+
+TEST_F(Brakes, TheFirstProcessOfAContainerHeedsASignalThatComesAsItStartsAgain) {
+  // Preloaded, the module runs before any code of the node's.
+  run({"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "env",
+       std::string{"LD_PRELOAD="} + BRAKES_MODULE});
+  node().await_text("ready on");
+  write("load.terminates", "");
+  order_so_that("delivery.crashes");
+  EXPECT_EQ(node().exit_code(), 0);
+}
+
+}  // namespace
+}  // namespace tw::test
+
+#endif
