@@ -60,3 +60,5 @@ Tags start at the launch. If a node is killed at 1 s before the new disks have m
 | A longer run, or a later kill | The same bound, and another workload. |
 | Let the drives read from the start | They would be given stale commands for the sake of a test. |
 | Split the claims | Taken. The runs with a set end are unchanged, and must have an exact ledger and no other failure. That every drive gets commands, and that the late lidar is tardy, is asserted in runs with the same faults that go on until the gateways have worked. |
+
+A model that did not write the change agreed that the old test was wrong, and found one gap in the new: beside a drive with no command, the driver hid the exit code of `up`. It now prints that as a failure of its own.

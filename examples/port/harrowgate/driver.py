@@ -123,9 +123,11 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED)
     if code == EXIT_SUSPENDED:
         home.was_suspended.touch()
+    if code < 0 or (code != 0 and failures):  # The exit code below would not show it.
+        failures.insert(0, f"tagwarden up ended with {code}")
     for failure in failures[:10]:
         print(f"port: {failure}", file=sys.stderr)
-    return (1 if failures or code < 0 else code), report
+    return (1 if failures else code), report
 
 
 def run(arguments: list[str]) -> tuple[int, dict[str, Any]]:
