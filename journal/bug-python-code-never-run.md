@@ -26,3 +26,14 @@ A model that tested it found these.
 **Cost.** A check of the function and one more Python call for each command.
 
 **Tests.** `test_a_command_that_would_never_run_is_refused` and `test_a_reaction_may_be_a_descriptor_...`, which failed before.
+
+## A decorator that hides the marks
+
+A model testing the clients from outside found `python-decorator-hides-reaction`. A decorator with no `functools.wraps` stood above `@on`, and 50 saved charges were consumed with no handler run. The marks were on the function alone, which the class no longer had.
+
+**Fix.** Each mark is also noted in the body of the class that is being made. A module is refused if a class lacks a reaction that its body made. That covers `classmethod`, and a second method of the same name. Earlier code is not refused, since it must make its steps as it did.
+Running the wrapper as the reaction would change how saved steps replay, and its `*args` does not say whether it takes the message. Noting marks on the port would blame a class for the reactions of its siblings.
+
+**Cost.** Such a module no longer loads until it is mended.
+
+**Tests.** Three cases of `test_mistakes_are_named_at_load`, which failed before.

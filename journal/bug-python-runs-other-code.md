@@ -98,10 +98,35 @@ A model that tested this fix found three standstills.
 | `fixb-rebuilt-extension-stops-shard` | Two builds of a pybind11 extension register the same class. | Undone |
 | `fixb-stray-file-prevents-failover` | A package, or the code in a listed folder, is kept whole. A file there that differs between hosts gives each another fingerprint. | Open, as `python-stray-file-prevents-failover` |
 
-**Undone.** An extension outside the module's folder, and the top-level package that holds it, count as installed again. Earlier code that kept files for that name still gets them.
-`test_an_extension_outside_the_modules_folder_...` failed before that.
+**Undone.** An extension outside the module's folder, and the top-level package that holds it, were made to count as installed again. That went too far.
 
-**Cost.** Such code is not kept, so earlier steps are made again with its present build (`python-outside-extension-rebills`). `replay` needs its folder on `PYTHONPATH`, and the older test of an outside extension now sets that. Plain files in that folder are then read live, unless the module put its entry first.
+### Regressions from sharing outside extensions
+
+A model testing the clients from outside found these.
+
+| Find | How it showed | Cause |
+|---|---|---|
+| `python-extension-package-sees-other-enum` | 50 units at 1 cent came to 50,000, after a new comment. | The shared package had the present `kinds.py`, and earlier code its own. |
+| `python-own-package-with-extension-rebills` | The same, after an edit. | The module's own folder, reached through `..`, passed for such a package. |
+| `python-namesake-extension-package-shared` | The same, with no fault. | The second module got the first one's package. |
+| `python-extension-package-late-import` | A quarantine. | The package's `import` statements were no longer read. |
+| `python-replay-reads-extensions-neighbour` | `replay` said that a sound history differs. | The `PYTHONPATH` that it needed came before the place of the kept file. |
+
+**Fix.** Outside extensions and their packages are code again, and each version has its own copy. The exception is narrowed to its cause: C code that imports from its own package by the full name gets the first copy, so a second cannot be kept apart.
+That is told from the extension's strings. The module's own folder is never such a package, and two different ones of one name are refused. A kept file now comes before an installed one.
+
+| Option | Why not |
+|---|---|
+| A copy each, with no exception | NumPy crashes, as above. |
+| Share only the extension's file | A Cython file that imports a class from its package would have the first copy's, and the Python files the second's. |
+| Share the package and all that it imports, while they are unchanged | An earlier top level that sets a rate in one of those files would set it for the present code. |
+
+**What trials broke.** Debian's NumPy, lxml, PyYAML, regex, MarkupSafe, msgpack and psutil were each put in `../lib` and loaded by two versions. The first rule looked only for dotted names, so it missed PyYAML's `import yaml`, and the second copy could not parse. The first five are now shared, and the other two copied.
+Two modules that load one file would also have shared its static variables, so the second maps a copy in memory.
+
+**Cost.** Such a module has a new fingerprint, and its extension must be the same bytes on each host. A rebuilt pybind11 extension stops its shard after a crash, where it was billed again in silence. A string that only looks like such an import makes its package count as installed.
+
+**Tests.** Six in `loading_test.py`, from `test_an_outside_package_that_holds_an_extension_is_kept` on. Each failed without its part of the fix. The last replaces the test that all outside extensions count as installed.
 
 ## What earlier code did not find
 
@@ -135,5 +160,6 @@ Both versions wanted that name, and `pickle` refused whichever had lost it. Earl
 | `python-sys-modules-rebills` | An installed library runs once for all versions, and has the real `sys`. What it caches is shared too. Only a process for each version would part them. |
 | `python-handler-listing-rebills` | What a handler lists is not known when the code is kept. Showing earlier code only what it kept would hide files that the same handler saw. |
 | `python-file-run-by-path-rebills` | To `open`, code is data, and so is a zip. Keeping each `.py` that is read would take in every file of a traceback. What only a handler runs is not known when the code is kept. A file elsewhere, such as one in `/etc`, is meant to differ between hosts. |
-| `python-outside-extension-rebills` | Whether an extension survives a second load cannot be known without the risk of a crash, which is why its fix was undone. Hashing it and refusing the earlier code is that same standstill, also for a build that changes no result. Earlier code would need a process of its own. |
+| `python-outside-extension-rebills`, `python-extension-package-sees-other-enum`, `python-extension-package-late-import` | They remain for a package that its extension imports by name. A second copy was tried, and breaks NumPy and PyYAML. Counting what it imports as installed too would bill again whenever such a file is edited. Earlier code would need a process of its own. |
+| `python-rebuilt-own-extension-stops-shard` | Found by a model testing the clients from outside. Two builds register one class. Hiding pybind11's registry from the earlier build was not tried: it would part that build from the types of other extensions, and could turn a standstill into a wrong result. `status` advised only to copy a folder that was there, and now also points to the log. |
 | `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. Keeping the others unhashed would let two codes share a name. |

@@ -42,4 +42,11 @@ In Python 3.11.2 `CONFORM` is the default, and a class does not show whether it 
 **Tests.** Three in `codec_test.py`, which failed before.
 
 **Open** (`python-flag-complement-drops-unknown`). `faults &= ~Fault.HOT` clears unknown bits too, as it does for an `IntFlag`. `~Fault.HOT` is the very object `Fault.WET`, so `&` cannot know which was meant, and another `~` would break programs that have no strays.
-A marked copy that equals `Fault.WET` would lose its mark in a snapshot, so a mask in a state would act differently after a restart. Reading the caller's instruction would make `faults & ~Fault.HOT` differ from the same with the mask in a variable. Neither was built.
+Two other `~` were built as prototypes, over the real codec. Both made `9 & ~HOT` give 8, and both failed.
+
+| `~` gives | What broke |
+|---|---|
+| All other bits, as in C++ | `~HOT == WET` was false, `~(HOT \| WET)` was true, and a message of `~HOT` held -2 for 2. Programs with no strays would answer differently. |
+| A marked copy that equals `WET` | `~HOT is WET` was false. The mark was lost in a snapshot, so a mask in a state gave 8 before a restart and 0 after it. |
+
+While `~HOT` is `WET`, as Python promises, no `&` can give 8 for one and 0 for the other. Reading the caller's instruction would make `faults & ~Fault.HOT` differ from the same with the mask in a variable.

@@ -21,7 +21,7 @@ from ._versions import Version
 from .errors import DeclarationError
 from .federate import Federate
 from .ports import Member, Timer, TypedMember
-from .reactions import Reaction, reactions_of
+from .reactions import MARKED, Reaction, reactions_of
 from .sink import Sink
 
 MOST_FRAMES = 12
@@ -89,6 +89,8 @@ def load(file: bytes, home: bytes, catalog: object) -> str | None:
         present[path] = version, set(classes)
     for given in dict.fromkeys(classes.values()):
         try:
+            if not home:  # Earlier code must make its steps as it did.
+                refuse_hidden_reactions(given)
             declare(given, module, version.context).add_to(catalog)
         except Exception as error:
             return f"in the type {given.__name__}, {error}"
@@ -170,6 +172,15 @@ def marks_of(given: type, method: object) -> tuple[Reaction, ...]:
 def nearest_marks(given: type, name: str) -> tuple[Reaction, ...]:
     """A method that overrides a reaction is that reaction, unless it has marks of its own."""
     return next(filter(None, (marks_of(given, vars(base).get(name)) for base in given.__mro__)), ())
+
+
+def refuse_hidden_reactions(given: type) -> None:
+    carried = {reaction for base in given.__mro__ for value in vars(base).values() if is_method(value)
+               for reaction in marks_of(given, value)}
+    for reaction, name in (each for base in given.__mro__ for each in vars(base).get(MARKED, ())):
+        if reaction not in carried:
+            raise DeclarationError(f"{name} would never run, since a decorator or a later method of its name "
+                                   "hides it: put @on above other decorators, or give them functools.wraps")
 
 
 def hint_of(given: type, name: str) -> Any:

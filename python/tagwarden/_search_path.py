@@ -3,9 +3,10 @@
 import functools
 import importlib.machinery
 import os
+import re
 import sys
 import typing
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
 
@@ -15,6 +16,7 @@ OUTSIDE = "^"  # Starts the place of a folder outside the module's.
 class Entry(typing.NamedTuple):
     place: Path  # Under which its files are kept.
     folder: Path
+    towards_home: str | None = None  # The package in it that holds the module.
 
 
 Entries = list[tuple[str, Entry | None]]
@@ -63,7 +65,8 @@ def own_entry(entry: str, home: Path) -> Entry | None:
     folder = Path(os.path.abspath(entry))
     if is_in_site(folder) or folder.is_relative_to("/usr/lib"):
         return None
-    return Entry(place_outside(entry, home), folder)
+    below = (root.relative_to(each).parts[0] for each, root in spellings(entry, home) if each in root.parents)
+    return Entry(place_outside(entry, home), folder, next(below, None))
 
 
 def entries(home: Path, places: Mapping[str, str]) -> Entries:
@@ -91,25 +94,40 @@ def code_under(folder: Path) -> Iterator[Path]:
                     if (file := Path(place, name)).suffix in (".py", ".so") and file.is_file())
 
 
-def is_extension(file: Path) -> bool:
-    """A C++ module has the same suffix."""
-    return file.suffix == ".so" and file.is_file() and b"PyInit_" in file.read_bytes()
+def names_within(extension: Path, package: str) -> set[str]:
+    """Those of its strings by which it could import from the package, or the package itself."""
+    content, name = extension.read_bytes(), os.fsencode(package)
+    if b"PyImport_" not in content:
+        return set()
+    names = {os.fsdecode(each) for each in re.findall(re.escape(name) + rb"\.[\w.]+(?=\0)", content)}
+    is_namesake = extension.name.partition(".")[0] == package
+    return names | {package} if b"\0%b\0" % name in content and not is_namesake else names
 
 
 @functools.cache
-def holds_extension(folder: Path, name: str) -> bool:
-    files = [folder / f"{name}{suffix}" for suffix in importlib.machinery.EXTENSION_SUFFIXES]
-    return bool(name) and any(map(is_extension, [*files, *code_under(folder / name)]))
+def is_bound_to_name(package: Path) -> bool:
+    """Whether an extension in it imports its Python files by their full names, as NumPy's do.
+
+    C code takes those from `sys.modules`, so a second copy of the package would be mixed with the first.
+    """
+    files = list(code_under(package))
+    modules = {".".join(file.relative_to(package.parent).with_suffix("").parts).removesuffix(".__init__")
+               for file in files if file.suffix == ".py"}
+    return any(modules & names_within(file, package.name) for file in files if file.suffix == ".so")
+
+
+def is_single(name: str, entry: Entry) -> bool:
+    """An outside package that versions must share. One that holds the module is its code all the same."""
+    return (bool(name) and is_outside(entry.place) and name != entry.towards_home
+            and is_bound_to_name(entry.folder / name))
 
 
 def counts_as_installed(name: str, entry: Entry) -> bool:
-    """Many extensions break if they are loaded twice, so versions share those from outside."""
-    return (name in installed_in(entry.folder)
-            or is_outside(entry.place) and holds_extension(entry.folder, name))
+    return name in installed_in(entry.folder) or is_single(name, entry)
 
 
 def entries_for(name: str, every: Entries, loaded: ModuleType | None,
-                kept: Container[Path]) -> Iterator[Entry]:
+                kept: Collection[Path]) -> Iterator[Entry]:
     """Where among the module's own Python would look, before it came to an installed module of that name.
 
     It would give one that is `loaded` already without looking, but goes on looking for a namespace's parts.
@@ -122,8 +140,22 @@ def entries_for(name: str, every: Entries, loaded: ModuleType | None,
     for text, entry in every:
         if entry and (entry.place in kept or not counts_as_installed(name, entry)):
             yield entry
-        elif (spec := importlib.machinery.PathFinder.find_spec(name, [text])) and spec.origin:
+        elif not kept and (spec := importlib.machinery.PathFinder.find_spec(name, [text])) and spec.origin:
             return
+
+
+def refuse_namesake(name: str, entry: Entry, loaded: ModuleType | None) -> None:
+    """Python would give the one that another module has loaded."""
+    if (file := getattr(loaded, "__file__", None)) and is_single(name, entry):
+        theirs, own = Path(file).parent, entry.folder / name
+        if is_bound_to_name(theirs) and code_of(theirs) != code_of(own):
+            raise ImportError(f"{own} cannot be loaded beside {theirs}, since an extension binds each to the "
+                              f"name {name!r}: use one of them in both modules, or rename one")
+
+
+@functools.cache
+def code_of(package: Path) -> dict[Path, int]:
+    return {file.relative_to(package): hash(file.read_bytes()) for file in code_under(package)}
 
 
 def is_also_installed(name: str, every: Entries) -> bool:

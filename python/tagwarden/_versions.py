@@ -22,7 +22,7 @@ from ._lookups import LIBRARY, answer_imports, answering_listings, claimed, plai
 from ._own_modules import OwnModules, sys_with
 from ._search_path import (OUTSIDE, Entries, Entry, code_under, counts_as_installed, entries, entries_for,
                            given_entries, installed_parts, is_also_installed, is_in_site, is_outside,
-                           place_within)
+                           place_within, refuse_namesake)
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
 
@@ -125,6 +125,8 @@ aliases: set[str] = set()
 """The private names that stand for installed modules."""
 extensions: dict[bytes, ModuleType] = {}
 """The first that was loaded with each content."""
+openers: dict[str, str] = {}
+"""The name under which each extension's file was first loaded."""
 finished: dict[str, tuple[ModuleType, "Version"]] = {}
 """By package, which only one library may have."""
 
@@ -345,6 +347,8 @@ class Library:
             return
         is_kept = not self.shares and any(name in path.with_suffix("").parts for path in self.companions)
         loaded = None if known or is_kept or name in owners else sys.modules.get(name)
+        if self.is_open and loaded:
+            self.check_shared(name, loaded)
         found: dict[Path, Files] = {}
         unread: list[Path] = []
         kept = {entry.place for _, entry in self.entries()
@@ -372,6 +376,11 @@ class Library:
             raise ModuleNotFoundError(f"{unread[0] / name} was not read when this code was loaded: import it "
                                       "at the top level", name=name,
                                       path=str(unread[0]) if self.shares else None)
+
+    def check_shared(self, name: str, loaded: ModuleType) -> None:
+        having = [entry for _, entry in self.entries() if entry and (entry.folder / name).is_dir()]
+        for entry in self.own_first(having)[:1]:
+            refuse_namesake(name, entry, loaded)
 
     def came_later(self, name: str, entry: Entry) -> bool:
         """Of a name that the entry now leads to, and that earlier code has no file for."""
@@ -563,6 +572,7 @@ class ExtensionLoader(importlib.machinery.ExtensionFileLoader):
 
     def __init__(self, name: str, path: str, content: bytes) -> None:
         super().__init__(name, path)
+        self.file = path
         self.content = content
         self.has_refused = False
 
@@ -575,9 +585,22 @@ class ExtensionLoader(importlib.machinery.ExtensionFileLoader):
                 raise
             self.has_refused = True
 
+    def copy_if_taken(self, name: str) -> str | None:
+        """A process maps a file once, so its static variables would still belong to the first importer."""
+        if openers.setdefault(os.path.realpath(self.file), name) == name:
+            return None
+        copy = os.memfd_create(os.path.basename(self.file))  # It stays open, or its path would be used again.
+        with open(copy, "wb", closefd=False) as file:
+            file.write(self.content)
+        return f"/proc/self/fd/{copy}"
+
     def create_module(self, spec: importlib.machinery.ModuleSpec) -> ModuleType:
         with self.allowing_refusal():
-            return super().create_module(spec)
+            if not (copy := self.copy_if_taken(spec.name)):
+                return super().create_module(spec)
+            module = super().create_module(importlib.machinery.ModuleSpec(spec.name, self, origin=copy))
+            module.__file__ = self.file
+            return module
         return ModuleType(spec.name)
 
     def exec_module(self, module: ModuleType) -> None:

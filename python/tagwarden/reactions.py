@@ -4,8 +4,11 @@ At a tag, the reactions to single inputs run first, message by message in source
 the order in which they are written. A second phase does the same with the replies.
 """
 
+import inspect
+import sys
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from types import FrameType
 from typing import Any, TypeVar
 
 from ._core import Cause, Role
@@ -15,6 +18,7 @@ from .ports import Member
 Handler = TypeVar("Handler", bound=Callable[..., None])
 INPUTS = Role.input, Role.reply
 BEFORE_REPLIES = Role.input, Role.timer, Role.action
+MARKED = "__tagwarden_marked__"  # Of a class: each reaction that its body made, with its function's name.
 
 
 @dataclass(frozen=True)
@@ -73,6 +77,15 @@ def _marker(reaction: Reaction) -> Callable[[Handler], Handler]:
 
     def mark(method: Handler) -> Handler:
         setattr(method, "_tagwarden_reactions", (reaction, *reactions_of(method)))
+        _note_in_class(sys._getframe(), reaction, getattr(method, "__name__", "a reaction"))
         return method
 
     return mark
+
+
+def _note_in_class(frame: FrameType | None, reaction: Reaction, name: str) -> None:
+    """A later decorator may give the class something that has no marks."""
+    while frame and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+        frame = frame.f_back
+    if frame and "__qualname__" in (body := frame.f_locals):
+        body[MARKED] = *body.get(MARKED, ()), (reaction, name)

@@ -1,8 +1,10 @@
 tagwarden_module(python_neighbours neighbours.cpp)
-Python_add_library(python_gauge MODULE gauge.cpp)
-set_target_properties(python_gauge PROPERTIES OUTPUT_NAME gauge LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
-                                              CXX_VISIBILITY_PRESET hidden)
-target_include_directories(python_gauge SYSTEM PRIVATE ${PYBIND11_INCLUDE})
+foreach(name IN ITEMS bound counter gauge)
+  Python_add_library(python_${name} MODULE ${name}.cpp)
+  set_target_properties(python_${name} PROPERTIES OUTPUT_NAME ${name} CXX_VISIBILITY_PRESET hidden
+                                                  LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_include_directories(python_${name} SYSTEM PRIVATE ${PYBIND11_INCLUDE})
+endforeach()
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.py)
 foreach(test IN LISTS tests)

@@ -30,6 +30,7 @@ class {name}(tw.Federate):
         self.answer.set(str({answer}))
 """
 BY_PATH = "import importlib, os, sys\nsys.path.insert(0, os.path.join(os.path.dirname(__file__), 'lib'))\n"
+OUTSIDE = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/../lib')\n"
 BESIDE = """
 import pathlib, sys
 from unittest import mock
@@ -170,8 +171,7 @@ class LoadingTest(unittest.TestCase):
                      "b/rail.py": module("gauge.Gauge().mm", "Rail", top)},
                     ["Road"], ["a/road.py", "b/rail.py"])
         shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "built")
-        self.expect_earlier_code("1435", "-1435", {"a/road.py": module("-gauge.Gauge().mm", top=top)},
-                                 installed="built")
+        self.expect_earlier_code("1435", "-1435", {"a/road.py": module("-gauge.Gauge().mm", top=top)})
 
     def test_versions_share_such_an_extension_within_the_modules_folder(self):
         top = BY_PATH + "import gauge"
@@ -179,20 +179,70 @@ class LoadingTest(unittest.TestCase):
         shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "lib")
         self.expect_earlier_code("1435", "-1435", {"road.py": module("-gauge.Gauge().mm", top=top)})
 
-    def test_an_extension_outside_the_modules_folder_and_its_package_count_as_installed(self):
-        top = textwrap.dedent("""
-            import os, sys
-            sys.path.insert(0, os.path.dirname(__file__) + "/../built")
-            os.listdir(sys.path[0])
-            import tariff, track.gauge""")
-        answer = "(tariff.CENTS, track.__name__, track.gauge.Gauge().mm)"
-        self.create({"a/road.py": module(answer, top=top), "built/track/__init__.py": "",
-                     "built/tariff.py": "CENTS = 1"}, modules=["a/road.py"])
-        built = (BUILD / "python/tests/gauge.so").read_bytes()
-        (self.cluster.folder / "built/track/gauge.so").write_bytes(built)
-        self.expect_earlier_code(*(str((cents, "track", 1435)) for cents in (1, 2)),
-                                 {"built/tariff.py": "CENTS = 2"}, installed="built")
-        self.assertEqual(list(self.cluster.data.glob("*/code/**/gauge.so")), [])
+    def add_extension(self, package, name="gauge"):
+        shutil.copy(BUILD / f"python/tests/{name}.so", self.cluster.folder / package)
+
+    def test_an_outside_package_that_holds_an_extension_is_kept(self):
+        top = OUTSIDE + "import pricing, kinds"
+        pricing = textwrap.dedent("""
+            from kinds import Kind
+            from .gauge import Gauge
+            def cents(kind):
+                import tariff
+                return kind is Kind.DRY, tariff.CENTS, %d""")
+        self.create({"app/road.py": module("pricing.cents(kinds.Kind.DRY)", top=top),
+                     "lib/kinds.py": "import enum\nKind = enum.Enum('Kind', 'DRY')",
+                     "lib/pricing/__init__.py": pricing % 1, "lib/tariff.py": "CENTS = 1"},
+                    modules=["app/road.py"])
+        self.add_extension("lib/pricing")
+        self.expect_earlier_code("(True, 1, 1)", "(True, 2, 2)",
+                                 {"lib/tariff.py": "CENTS = 2", "lib/pricing/__init__.py": pricing % 2})
+
+    def test_so_is_the_modules_own_folder_as_a_package_whatever_it_holds(self):
+        top = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/..')\nfrom track import rates"
+        self.create({"track/road.py": module("rates.CENTS", top=top), "track/rates.py": "CENTS = 1"},
+                    modules=["track/road.py"])
+        self.add_extension("track", "bound")
+        self.expect_earlier_code("1", "2", {"track/rates.py": "CENTS = 2"})
+
+    def create_namesakes(self, extension):
+        top = OUTSIDE + f"import track.rates, track.{extension}"
+        self.create({}, ["Rail", "Road"], ["Rail/app/main.py", "Road/app/main.py"])
+        for name, cents in ("Rail", 1), ("Road", 2):
+            self.write({f"{name}/app/main.py": module("track.rates.CENTS", name, top),
+                        f"{name}/lib/track/__init__.py": "",
+                        f"{name}/lib/track/rates.py": f"CENTS = {cents}"})
+            self.add_extension(f"{name}/lib/track", extension)
+
+    def test_each_module_has_its_own_outside_package_with_an_extension(self):
+        self.create_namesakes("gauge")
+        self.start()
+        self.assertEqual((self.ask("Rail"), self.ask("Road")), ("1", "2"))
+
+    def test_modules_of_two_folders_get_a_copy_each_of_one_extension(self):
+        top = OUTSIDE + "import counter\nCOUNT = counter.next(), os.path.basename(counter.__file__)"
+        self.create({"a/road.py": module("COUNT", top=top), "b/rail.py": module("COUNT", "Rail", top),
+                     "lib/notes.txt": ""}, ["Road", "Rail"], ["a/road.py", "b/rail.py"])
+        self.add_extension("lib", "counter")
+        self.start()
+        self.assertEqual({self.ask("Road"), self.ask("Rail")}, {"(1, 'counter.so')"})
+
+    def test_two_packages_that_extensions_bind_to_one_name_are_refused_unless_they_are_alike(self):
+        self.create_namesakes("bound")
+        self.assertIn("an extension binds each", tagwarden("check", self.cluster.file).stdout)
+        self.write({"Road/lib/track/rates.py": "CENTS = 1"})
+        self.assertEqual(tagwarden("check", self.cluster.file).returncode, 0)
+
+    def test_an_outside_package_that_an_extension_binds_to_its_name_counts_as_installed(self):
+        top = OUTSIDE.replace("insert(0, ", "append(") + "os.listdir(sys.path[-1])"
+        top += "\nimport tariff, track.bound"
+        answer = "(tariff.CENTS, track.__name__, track.bound.rates is track.rates)"
+        self.create({"a/road.py": module(answer, top=top), "lib/track/__init__.py": "",
+                     "lib/track/rates.py": "", "lib/tariff.py": "CENTS = 1"}, modules=["a/road.py"])
+        self.add_extension("lib/track", "bound")
+        self.expect_earlier_code(*(str((cents, "track", True)) for cents in (1, 2)),
+                                 {"lib/tariff.py": "CENTS = 2"}, installed="lib")
+        self.assertEqual(list(self.cluster.data.glob("*/code/**/bound.so")), [])
 
     def test_what_is_kept_from_outside_does_not_depend_on_where_the_module_is(self):
         self.create({})

@@ -13,7 +13,8 @@ inline std::string how_to_supply(CodeId code, std::string_view node) {
         code_name(code));
   }
   return fmt::format(
-      "Copy code/{} into the data folder of {} from a node that has it, or start it with that module.",
+      "Copy code/{} into the data folder of {} from a node that has it, or start it with that module. "
+      "If the folder is there, the node's log says why it does not load.",
       code_name(code), node);
 }
 

@@ -1,4 +1,4 @@
-"""An extension in ../build is rebuilt with a new price, after a crash. --control: only the module changes."""
+"""An outside package that its extension imports gets a new price, after a crash. --control: no extension."""
 import subprocess
 import sysconfig
 import time
@@ -10,8 +10,8 @@ from dataclasses import dataclass
 import tagwarden as tw
 import os, sys
 ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
-sys.path.insert(0, os.path.join(ROOT, "build"))
-import tariff
+sys.path.insert(0, os.path.join(ROOT, "common"))
+import pricing
 
 class Road(tw.Federate):
     ask = tw.Input(int)
@@ -25,7 +25,7 @@ class Road(tw.Federate):
 
     @tw.on(ask, writes=[answer])
     def book(self, units):
-        self.state.cents += units * tariff.CENTS
+        self.state.cents += units * pricing.CENTS
         if not units:
             self.answer.set(str(self.state.cents))
 """
@@ -37,31 +37,34 @@ subscriber.books.from = "road.answer"
 connect = [{ from = "gate", to = "road.ask" }]
 """
 EXTENSION = """
-#include <pybind11/pybind11.h>
-struct Rate {};
-PYBIND11_MODULE(tariff, module) {
-  pybind11::class_<Rate>(module, "Rate");
-  module.attr("CENTS") = BUILD;
+#include <Python.h>
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_fast"};
+PyMODINIT_FUNC PyInit__fast(void) {
+  return PyImport_ImportModule("pricing") ? PyModuleDef_Init(&definition) : NULL;
 }
 """
+
+
+def build_extension(rig, folder):
+    rig.write("fast.c", EXTENSION)
+    subprocess.run(["gcc", "-shared", "-fPIC", "-I" + sysconfig.get_path("include"), "fast.c", "-o",
+                    f"{folder}/_fast.so"], check=True)
 
 
 def answer(rig, books):
     before = {str(each["tag"]) for each in books()}
     rig.ask("publish", "gate", input="0")
     fresh = until(lambda: [each for each in books() if str(each["tag"]) not in before], 25)
-    return fresh and fresh[0]["value"]
+    if not fresh:
+        raise Trouble("no answer: " + rig.ask("status", check=False).stdout[-600:])
+    return fresh[0]["value"]
 
 
 def scenario(rig):
-    rig.write("build/tariff.cpp", EXTENSION)
-    builds = [subprocess.Popen(["g++", "-shared", "-fPIC", "-fvisibility=hidden", f"-DBUILD={n}",
-                                "-I" + sysconfig.get_path("include"), "build/tariff.cpp", "-o", f"{n}.out"])
-              for n in (1, 2)]
-    for each in builds:
-        each.wait()
-    subprocess.run(["mv", "1.out", "build/tariff.so"], check=True)
     rig.write("app/road.py", MODULE)
+    rig.write("common/pricing/__init__.py", "CENTS = 1")
+    if not CONTROL:
+        build_extension(rig, "common/pricing")
     rig.write("fed.toml", FILE)
     rig.create(1)
     books = rig.tail("--durable", "books")
@@ -70,13 +73,9 @@ def scenario(rig):
     rig.ask("publish", "gate", input="1\n" * 50)
     time.sleep(0.15)
     rig.end(rig.nodes[0], 9)
-    if CONTROL:
-        rig.write("app/road.py", MODULE + "# Edited.")
-    else:
-        subprocess.run(["mv", "2.out", "build/tariff.so"], check=True)
+    rig.write("common/pricing/__init__.py", "CENTS = 1000")
     rig.node(0)
-    if not (total := answer(rig, books)):
-        raise Trouble("no answer")
+    total = answer(rig, books)
     return total != "50", f"50 units that were booked at 1 cent come to {total}"
 
 
