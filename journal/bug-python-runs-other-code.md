@@ -123,10 +123,11 @@ That is told from the extension's strings. The module's own folder is never such
 
 **What trials broke.** Debian's NumPy, lxml, PyYAML, regex, MarkupSafe, msgpack and psutil were each put in `../lib` and loaded by two versions. The first rule looked only for dotted names, so it missed PyYAML's `import yaml`, and the second copy could not parse. The first five are now shared, and the other two copied.
 Two modules that load one file would also have shared its static variables, so the second maps a copy in memory.
+A test found by chance that a kept pybind11 extension was refused beside an installed copy of itself. That copy now serves, if its bytes are the same.
 
 **Cost.** Such a module has a new fingerprint, and its extension must be the same bytes on each host. A rebuilt pybind11 extension stops its shard after a crash, where it was billed again in silence. A string that only looks like such an import makes its package count as installed.
 
-**Tests.** Six in `loading_test.py`, from `test_an_outside_package_that_holds_an_extension_is_kept` on. Each failed without its part of the fix. The last replaces the test that all outside extensions count as installed.
+**Tests.** Seven in `loading_test.py`, from `test_so_does_earlier_code_with_a_like_extension_...` on. Each failed without its part of the fix. The last replaces the test that all outside extensions count as installed.
 
 ## What earlier code did not find
 
@@ -161,5 +162,5 @@ Both versions wanted that name, and `pickle` refused whichever had lost it. Earl
 | `python-handler-listing-rebills` | What a handler lists is not known when the code is kept. Showing earlier code only what it kept would hide files that the same handler saw. |
 | `python-file-run-by-path-rebills` | To `open`, code is data, and so is a zip. Keeping each `.py` that is read would take in every file of a traceback. What only a handler runs is not known when the code is kept. A file elsewhere, such as one in `/etc`, is meant to differ between hosts. |
 | `python-outside-extension-rebills`, `python-extension-package-sees-other-enum`, `python-extension-package-late-import` | They remain for a package that its extension imports by name. A second copy was tried, and breaks NumPy and PyYAML. Counting what it imports as installed too would bill again whenever such a file is edited. Earlier code would need a process of its own. |
-| `python-rebuilt-own-extension-stops-shard` | Found by a model testing the clients from outside. Two builds register one class. Hiding pybind11's registry from the earlier build was not tried: it would part that build from the types of other extensions, and could turn a standstill into a wrong result. `status` advised only to copy a folder that was there, and now also points to the log. |
+| `python-rebuilt-own-extension-stops-shard` | Found by a model testing the clients from outside. Two builds register one class. `replay` cannot load both either, nor an installed copy after a kept one. Hiding pybind11's registry from the earlier build was not tried: it would part that build from the types of other extensions, and could turn a standstill into a wrong result. `status` advised only to copy a folder that was there, and now also points to the log. |
 | `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. Keeping the others unhashed would let two codes share a name. |

@@ -572,6 +572,7 @@ class ExtensionLoader(importlib.machinery.ExtensionFileLoader):
 
     def __init__(self, name: str, path: str, content: bytes) -> None:
         super().__init__(name, path)
+        self.plain = name.rpartition(">.")[2]
         self.file = path
         self.content = content
         self.has_refused = False
@@ -581,6 +582,11 @@ class ExtensionLoader(importlib.machinery.ExtensionFileLoader):
         try:
             yield
         except ImportError:
+            installed = sys.modules.get(self.plain)
+            file = getattr(installed, "__file__", None)
+            if installed and file and not isinstance(installed.__loader__, ExtensionLoader):
+                with contextlib.suppress(OSError):
+                    extensions.setdefault(Path(file).read_bytes(), installed)
             if self.content not in extensions:
                 raise
             self.has_refused = True

@@ -131,7 +131,10 @@ class LoadingTest(unittest.TestCase):
         path = f"{self.cluster.folder / installed}:" if installed else ""
         with mock.patch.dict(os.environ, PYTHONPATH=path + os.environ["PYTHONPATH"]):
             self.expect_replay()
-        beside = subprocess.run([sys.executable, "-B", "-c", BESIDE, self.cluster.folder / self.modules[0],
+        self.expect_side_by_side(before, after)
+
+    def expect_side_by_side(self, before, after):
+        beside = subprocess.run([sys.executable, "-BP", "-c", BESIDE, self.cluster.folder / self.modules[0],
                                  *self.cluster.data.glob("*/code/*/module.py")],
                                 text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         self.assertEqual(set(beside.stdout.splitlines()), {before, after})
@@ -178,6 +181,19 @@ class LoadingTest(unittest.TestCase):
         self.create({"road.py": module("gauge.Gauge().mm", top=top), "lib/notes.txt": ""})
         shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "lib")
         self.expect_earlier_code("1435", "-1435", {"road.py": module("-gauge.Gauge().mm", top=top)})
+
+    def test_so_does_earlier_code_with_a_like_extension_that_is_now_installed(self):
+        self.create({"road.py": module("gauge.Gauge().mm", top=BY_PATH + "import gauge"), "lib/notes.txt": "",
+                     "site/notes.txt": ""})
+        for folder in "lib", "site":
+            self.add_extension(folder)
+        path = f"{self.cluster.folder / 'site'}:{os.environ['PYTHONPATH']}"
+        self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=path))
+        self.start()
+        self.assertEqual(self.ask(), "1435")
+        self.cluster.crash()
+        self.write({"road.py": module("-gauge.Gauge().mm", top="import gauge")})
+        self.expect_side_by_side("1435", "-1435")
 
     def add_extension(self, package, name="gauge"):
         shutil.copy(BUILD / f"python/tests/{name}.so", self.cluster.folder / package)
