@@ -77,4 +77,13 @@ A plan with no facts gets none: nobody has compared the readers of its ports, so
 
 **Left.** A client is compared once, as it opens a port, and by one node, which may lack that code. To compare again at each reconnection would not do: a value may be saved before any node has the version that names it. The node would have to note what clients call each number, and refuse new code for it. That was not tried.
 
-**Leads.** A Python `Flag`'s members with no bit or several seem not to be compared. With such a folder, `restart --allow-outage` twice had not returned after 60 s.
+## A Python flag's zero and masks
+
+**Found by** the model that tested the first fix, as a lead. A `Flag` lists only its members of one bit, so `check` passed ends that called 0 `UNKNOWN` and `CLEAR`.
+
+**Fix.** The zero is a fact too. `test_the_ends_of_a_flag_agree_on_what_no_bit_means` failed without that. The cost is that such ends must use one name for it, as those of a plain enum must.
+
+**What failed.** With every member as a fact, a node refused code that added a bit and widened `ANY` from 3 to 7. Nothing tells such a mask from a name for one state.
+So members with several bits are still not compared (`python-flag-names-not-compared`), and `test_a_flag_may_gain_a_bit_that_its_mask_includes` guards that edit.
+
+**A lead.** With a folder of b8dfaeb, `restart --allow-outage` twice had not returned after 60 s.

@@ -17,7 +17,7 @@ def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
             yield port, path, layout_of(shape)
         elif shape.form == Form.mapping:
             yield port, f"{path} keys", "distinct"  # For an ingress port to check.
-        members: Any = shape.python_type if shape.form == Form.member else ()
+        members = members_of(shape.python_type) if shape.form == Form.member else []
         namesakes = Counter(member.name.lower() for member in members)
         for member in members:
             number = str(int(member.value))
@@ -26,6 +26,13 @@ def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
             if namesakes[member.name.lower()] == 1:
                 yield port, f"{path} name {member.name.lower()}", number
             yield port, f"{path} spelling {member.name}", number  # Tells mW from MW.
+
+
+def members_of(kind: Any) -> list[Any]:
+    """A Flag does not list its zero. Its masks stay out, since they grow with its bits."""
+    listed = list(kind)
+    zero = [member for member in kind.__members__.values() if member.value == 0 and member not in listed]
+    return listed + zero[:1]
 
 
 def facts_for_client(hint: Any) -> list[tuple[str, str]]:

@@ -69,6 +69,24 @@ class FactsTest(unittest.TestCase):
             publisher.port("gate", sound).publish(sound.TOO_CLOSE)
             self.assertIs(first(passed, 1)[0].value, sound.TOO_CLOSE)
 
+    def write_flags(self, name, **members):
+        self.write(name, "")
+        module = self.cluster.folder / f"{name.lower()}.py"
+        flag = f"enum.Flag('Path', {members})"
+        module.write_text(module.read_text().replace('enum.Enum("Path", "", start=0)', flag))
+
+    def test_the_ends_of_a_flag_agree_on_what_no_bit_means(self):
+        self.write_flags("Lidar", UNKNOWN=0, BLOCKED=1)
+        self.write_flags("Guard", CLEAR=0, BLOCKED=1)
+        checked = tagwarden("check", self.cluster.file)
+        self.assertIn("guard.given value 0 is CLEAR, but for lidar.passed it is UNKNOWN", checked.stdout)
+
+    def test_a_flag_may_gain_a_bit_that_its_mask_includes(self):
+        for members in ({"ANY": 3}, {"DARK": 4, "ANY": 7}):
+            for name in ("Lidar", "Guard"):
+                self.write_flags(name, CLEAR=0, BLOCKED=1, BLIND=2, **members)
+            self.run_once()
+
     def test_both_ends_may_gain_a_value_in_their_own_styles(self):
         self.run_once()
         self.write("Lidar", "Clear TooClose NoEcho")
