@@ -32,11 +32,22 @@ The same tester restarted the bridge: 1,068 of 10,000 booked commands arrived, a
 **Fix of the count.** Those that a route holds as it ends count as `stale`, and so does a burst that a broken connection leaves unwritten. A bridge that is killed prints no counts.
 `BridgeFaults.TheBookedCommandsThatEndWithABridgeAreCounted` failed before.
 
-**Still open: they are not sent** (`restart-drops-booked-commands`: 0 of 100, and 100 `stale`). That keeps to at most once. Neither way to send them was built.
+**Still open: they are not sent** (`restart-drops-booked-commands`: 0 of 100, and 100 `stale`). That keeps to at most once. Two ways to send them were built, and both were taken out again.
 
-| Option | Why not |
-|---|---|
-| A new bridge reads the port's log from its start, and sends what is tagged after its connection | The log does not say what was sent. A bridge sends booked commands through an outage, and if the nodes' time then leaves that out, their tags lie ahead again. An earlier version sent them early. Both would go twice. |
-| Record each command on the shard before it is sent | That is safe, but needs a new kind of stored record, and no booked command would go during an outage. |
+- **Read again.** A new bridge reads a bookable port from the oldest message that is kept, and sends what is tagged after its connection.
+- **Record first.** The same, but a bridge commits the tag of its last command before it sends a burst, and a new one skips through that tag. The progress of a spare ingress port stood in for a new kind of stored record.
+
+Each case booked 100 commands, on one real node with Mosquitto, and was run once.
+
+| Case | Today | Read again | Record first |
+|---|---|---|---|
+| The bridge is killed, and a new one starts | None came | 100, once each | 100, once each |
+| The same, after 24 s of other traffic, with a replay window of 1 s | None | None | None |
+| The node is down for 15 s, in which they fall due. Their deadline is 3 s | 100 | 100 | **None** |
+| The same, but the node ran with `--ahead 1h` and returns without it. Then a new bridge starts | 100, once each | **All twice** | **99, over 5 s past their deadline** |
+
+In the last case the nodes' time goes on from the log, so the tags lie ahead again. Only a client that lived through the outage knows that they have passed.
+So the first way repeats commands. The second sends none during an outage, which today's bridge does, and its successor then sends them stale. To send without the record during an outage is the first way again.
+Neither finds a booking that has left the replay window, as those that are booked far ahead do. A fix would need the shard to list its waiting messages, and a measure of the outage that outlives the bridge.
 
 A federate that holds the order and writes it at its time has no such loss.
