@@ -13,4 +13,4 @@ Logging every frontier would cost a commit for each, in a shard that is otherwis
 
 **Cost.** Format 3. One record for each channel that ends, and a byte or two in each checkpoint.
 
-**Left.** A frontier that is far ahead, but finite, is still forgotten until the sender is heard again.
+**Left.** A frontier that is far ahead, but finite, is still forgotten until the sender is heard again. `far-progress-forgotten` shows it, and no fix was tried.

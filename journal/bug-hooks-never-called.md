@@ -12,6 +12,7 @@
 
 **Cost.** A private member that only shares a hook's name no longer compiles: nothing tells it from a hook that was hidden by mistake. The message says to rename it.
 
-**Limit.** C++20 has no way to see a private member of a `final` class. The manual says that hooks are public.
+**Limit.** C++20 has no way to see a private member of a `final` class. The manual says that hooks are public. `final-class-hides-hook` shows a sink that gets its messages unopened. A `command_period` is refused if the hidden hook is the `fail_safe`.
+To refuse every `final` type would break programs that follow the manual, so that was not done.
 
 **Tests.** `Hooks.*` and `Compiler.RefusesCarelessHandlers`. All three failed without the fix.

@@ -40,7 +40,7 @@ The list stands before the aliases, which run to the end. What lies within a nam
 
 **Cost.** A state has 8 bytes and a path for each constant. Loading one that has any encodes it once more. A module whose states have tuples or frozen records is walked as it loads, in time and memory that grow with its globals.
 
-**Left.** These still come back as copies: a constant that can be changed, such as a plain dataclass, which is a global that federates would share; one in a state that an earlier release saved; one of a file that only a handler imports.
+**Left.** These still come back as copies: a constant that can be changed, such as a plain dataclass, which is a global that federates would share; one in a state that an earlier release saved; one of a file that only a handler imports. `python-handler-constant-copied` shows the last. No fix was tried: a load would have to run that file before any handler has asked for it.
 So do all of a state's, if one of them has a list that another field shares, since only a copy keeps that.
 
 **Tests.** `constants_test.py`, of which three failed before. The fourth guards the shared list.

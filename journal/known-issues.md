@@ -86,13 +86,13 @@ Four of 50,000 failed in the simulator, and five of 180,000 runs of the sequenti
 
 ## A test that overloaded its own node
 
-`Surroundings.WhatSinksPrintedOutlastsAnExitWithoutADriver` failed once under TSan, in a whole run: its node did not answer `stop` for 10 s. To say that a beat had come, its sink ran `touch` through `system` every 10 ms, which probably takes longer than that under TSan on a busy machine; it was not timed. The sink would then hold its thread, as in `tardy-backlog-blocks-the-thread`. That a sink slower than its input can make `stop` exit with 2 is a lead with no script. That load is no part of what the test checks, so the sink now makes the file itself. The assertions are unchanged.
+`Surroundings.WhatSinksPrintedOutlastsAnExitWithoutADriver` failed once under TSan, in a whole run: its node did not answer `stop` for 10 s. To say that a beat had come, its sink ran `touch` through `system` every 10 ms, which probably takes longer than that under TSan on a busy machine; it was not timed. The sink would then hold its thread, as in `tardy-backlog-blocks-the-thread`. A sink that is slower than its input does make `stop` exit with 2, since its node gives no answer: `slow-sink-suspends-stop` shows it, and no fix was tried. That load is no part of what the test checks, so the sink now makes the file itself. The assertions are unchanged.
 
 ## A check that took a stop for a standstill
 
 In the same run, `outside.promises_hold_under_faults` failed with "picket gave bell nothing for 10.7 s". Its record shows that the picket stood at a stop tag, as it must, for the 11 s that other shards needed to work off a backlog of 22 s under TSan. The check owed it commands meanwhile. It now leaves out the time from a sink's last command before a stop tag, if that is within 1 s of the tag, to the end of a stop that completed. The limit of 10 s, the workload and the seed are unchanged. The same record passes with that, and fails without it.
 
-A model that wrote neither change accepted both as strict on what is promised. The exemption has no doctored record yet. It also saw a lead: `status` seems to count a shard's time at a stop tag from the tag, and not from when the shard got there.
+A model that wrote neither change accepted both as strict on what is promised. The exemption has no doctored record yet. It also saw a lead: `status` counts a shard's time at a stop tag from the tag, and not from when the shard got there. `status-counts-from-stop-tag` shows it. A leader does not report when it got there, and no fix was tried.
 
 ## Fresh seeds and the port on 8ed4efd
 
