@@ -69,7 +69,8 @@ std::vector<TypeFacts> note_facts(const DataFolder& folder, const abi::Catalog& 
   for (const auto& type : catalog.types) {
     const Facts& facts = facts_of(*type);
     const Facts of_ports{facts.begin() + std::ssize(about_state(facts)), facts.end()};
-    if (of_ports.empty()) continue;
+    // Having none is news only of Python that was loaded. A C++ module may just be too old to tell.
+    if (of_ports.empty() && (!type->info().python || module::source_of(*type) == nullptr)) continue;
     const auto known = std::ranges::find(all, type->info().name, &TypeFacts::type);
     if (known == all.end()) {
       all.push_back({type->info().name, of_ports});

@@ -78,8 +78,20 @@ Gains find_gains(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
   return gains;
 }
 
-/// An edit of such a release's code gains only what none of the kept versions had.
-void excuse_inherited(Gains& gains, const Plan& plan, const folder::DataFolder& folder, CodeStore& kept) {
+/// The facts of each version of a type that counts, given those in the plan.
+using Versions = std::function<std::vector<Facts>(const abi::TypeInfo& type, const Facts& planned)>;
+
+std::vector<Facts> versions_among(std::span<const TypeFacts> all, const abi::TypeInfo& type,
+                                  const Facts& planned) {
+  std::vector<Facts> versions;
+  for (const auto& [name, facts] : all) {
+    if (name == type.name && !contradiction_in_ports(planned, facts)) versions.push_back(facts);
+  }
+  return versions;
+}
+
+/// An edit of such a release's code gains only what the node has not had, or on a new disk the other nodes.
+void excuse_inherited(Gains& gains, const Plan& plan, const Versions& had, const Versions& told) {
   std::set<std::string_view> unplanned;
   for (const ShardSpec& shard : plan.shards) {
     if (!shard.facts.empty()) continue;
@@ -87,15 +99,13 @@ void excuse_inherited(Gains& gains, const Plan& plan, const folder::DataFolder& 
   }
   for (auto& [name, gain] : gains) {
     if (!unplanned.contains(name)) continue;
-    const std::vector<Facts> versions = folder::kept_facts(folder.path(), kept, *gain.type, *gain.planned);
-    if (versions.empty()) gain.facts.clear();  // A new disk cannot tell what is an edit.
+    std::vector<Facts> versions = had(*gain.type, *gain.planned);
+    if (versions.empty()) versions = told(*gain.type, *gain.planned);
+    if (versions.empty()) gain.facts.clear();  // Nothing tells what is an edit.
     for (const Facts& version : versions)
       std::erase_if(gain.facts, [&](const Fact& fact) { return std::ranges::binary_search(version, fact); });
   }
 }
-
-/// The facts of each version of a type that counts, given those in the plan.
-using Versions = std::function<std::vector<Facts>(const abi::TypeInfo& type, const Facts& planned)>;
 
 /// The two ends of a connection may be in different modules, and either may go on with its earlier code.
 std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::Catalog& catalog,
@@ -204,28 +214,28 @@ void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpe
   Gains gains = find_gains(catalog, plan.shards, folder);
   if (gains.empty()) return;
   folder::KeptCode kept{catalog, {.folders = {folder.path()}}};
-  excuse_inherited(gains, plan, folder, kept);
-  // Kept code is compared again, since a change may have brought a version that it never met.
   const Versions kept_versions = [&](const abi::TypeInfo& type, const Facts& planned) {
     return folder::kept_facts(folder.path(), kept, type, planned);
   };
+  // The note comes first, since a module that an earlier release kept may import files as they are now.
+  const Versions had_versions = [&](const abi::TypeInfo& type, const Facts& planned) {
+    const std::vector<Facts> versions = versions_among(noted, type, planned);
+    return versions.empty() ? kept_versions(type, planned) : versions;
+  };
+  std::optional<std::vector<TypeFacts>> told;
+  const Versions told_versions = [&](const abi::TypeInfo& type, const Facts& planned) {
+    if (!told) told = ask_others();
+    return versions_among(*told, type, planned);
+  };
+  excuse_inherited(gains, plan, had_versions, told_versions);
+  // Kept code is compared again, since a change may have brought a version that it never met.
   require_none(misfits_of(gains, catalog, plan, kept_versions), "the modules' code");
   // What it has had stays out of this, or one node with a wrong version would bar the others' next start.
   for (auto& [name, gain] : gains) {
-    gain.facts = beyond(facts_of(noted, name), gain.facts);
-    for (const Facts& version : kept_versions(*gain.type, *gain.planned))
+    for (const Facts& version : had_versions(*gain.type, *gain.planned))
       gain.facts = beyond(version, gain.facts);
   }
   std::erase_if(gains, [](const auto& gain) { return !tells_of_ports(gain.second.facts); });
-  if (gains.empty()) return;
-  const std::vector<TypeFacts> told = ask_others();
-  const Versions told_versions = [&](const abi::TypeInfo& type, const Facts& planned) {
-    std::vector<Facts> versions;
-    for (const auto& [name, facts] : told) {
-      if (name == type.name && !contradiction_in_ports(planned, facts)) versions.push_back(facts);
-    }
-    return versions;
-  };
   require_none(misfits_of(gains, catalog, plan, told_versions),
                "beside what other nodes have run, the modules' code");
 }

@@ -62,6 +62,46 @@ class Ends : public BooksTest {
     nodes_[0]->exit_code();
   }
 
+  void end(NodeId node) {
+    if (!nodes_[node]) return;
+    nodes_[node]->signal(SIGKILL);
+    nodes_[node]->exit_code();
+    nodes_[node] = nullptr;
+  }
+
+  /// Returns what the node says until it is ready, or has given up.
+  std::string start(NodeId node) {
+    end(node);
+    run_node(node);
+    std::string said;
+    await("a verdict", [&] {
+      said = nodes_[node]->err();
+      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
+    });
+    if (said.find("Undo") != std::string::npos) std::exchange(nodes_[node], nullptr)->exit_code();
+    return said;
+  }
+
+  std::string start_with(NodeId node, int desk, int till) {
+    end(node);
+    put(desk, till);
+    return start(node);
+  }
+
+  /// Gives each node a new folder, whose plan has no facts, as that of an earlier release has none.
+  void forget_facts_and_code() const {
+    fs::rename(folder_ / "tagwarden-data", folder_ / "earlier");
+    fs::create_directory(folder_ / "tagwarden-data");
+    const folder::FolderView earlier{folder_ / "earlier/node0"};
+    Plan plan = earlier.load_plan();
+    for (ShardSpec& shard : plan.shards) shard.facts.clear();
+    const auto identity = folder::new_identity(folder::fingerprint(plan), earlier.identity().origin_ns);
+    for (NodeId node = 0; node < nodes_.size(); ++node) {
+      folder::DataFolder::create(folder_ / fmt::format("tagwarden-data/node{}", node),
+                                 folder::Packer{plan}.kit_for(node), identity);
+    }
+  }
+
   /// Empty if the call is not refused.
   static std::string refusal_of(const std::function<void()>& call) {
     try {
@@ -123,13 +163,7 @@ TEST_F(Ends, ThatOneIngressPortFeedsGainNoValueUnderTwoNames) {
 TEST_F(Ends, ThatAnEarlierReleaseConnectedStartOnANewDisk) {
   run(side_by_side, 1, 1);
   stop();
-  const fs::path data = folder_ / "tagwarden-data/node0";
-  fs::rename(data, folder_ / "earlier");
-  const folder::FolderView earlier{folder_ / "earlier"};
-  Plan plan = earlier.load_plan();
-  for (ShardSpec& shard : plan.shards) shard.facts.clear();
-  folder::DataFolder::create(data, folder::Packer{plan}.kit_for(0),
-                             folder::new_identity(folder::fingerprint(plan), earlier.identity().origin_ns));
+  forget_facts_and_code();
   put(6, 7);
   run_node(0);
   await("a verdict", [&] {
@@ -183,27 +217,6 @@ class MissedVersion : public Ends {
     end(0);
     for (const NodeId node : {1, 2}) EXPECT_THAT(start_with(node, 6, 1), HasSubstr("ready on"));
   }
-
-  void end(NodeId node) {
-    if (!nodes_[node]) return;
-    nodes_[node]->signal(SIGKILL);
-    nodes_[node]->exit_code();
-    nodes_[node] = nullptr;
-  }
-
-  /// Returns what the node says until it is ready, or has given up.
-  std::string start_with(NodeId node, int desk, int till) {
-    end(node);
-    put(desk, till);
-    run_node(node);
-    std::string said;
-    await("a verdict", [&] {
-      said = nodes_[node]->err();
-      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
-    });
-    if (said.find("Undo") != std::string::npos) std::exchange(nodes_[node], nullptr)->exit_code();
-    return said;
-  }
 };
 
 TEST_F(MissedVersion, TheOtherNodesSpeakForIt) {
@@ -222,6 +235,83 @@ TEST_F(MissedVersion, ANodeThatHadNobodyToAskBarsNoOther) {
   ASSERT_THAT(start_with(0, 7, 1), HasSubstr("ready on"));
   EXPECT_THAT(start_with(1, 6, 1), HasSubstr("ready on"));
 }
+
+/// The plan has no facts, and node 0 has yet to start on its disk.
+class NewDisk : public Ends {
+ protected:
+  NewDisk() {
+    addresses_.clear();
+    write_cluster(3);
+    put(1, 1);
+    write("books.toml", in_a_row);
+    EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+    nodes_.resize(3);
+    forget_facts_and_code();
+  }
+};
+
+TEST_F(NewDisk, TheOtherNodesTellItWhatIsAnEdit) {
+  for (const NodeId node : {1, 2}) ASSERT_THAT(start_with(node, 6, 6), HasSubstr("ready on"));
+  EXPECT_THAT(start_with(0, 6, 7), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(start_with(0, 7, 7), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(start_with(0, 6, 6), HasSubstr("ready on"));
+}
+
+TEST_F(NewDisk, ItMayStartWithEndsThatDisagreeIfTheOthersRunThem) {
+  for (const NodeId node : {1, 2, 0}) EXPECT_THAT(start_with(node, 6, 7), HasSubstr("ready on"));
+}
+
+// Python is not built with sanitizers.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+
+constexpr std::string_view python_ends = R"(
+import tagwarden as tw
+
+# No copy of the module has this file, as none that an earlier release kept has a folder on sys.path.
+exec(open("{}").read())
+
+class Desk(tw.Federate):
+    tick = tw.Timer(period=100 * tw.ms)
+    passed = tw.Output(Sent)
+
+    @tw.on(tick, writes=[passed])
+    def hand_on(self):
+        pass
+
+class Till(tw.Sink):
+    stays = tw.Input(Read)
+
+    @tw.on(stays)
+    def book(self, got):
+        pass
+)";
+
+TEST_F(Ends, AKeptVersionThatReadsAnEditedFileExcusesNothing) {
+  const auto edit = [&](std::string_view read) {
+    write("kinds.txt", fmt::format(R"(import enum
+Sent = enum.IntEnum("Kind", "CHARGE REFUND FINE", start=0)
+Read = enum.IntEnum("Kind", "CHARGE REFUND {}", start=0))",
+                                   read));
+    write("ends.py", fmt::format(python_ends, (folder_ / "kinds.txt").string()) + "# " + std::string{read});
+  };
+  edit("");
+  write("books.toml", R"(
+module = "ends.py"
+federate.desk.type = "Desk"
+federate.till.type = "Till"
+connect = [{ from = "desk", to = "till" }]
+)");
+  ASSERT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+  nodes_.resize(1);
+  forget_facts_and_code();
+  ASSERT_THAT(start(0), HasSubstr("ready on"));
+  edit("GIFT");
+  EXPECT_THAT(start(0), HasSubstr("value 2 was FINE, and is now GIFT"));
+  edit("FINE");
+  EXPECT_THAT(start(0), HasSubstr("ready on"));
+}
+
+#endif
 
 TEST_F(Ends, AChangeBringsThePlanAValueThatTheLastCodeHas) {
   run(R"(
