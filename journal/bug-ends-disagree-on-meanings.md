@@ -38,7 +38,7 @@ A model tried it on real nodes, also with folders of b8dfaeb.
 | Find | State |
 |---|---|
 | `fixf-kept-params-bar-new-code`, a regression | Mended with the like fault in ports: what any kept version had is no gain. |
-| `fixf-replaced-disk-never-starts`, a regression | Mended. Under a plan with no facts, a disk that keeps no version of a type cannot tell an edit from the code that the others run, and compares nothing. `Ends.ThatAnEarlierReleaseConnectedStartOnANewDisk` failed without that. The cost is that such a disk also takes wrong code, as b8dfaeb did. |
+| `fixf-replaced-disk-never-starts`, a regression | Mended. Under a plan with no facts, a disk that keeps no version of a type cannot tell an edit from the code that the others run, and compares nothing. `Ends.ThatAnEarlierReleaseConnectedStartOnANewDisk` failed without that. It [now asks the other nodes](bug-edit-passes-for-inherited-enum.md) first. |
 | `same-values-refused`, a regression | Kept: a refusal at `check` that names both words is better than a misread value. |
 | `ok-passes-for-not-ok`, `client-unchecked-on-grown-enum`, `rollback-sink-misreads-params`, `change-drops-camel-case-queue` | See the sections below, and [an inherited name](bug-sink-misreads-grown-enum.md#an-inherited-name-came-back). |
 
@@ -63,7 +63,7 @@ A start compares only gained names, but takes the prefix from the whole enum.
 
 **Cost.** An enum with a prefix on only some of the shared names is now refused.
 
-**Left.** `low high` passes for `TOO_LOW TOO_HIGH`. No rule on names can tell that from `PATH_LOW PATH_HIGH`.
+**Left.** `shared-word-passes-for-prefix`: `low high` passes for `TOO_LOW TOO_HIGH`. No rule on names can tell that from `PATH_LOW PATH_HIGH`.
 
 ## A change held a reader to its sender's spelling
 
