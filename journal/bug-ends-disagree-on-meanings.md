@@ -75,7 +75,12 @@ Closes `change-drops-camel-case-queue`. `change` gave an input its sender's fact
 Narrows `client-unchecked-on-grown-enum`. The directory adds the node's [noted facts](bug-sink-misreads-grown-enum.md#a-node-that-missed-a-version) to the plan's, for outputs and for the readers of an ingress port.
 A plan with no facts gets none: nobody has compared the readers of its ports, so no typed client might fit them all. `Ends.AClientIsAlsoCompared...` failed without the fix.
 
-**Left.** A client is compared once, as it opens a port, and by one node, which may lack that code. To compare again at each reconnection would not do: a value may be saved before any node has the version that names it. The node would have to note what clients call each number, and refuse new code for it. That was not tried.
+**Left.** A client is compared once, as it opens a port, and by one node, which may lack that code.
+
+**A failed attempt.** A publisher asked the directory again at each reconnection, before it reopened its session, and broke the session if they disagreed. The known issue's client was refused.
+But so was one that sent only a value on which both agree, and which works today. Any `restart` could thus end a running publisher for good, with no warning from `check`.
+By the code it also leaves the misreading: a value may be saved before any node has the version that names it, and in a rolling restart the node that answers need not be the one that reads. It was dropped.
+The node would have to store what clients call each number, and refuse new code for it. That needs a new kind of log entry, and was not tried.
 
 ## A Python flag's zero and masks
 

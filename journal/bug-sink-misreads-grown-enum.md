@@ -113,13 +113,23 @@ Excusing federates alone would keep code that they refuse, which would then bar 
 | Answer from kept code | A running node would load modules, and die with one that crashes. |
 | Ask about all that the plan lacks | One node with a wrong version would bar the others' next start. |
 | Wait until a majority has answered | The first node of a cold start with new code would never start, since it does not listen yet. Nor need a majority of nodes have had that module. |
-| Compare as links connect | It needs no answer at the start, but both nodes then run and keep their code, and one must yield. Not tried. |
+| Compare as links connect | It needs no answer at the start, but both nodes then run and keep their code, and one must yield. It was built and dropped: see below. |
 
 **Tests.** `MissedVersion` and `Ends.AChangeBringsThePlan...` in tests/code/ends_test.cpp. Those that expect a refusal or an edit failed without the fix.
 
 **Cost.** Format 3: the file `facts`. Protocol 3: `GetFacts`. A silent node puts such a start off by 5 s. After a restart that added a value, a `change` with unchanged files starts a generation.
 
 **Left.** `missed-version-misleads-sink`, if no node that ran the version answers.
+
+**A failed attempt.** A peer's `Hello` carried its noted facts, and the listener refused a link if a type's facts contradicted its own. It ran on three nodes.
+
+| Case | Result |
+|---|---|
+| The known issue's script | The drive obeyed nothing. Its node stayed up, with its links refused. |
+| The same, but the guard and the drive have an enum each | No link was refused, and the drive obeyed STOP for GO. Neither type contradicts itself. |
+
+The second case needs the whole plan at each handshake, which a node drops after its start. By the code, no check of links can cover messages that a node holds already.
+Nor can either node tell which of them is wrong, so the one with the right code may be cut off, with its copies, until a `change`. That new way to lose a majority was not worth half a fix.
 
 ## An inherited name came back
 
