@@ -196,6 +196,7 @@ class Outbound final : public Leg {
       not_before_ = client_.now();
     } else {
       subscription_ = client_.subscribe_raw({.durable = route_.durable});
+      first_place_ = subscription_->cursor();
     }
   }
 
@@ -208,7 +209,15 @@ class Outbound final : public Leg {
     } catch (const Unavailable&) {
       throw;
     } catch (const ClientError& error) {
-      if (!commands()) throw;
+      if (!commands()) {
+        // Another bridge may have acknowledged past this one's place, which is then not kept.
+        const std::string earlier = first_place_;
+        burst_.clear();  // None of it was acknowledged.
+        subscribe();
+        if (first_place_ == earlier) throw;
+        shared_.say(fmt::format("{} goes on after its last acknowledged event", route_.durable));
+        return std::nullopt;
+      }
       has_begun();  // A new subscription would be refused too.
       shared_.say(fmt::format("{} goes on with the next command: {}", route_.port, error.what()));
       subscribe();
@@ -286,6 +295,7 @@ class Outbound final : public Leg {
   Fence* const fence_;
   const Shared& shared_;
   std::unique_ptr<Subscription> subscription_;
+  std::string first_place_;  // Of a durable subscription.
   Time not_before_ = Time::min();
   std::set<std::string> bookable_;  // The sources whose tags may lie ahead.
   std::multimap<Tag, Received> booked_;

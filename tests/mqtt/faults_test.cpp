@@ -104,6 +104,35 @@ TEST_F(BridgeFaults, AKilledBridgeSavesNothingTwice) {
   expect_booked(301);
 }
 
+TEST_F(BridgeFaults, ABridgeThatAnotherReaderHasOvertakenGoesOnFromTheDurablePlace) {
+  launch(1,
+         "ingress.gate = {}\nfederate.ledger.type = 'Ledger'\nconnect = [{ from = 'gate', to = 'ledger' }]\n"
+         "subscriber.charges.from = 'gate'\nretention = { quota = '16MiB', replay_window = '0s' }\n");
+  start_broker();
+  Device device(port_, "charges");
+  Program& bridge = start_bridge("[[out]]\ndurable = 'charges'\ntopic = 'charges'\n");
+  // With no connection, its place is not moved on.
+  bridge.signal(SIGSTOP);
+  kill_node(0);
+  run_node(0);
+  await_health();
+  Client client = connect();
+  const auto publisher = client.publisher();
+  const auto gate = publisher->port<Charge>("gate");
+  const auto other = client.subscribe<Charge>({.durable = "charges"});
+  constexpr std::int64_t more_than_the_quota = 24;
+  for (std::int64_t sent = 1; sent <= more_than_the_quota; ++sent) {
+    publisher->publish(gate, {sent, std::string(1'000'000, 'x')});
+    ASSERT_TRUE(other->next(long_enough));
+    other->acknowledge();
+    other->flush();
+  }
+  publisher->wait_saved(publisher->publish(gate, {more_than_the_quota + 1}));
+  bridge.signal(SIGCONT);
+  EXPECT_EQ(json::parse(device.listen(1).at(0).payload).at("amount"), more_than_the_quota + 1);
+  counts_at_exit(bridge);
+}
+
 TEST_F(BridgeFaults, EqualMessagesByOverlappingRoutesAreEachSavedOnce) {
   launch(1);
   start_broker();
