@@ -23,6 +23,7 @@ Closes `ops-failed-incident-log-unreported`. Found by a model testing the operat
 ## A hole before the first record
 
 `incidents` took whatever came before its first record for expired. With an only copy's incident log removed, it listed fewer timeouts and said nothing. It also missed a later hole that ended right before a record, as in a storm.
+A model testing the operator's tools found that too, as `incidents-hides-hole-in-storm`. Its script showed it in 3 of 4 runs before the fix, and in 0 of 3 after.
 
 **Fix.** Each copy's last page says which entries it never saw. If no copy at hand saw the one before, that is a hole. At the beginning it is reported until it would have expired.
 

@@ -82,10 +82,42 @@ A restored disk may take entries before it has heard both peers, and would then 
 **Cost.** The ballot and an export grow by the vouches and `own_end`, and so do `Report` and `Vouched`. A disk that is 128 starts behind on its own node and on one other must now be replaced.
 A sound disk waits for a vouch if its partner is restored from before eight vouched starts that the third never heard of.
 
-**Left.** In each case a run with one old disk, which must be survived, leaves the same starts and log ends.
+**Left then.** In each case a run with one old disk, which must be survived, leaves the same starts and log ends.
 
 - `live-backup-of-two-copies`. Such a shard is tried with plain starts. Those do not say that a disk is current: a leader's backup with an uncommitted tail, restored after its disk was replaced, also goes further than a start that it lacks.
 - The same with three copies, if the second node stayed down from the backup until the restore. Only the third then has the saved entries, just as a deposed leader has its tail.
 - `tried-backup-restored-at-upgrade`. No disk has any start, and a higher term is what a sound disk has after one other was cut off and the third restored. After the upgrade, a backup whose log is not ahead passes too, and keeps any entry whose term and index both histories used.
 
-A stored commit index would tell most of these from a tail. It would need a write with each commit, and no earlier release has one. It was not tried.
+A stored commit index would tell most of these from a tail. We thought that it would need a write with each commit.
+
+## A stored commit, and a change without the third disk
+
+**Found by** a model testing the operator's tools. Each lost 20 of 30 charges.
+
+| Find | Outcome | Test |
+|---|---|---|
+| `stopped-backup-tried-by-two`, `rehearsed-upgrade-outvotes` | Already closed by the vouch's log end, above: 0 of 3 runs each. | `Change.RefusesABackupThatWasTriedWithOneOtherCopy...` covers that rule in `change`. |
+| `change-without-takes-tried-backup` | One lacking disk passed for an old one, and the third could not contradict it. `judge_without_third` now refuses a disk that is ahead, knows a start that the other lacks, and alone knows its own last one. The nodes halt there too, once the third is replaced. | `Generations.NorWithoutTheThirdDiskThatWouldTell` |
+
+**The stored commit.** It need not be the last one: any commit since the backup shows the fork. `Ballot::committed` names an entry that was committed in its own term, so every later leader has it.
+A copy that has not joined tells where each term of its log ends. If that log has passed another disk's commit without it, and has a start that no other confirms, it is refused.
+The commit is saved as a node leaves, and once a minute. It is dropped when the log is cut below it, since a vouch may have given it up.
+The first version saved it as a copy retired. The simulated tests passed and the scripts still lost 20 charges, since `stop` ends a node without that.
+
+This closes `live-backup-of-two-copies` and `live-backup-tried-with-dead-node` as they were found.
+`TriedBackupsOfTwo.AreNoticedThoughTheirNodeHasNotRestarted`, `...AlsoAfterAPowerCut...` and `TriedBackups.AreNoticedThoughTheSecondOfTwoWasDown...` fail without it. `...WhenALeadersTailComesBack` guards against a false alarm.
+
+| Option | Verdict |
+|---|---|
+| Save it with each commit | Each acknowledgement would wait for a second sync, and the last commit before a power cut would still be missing. |
+| Refuse to cut the log below it | The sound disk would halt, but the other two would go on without its messages. |
+| Save any committed index | An entry that was committed in a later term may be missing from a sound log with a better end. |
+
+**Cost.** A busy copy writes its ballot once a minute, and its acknowledgements wait for that. A node that leaves waits up to 0.5 s for one such write. The ballot, `Report` and an export grow.
+`change --without` refuses a sound disk whose only partner is a backup from before the last start, until both have run together.
+
+**Left.** The first two rows stay, for a real disk that has stored no commit since the backup: its node was killed within a minute, or ran an earlier release.
+The commit also shows nothing if the trial has trimmed that part of its log, or used the same term at that index. Only a mark in each entry would tell those apart.
+
+It cannot help `tried-backup-restored-at-upgrade`. All three disks were last written by an earlier release, which stored no commit and no start.
+Nor do two logs that agree prove one. Say that b leads and is cut off with a tail, which a restored c takes from it, while a has the later term's saved messages. The disks then look as they do after a trial, and a must win. So no rule was built on that.

@@ -3,6 +3,7 @@
 #include "base/random.hpp"
 #include "folder/directory_turn.hpp"
 #include "folder/incident_logs.hpp"
+#include "replication/position.hpp"
 #include "shard/incident_store.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
@@ -126,9 +127,11 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
       try {
         storage::LogReader log = folder.read_log(shard.id);
         const storage::Ballot ballot = log.ballot();
+        replication::Outline outline = replication::outline_of(log);
         SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
                                   : read_shard(shard, std::move(log), code, *shelf, kept);
         note_starts(copy, shard, folder.node(), ballot);
+        copy.outline = std::move(outline);
         return copy;
       } catch (const Error& error) {
         return {.id = shard.id, .trouble = error.what()};

@@ -230,6 +230,7 @@ void note_starts(SavedShard& saved, const ShardSpec& spec, NodeId node, const st
   saved.starts = ballot.starts;
   saved.vouches = ballot.vouches;
   saved.own_end = ballot.own_end;
+  saved.committed = ballot.committed;
 }
 
 }  // namespace tw::change

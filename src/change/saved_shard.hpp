@@ -59,6 +59,8 @@ struct SavedShard {
   storage::Starts starts{};
   storage::Vouches vouches{};
   std::optional<storage::Position> own_end{};
+  storage::Position committed{};
+  std::vector<storage::Position> outline{};
 
   static constexpr std::size_t format_2_fields = 11;
 };

@@ -16,15 +16,21 @@ void find_strangers(const Plan& plan, const std::vector<SavedShard>& copies, Sta
   for (const SavedShard& copy : copies) {
     if (copy.copy == none || copy.last == 0) continue;
     const storage::Position end = copy.own_end.value_or(storage::Position{copy.term, copy.last});
-    disks.at(copy.id).at(copy.copy).emplace(replication::Traces{copy.starts, copy.vouches, end});
+    disks.at(copy.id).at(copy.copy).emplace(
+        replication::Traces{copy.starts, copy.vouches, end, copy.committed, copy.outline});
   }
   for (const ShardSpec& shard : plan.shards) {
     const auto name_of = [&](replication::CopyId copy) {
       return plan.cluster.nodes.at(shard.copies.at(copy).node).name;
     };
+    const bool lacks_a_third =
+        shard.copies.size() == replication::max_copies &&
+        !std::ranges::all_of(disks[shard.id], [](const auto& disk) { return disk.has_value(); });
     for (replication::CopyId copy = 0; copy < shard.copies.size(); ++copy) {
       if (!disks[shard.id].at(copy)) continue;
-      if (const auto stranger = replication::judge_disk(disks[shard.id], copy)) {
+      std::optional<replication::Stranger> stranger = replication::judge_disk(disks[shard.id], copy);
+      if (!stranger && lacks_a_third) stranger = replication::judge_without_third(disks[shard.id], copy);
+      if (stranger) {
         still.obstacles.push_back(fmt::format("in shard {}, {}", shard.id, describe(*stranger, name_of)));
         break;
       }

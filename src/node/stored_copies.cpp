@@ -1,5 +1,7 @@
 #include "node/stored_copies.hpp"
 
+#include <thread>
+
 #include "node/logging.hpp"
 #include "os/priority.hpp"
 #include "storage/sealed.hpp"
@@ -9,7 +11,9 @@ namespace tw::node {
 namespace {
 
 containment::KeptLog as_of(const storage::Log& log, Index synced) {
-  return {synced, storage::checksum(to_bytes(log.ballot()), log.term_at(synced))};
+  storage::Ballot ballot = log.ballot();
+  ballot.committed = {};  // It promises nothing, and may not have reached the disk.
+  return {synced, storage::checksum(to_bytes(ballot), log.term_at(synced))};
 }
 
 /// The folder is opened by its path, where somebody may have put a backup meanwhile.
@@ -53,6 +57,18 @@ const StoredCopy& StoredCopies::replace(ShardId shard) {
                around_.folder.set_log_aside(shard).string());
   copy.opened = open_log(*copy.spec);
   return copy;
+}
+
+void StoredCopies::let_settle() {
+  const auto give_up_at = std::chrono::steady_clock::now() + std::chrono::milliseconds{500};
+  for (auto& [shard, copy] : copies_) {
+    storage::Log& log = *copy.opened.log;
+    while (!log.settled() && !log.failure() && !log.disk_full() &&
+           std::chrono::steady_clock::now() < give_up_at) {
+      std::this_thread::sleep_for(std::chrono::milliseconds{1});
+      log.poll();
+    }
+  }
 }
 
 void StoredCopies::hand_down(ShardId shard) const {

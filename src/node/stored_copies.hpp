@@ -24,6 +24,8 @@ class StoredCopies {
   void open(const ShardSpec& spec);
   /// Swaps a log that its mender has given up for an empty one. It waits for the disk.
   const StoredCopy& replace(ShardId shard);
+  /// Waits a moment at most, since a stalled disk must not keep the node from leaving.
+  void let_settle();
   /// That copy is a full member, so a process that replaces this one need not doubt the same log.
   void hand_down(ShardId shard) const;
   [[nodiscard]] const std::map<ShardId, StoredCopy>& all() const { return copies_; }

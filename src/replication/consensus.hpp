@@ -108,6 +108,8 @@ class Consensus {
   virtual void set_hurried(bool /*hurried*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
+  /// Call last, and let the log settle. What is saved shows up a backup that has run elsewhere.
+  virtual void save_commit() {}
 };
 
 std::unique_ptr<Consensus> make_consensus(const Settings& settings, storage::Log& log, Send send,

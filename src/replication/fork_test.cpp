@@ -142,6 +142,12 @@ struct TriedBackups : sim::Scenario {
     group.run(100ms);
   }
 
+  /// As a node does before it exits.
+  void save_commit(CopyId copy) {
+    group[copy].save_commit();
+    ASSERT_TRUE(group.run_until([&] { return log(copy).settled(); }));
+  }
+
   /// As an earlier release would have left it.
   static MemoryLog::Image without_starts(MemoryLog::Image disk) {
     disk.ballot = {disk.ballot.term, disk.ballot.voted_for, disk.ballot.incarnation};
@@ -214,6 +220,14 @@ TEST_F(TriedBackups, AreNoticedThoughTheThirdWasAwaySinceTheBackup) {
   group.power_off(2);
   group.run(100ms);
   expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "has run beside");
+}
+
+TEST_F(TriedBackups, AreNoticedThoughTheSecondOfTwoWasDownSinceTheBackup) {
+  group.power_off(1);
+  backups = disks_of(group);
+  group.run(100ms);
+  save_commit(2);
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "copy 0 and copy 2 have different histories");
 }
 
 TEST_F(TriedBackups, AreRefusedOnceTheSecondOfTwoThatWereTriedCannotRemember) {
@@ -320,6 +334,36 @@ struct TriedBackupsOfTwo : TriedBackups {
 TEST_F(TriedBackupsOfTwo, AreNoticed) {
   restart_all(2);
   expect_a_halt(tried(), "different histories");
+}
+
+TEST_F(TriedBackupsOfTwo, AreNoticedThoughTheirNodeHasNotRestarted) {
+  group.run(100ms);
+  save_commit(1);
+  expect_a_halt(tried(), "different histories");
+}
+
+TEST_F(TriedBackupsOfTwo, AlsoAfterAPowerCutOnceAMinuteHasPassed) {
+  group.run(100ms);
+  group.proposals_per_step = 0;
+  group.run(61s);
+  group.proposals_per_step = 1;
+  expect_a_halt(tried(), "different histories");
+}
+
+TEST_F(TriedBackupsOfTwo, ASoundDiskIsNotTakenForOneWhenALeadersTailComesBack) {
+  ASSERT_TRUE(becomes_leader(0));
+  group.isolate(0);
+  group.run(20ms);
+  save_commit(0);
+  const MemoryLog::Image with_a_tail = log(0).disk();
+  ASSERT_GT(with_a_tail.last(), log(1).last());
+  group.restart(0, Origin::empty, {});
+  group.restart(1);
+  group.heal();
+  ASSERT_TRUE(commits());
+  save_commit(1);
+  group.restart(1);
+  expect_it_to_catch_up(with_a_tail);
 }
 
 TEST_F(TriedBackupsOfTwo, DoNotShutOutOneThatRuns) {

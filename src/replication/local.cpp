@@ -8,6 +8,8 @@ namespace tw::replication {
 namespace {
 
 constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
+/// Acknowledgements wait for each save of the ballot.
+constexpr Duration between_saved_commits = std::chrono::minutes{1};
 
 void add_starts(std::vector<StartNumber>& to, std::span<const StartNumber> starts) {
   std::vector<StartNumber> all;
@@ -85,14 +87,42 @@ void Local::append(storage::Entry entry) {
 }
 
 void Local::truncate_after(Index index) {
+  forget_commit_after(index);
   log_.truncate_after(index);
   note_cut(index);
 }
 
 void Local::restart_after(Position position) {
+  forget_commit_after(0);
   log_.restart_after(position.index, position.term);
   note_cut(0);
   commit(position.index);
+}
+
+void Local::commit(Index index) {
+  if (index <= committed_) return;
+  committed_ = index;
+  if (log_.term_at(index) == term()) committed_in_its_term_ = {term(), index};
+}
+
+void Local::save_commit() {
+  commit_saved_at_ = awake_;
+  if (committed_in_its_term_ <= saved_commit() || !has_room()) return;
+  storage::Ballot ballot = log_.ballot();
+  ballot.committed = committed_in_its_term_;
+  log_.save_ballot(ballot);
+}
+
+void Local::save_commit_now_and_then() {
+  if (awake_ - commit_saved_at_ >= between_saved_commits) save_commit();
+}
+
+// A vouch may have given that entry up.
+void Local::forget_commit_after(Index kept) {
+  if (saved_commit().index <= kept) return;
+  storage::Ballot ballot = log_.ballot();
+  ballot.committed = {};
+  log_.save_ballot(ballot);
 }
 
 void Local::note_cut(Index kept) {

@@ -94,7 +94,11 @@ class Local {
   [[nodiscard]] StartNumber start() const { return start_; }
 
   [[nodiscard]] Index committed() const { return committed_; }
-  void commit(Index index) { committed_ = std::max(committed_, index); }
+  void commit(Index index);
+  /// It only shows that another log is of another history, so it need not be the latest.
+  [[nodiscard]] Position saved_commit() const { return log_.ballot().committed; }
+  void save_commit();
+  void save_commit_now_and_then();
 
  private:
   /// A copy should be heard again within a heartbeat, unless the term goes past `through`.
@@ -103,6 +107,7 @@ class Local {
     Term through = 0;
   };
 
+  void forget_commit_after(Index kept);
   void note_cut(Index kept);
   void save_with_starts(const storage::Ballot& ballot);
 
@@ -126,6 +131,8 @@ class Local {
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t cuts_ = 0;
   Index committed_ = 0;
+  Position committed_in_its_term_;
+  Duration commit_saved_at_{};
 };
 
 }  // namespace tw::replication

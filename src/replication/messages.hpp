@@ -99,7 +99,9 @@ struct Report {
   StartTimes started{};
   std::optional<Starts> starts;  // Unless the asker holds them.
   Vouches vouches{};
-  Position own_end{};  // As in the ballot, or else `end`.
+  Position own_end{};    // As in the ballot, or else `end`.
+  Position committed{};  // As in the ballot.
+  Outline outline{};     // Unless the sender has joined.
   StartNumber start = 0;
 };
 

@@ -37,15 +37,28 @@ bool is_only_on(const DiskTraces& disks, CopyId holder, CopyId of, StartNumber s
   });
 }
 
+bool alone_knows_its_last_start(const DiskTraces& disks, CopyId copy) {
+  const std::vector<StartNumber>& own = disks[copy]->starts[copy];
+  return !own.empty() && all_others(disks, copy, [&](const Traces& disk) {
+    return !std::ranges::binary_search(disk.starts[copy], own.back());
+  });
+}
+
 /// Whether the disk has been started in a way that no other can confirm, as any backup that was tried has.
 bool has_unconfirmed_start(const DiskTraces& disks, CopyId copy) {
-  const std::vector<StartNumber>& own = disks[copy]->starts[copy];
-  const auto lacks_latest = [&](const Traces& disk) {
-    return !std::ranges::binary_search(disk.starts[copy], own.back());
-  };
-  return !own.empty() &&
-         (all_others(disks, copy, lacks_latest) ||
-          std::ranges::any_of(own, [&](StartNumber start) { return is_only_on(disks, copy, copy, start); }));
+  return alone_knows_its_last_start(disks, copy) ||
+         std::ranges::any_of(disks[copy]->starts[copy],
+                             [&](StartNumber start) { return is_only_on(disks, copy, copy, start); });
+}
+
+/// Whether a log has gone past a committed entry without it, as none does in one history.
+bool has_bypassed(const Outline& outline, Position committed) {
+  if (committed.index == 0 || outline.empty() || outline.front() <= committed) return false;
+  for (const Position entry : outline) {
+    if (entry.term <= committed.term) return entry < committed;
+    if (entry.index <= committed.index) return true;
+  }
+  return false;
 }
 
 /// Whether `own` has forgotten the last starts of it that `other` knows, but perhaps for one claim. The marks
@@ -113,6 +126,8 @@ std::optional<Stranger> find_trial_of_two(const DiskTraces& disks, CopyId copy) 
     if (other == copy || !disks[other]) continue;
     if (has_all_but_forgotten(disks, other, copy)) return Stranger{copy, Stranger::Sign::forgotten};
     if (has_run_beside_another(disks, copy, other)) return Stranger{copy, Stranger::Sign::ran_beside, other};
+    if (has_bypassed(disks[copy]->outline, disks[other]->committed))
+      return Stranger{copy, Stranger::Sign::forked, other};
   }
   return std::nullopt;
 }
@@ -129,6 +144,16 @@ std::optional<Stranger> judge_disk(const DiskTraces& disks, CopyId copy,
       return Stranger{copy, Stranger::Sign::forked, other};
   }
   return find_trial_of_two(disks, copy);
+}
+
+std::optional<Stranger> judge_without_third(const DiskTraces& disks, CopyId copy) {
+  if (!alone_knows_its_last_start(disks, copy)) return std::nullopt;
+  for (CopyId other = 0; other < max_copies; ++other) {
+    if (other != copy && disks[other] && verdict(disks, other, copy) == Verdict::lacking &&
+        disks[other]->end < disks[copy]->end)
+      return Stranger{copy, Stranger::Sign::ran_beside, other};
+  }
+  return std::nullopt;
 }
 
 std::string describe(const Stranger& stranger, const std::function<std::string(CopyId)>& name_of) {
@@ -172,6 +197,8 @@ bool Pasts::note(CopyId from, const Report& report) {
   }
   past.vouches = report.vouches;
   past.end = report.own_end;
+  past.committed = report.committed;
+  past.outline = report.outline;
   past.roster = report.roster;
   past.joined_as = report.start;
   return true;
@@ -182,8 +209,11 @@ const Starts& Pasts::starts_on(CopyId copy) const {
 }
 
 Traces Pasts::traces_on(CopyId copy) const {
-  if (copy == local_.settings().self) return {local_.starts(), local_.vouches(), local_.own_end()};
-  return {peers_[copy].starts, peers_[copy].vouches, peers_[copy].end};
+  if (copy == local_.settings().self)
+    return {local_.starts(), local_.vouches(), local_.own_end(), local_.saved_commit(),
+            outline_of(local_.log())};
+  const Past& past = peers_[copy];
+  return {past.starts, past.vouches, past.end, past.committed, past.outline};
 }
 
 bool Pasts::has_heard_all() const {

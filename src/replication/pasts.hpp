@@ -33,6 +33,8 @@ struct Traces {
   const Starts& starts;
   const Vouches& vouches;
   Position end;
+  Position committed;
+  Outline outline;
 };
 
 /// Nothing for a copy whose disk is not at hand.
@@ -41,6 +43,9 @@ using DiskTraces = std::array<std::optional<Traces>, max_copies>;
 /// Judges the disk of `copy` by the others. `is_current` says of another copy that its disk cannot be old.
 std::optional<Stranger> judge_disk(const DiskTraces& disks, CopyId copy,
                                    const std::function<bool(CopyId)>& is_current = {});
+
+/// For two disks of three, where the third would have told an old disk from a fork.
+std::optional<Stranger> judge_without_third(const DiskTraces& disks, CopyId copy);
 
 /// What is wrong and the way out, for a person to read.
 std::string describe(const Stranger& stranger, const std::function<std::string(CopyId)>& name_of);
@@ -64,6 +69,8 @@ class Pasts {
     Starts starts;
     Vouches vouches;
     Position end;
+    Position committed;
+    Outline outline;
     std::uint64_t digest = 0;
     Roster roster{};
     StartNumber joined_as = 0;

@@ -191,7 +191,8 @@ void PeerCopy::answer(CopyId to, const Hello& hello) {
   std::optional<Starts> starts = local_.starts_to_tell();
   if (hello.starts_held == digest_of(*starts)) starts.reset();
   local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token, saved_roster_,
-                         started_, std::move(starts), local_.vouches(), local_.own_end()});
+                         started_, std::move(starts), local_.vouches(), local_.own_end(),
+                         local_.saved_commit(), recovery_ ? outline_of(local_.log()) : Outline{}});
 }
 
 void PeerCopy::confirm_claims() {
@@ -235,6 +236,7 @@ Duration PeerCopy::poll(Duration now) {
   if (!begin_step(now)) return forever;
   confirm_claims();
   marks_.poll();
+  local_.save_commit_now_and_then();
   if (recovery_ && recovery_->poll()) {
     local_.join();
     recovery_.reset();
@@ -247,6 +249,10 @@ Duration PeerCopy::poll(Duration now) {
     local_.step_again();
   }
   return local_.end_poll();
+}
+
+void PeerCopy::save_commit() {
+  if (!halted_) local_.save_commit();
 }
 
 bool PeerCopy::catch_up(Duration now) {

@@ -43,6 +43,7 @@ class PeerCopy final : public Consensus {
   void set_hurried(bool hurried) override { hurried_ = hurried; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
+  void save_commit() override;
 
  private:
   struct Acquaintance {

@@ -415,6 +415,10 @@ void Replica::retire() {
   if (leader_ && !can_hand_over()) leader_->wind_down();
 }
 
+void Replica::save_commit() {
+  if (!halted_) consensus_->save_commit();
+}
+
 bool Replica::can_hand_over() const { return !spec_.pinned && consensus_->status().has_current_follower; }
 
 bool Replica::retired() const {

@@ -60,6 +60,8 @@ struct Ballot {
   Vouches vouches{};
   /// Where the log ended before it took entries, if it has done so without the other disks' starts.
   std::optional<Position> own_end{};
+  /// An entry that was committed in its own term, so every later leader has it. It may be far from the last.
+  Position committed{};
 
   static constexpr std::size_t format_2_fields = 3;
 };

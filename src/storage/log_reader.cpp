@@ -167,6 +167,11 @@ Term LogReader::last_term() const {
   const Segments& segments = body_->view().segments;
   return segments.empty() ? term_before() : segments.back().runs.back().term;
 }
+Term LogReader::term_at(Index index) const {
+  const Segment* segment = index < first() ? nullptr : segment_holding(body_->view().segments, index);
+  if (segment == nullptr) return term_before();
+  return std::prev(std::ranges::upper_bound(segment->runs, index, {}, &Run::first))->term;
+}
 const Ballot& LogReader::ballot() const { return body_->view().state.ballot; }
 std::uint64_t LogReader::owner() const { return body_->view().state.owner; }
 Index LogReader::position() const { return body_->position(); }

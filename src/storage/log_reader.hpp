@@ -38,6 +38,8 @@ class LogReader {
   [[nodiscard]] Term term_before() const;
   /// The term of entry `last`, without reading it.
   [[nodiscard]] Term last_term() const;
+  /// For first - 1 through last, without reading the entry.
+  [[nodiscard]] Term term_at(Index index) const;
   [[nodiscard]] const Ballot& ballot() const;
   /// As in LogOptions.
   [[nodiscard]] std::uint64_t owner() const;

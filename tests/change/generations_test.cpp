@@ -24,6 +24,11 @@ class Generations : public ProcessTest {
     expect_exit(0, {"change", "counting.toml", "--data=data"});
   }
 
+  void restore_node0(const std::string& from) const {
+    fs::remove_all(folder_ / "data/node0");
+    fs::copy(folder_ / from / "node0", folder_ / "data/node0", fs::copy_options::recursive);
+  }
+
   void remove_from(const std::vector<std::string>& nodes, const std::string& name) const {
     for (const std::string& node : nodes) ASSERT_GT(fs::remove_all(folder_ / "data" / node / name), 0);
   }
@@ -47,10 +52,6 @@ TEST_F(Generations, IncidentsMissesNothingOnANodeThatAChangeAdded) {
 }
 
 TEST_F(Generations, NoneStartsFromABackupThatHasRunElsewhere) {
-  const auto restore_node0 = [&](const std::string& from) {
-    fs::remove_all(folder_ / "data/node0");
-    fs::copy(folder_ / from / "node0", folder_ / "data/node0", fs::copy_options::recursive);
-  };
   up();
   for (const char* name : {"backup", "bench"})
     fs::copy(folder_ / "data", folder_ / name, fs::copy_options::recursive);
@@ -65,6 +66,23 @@ TEST_F(Generations, NoneStartsFromABackupThatHasRunElsewhere) {
 
   restore_node0("backup");
   change();
+}
+
+TEST_F(Generations, NorWithoutTheThirdDiskThatWouldTell) {
+  up();
+  for (const char* name : {"backup", "bench"})
+    fs::copy(folder_ / "data", folder_ / name, fs::copy_options::recursive);
+  expect_exit(0, {"up", "counting.toml", "--data=bench", "--nodes=3", "--for=290ms", "--no-realtime"});
+
+  restore_node0("bench");
+  fs::remove_all(folder_ / "data/node2");
+  write_federation("timers.tick.period = \"5ms\"");
+  const Arguments without{"change", "counting.toml", "--data=data", "--without=node2"};
+  EXPECT_THAT(expect_exit(2, without).out(),
+              HasSubstr("the disk of node0 has run beside another disk of node1"));
+
+  restore_node0("backup");
+  expect_exit(0, without);
 }
 
 TEST_F(Generations, ReplayFindsTheirCodeAndDoesNotTakeItsLackForADifference) {

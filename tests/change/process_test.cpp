@@ -207,6 +207,44 @@ TEST_F(Change, AnOldDiskStaysOutEvenIfThePlanIsItsOwnAgain) {
   });
 }
 
+TEST_F(Change, RefusesABackupThatWasTriedWithOneOtherCopyWhileItsNodeWasDown) {
+  const auto run_on_a_vouch = [&](const std::vector<std::string>& names) {
+    std::vector<Program*> nodes;
+    for (const std::string& name : names) {
+      Arguments arguments = node(name);
+      arguments.emplace_back("--vouch");
+      nodes.push_back(&start(arguments));
+    }
+    await("sums", [&] { return std::ranges::count(nodes[0]->out() + nodes[1]->out(), '\n') > 20; });
+    for (const Program* each : nodes) each->signal(SIGTERM);
+    for (Program* each : nodes) each->exit_code();
+  };
+  create_on_hosts({"a", "b", "c"});
+  copy("host-b", "real-b");
+  run_on_a_vouch({"a", "b"});
+  copy("real-b", "host-b");
+  run_on_a_vouch({"b", "c"});
+
+  write_federation("timers.tick.period = \"5ms\"");
+  for (const char* name : {"a", "b", "c"}) export_node(name);
+  EXPECT_THAT(
+      succeed({"change", "combine", "counting.toml", "--out=pack", "a.export", "b.export", "c.export"}, 2),
+      HasSubstr("the disk of a has run beside another disk of b"));
+}
+
+TEST_F(Change, AnExportHasTheCommitThatAStopSavedAndTheTermsToCompareItWith) {
+  create_on_hosts({"a", "b", "c"});
+  // A node does not wait long for a slow disk as it leaves.
+  await("a saved commit", [&] {
+    run_and_stop({"a", "b", "c"});
+    const change::SavedShard saved =
+        change::read_folder(folder::FolderView{folder_ / "host-a/a"}, {}, nullptr, true).shards.at(0);
+    EXPECT_EQ(saved.outline.at(0), (storage::Position{saved.term, saved.last}));
+    EXPECT_GT(saved.outline.size(), 2);
+    return saved.committed.index > 0;
+  });
+}
+
 TEST_F(Change, ALostNodeCanBeLeftOutAndACancelledChangeCannotBeInstalled) {
   create_on_hosts({"a", "b", "c"});
   for (const char* name : {"a", "b"}) export_node(name);

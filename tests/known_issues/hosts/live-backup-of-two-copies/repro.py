@@ -1,7 +1,11 @@
-"""A shard has two copies. One is restored from a backup that was taken while it ran, and tried out."""
+"""A shard has two copies. One is restored from a backup that was taken while it ran, and tried out.
+
+The real nodes are killed soon after the backup. With --stopped they stop cleanly, and it is noticed.
+"""
 import os
 import shutil
 import signal
+import sys
 import time
 
 from rig import CONTROL, Cluster, build, main, until, write
@@ -70,7 +74,10 @@ def scenario():
         cluster.nodes[name].send_signal(signal.SIGCONT)
         cluster.await_copies()
     cluster.publish(charges(11, 30), "gate")
-    cluster.stop()
+    if "--stopped" in sys.argv:
+        cluster.stop()
+    else:
+        cluster.kill()  # Before any has stored a commit.
     try_out(cluster)
     return restore_a(cluster)
 

@@ -1,7 +1,11 @@
-"""A running node's backup is tried out with that of a dead node, which stays down until the restore."""
+"""A running node's backup is tried out with that of a dead node, which stays down until the restore.
+
+The real nodes are killed soon after the backup. With --stopped they stop cleanly, and it is noticed.
+"""
 import os
 import shutil
 import signal
+import sys
 import time
 
 from rig import CONTROL, Cluster, build, main, until, write
@@ -70,7 +74,10 @@ def scenario():
     shutil.copytree("data/a", "backup/a")
     cluster.nodes["a"].send_signal(signal.SIGCONT)
     cluster.publish(charges(11, 30), "gate")
-    cluster.stop()
+    if "--stopped" in sys.argv:
+        cluster.stop()
+    else:
+        cluster.kill()  # Before any has stored a commit.
     try_out(cluster)
     return restore_a(cluster)
 
