@@ -16,14 +16,14 @@ import pkgutil
 import sys
 import typing
 from collections.abc import Callable, Iterator, Sequence
-from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
+from importlib.machinery import FileFinder, ModuleSpec
 from types import FrameType, ModuleType
 from typing import Any
 
 from ._contexts import before_import
 
 if typing.TYPE_CHECKING:
-    from ._versions import Library, Loader
+    from ._versions import Library
 
 LIBRARY = "__tagwarden_library__"  # The global by which a version's files are known.
 # They list all of `sys.path`, but not for code.
@@ -37,8 +37,6 @@ plain_import_module = importlib.import_module
 plain_find_spec = importlib.util.find_spec
 plain_listdir, plain_scandir, plain_stat = os.listdir, os.scandir, os.stat
 plain_get_importer = pkgutil.get_importer
-plain_open_code = io.open_code
-plain_exec_module, plain_load_module = SourceFileLoader.exec_module, SourceFileLoader.load_module
 PythonUnpickler: Any = getattr(pickle, "_Unpickler")
 plain_find_class = PythonUnpickler.find_class
 
@@ -137,59 +135,11 @@ def loads(data: Any, /, **options: Any) -> Any:
     return Unpickler(io.BytesIO(memoryview(data)), **options).load()
 
 
-def loader_for(name: str, path: Any) -> "Loader | None":
-    library, runner = library_for(path)
-    return library.run_by_path(name, os.fspath(path), runner) if library else None
-
-
-def open_code(path: str) -> typing.IO[bytes]:
-    """`runpy` reads a file with it."""
-    caller = sys._getframe().f_back
-    loader = loader_for("", path) if caller and caller.f_globals.get("__name__") == "runpy" else None
-    return io.BytesIO(loader.source) if loader else plain_open_code(path)
-
-
-def is_importing(frame: FrameType | None) -> bool:
-    """Whether Python's importer has found the file that is about to run."""
-    while frame and frame.f_code.co_name != "<module>" and LIBRARY not in frame.f_globals:
-        if frame.f_code.co_name in ("_find_and_load_unlocked", "reload"):
-            return True
-        frame = frame.f_back
-    return False
-
-
-def loader_in_place_of(plain: SourceFileLoader) -> "Loader | None":
-    """Python's importer has only installed files left to run, and a subclass may not run what it reads."""
-    is_by_path = type(plain) is SourceFileLoader and not is_importing(sys._getframe())
-    return loader_for(plain.name, plain.path) if is_by_path else None
-
-
-def exec_module(self: SourceFileLoader, module: ModuleType) -> None:
-    if not (loader := loader_in_place_of(self)):
-        return plain_exec_module(self, module)
-    if loader.library.sys.modules.get(self.name) is module:
-        loader.library.register(self.name, module)
-    loader.exec_module(module)
-
-
-def load_module(self: SourceFileLoader, name: str | None = None) -> ModuleType:
-    """Python's would run earlier code in the module that the present code has under that name."""
-    if not (loader := loader_in_place_of(self)) or loader.library.shares:
-        return plain_load_module(self, name)
-    module = importlib.util.module_from_spec(ModuleSpec(self.name, self, origin=self.path))
-    loader.library.register(self.name, module)
-    loader.exec_module(module)
-    return module
-
-
 @functools.cache
 def answer_imports() -> None:
     setattr(builtins, "__import__", run_import)
     setattr(importlib, "import_module", import_module)
     setattr(importlib.util, "find_spec", find_spec)
-    setattr(io, "open_code", open_code)
-    setattr(SourceFileLoader, "exec_module", exec_module)
-    setattr(SourceFileLoader, "load_module", load_module)
     vars(pickle).update(Unpickler=Unpickler, load=load, loads=loads)
     PythonUnpickler.find_class = find_class
 
@@ -273,7 +223,7 @@ def get_importer(path: Any) -> Any:
     if library and not os.path.exists(path):
         library.note_absence(os.fspath(path))
     copy = library and library.copy_of(path)
-    return FileFinder(os.fspath(path)) if copy and copy.is_dir() else plain_get_importer(path)
+    return plain_get_importer(path) or (FileFinder(os.fspath(path)) if copy and copy.is_dir() else None)
 
 
 @contextlib.contextmanager

@@ -3,7 +3,6 @@
 import ast
 import contextlib
 import contextvars
-import errno
 import hashlib
 import importlib.abc
 import importlib.machinery
@@ -21,7 +20,7 @@ from ._findings import Findings
 from ._lookups import LIBRARY, answer_imports, answering_listings, claimed, plain_import_module
 from ._own_modules import OwnModules, sys_with
 from ._search_path import (OUTSIDE, Entries, Entry, code_under, counts_as_installed, entries, entries_for,
-                           given_entries, installed_parts, is_also_installed, is_in_site, is_outside,
+                           given_entries, installed_parts, is_also_installed, is_outside,
                            place_within, refuse_namesake)
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
@@ -119,8 +118,6 @@ shared: list["Library"] = []
 """Those of present modules."""
 owners: dict[str, "Library"] = {}
 """Whose companion each plain name stands for."""
-run_as: set[str] = set()
-"""The names in `sys.modules` of files that some version ran by their paths."""
 aliases: set[str] = set()
 """The private names that stand for installed modules."""
 extensions: dict[bytes, ModuleType] = {}
@@ -217,7 +214,7 @@ class Version:
         while unread:
             file, source = unread.popitem()
             wanted = {*imported_by(source), *library.sought.get(file, ())}
-            found = library.read_run(file)
+            found: Files = {}
             for folder in library.listed.get(file, ()):
                 listed, files = library.read_listed(folder)
                 wanted |= listed
@@ -262,7 +259,6 @@ class Library:
         self.places: dict[str, list[Path]] = {}  # Of the names that were found by way of `sys.path`.
         self.sought: dict[str | None, set[str]] = {}  # While it was open, by the importing file if known.
         self.listed: dict[str | None, set[str]] = {}  # Likewise.
-        self.run: dict[str | None, Files] = {}  # Likewise: what was run by its path.
         self.listings: dict[str, list[str]] = {}  # The code in each place that was listed while it was open.
         self.absent: dict[Path, str] = {}  # What was asked for while it was open, and was not there.
         self.searched: dict[str, list[str]] = {}  # What `sys.path` was when each name was last sought.
@@ -392,16 +388,13 @@ class Library:
     def has_own(self, module: str) -> bool:
         """Whether that name in `sys.modules` was one of its files, while this was the present code."""
         top = module.partition(".")[0]
-        return module in run_as or top in self.names and top not in sys.stdlib_module_names
+        return top in self.names and top not in sys.stdlib_module_names
 
     def prefix_of(self, name: str) -> str:
         return "" if owners.get(name) is self else f"{self.package}."
 
     def prefix_for(self, name: str, importer: str | None) -> str:
         """What must come before a top-level name, for Python to import what this library means by it."""
-        registered = sys.modules.get(f"{self.package}.{name}") if name in run_as else None
-        if registered and not hasattr(registered, "__path__"):
-            return f"{self.package}."
         self.seek(name, importer)
         if name in self.names:
             return self.prefix_of(name)
@@ -447,6 +440,8 @@ class Library:
         now: dict[str, os.DirEntry[str]] = {}
         with contextlib.suppress(FileNotFoundError):
             now = {each.name: each for each in os.scandir(folder)}
+        if place.parts and place not in self.folders and found[place] - now.keys():
+            return None  # Files that count as data are gone, and may be there under other names.
         kept = {each.name: each for each in (os.scandir(self.folder / place) if place in self.folders else ())
                 if each.name in now
                 or each.name != OUTSIDE and not os.path.exists(self.seems_at(place / each.name))}
@@ -463,42 +458,6 @@ class Library:
         return bool(self.then and path.endswith(".py")
                     and any(str(place) in self.then.missing and place not in self.companions
                             for place in self.places_at(path)))
-
-    def run_by_path(self, name: str, path: str, runner: str | None) -> "Loader | None":
-        """What a top level runs is kept like what it imports. None: the file counts as data."""
-        if self.lacked(path):
-            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
-        # Folders outside the module's may share a place.
-        places = [each for each in self.places_at(path) if each.suffix == ".py" and not is_in_site(each)
-                  and os.path.realpath(self.origins.get(each, path)) == os.path.realpath(path)]
-        if not self.is_open:
-            if place := next(filter(self.companions.__contains__, places), None):
-                return self.loader_at(name, place, self.companions[place])
-            if self.shares or not places:
-                return None
-            # An earlier release kept none. Its code must still leave the present code's copy alone.
-            return Loader(name, Path(path), Path(path), Path(path).read_bytes(), self)
-        if not (places and os.path.isfile(path)):
-            self.note_absence(path)
-            return None
-        if is_outside(places[0]):
-            self.origins.setdefault(places[0], Path(os.path.abspath(path)))
-        source = self.run.setdefault(runner, {})[places[0]] = Path(path).read_bytes()
-        return self.loader_at(name, places[0], source)
-
-    def register(self, name: str, module: ModuleType) -> None:
-        """One that is run by its path. `pickle` and `typing` look for a class's module under its name."""
-        run_as.add(name)
-        self.sys.modules[name] = module
-        if sys.modules[name] is not module:
-            module.__name__ = f"{self.package}.{name}"
-
-    def read_run(self, runner: str) -> Files:
-        """One that the top level went on to change or delete is its own work."""
-        files = {place: source for place, source in self.run.get(runner, {}).items()
-                 if self.seems_at(place).is_file() and self.seems_at(place).read_bytes() == source}
-        self.add(set(), files)
-        return files
 
     def copy_of(self, path: str) -> Path | None:
         """Of a file or a folder of earlier code."""
@@ -545,12 +504,9 @@ class Library:
     def read_from(self, file: Path) -> Path:
         return self.seems_at(file) if self.shares else self.folder / file
 
-    def loader_at(self, name: str, file: Path, source: bytes) -> "Loader":
-        return Loader(name, self.seems_at(file), self.read_from(file), source, self)
-
     def loader_of(self, name: str, file: Path) -> importlib.abc.Loader:
         if file.suffix == ".py":
-            return self.loader_at(name, file, self.companions[file])
+            return Loader(name, self.seems_at(file), self.read_from(file), self.companions[file], self)
         if self.read_from(file).read_bytes() != self.companions[file]:
             raise ImportError(f"{self.read_from(file)} has changed since the node started: restart it")
         return ExtensionLoader(name, str(self.read_from(file)), self.companions[file])
@@ -625,7 +581,6 @@ class Loader(importlib.machinery.SourceFileLoader):
         super().__init__(name, str(seems_at))
         self.read_from = read_from
         self.source = source
-        self.library = library
         self.given = {LIBRARY: library, "__file__": str(seems_at)}
 
     def get_code(self, fullname: str) -> CodeType:

@@ -31,6 +31,15 @@ class {name}(tw.Federate):
 """
 BY_PATH = "import importlib, os, sys\nsys.path.insert(0, os.path.join(os.path.dirname(__file__), 'lib'))\n"
 OUTSIDE = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/../lib')\n"
+LOADING = """
+import importlib.util, pathlib, pkgutil, sys
+HERE = pathlib.Path(__file__).parent
+def load(name, path):
+    spec = importlib.util.spec_from_file_location(name, path)
+    plugin = sys.modules[name] = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(plugin)
+    return plugin
+"""
 BESIDE = """
 import pathlib, sys
 from unittest import mock
@@ -287,24 +296,18 @@ class LoadingTest(unittest.TestCase):
 
     def test_earlier_code_finds_no_file_in_a_folder_that_had_none(self):
         top = BY_PATH + textwrap.dedent("""
-            import glob, pathlib, pkgutil, runpy
+            import glob, pathlib, pkgutil
             HERE = pathlib.Path(__file__).parent
             try:
                 from tariff import CENTS
             except ImportError:
                 CENTS = 1
-            def cents(files):
-                return max([1, *(runpy.run_path(str(each))["CENTS"] for each in files)])
-            FOUND = [cents(HERE / f"a/{each.name}.py" for each in pkgutil.iter_modules([str(HERE / "a")])),
-                     cents(HERE.glob("b/*.py")), cents(glob.glob(f"{HERE}/c/*.py")),
-                     cents(filter(os.path.exists, [HERE / "d.py"]))]
-            try:
-                FOUND.append(cents([HERE / "e.py"]))
-            except FileNotFoundError:
-                pass""")
-        self.create({"road.py": module("{CENTS, *FOUND}", top=top), "c/notes.txt": ""})
-        self.expect_earlier_code("{1}", "{2}", {f"{name}.py": "CENTS = 2"
-                                                for name in ("lib/tariff", "a/a", "b/b", "c/c", "d", "e")})
+            FOUND = [*pkgutil.iter_modules([str(HERE / "a")]), *HERE.glob("b/*.py"),
+                     *glob.glob(f"{HERE}/c/*.py"), *filter(os.path.exists, [HERE / "d.py"])]
+            assert CENTS == 2 or not FOUND""")
+        self.create({"road.py": module("CENTS", top=top), "c/notes.txt": ""})
+        self.expect_earlier_code("1", "2", {f"{name}.py": "CENTS = 2"
+                                            for name in ("lib/tariff", "a/a", "b/b", "c/c", "d")})
 
     def test_earlier_code_lists_the_plugins_that_it_had_in_its_own_folder(self):
         top = BY_PATH.replace("'lib'", "''") + textwrap.dedent("""
@@ -331,27 +334,50 @@ class LoadingTest(unittest.TestCase):
                     | dict.fromkeys(names, "CENTS = 1"))
         self.expect_earlier_code("{1}", "{2}", dict.fromkeys(names, "CENTS = 2"))
 
-    def test_earlier_code_keeps_the_files_that_it_ran_by_their_paths(self):
-        top = BY_PATH + textwrap.dedent("""
-            import importlib.machinery, importlib.util, runpy
-            HERE = os.path.dirname(__file__)
-            def ways():
-                spec = importlib.util.spec_from_file_location("fuel", HERE + "/plugins/fuel.py")
-                spec.loader.exec_module(fuel := importlib.util.module_from_spec(spec))
-                return [runpy.run_path(HERE + "/lib/tariff.py")["CENTS"], fuel.CENTS]
-            AT_FIRST = ways()
-            old = importlib.machinery.SourceFileLoader("old", HERE + "/old.py").load_module()
-            if "toll" not in sys.modules:
-                spec = importlib.util.spec_from_file_location("toll", HERE + "/plugins/toll_1.py")
-                sys.modules["toll"] = importlib.util.module_from_spec(spec)
-                spec.loader.exec_module(sys.modules["toll"])""")
-        names = "lib/tariff.py", "lib/rates.py", "old.py", "plugins/toll_1.py"
-        answer = "{*AT_FIRST, *ways(), old.CENTS, toll.CENTS, sys.modules['toll'].CENTS}"
-        source = "class Rate: pass\nCENTS = "
-        before = "import pickle, toll; pickle.dumps(toll.Rate)"
-        self.create({"road.py": module(answer, top=top, before=before),
-                     "plugins/fuel.py": "from rates import CENTS"} | dict.fromkeys(names, source + "1"))
-        self.expect_earlier_code("{1}", "{2}", dict.fromkeys(names, source + "2"))
+    def expect_beside_a_comment(self, top, answer, files, renamed=()):
+        """Earlier code runs beside the same with a comment, and both answer 1."""
+        source = module(answer, top=LOADING + textwrap.dedent(top))
+        self.create({"road.py": source} | files)
+        self.start()
+        self.assertEqual(self.ask(), "1")
+        self.cluster.crash()
+        self.write({"road.py": source + "# A comment."})
+        for old, new in renamed:
+            (self.cluster.folder / old).rename(self.cluster.folder / new)
+        self.expect_side_by_side("1", "1")
+
+    def test_a_file_that_earlier_code_runs_by_its_path_has_the_name_that_it_was_given(self):
+        self.expect_beside_a_comment("toll = load('toll', HERE / 'plugins/toll.py')",
+                                     "int(toll.__name__ == 'toll')", {"plugins/toll.py": ""})
+
+    def test_earlier_code_loads_plugins_by_the_finder_of_their_folder(self):
+        top = """
+            sys.path.append(str(HERE / "lib"))
+            CENTS = 1
+            for each in pkgutil.iter_modules([str(HERE / "plugins"), str(HERE / "lib")]):
+                spec = each.module_finder.find_spec(each.name)
+                spec.loader.exec_module(plugin := importlib.util.module_from_spec(spec))
+                CENTS += plugin.CENTS"""
+        self.expect_beside_a_comment(top, "CENTS",
+                                     {"plugins/toll.py": "CENTS = 2", "lib/rebate.py": "CENTS = -2"})
+
+    def test_the_folder_of_a_file_that_is_run_by_its_path_hides_no_library(self):
+        self.expect_beside_a_comment("import calendar\nrates = load('rates', HERE / 'calendar/rates.py')",
+                                     "rates.CENTS * calendar.isleap(2028)", {"calendar/rates.py": "CENTS = 1"})
+
+    def test_earlier_code_lists_a_file_that_counts_as_data_under_its_new_name(self):
+        top = "CENTS = sum(load(each.stem, each).CENTS for each in HERE.glob('plugins/*.py'))"
+        self.expect_beside_a_comment(top, "CENTS", {"plugins/toll.py": "CENTS = 1"},
+                                     renamed=[("plugins/toll.py", "plugins/levy.py")])
+
+    def test_a_file_that_is_run_by_its_path_may_differ_between_hosts(self):
+        source = LOADING + "load('settings', HERE / 'settings.py')"
+        self.create({"a/road.py": source, "a/settings.py": "PORT = 1",
+                     "b/road.py": source, "b/settings.py": "PORT = 2"})
+        for host in "ab":
+            version = Version.present(self.cluster.folder / host / "road.py")
+            version.run()
+            self.assertEqual(version.companions, {})
 
     def test_what_is_installed_in_its_folder_or_made_and_deleted_is_not_kept(self):
         top = textwrap.dedent("""
@@ -367,12 +393,11 @@ class LoadingTest(unittest.TestCase):
             self.assertEqual((version.run().CENTS, version.companions), (1, {}))
 
     def test_replay_runs_the_kept_files_of_an_absolute_entry(self):
-        self.create({"app/lib/tariff.py": "CENTS = 1", "app/fuel.py": "CENTS = 1"}, modules=["app/road.py"])
+        self.create({"app/lib/tariff.py": "CENTS = 1"}, modules=["app/road.py"])
         app = self.cluster.folder / "app"
-        top = f"import runpy, sys\nsys.path.append('{app}/lib')\nimport tariff\n"
-        top += f"FUEL = runpy.run_path('{app}/fuel.py')['CENTS']"
-        self.write({"app/road.py": module("{tariff.CENTS, FUEL}", top=top)})
-        self.expect_earlier_code("{1}", "{2}", {"app/lib/tariff.py": "CENTS = 2", "app/fuel.py": "CENTS = 2"})
+        top = f"import sys\nsys.path.append('{app}/lib')\nimport tariff"
+        self.write({"app/road.py": module("tariff.CENTS", top=top)})
+        self.expect_earlier_code("1", "2", {"app/lib/tariff.py": "CENTS = 2"})
 
     def test_a_namespace_package_has_its_parts_wherever_and_whenever_python_would_find_them(self):
         top = BY_PATH + textwrap.dedent("""
@@ -452,20 +477,6 @@ class LoadingTest(unittest.TestCase):
         kept = Version.kept(self.cluster.folder / "kept/module.py")
         kept.home = present.home
         self.assertEqual(kept.run().CENTS, 20)
-
-    def test_and_runs_the_present_ones_by_their_paths_as_a_copy_of_its_own(self):
-        source = textwrap.dedent("""
-            import importlib.util, os, pickle, sys
-            spec = importlib.util.spec_from_file_location("levy", os.path.dirname(__file__) + "/levy.py")
-            levy = sys.modules["levy"] = importlib.util.module_from_spec(spec)
-            spec.loader.exec_module(levy)
-            def is_found():
-                return pickle.loads(pickle.dumps(levy.Rate)) is levy.Rate""")
-        self.create({"road.py": source, "kept/module.py": source + " ", "levy.py": "class Rate: pass"})
-        present = Version.present(self.cluster.folder / "road.py")
-        kept = Version.kept(self.cluster.folder / "kept/module.py")
-        kept.home = present.home
-        self.assertEqual([each.is_found() for each in [present.run(), kept.run()]], [True, True])
 
     def test_each_module_gets_the_files_beside_it(self):
         answer, top = "tariff.CENTS + calendar.DAYS", "import calendar, tariff"

@@ -1,4 +1,4 @@
-"""Earlier code reads the new lib/tariff.py, and gives it to `exec`. --control: `runpy` runs it."""
+"""Earlier code runs the new lib/tariff.py by its path. --control: it imports it."""
 import time
 
 from rig import CONTROL, main, until
@@ -9,7 +9,7 @@ import tagwarden as tw
 import os, runpy, sys
 HERE = os.path.dirname(__file__)
 sys.path.insert(0, os.path.join(HERE, "lib"))
-exec(open(HERE + "/lib/tariff.py").read())
+CENTS = runpy.run_path(HERE + "/lib/tariff.py")["CENTS"]
 
 class Road(tw.Federate):
     ask = tw.Input(int)
@@ -43,8 +43,8 @@ def answer(rig, books, question):
 
 
 def scenario(rig):
-    by_runpy = MODULE.replace("exec(open", "CENTS = (runpy.run_path").replace(".read()", '["CENTS"]')
-    rig.write("road.py", by_runpy if CONTROL else MODULE)
+    imports = MODULE.replace("CENTS = runpy", "from tariff import CENTS  #")
+    rig.write("road.py", imports if CONTROL else MODULE)
     rig.write("lib/tariff.py", "CENTS = 1")
     rig.write("fed.toml", 'module = "road.py"' + FILE)
     rig.create(1)
